@@ -288,7 +288,9 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
   if (const pb::Run* parent = find_run(config, run.parent())) {
     run.set_parent_name(parent->name());
-    *run.mutable_joined_after() = parent->joined_after();
+    // Whoever joined the parent later has a part in all of the branch's own steps.
+    for (const auto& [server, step] : parent->joined_after())
+      (*run.mutable_joined_after())[server] = std::min(step, run.first_step());
     if (parent->has_doubt() && parent->doubt().first_step() <= run.first_step()) {
       add_doubt(run, {parent->doubt().first_step()}, {std::min(parent->doubt().last_step(), run.first_step())});
     }

@@ -138,5 +138,18 @@ TEST_F(RunListTest, ABranchIsInDoubtOnlyIfItLeavesItsParentAtADoubtfulStep) {
   EXPECT_EQ(find_run(config, 3)->doubt().first_step(), 16);
 }
 
+TEST_F(RunListTest, AServerThatJoinedTheParentLaterPutsAllOfABranchsOwnStepsInDoubt) {
+  submit(1);
+  advance(1, 60);
+  note_newcomer(config, histories, server_id("faulty"));
+  submit(2, 1, 10);
+  advance(2, 30);
+  pb::MemberEntry faulty;
+  faulty.mutable_server()->set_name("faulty");
+  EXPECT_EQ(doubt_steps(config, histories, faulty, {}).size(), 1);
+  EXPECT_EQ(find_run(config, 2)->doubt().first_step(), 11);
+  EXPECT_EQ(find_run(config, 2)->doubt().last_step(), 30);
+}
+
 }  // namespace
 }  // namespace driftwell
