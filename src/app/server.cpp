@@ -158,7 +158,12 @@ class Server {
             .max_strangers = room_for_strangers(usable_memory_bytes(config_), max_open_files()),
             .max_unfinished_bytes = usable_memory_bytes(config_) / kPacketShareOfMemory,
             .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); },
-            .on_refused = [this](const std::string& why) { heed_refusal(why); }};
+            .on_refused = [this](const std::string& why) { heed_refusal(why); },
+            .on_namesake =
+                [this](const std::string& address) {
+                  exit(kRefusedStatus,
+                       fmt::format("another server runs under the name {}, at {:?}", config_.name, address));
+                }};
   }
 
   net::OverlayOptions overlay_options() {
@@ -295,7 +300,7 @@ class Server {
   // One peer's refusal may come from an old cluster configuration. It counts only if the pool then stays out of reach.
   // A hostile member can cause both, so a server that has caught up also needs the signed record of its revocation.
   void heed_refusal(const std::string& why) {
-    if (why.ends_with(kUnknownForNow)) return;
+    if (why.ends_with(kUnknownForNow) || why.find(kNameInUseAt) != std::string::npos) return;
     loop_.after(kLeaderless, [this, why] {
       const AccessList& access = credentials_.access();
       const bool is_revoked = access.is_revoked(pb::AccessRecord::SERVER, config_.name) ||

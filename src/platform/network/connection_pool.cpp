@@ -95,23 +95,29 @@ void ConnectionPool::tick() {
     pump(entry->second);
   }
   counters_.open_links = links_.size();
-  counters_.is_congested = is_congested();
+  watch_queues();
   if (!accepting_) accept_next();
 }
 
 // A queue toward a single peer may be at that peer's end.
-bool ConnectionPool::is_congested() const {
-  constexpr Duration kLongQueue = std::chrono::milliseconds(50);  // A lazy acknowledgement takes up to 40 ms.
+void ConnectionPool::watch_queues() {
   constexpr Duration kInUseFor = 3 * kTick;
+  constexpr uint64_t kBulkBytesInATick = 16 << 10;
+  const uint64_t sent = counters_.bytes_sent;
+  if (sent - std::exchange(bytes_sent_by_last_tick_, sent) > kBulkBytesInATick) {
+    sending_bulk_until_ = clock_.now() + kInUseFor;
+  }
+  // TCP may put off the acknowledgement of a lone packet for 40 ms. Busy links that were sound took at most 20.
+  const Duration long_queue = clock_.now() < sending_bulk_until_ ? 25ms : 50ms;
   size_t in_use = 0;
   size_t queued = 0;
   for (const auto& [id, peer] : peers_) {
     if (!peer.link || clock_.now() - peer.link->last_packet > kInUseFor) continue;
     const std::optional<Duration> delay = queueing_delay(peer.link->descriptor(), kInUseFor);
     in_use += delay ? 1 : 0;
-    queued += delay > kLongQueue ? 1 : 0;
+    queued += delay > long_queue ? 1 : 0;
   }
-  return queued >= 2 && 2 * queued > in_use;
+  counters_.is_congested = queued >= 2 && 2 * queued > in_use;
 }
 
 ConnectionPool::Peer& ConnectionPool::peer_of(ServerId id) {

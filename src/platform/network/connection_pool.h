@@ -24,6 +24,7 @@ class ConnectionPool final : Link::Owner {
     std::function<void(ServerId from, Lane, Packet)> packet;
     std::function<void(ServerId peer)> hangup;
     std::function<void(const std::string& why)> refused;
+    std::function<void(const std::string& address)> namesake;
   };
   // May be read from any thread.
   struct Counters {
@@ -80,6 +81,8 @@ class ConnectionPool final : Link::Owner {
   pb::Greeting greeting_with_references() const;
   Identity identify(const Link& link, const pb::Greeting& greeting) const;
   void turn_away(Link& link, const std::string& name, const std::string& why);
+  std::string other_address_of(ServerId id, const std::string& address) const;
+  void call_namesake(const std::string& address);
   void adopt(Peer& peer, Link& link);
   void retire(Link& link);
 
@@ -90,7 +93,7 @@ class ConnectionPool final : Link::Owner {
   void tend(Link& link);
   void review(Link& link);
   void limit_unfinished_packets();
-  bool is_congested() const;
+  void watch_queues();
   void tend(Peer& peer);
   void keep_dialling(Peer& peer);
   Link* dial(Peer& peer);
@@ -118,6 +121,8 @@ class ConnectionPool final : Link::Owner {
   Instant awake_since_{};  // Silence means nothing while this process itself is paused.
   Instant next_review_{};
   Instant next_warning_{};
+  Instant sending_bulk_until_{};
+  uint64_t bytes_sent_by_last_tick_ = 0;
   double allowance_bytes_ = 0;
   ServerId first_served_ = 0;
 };

@@ -126,7 +126,12 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
   }
   const ServerId id = server_id(identity.name);
   if (link.dialled() && id != link.peer) return turn_away(link, identity.name, identity.name + " answers there");
-  if (identity.name == greeting_.name()) return turn_away(link, identity.name, "another server has that name");
+  if (identity.name == greeting_.name()) {
+    // With the same address it is this very process, to which somebody has passed its own call.
+    const bool is_sought = link.dialled() && clock_.now() < peer_of(id).wanted_until;
+    if (is_sought && greeting.address() != greeting_.address()) events_.namesake(greeting.address());
+    return turn_away(link, identity.name, "another server has that name");
+  }
   if (greeting.wire_version() != kWireVersion) {
     return turn_away(link, identity.name,
                      fmt::format("{} speaks version {} of the servers' protocol and {} version {}: upgrade the older",
@@ -135,7 +140,11 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
   if (const std::string why = config_.judge ? config_.judge(identity) : ""; !why.empty()) {
     return turn_away(link, identity.name, why);
   }
+  if (const std::string other = other_address_of(id, greeting.address()); !link.dialled() && !other.empty()) {
+    return turn_away(link, identity.name, std::string(kNameInUseAt) + other);
+  }
   if (link.dialled() && !greeting.refusal().empty()) {
+    if (greeting.refusal().starts_with(kNameInUseAt)) call_namesake(greeting.refusal().substr(kNameInUseAt.size()));
     events_.refused(fmt::format("{} refuses this server: {}", identity.name, greeting.refusal()));
     return turn_away(link, identity.name, "it refuses this server: " + greeting.refusal());
   }
@@ -143,6 +152,7 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
   if (!link.dialled()) link.greet(greeting_with_references());
   if (!greeting.address().empty()) addresses_.try_emplace(id, greeting.address());
   link.peer = id;
+  link.address = greeting.address();
   link.identity = std::move(identity);
   link.last_packet = clock_.now();
   adopt(peer_of(id), link);
@@ -164,7 +174,29 @@ void ConnectionPool::turn_away(Link& link, const std::string& name, const std::s
   link.greet(refusal);
 }
 
+// The address of a server of this name to which there is a live link, unless it is `address`. Two processes under one
+// name would take each other's packets, and end every epoch.
+std::string ConnectionPool::other_address_of(ServerId id, const std::string& address) const {
+  const auto peer = peers_.find(id);
+  const bool is_other = peer != peers_.end() && fresh(peer->second.link) && peer->second.link->address != address;
+  return is_other ? peer->second.link->address : "";
+}
+
+// No other server's word is enough to make this one stop.
+void ConnectionPool::call_namesake(const std::string& address) {
+  const ServerId self = server_id(greeting_.name());
+  addresses_[self] = address;
+  peer_of(self).wanted_until = clock_.now() + kPatientCall;
+}
+
 void ConnectionPool::adopt(Peer& peer, Link& link) {
+  // If the process at the former address is only hung, it must call again when it wakes, and so learn of this one.
+  for (auto next = links_.begin(); next != links_.end();) {
+    Link& other = *(next++)->second;
+    if (other.peer == peer.id && other.identity && other.address != link.address) retire(other);
+  }
+  // Once this server is welcome, it is the namesake that must go if it wakes.
+  if (const auto self = peers_.find(server_id(greeting_.name())); self != peers_.end()) self->second.wanted_until = {};
   peer.forget_attempt(link);
   peer.was_reached = true;
   peer.hangups = 0;

@@ -65,6 +65,7 @@ class Link : public std::enable_shared_from_this<Link> {
   // For the owner's use.
   ServerId peer = 0;
   std::string origin;                // Where a call came from.
+  std::string address;               // The one that the peer advertises.
   std::optional<Identity> identity;  // Set while the peer is welcome.
   Instant last_packet{};
   Instant roused{};  // When a packet was last sent after a long quiet.

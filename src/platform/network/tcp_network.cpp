@@ -25,7 +25,8 @@ struct TcpNetwork::Impl {
     ConnectionPool::Events events{
         .packet = [this](ServerId from, Lane lane, Packet packet) { deliver(from, lane, std::move(packet)); },
         .hangup = [this](ServerId peer) { notify(hangup_handler, peer); },
-        .refused = [this](const std::string& why) { notify(config.on_refused, why); }};
+        .refused = [this](const std::string& why) { notify(config.on_refused, why); },
+        .namesake = [this](const std::string& address) { notify(config.on_namesake, address); }};
     connection_pool.emplace(clock, credentials, config, context, std::move(events), counters);
     thread = std::thread([this] { run(); });
   }

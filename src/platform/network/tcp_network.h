@@ -11,6 +11,9 @@
 
 namespace driftwell {
 
+// A refusal that goes on with an address. It is no reason to give up, as that server may just have died.
+constexpr std::string_view kNameInUseAt = "its name is in use at ";
+
 struct NetworkConfig {
   Address listen;                   // Port 0 for any free one.
   std::string advertised;           // Where others can call back.
@@ -23,6 +26,8 @@ struct NetworkConfig {
   std::function<std::string(const Identity&)> judge;
   // A peer has turned this server away. Runs on the loop, and may be unset.
   std::function<void(const std::string& why)> on_refused;
+  // This server has called another that runs under its name, and was answered. Runs on the loop, and may be unset.
+  std::function<void(const std::string& address)> on_namesake;
 };
 
 class TcpNetwork final : public Network {

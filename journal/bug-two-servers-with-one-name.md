@@ -1,0 +1,17 @@
+# Two live servers with one name stopped the run
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** A server hung, its backup was started on another machine, and the old one woke. Or a lab gave two machines one `--name`. The leader then ended an epoch every 0.4 s.
+A run with longer steps committed none, while the status showed every server at work.
+
+**The cause.** Each call from a name was taken to come from a restarted server, so the two processes took each other's links and places for ever.
+
+**The fix.** A server refuses a call from a name to which it has a live link at another address, and says which address. The caller dials that, and exits with status 2 if a server with its own name answers there.
+So no other member's word can make it stop. A server that accepts a name's new address closes its links to the old one, so that a hung process must call again when it wakes.
+
+**The test.** `tests/cluster/test_namesakes.py`.
+
+**The cost.** If a machine vanishes without closing its links, a server that takes its name at another address is refused for 2 s, or 12 s on a quiet link.
+
+**What is left.** Two processes that advertise the same address are not told apart. Nor are two that no server can reach both of, as on the two sides of a partition.
