@@ -129,7 +129,8 @@ An independent review found this justified. The snapshot is spoiled in the same 
 ## Hangs, removals and audits
 
 `test_a_server_with_a_hung_thread_is_left_out_until_the_thread_wakes` stopped a thread at any instruction. Once the server's loop then stood still too, presumably on a lock that the thread held. The pool left the silent server out at once, as it should, but the
-test waited for a reason that only a running loop can give. The thread is now stopped while it waits for a job, and hangs at the next. No assertion has changed. This change waits for its review.
+test waited for a reason that only a running loop can give. The thread is now stopped while it waits for a job, and hangs at the next. No assertion has changed.
+An independent review found this justified. The thread still hangs with a job pending, and the server must still be named with the same reason. A hang that silences the whole server is the case of a pause, which the campaigns cover.
 
 An independent review read the other changes in this area.
 
@@ -156,3 +157,8 @@ shows the true digest in three routes and reads the step, also after a restart, 
 
 `test_leaving_the_grid_stops_the_run_at_its_last_commit` has one particle at 5e14 beside kicks of 1e-4. No 64-bit grid holds both, so version 6 refuses the input, as it must.
 Like its twin for `evolve`, the test now runs the same input under version 5, and under the newest version with a larger G. No assertion changed.
+
+## A slow link
+
+The known issue's test required half of the healthy pace with one link of 10 Mbit/s. It passed once the bug was fixed, at 10 and at 20 Mbit/s, but no ordinary test may assert on speed.
+`test_a_server_with_a_slow_link_gets_no_slices` takes its place. It stages the same run and link, and requires that the server is named and has no slices, and that the run goes on. This change waits for its review.

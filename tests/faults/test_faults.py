@@ -52,3 +52,7 @@ def test_promises_hold_while_runs_come_and_go(name, tmp_path):
 @pytest.mark.parametrize("name", CAMPAIGNS)
 def test_promises_hold(name, tmp_path):
     run_and_check("campaign.py", CAMPAIGNS[name], tmp_path / "record")
+
+
+def test_a_server_with_a_slow_link_gets_no_slices(tmp_path):
+    subprocess.run([sys.executable, HERE / "slow_link.py", tmp_path / "record"], check=True)
