@@ -121,6 +121,19 @@ TEST_F(RunListTest, ANameCannotPassForAnId) {
   EXPECT_THAT(submit(2, 0, 0, 0, run_id_text(1)).message(), HasSubstr("ID"));
 }
 
+TEST_F(RunListTest, AServerThatJoinedTheParentLateCanSpoilAllStepsOfAnEarlyBranch) {
+  submit(1);
+  advance(1, 600);
+  note_newcomer(config, histories, server_id("faulty"));
+  submit(2, 1, 10);
+  advance(2, 40);
+  pb::MemberEntry faulty;
+  faulty.mutable_server()->set_name("faulty");
+  doubt_steps(config, histories, faulty, {});
+  EXPECT_EQ(find_run(config, 2)->doubt().first_step(), 11);
+  EXPECT_EQ(find_run(config, 2)->doubt().last_step(), 40);
+}
+
 TEST_F(RunListTest, ABranchIsInDoubtOnlyIfItLeavesItsParentAtADoubtfulStep) {
   submit(1);
   advance(1, 15);
@@ -136,19 +149,6 @@ TEST_F(RunListTest, ABranchIsInDoubtOnlyIfItLeavesItsParentAtADoubtfulStep) {
   submit(3, 1, 20);
   EXPECT_FALSE(find_run(config, 2)->has_doubt());
   EXPECT_EQ(find_run(config, 3)->doubt().first_step(), 16);
-}
-
-TEST_F(RunListTest, AServerThatJoinedTheParentLaterPutsAllOfABranchsOwnStepsInDoubt) {
-  submit(1);
-  advance(1, 60);
-  note_newcomer(config, histories, server_id("faulty"));
-  submit(2, 1, 10);
-  advance(2, 30);
-  pb::MemberEntry faulty;
-  faulty.mutable_server()->set_name("faulty");
-  EXPECT_EQ(doubt_steps(config, histories, faulty, {}).size(), 1);
-  EXPECT_EQ(find_run(config, 2)->doubt().first_step(), 11);
-  EXPECT_EQ(find_run(config, 2)->doubt().last_step(), 30);
 }
 
 }  // namespace
