@@ -25,6 +25,9 @@ constexpr int kHangupsOfTheDying = 5;
 // Calls that are not welcome yet. All of a pool's servers may call at once.
 constexpr size_t kMaxStrangers = 2048;
 
+// A greeting need not have an address.
+bool differ(const std::string& one, const std::string& other) { return !one.empty() && !other.empty() && one != other; }
+
 }  // namespace
 
 void ConnectionPool::listen() {
@@ -178,7 +181,7 @@ void ConnectionPool::turn_away(Link& link, const std::string& name, const std::s
 // name would take each other's packets, and end every epoch.
 std::string ConnectionPool::other_address_of(ServerId id, const std::string& address) const {
   const auto peer = peers_.find(id);
-  const bool is_other = peer != peers_.end() && fresh(peer->second.link) && peer->second.link->address != address;
+  const bool is_other = peer != peers_.end() && fresh(peer->second.link) && differ(peer->second.link->address, address);
   return is_other ? peer->second.link->address : "";
 }
 
@@ -193,7 +196,7 @@ void ConnectionPool::adopt(Peer& peer, Link& link) {
   // If the process at the former address is only hung, it must call again when it wakes, and so learn of this one.
   for (auto next = links_.begin(); next != links_.end();) {
     Link& other = *(next++)->second;
-    if (other.peer == peer.id && other.identity && other.address != link.address) retire(other);
+    if (other.peer == peer.id && other.identity && differ(other.address, link.address)) retire(other);
   }
   // Once this server is welcome, it is the namesake that must go if it wakes.
   if (const auto self = peers_.find(server_id(greeting_.name())); self != peers_.end()) self->second.wanted_until = {};
