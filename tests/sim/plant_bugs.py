@@ -62,6 +62,12 @@ BUGS = {
         ("cluster/state/disputes.cpp", "std::pair(news.history_epoch(), commit.epoch()) > std::pair(history_epoch.value, known->epoch())",
          "commit.epoch() > known->epoch()"),
     ],
+    "forced-removal-waits": [
+        ("cluster/leader/leader_worker_set.cpp", "is_recomputing && !departure.force)", "is_recomputing)"),
+    ],
+    "removals-crowd-out-commands": [
+        ("cluster/leader/leader_commands.cpp", "return is_departure(entry.second.command()) == is_departure(command);", "return true;"),
+    ],
     "removed-leader-gets-slices": [("cluster/member.cpp", "if (lost.leaves)", "if (false)")],
     "trust-disks-undone": [
         ("cluster/state/config_check.cpp", "    rules.check_trust(next);", ""),
@@ -202,6 +208,8 @@ FLAGS = {
     "missing-commits-without-an-alert": "--staged trusted-empty-disk",
     "promise-at-the-ceiling-outbid": "--staged promise-at-the-ceiling",
     "disputes-by-the-commits-epoch": "--staged two-digests",
+    "forced-removal-waits": "--staged forced-removal",
+    "removals-crowd-out-commands": "--staged repeated-removal",
     "removed-leader-gets-slices": "--staged removed-leader",
     "fork-goes-on": "--staged restored-membership",
     "pin-confirmed-before-its-copies": "--staged pin-with-one-copy",
