@@ -10,11 +10,16 @@ Admission::Ticket Room::admit_small(const Asker& asker) {
   return small_.admit(asker.user, 1 / kMaxSmallQueries, *asker.cancellation);
 }
 
-Admission::Ticket Room::admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells) {
+Admission::Ticket Room::admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells,
+                                   uint64_t particles) {
   constexpr double kBytesPerCell = 3 * sizeof(double);  // Its sum, its value, and that again in the body.
+  constexpr double kBytesPerParticle = 500;             // As it arrives, as it is worked on, and as JSON.
+  constexpr double kBytesPerId = 200;  // Each server that is asked gets a copy of the list, and makes a table of it.
+  const double bytes = static_cast<double>(cells) * kBytesPerCell + selection.ids_size() * kBytesPerId +
+                       static_cast<double>(std::min(particles, reader.commit().tally().count())) * kBytesPerParticle;
   if (cells > 0) reader.asker().reserve_answer(cells * sizeof(double));
   const double cost = std::max({1 / kMaxSmallQueries, reader.estimate_seconds(selection) / kMaxWideSeconds,
-                                static_cast<double>(cells) * kBytesPerCell / static_cast<double>(memory_bytes_)});
+                                bytes / static_cast<double>(memory_bytes_)});
   reader.set_urgency(pb::QueryTask::WIDE);
   return wide_.admit(reader.asker().user, cost, *reader.asker().cancellation);
 }

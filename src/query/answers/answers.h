@@ -40,8 +40,9 @@ class Room {
   //
   // A small query finds particles by their place or ID, and keeps them in memory.
   Admission::Ticket admit_small(const Asker& asker);
-  // A wide one scans all that it selects, into so many cells.
-  Admission::Ticket admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells = 0);
+  // A wide one scans all that it selects, into so many cells, and may bring so many particles into memory.
+  Admission::Ticket admit_wide(StepReader& reader, const pb::Selection& selection, uint64_t cells = 0,
+                               uint64_t particles = 0);
   // A bulk one passes through the scratch folder, or takes long. Signed requests have places of their own.
   Admission::Ticket admit_bulk(StepReader& reader, uint64_t memory_bytes = 0);
 

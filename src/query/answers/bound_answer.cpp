@@ -70,7 +70,7 @@ Answerer ask_bound(Parameters& parameters) {
   // was not measured. See journal/bound-mass-and-nuclei.md.
   const bool lists_members = parameters.choice("members", {"false", "true"}) == "true";
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    const Admission::Ticket ticket = room.admit_wide(reader, selection);
+    const Admission::Ticket ticket = room.admit_wide(reader, selection, 0, count);
     WeightedSample sample = draw_weighted_sample(reader, selection, count);
     const double selected_mass = sample.selected_mass;
     Unbinding unbinding = unbind(reader, sample.particles);

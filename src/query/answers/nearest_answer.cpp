@@ -69,7 +69,7 @@ Answerer ask_nearest(Parameters& parameters) {
     throw HttpError(400, "nearest takes no sphere; to limit the distance, use cut=r::LIMIT");
 
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    const Admission::Ticket ticket = room.admit_wide(reader, selection);
+    const Admission::Ticket ticket = room.admit_wide(reader, selection, 0, count + kMaxSurplus);
     const Grid& grid = reader.physics().grid;
     const Particles candidates = fetch_candidates(reader, selection, point, count);
     Particles nearest;
