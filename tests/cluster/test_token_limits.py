@@ -11,6 +11,7 @@ import pytest
 from floods import Flood, Flooding, id_list, peak_memory_bytes
 from support.consortium import HTTP_PORT, Consortium
 from support.program import TIMEOUT_S, wait_until
+from support.stored_steps import pool_of, wait_for_step
 
 IC = "plummer:n=2000,seed=3"
 MEMORY_BYTES = 1 << 30
@@ -184,3 +185,17 @@ def test_a_histogram_with_many_moments_stays_within_the_servers_memory(labs):
             "&mean=vz,vr,vphi,r,z,lz&format=npz")
     assert labs.request("a", path).status == 200
     assert max(map(peak_memory_bytes, labs.servers.values())) - before < 14 * 14e6  # Each of the 24 slices gives 14 MB.
+
+
+@pytest.mark.parametrize("flood", [Flood("/v1/steps/2/nearest?count=100000&centre=0,0,0.{n}", 16),
+                                   Flood("/v1/steps/2/sums?sphere=0,0,0,1000.{n}", 16, id_list(100_000))],
+                         ids=["nearest", "ids"])
+def test_wide_queries_that_hold_many_particles_stay_within_a_small_servers_memory(tmp_path, flood):
+    with pool_of(tmp_path, "abc", "--memory", "300MB") as small:
+        small.operate("submit", "--ic", "plummer:n=3e5,seed=3", "--steps", 2)
+        wait_for_step(small, 2)
+        tokens = [small.operate("token", f"flooder-{number}").stdout.strip() for number in range(3)]
+        with contextlib.ExitStack() as stack:
+            floods = [stack.enter_context(Flooding(flood, small.host("a"), token)) for token in tokens]
+            wait_until(lambda: sum(each.statuses[200] for each in floods) >= 40, "40 answers")
+        assert max(map(peak_memory_bytes, small.servers.values())) <= 300e6
