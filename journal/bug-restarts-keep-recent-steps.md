@@ -8,6 +8,8 @@
 
 **The fix.** A server that knows nothing of a run yet takes the ages from the intervals in its commits. They leave out the time between epochs, and four steps are allowed for those that may have been under way, so no step is taken for older than it is. Each run has a count of its own.
 
-**The tests.** The two tests of `RetentionWindow`.
+The simulator then found that a resumed run let steps go which servers had promised while it was suspended. Only the new beginning of the count had protected those. They now stay until their hold expires.
+
+**The tests.** The two tests of `RetentionWindow`, and `RetentionPolicyTest.RecentStepsThatWerePromisedWhileTheRunWasSuspendedStayWhenItResumes`.
 
 **What it cost.** Nothing.

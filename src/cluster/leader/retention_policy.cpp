@@ -98,7 +98,10 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   window.set_first(std::max(window.first(), std::min(first, newest).value));
   // The promised steps go one by one, as they would have. The pool's clock alone is not enough: it stops in an outage.
   for (Hold* promised : holds_of(retention, run.id(), Hold::RECENT)) {
-    if (!is_active || !promised->has_expires_ms()) continue;
+    if (!promised->has_expires_ms()) continue;
+    // While a run is suspended, servers promise these steps until the hold expires. That binds after it resumes, too.
+    if (!is_active) promised->clear_notice_ms();
+    if (promised->notice_ms() == 0) continue;
     promised->set_first(std::max(promised->first(), std::min(inputs.oldest_owed, newest).value));
     if (promised->first() > promised->last()) promised->set_expires_ms(0);
   }

@@ -178,6 +178,18 @@ TEST_F(RetentionPolicyTest, RecentStepsThatDoNotFitAreOwedForTheirTime) {
   EXPECT_EQ(config.retention().owed_size(), 0);
 }
 
+TEST_F(RetentionPolicyTest, RecentStepsThatWerePromisedWhileTheRunWasSuspendedStayWhenItResumes) {
+  start(0, 0);
+  commit_up_to(100);
+  config.mutable_runs(0)->set_suspended_at(101);
+  review_holds(*config.mutable_retention(), inputs());
+  config.mutable_runs(0)->clear_suspended_at();
+  commit_up_to(140);
+  EXPECT_TRUE(is_held(config, kRun, {60}));
+  commit_up_to(150);
+  EXPECT_FALSE(is_held(config, kRun, {60}));
+}
+
 TEST_F(RetentionPolicyTest, TheStepThatACutOffServerShowsIsOwedForAsLongAsItMayBeAskedFor) {
   start(0, 0);
   commit_up_to(100);
