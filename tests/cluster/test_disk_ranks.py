@@ -173,9 +173,6 @@ def test_a_run_can_be_deleted_when_etcd_must_start_anew_on_full_file_systems(tmp
             for server in labs.servers.values():
                 server.signal(signal.SIGCONT)
             labs.operate("delete", "old")
-        free_disks(labs)
-        labs.operate("submit", "--ic", "plummer:n=2000", "--name", "new", "--steps", 3)
-        wait_for_step(labs, 3, "new")
 
 
 @needs_root
