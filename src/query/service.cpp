@@ -67,8 +67,18 @@ struct QueryService::Parts {
   HttpResponse answer_once(const PoolAccess& access, const Answerer& answerer, Scope scope,
                            const HttpRequest& request) {
     StepReader reader(access, access.run, request.captures.at("step"), asker_of(request));
+    const auto compute = [&] {
+      try {
+        return answerer(reader, room);
+      } catch (const HttpError& error) {
+        // With a map from before the step was lost, it is the scan that fails (see StepReader::map).
+        const bool has_losses = watch.view()->config->retention().losses().has_since_ms();
+        if (error.status == 503 && has_losses) commands.pin_in_background(reader.key(), reader.asker().user);
+        throw;
+      }
+    };
     HttpResponse response = answers.get(key_of(reader, request), request.body.empty() ? scope : Scope::server,
-                                        *request.cancellation, [&] { return answerer(reader, room); });
+                                        *request.cancellation, compute);
     reader.keep_askable();
     response.headers[kStepHeader] = std::to_string(reader.step().value);
     return response;

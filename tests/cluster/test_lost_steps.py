@@ -215,3 +215,18 @@ def test_snapshots_whose_steps_are_no_longer_kept_are_recomputed(start_pool):
     runs = Runs(start_pool("--steps", 1, "--stay"))
     wait_until(lambda: not runs.get("a", "snapshots")["pending"], "the last snapshot")
     assert {4, 5, 6} <= {int(file["name"][9:15]) for file in runs.get("a", "snapshots")["files"]}
+
+
+def test_the_leader_learns_that_a_lost_step_is_wanted_even_from_a_server_that_has_read_it_before(start_pool):
+    runs = finish_two_runs(start_pool, "--ic", IC, "--steps", 30, "--keep-every", 10, "--balance", "fixed", *POOL)
+    pool, holders = runs.pool, holders_of_a_slice(runs.pool, 20)
+    asked = next(server for server in pool.servers if server not in holders)
+    wait_until(lambda: pool.request("/v1/runs/a/steps/20/sums", asked).status == 200, "a first answer")
+    kill_at_once(holders)
+    wait_for_alert(pool, " run a")
+
+    def has_been_told():
+        pool.request("/v1/runs/a/steps/20/particles?format=npy", asked)
+        return any("pin { step: 20 " in log.read_text() for log in pool.dir.parent.rglob("*.log"))
+
+    wait_until(has_been_told, "a pin to reach the leader", 60)
