@@ -54,7 +54,7 @@ def make(name, arguments):
 def table_of_workloads(arguments):
     print_heading("Input")
     missed = {}
-    for name in arguments.names or CATALOGUE:
+    for name in arguments.names or [name for name in CATALOGUE if name != "outliers"]:  # That input is refused.
         report, seconds = measure(make(name, arguments), arguments)
         print_row(name.replace("_", " "), report, seconds)
         if misses := direct.misses(report):

@@ -70,8 +70,13 @@ crowded machine because a disk was found slow. The test is about full disks, so 
 
 An independent review found the changes to the two unit tests and to the test of leaving the grid justified. It found that `test_awkward_input[outliers]`
 **is weaker than it was, and that its old assertion was right.** That assertion passed only because `--forces` hid the rounding, and the promise is really broken
-for this input. So the old assertion is back, unchanged but for allowing a refusal, in `tests/known_issues/test_far_outliers.py`, and
-[the bug is open](bug-far-outliers-get-no-kick.md). The weaker test stays, as it checks everything but that rounding.
+for this input. So the old assertion is back, unchanged but for allowing a refusal, in a test that was expected to fail until
+[the bug was fixed](bug-far-outliers-get-no-kick.md). The weaker test stays, as it checks everything but that rounding.
+
+Version 6 now refuses the workload `outliers` as a new input, and `test_far_outliers_are_refused_in_a_new_input_and_go_on_in_a_run` requires that.
+So the workload names version 5, which accepts it. No assertion or limit changed. `test_awkward_input[outliers]` still checks the forces of version 6, which
+it reaches through an export. Its three steps forward and back, `test_a_step_applies_the_true_kick[outliers]`, `test_export_and_restart[outliers]` and the test of
+the warning now run under version 5. This change awaits an independent review.
 
 ## A server that failed an audit
 

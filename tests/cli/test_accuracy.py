@@ -55,6 +55,8 @@ def test_the_hardest_steps_of_a_collapse_have_a_margin_of_a_tenth(evolve):
 def test_awkward_input(name, rng, evolve):
     workload = workloads.AWKWARD[name](rng, 20_000)
     start = evolve(workload, 0, "--forces")
+    if workload.version:  # The newest version takes such particles only from a run that is under way.
+        start = evolve(start.path, 0, "--physics-version", 6, "--new-grid", "--forces")
     assert_accurate(start, workload, mend=with_true_kicks_below_the_grid if name == "outliers" else None)
 
     given = workload.snapshot

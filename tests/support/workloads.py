@@ -15,13 +15,15 @@ class Workload:
     G: float = 43007.1
     kernel: str = "spline"
     cancels: bool = False  # Whether symmetry makes some of the true forces nearly vanish.
+    version: int = None  # Of the physics, for an input that the newest refuses.
 
     def softenings(self):
         return np.full(TYPES, self.softening, float)
 
     def flags(self):
         lengths = ",".join(map(repr, self.softenings().tolist()))
-        return ["--softening", lengths, "--dt", repr(self.dt), "--G", repr(self.G), "--kernel", self.kernel]
+        version = ["--physics-version", str(self.version)] if self.version else []
+        return ["--softening", lengths, "--dt", repr(self.dt), "--G", repr(self.G), "--kernel", self.kernel, *version]
 
 
 def on_spheres(rng, radii):
@@ -129,9 +131,10 @@ def thin_shell(rng, n):
 
 @awkward
 def outliers(rng, n):
-    """A fiftieth of the particles, at every distance out to 1e14 softening lengths."""
+    """A fiftieth of the particles, at every distance out to 1e14 softening lengths. No grid holds their kicks."""
     far = n // 50
-    return Workload(blob(rng, n - far) + Snapshot.of(on_spheres(rng, np.geomspace(1e3, 5e12, far)), 0, 100 / n, 2))
+    return Workload(blob(rng, n - far) + Snapshot.of(on_spheres(rng, np.geomspace(1e3, 5e12, far)), 0, 100 / n, 2),
+                    version=5)
 
 
 @awkward
