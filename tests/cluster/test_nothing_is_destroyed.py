@@ -112,6 +112,16 @@ def test_an_incomplete_copy_never_changes_the_original(linked, stopped, tmp_path
     assert contents(stopped) == before
 
 
+@pytest.mark.parametrize("links", ["--link", "--symbolic-link"])
+def test_a_copy_made_of_links_never_changes_the_original(links, stopped, tmp_path):
+    subprocess.run(["cp", "--archive", links, stopped, tmp_path / "copy"], check=True)
+    before = contents(stopped)
+    run(tmp_path / "copy", "--steps", 40)
+    assert contents(stopped) == before
+    assert len((tmp_path / "copy/steps.jsonl").read_text().splitlines()) == 41
+    run(stopped, "--steps", 31)
+
+
 def little_room():
     signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
     resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))

@@ -226,6 +226,7 @@ MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server
   // A server that was started by hand may have outlived its run.
   std::vector<Descriptor> locks;
   std::ranges::transform(folder.server_dirs(), std::back_inserter(locks), lock_folder);
+  folder.unshare_files();
   // A folder with any other name, such as a backup, was not made by `run`.
   std::vector<fs::path> surplus = entries_named(folder.server_dir(""), "server-[0-9]+");
   for (const pb::Server& member : members) std::erase(surplus, folder.server_dir(member.name()));

@@ -7,11 +7,27 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "app/server.h"
+#include "env/own_files.h"
+#include "formats/destination.h"
 #include "platform/files.h"
 
 namespace driftwell {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+void unshare(const fs::path& file) {
+  if (!fs::is_regular_file(file) || !(fs::is_symlink(file) || fs::hard_link_count(file) > 1)) return;
+  Draft draft(file.parent_path() / ("own-" + file.filename().string()));  // Its own name may be a link.
+  fs::copy_file(file, draft.path());
+  draft.sync();
+  fs::rename(draft.path(), file);
+  draft.sync_folder();
+}
+
+}  // namespace
 
 RunFolder::RunFolder(const Path& root) {
   std::error_code error;
@@ -82,6 +98,15 @@ void RunFolder::require_own_servers() const {
       continue;
     throw InputError("{} leads to a server's folder of {}, which resuming would change: copy that folder, not the link",
                      server_dir(server.name).string(), original.string());
+  }
+}
+
+void RunFolder::unshare_files() const {
+  std::ranges::for_each(entries_named(root_, R"(steps(-[0-9a-f]+)?\.jsonl)"), unshare);
+  std::ranges::for_each(entries_named(logs(), R"(server-[0-9]+\.log)"), unshare);
+  for (const Path& dir : entries_named(servers(), "server-[0-9]+")) {
+    std::ranges::for_each(entries_named(digests_folder(dir), "run-[0-9a-f]+"), unshare);
+    unshare(pid_file(dir));
   }
 }
 

@@ -51,6 +51,9 @@ class RunFolder {
   std::vector<Path> server_dirs() const;
   // Throws InputError if this is a copy of another run's folder, and shares servers' folders with it through links.
   void require_own_servers() const;
+  // `cp -al` and `cp -as` make folders that share their files. This gives the folder its own copy of each shared file
+  // that a run changes in place, so that the other folder stays as it is.
+  void unshare_files() const;
   // Empty if there is no readable list.
   std::vector<LocalServer> read_servers() const;
   void write_servers(const std::vector<LocalServer>& servers) const;
