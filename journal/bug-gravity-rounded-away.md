@@ -20,9 +20,8 @@ out the rounding to the grid, and nothing watched it.
   `--new-grid` then goes on from a snapshot or a branch with a new grid.
 - `--forces` reports the kick that is applied.
 
-No 64-bit grid can hold the kick of an outlier at 1e14 softening lengths beside the speeds of the rest. Such an input
-still runs. `--forces` now shows that its kick is zero, and the warning comes if over 0.1% of the particles are that far out.
-That case [is still open](bug-far-outliers-get-no-kick.md).
+No 64-bit grid can hold the kick of an outlier at 1e14 softening lengths beside the speeds of the rest. `--forces` now
+shows that its kick is zero. An input with over 0.1% of its particles that far out [is refused](bug-far-outliers-get-no-kick.md).
 
 **Test.** `tests/cli/test_applied_forces.py`, and `test_a_pool_tells_of_an_outgrown_grid_and_a_branch_gets_a_new_one` in
 `tests/cluster/test_true_successes.py`.

@@ -110,7 +110,8 @@ PhysicsChoices choices_of(const Physics& physics, bool new_grid = false) {
           .version = physics.version,
           .external = physics.external,
           .gas_as_collisionless = true,
-          .new_grid = new_grid};
+          .new_grid = new_grid,
+          .recorded_grid = physics.grid};
 }
 
 Particles load(const InitialConditions& initial) {
@@ -164,6 +165,9 @@ State start_from_model(const Stretch& first) {
 }
 
 State start_from_file(const Record& record, const std::string& file) {
+  // The record may not list the run's first step. The digests of later steps then tell whether this is the true input.
+  const Stretch& first = record.stretches.front();
+  std::optional<State> unlisted_input;
   std::optional<InputError> refusal;
   bool was_read = false;
   // An export is restored exactly when it is opened with the physics of its own stretch. But the run may also have
@@ -179,11 +183,16 @@ State start_from_file(const Record& record, const std::string& file) {
         if (const auto found = find_state(record, index, tally(particles).state.hex(), initial.start_time)) {
           return {found->step, found->stretch, std::move(particles)};
         }
+        if (index == 0 && !unlisted_input && first.first_step < record.digests.begin()->first &&
+            first.is_time_of(first.first_step, initial.start_time)) {
+          unlisted_input = State{first.first_step, 0, std::move(particles)};
+        }
       } catch (const InputError& error) {
         if (!refusal) refusal = error;  // It may suit the physics of another stretch.
       }
     }
   }
+  if (unlisted_input) return std::move(*unlisted_input);
   if (!was_read) throw InputError(*refusal);
   throw InputError("{} is none of the steps that the record lists; a record made with --every 1 lists them all", file);
 }

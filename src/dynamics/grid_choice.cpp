@@ -197,7 +197,7 @@ double choose_velocity_unit(const InputExtent& extent, const Scales& scales, con
     return std::min(speed / kVelocityRoom, kick_to_resolve * fineness / kUnitsInWeakestKick);
   };
   const bool each_counts = extent.count <= kFewBodies && !extent.sample.empty();
-  const double promised_kick = each_counts ? kicks.front() : kicks[kicks.size() / 2];
+  const double promised_kick = each_counts ? kicks.front() : std::min(kicks[kicks.size() / 2], extent.weak_kick);
   const double radius = std::max(scales.size, scales.finest_softening);
   const double ordinary_fall =
       std::sqrt(2 * gm / radius) + scales.pull(gm, radius) * scales.step + external_fall_speed(physics, radius);

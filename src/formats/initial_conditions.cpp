@@ -13,6 +13,7 @@
 #include "formats/exported_part.h"
 #include "formats/snapshot_reader.h"
 #include "formats/survey.h"
+#include "formats/weak_kicks.h"
 #include "world/chunks.h"
 
 namespace driftwell {
@@ -24,6 +25,7 @@ constexpr double kCoarsestAccuracy = 0.1;
 constexpr double kGridKeptWithinFactor = 16;
 // Older versions keep the grids that they had, so that their runs can be repeated and verified.
 constexpr uint32_t kFirstVersionThatResolvesHeaps = 6;
+constexpr uint32_t kFirstVersionThatResolvesWeakKicks = 6;
 
 using TypeSet = std::array<bool, kTypes>;
 
@@ -283,9 +285,17 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
   settle_units(choices, initial);
 
   Inspection found = inspect(reader, ic);
-  const InputExtent extent = found.survey.extent();
+  InputExtent extent = found.survey.extent();
   const bool restore = found.unedited_export && keep_grid(*exported, choices, initial.physics);
   if (!restore) initial.physics.grid = choose_grid_for_file(reader, extent, initial.physics);
+  // A run that has thrown particles far out must be able to go on. Its steps warn of the kicks that they lose.
+  if (!found.unedited_export && initial.physics.version >= kFirstVersionThatResolvesWeakKicks &&
+      initial.physics.grid != choices.recorded_grid) {
+    if (const auto kick = unresolved_weak_kick(reader, found.survey.specimens(), extent, initial.physics)) {
+      extent.weak_kick = *kick;
+      initial.physics.grid = choose_grid_for_file(reader, extent, initial.physics);
+    }
+  }
   const Grid grid = initial.physics.grid;
   if (smallest_softening(initial.physics) < grid.position_unit) {
     initial.notes.push_back(

@@ -30,6 +30,9 @@ struct PhysicsChoices {
   std::optional<double> unit_velocity_cm_s;
   bool gas_as_collisionless = false;
   bool new_grid = false;  // Choose the grid again, even where an export's own would be kept.
+  // The grid that a run is known to have had. The first program with physics version 6 did not look for weak kicks, so
+  // a file that gets this grid without that check keeps it.
+  std::optional<Grid> recorded_grid;
 
   bool operator==(const PhysicsChoices&) const = default;
 };

@@ -129,6 +129,43 @@ def test_far_outliers_draw_the_warning_only_if_they_are_over_a_thousandth(rng, e
     assert WARNING not in evolve(workload, 1).stderr
 
 
+def attempt(workload, driftwell, folder):
+    ic = write_hdf5(folder / "in.hdf5", workload.snapshot)
+    return driftwell("evolve", "--ic", ic, *dataclasses.replace(workload, version=None).flags(), "--steps", 0, "--out",
+                     "/dev/null", check=False)
+
+
+@pytest.mark.parametrize("count, far, status", [(20_000, 400, 2), (100_000, 200, 2), (5000, 10, 2), (500, 1, 2), (5000, 4, 0)])
+def test_an_input_is_refused_if_over_a_thousandth_would_get_no_kick(count, far, status, rng, driftwell, tmp_path):
+    outliers = Snapshot.of(on_spheres(rng, np.geomspace(1e11, 5e12, far)), 0, 100 / count, 2)
+    done = attempt(Workload(workloads.blob(rng, count - far) + outliers), driftwell, tmp_path)
+    assert done.returncode == status and ("resolve kicks" in done.stderr) == (status == 2)
+
+
+def test_far_outliers_are_refused_in_a_new_input_and_go_on_in_a_run(rng, evolve, driftwell, tmp_path):
+    workload = workloads.outliers(rng, 20_000)
+    assert attempt(workload, driftwell, tmp_path).returncode == 2
+    moved_on = evolve(evolve(workload, 0).path, 1, "--physics-version", 6, "--new-grid", "--forces")
+    assert WARNING in moved_on.stderr and meets(direct.errors(moved_on.snapshot(), workload, range(0, 19_600, 20))[0])
+
+
+def test_a_small_far_clump_is_not_taken_for_outliers(rng, evolve):
+    for before in range(1000, 20_000, 4000):  # Its IDs decide whether it has a part in the first, rough estimate.
+        clump, rest = workloads.blob(rng, 30, 0.15, centre=[4e12, 0, 0]), workloads.blob(rng, 20_000)
+        assert WARNING not in evolve(Workload(rest[:before] + clump + rest[before:]), 1).stderr
+
+
+def test_a_few_comets_among_many_bodies_get_a_grid_that_resolves_their_kicks(rng, evolve, applied_errors):
+    radii = np.r_[rng.uniform(1, 30, 190), np.full(10, 1e4)]
+    bodies = Snapshot.of([[0, 0, 0]], 0, 1) + Snapshot.of(on_spheres(rng, radii), 0, 1e-4)
+    assert applied_errors(evolve(Workload(bodies, 1e-12, 1e-3, 4 * np.pi**2), 0).path).max() < 1e-3
+
+
+def test_a_star_may_lose_its_recoil_from_dust(rng, driftwell, tmp_path):
+    bodies = Snapshot.of([[0, 0, 0]], 0, 1) + Snapshot.of(on_spheres(rng, rng.uniform(1, 3, 200)), 0, 1e-24)
+    assert attempt(Workload(bodies, 1e-4, 1e-3, 4 * np.pi**2), driftwell, tmp_path).returncode == 0
+
+
 def test_pulls_that_cancel(rng, evolve):
     """A zoom region within a thousand times its mass of heavy particles, and a thick shell."""
     fine, coarse = (on_spheres(rng, 10 * np.cbrt(volumes)) for volumes in (rng.random(200_000), rng.uniform(1, 1000, 50_000)))

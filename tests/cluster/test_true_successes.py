@@ -2,12 +2,13 @@
 
 import json
 
+import h5py
 import numpy as np
 
 from support.program import driftwell, evolve_digests
 from support.runs import Runs
 from support.snapshots import Snapshot, write_hdf5
-from support.workloads import Workload, blob, on_spheres
+from support.workloads import Workload, blob, on_spheres, outliers
 
 
 def verify(record, *flags):
@@ -28,6 +29,27 @@ def test_the_same_integers_on_another_grid_are_another_input(tmp_path):
     assert verify(record, "--ic", satellite(40)).returncode == 0
     assert verify(record, "--ic", satellite(48)).returncode == 2
     assert verify(record, "--ic", satellite(40, time=3.0)).returncode == 2
+
+
+def test_a_record_that_begins_later_is_verified_from_the_input(tmp_path):
+    ic, other = (write_hdf5(tmp_path / f"{name}.hdf5", blob(np.random.default_rng(1), 300)) for name in ("ic", "other"))
+    with h5py.File(other, "r+") as file:
+        file["PartType1/Velocities"][7, 0] += 1e-3
+    driftwell("run", "--ic", ic, "--dir", tmp_path / "run", "--threads", 1, *Workload(None).flags(), "--steps", 5)
+    record = tmp_path / "record.json"
+    driftwell("record", "--from", tmp_path / "run", "--first", 3, "--out", record)
+    assert "from step 0 to step 5: all 3 digests" in verify(record, "--ic", ic).stdout
+    assert "step 3 differs" in verify(record, "--ic", other).stderr
+
+
+def test_an_input_that_is_now_refused_for_its_outliers_still_verifies_its_run(tmp_path):
+    workload, ic, record = outliers(np.random.default_rng(1), 300), tmp_path / "ic.hdf5", tmp_path / "record.json"
+    driftwell("evolve", "--ic", write_hdf5(tmp_path / "raw.hdf5", workload.snapshot), *workload.flags(), "--steps", 0, "--out", ic)
+    driftwell("run", "--ic", ic, "--physics-version", 6, "--new-grid", "--dir", tmp_path / "run", "--threads", 1, "--steps", 2)
+    driftwell("record", "--from", tmp_path / "run", "--out", record)
+    with h5py.File(ic, "r+") as file:
+        del file["Driftwell"]  # It is now a plain input, such as the first program with version 6 accepted.
+    assert verify(record, "--ic", ic).returncode == 0
 
 
 def test_an_edited_record_is_not_verified(tmp_path):

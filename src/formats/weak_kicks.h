@@ -1,0 +1,17 @@
+// Finds out whether a grid is too coarse for the weakest kicks of an input file, such as those of far outliers.
+#pragma once
+
+#include <optional>
+
+#include "formats/snapshot_reader.h"
+#include "formats/survey.h"
+
+namespace driftwell {
+
+// The accuracy bounds the 99th and the 99.9th percentile of the force errors as well as their median. If rounding to
+// the grid of `physics` would break either bound, this is the kick that a grid must resolve to the accuracy to keep
+// both. The file is read again only if a rough estimate leaves a doubt.
+std::optional<double> unresolved_weak_kick(const SnapshotReader& reader, std::vector<Survey::Specimen> specimens,
+                                           const InputExtent& extent, const Physics& physics);
+
+}  // namespace driftwell
