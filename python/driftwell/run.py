@@ -53,9 +53,7 @@ def _stem_of(file):
 
 def _open(servers, name):
     run = Run(RunRoutes(servers, name))
-    status = run.status()
-    if status.get("run") and status.get("leader"):  # Without a leader, the first query settles which run is meant.
-        run._catch_up()
+    run.status()
     return run
 
 
@@ -88,16 +86,12 @@ class Run(Step):
         """Waits until that step is committed, by default the run's last, and returns its Step. It waits through pauses
         and other runs' turns, and raises a DriftwellError if the run ends sooner."""
         with self._servers.pool.progress_bar(desc=self.name, unit="step") as bar:
-            is_current = False
             while True:
                 status = self.status()
+                run = status["run"]
+                if run is None or run["stage"] in ENDED or (step is None and run["last_step"] is None):
+                    status = self._get("status", current=1)  # The operator may have resumed it since.
                 run, newest = status["run"], status["step"]
-                has_ended = run is None or run["stage"] in ENDED or (step is None and run["last_step"] is None)
-                if has_ended and not is_current:  # The operator may have resumed it since.
-                    self._catch_up()
-                    is_current = True
-                    continue
-                is_current = False
                 if run is None:
                     raise NotFound("the pool has no run yet")
                 goal = run["last_step"] if step is None else step
@@ -123,7 +117,8 @@ class Run(Step):
 
     def status(self):
         """The newest step, the run's settings, whom it waits for, and every server, as a dict."""
-        status = self._get("status")
+        # A server that is behind may give what it last knew, and that must not settle which run is meant.
+        status = self._get("status", current=1 if self.id is None else None)
         self._servers.pool.learn(server["url"] for server in status["servers"])
         return status
 
@@ -134,6 +129,8 @@ class Run(Step):
     def history(self, first=1, points=5000):
         """`step`, `time`, `kinetic_energy`, `potential_energy`, `energy`, `momentum`, `angular_momentum`, and the
         `interval` that each step took, for at most `points` steps from `first` on. A first step has no energies."""
+        if self.id is None:
+            self.status()
         page = self._get("history", **{"from": max(first, 1)}, points=points)
         if page["run"] is None:
             raise NotFound("the pool has no run yet")
@@ -189,10 +186,6 @@ class Run(Step):
         for path in paths:
             path.unlink()
         return self._download_step(new, folder)
-
-    def _catch_up(self):
-        """A server answers this only when it knows all that the pool has committed."""
-        self._get("steps")
 
     def _get(self, path, **parameters):
         file = io.BytesIO()

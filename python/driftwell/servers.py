@@ -24,7 +24,6 @@ FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
 SERVERS_BEFORE_A_PAUSE = 3
 PIECE_BYTES = 1 << 20
 PROGRESS_AFTER_S = 2
-MAY_BE_STALE = "status", "history"  # A server that is behind gives what it last knew.
 REVOKED = "its certificate has been revoked"
 
 
@@ -252,8 +251,7 @@ class Servers:
 
 
 class RunRoutes:
-    """The routes about one run. From the first answer that is not stale they use its ID, so that they never turn to
-    another run."""
+    """The routes about one run. From the first answer on they use its ID, so that they never turn to another run."""
 
     def __init__(self, servers, run=None):
         """`run` is a name or an ID, or None for the default run."""
@@ -268,7 +266,7 @@ class RunRoutes:
         run = self.id or self.name
         path = f"/v1/runs/{quote(run, safe='')}/{route}" if run else f"/v1/{route}"
         headers = self.pool.fetch(file, path, *request, **options)
-        if self.id is None and "Driftwell-Run-Id" in headers and route not in MAY_BE_STALE:
+        if self.id is None and "Driftwell-Run-Id" in headers:
             self.name, self.id = headers["Driftwell-Run"], headers["Driftwell-Run-Id"]
         return headers
 

@@ -23,6 +23,8 @@ void ask(const HttpClient& client, const std::function<void(const HttpClient&)>&
 bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
                        const std::function<void(const HttpClient&)>& live) {
   for (const LocalServer& server : folder.read_servers()) {
+    std::error_code missing;  // A copy that is still starting lists the original's servers.
+    if (!std::filesystem::equivalent(server.dir.parent_path().parent_path(), folder.root(), missing)) continue;
     try {
       const HttpClient client(signing_config(server.url, key));
       expect_success(client.with_timeout(kProbeTimeout).get("/v1/status"));

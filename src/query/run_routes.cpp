@@ -15,7 +15,11 @@ constexpr std::string_view kRunPrefix = "/runs/{run}";
 void require_fresh_view(const PoolAccess& pool, Freshness freshness, const HttpRequest& request) {
   pool.watch.trusted_view();
   const auto step = request.captures.find("step");
-  if (freshness == Freshness::current || (step != request.captures.end() && step->second == "newest")) {
+  const auto current = request.parameters.find("current");
+  const bool asks_for_current =
+      freshness == Freshness::last_known && current != request.parameters.end() && current->second == "1";
+  if (freshness == Freshness::current || asks_for_current ||
+      (step != request.captures.end() && step->second == "newest")) {
     pool.commands.require_current();
   } else if (freshness == Freshness::following) {
     pool.commands.require_following();

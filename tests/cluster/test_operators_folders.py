@@ -1,6 +1,8 @@
 """Commands that are given a folder act on the pool that the operator means, and leave the folder fit for use."""
 
+import fcntl
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -49,6 +51,10 @@ def test_a_command_for_a_copy_leaves_the_original_alone(start_pool, tmp_path):
     for server in pool.servers:
         server.signal(signal.SIGCONT)
     assert driftwell("delete", "old", "--pool", tmp_path / "copy", check=False).returncode == 2
+    lock = os.open(tmp_path / "copy", os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)  # As `driftwell run` does, long before it gives the copy addresses of its own.
+    assert driftwell("delete", "old", "--pool", tmp_path / "copy", check=False).returncode == 2
+    os.close(lock)
     assert "old" in runs.listed()
 
 

@@ -74,9 +74,13 @@ def test_a_damaged_file_is_not_served_and_is_written_again(receipts, start_pool,
         for path, damaged in (flipped, rotten), (cut, half):
             answer = runs.pool.request(f"/v1/snapshots/{path.name}", server)
             assert answer.status == 503 or answer.body != damaged
-    wait_until(lambda: whole_steps(runs.get("a", "snapshots")) == {0, 2, 4}, "the snapshots to be written again")
-    for file in runs.get("a", "snapshots")["files"]:
-        wait_until(lambda file=file: ask(file["url"], runs.pool.token, None, 60).status == 200, file["name"])
+
+    def are_whole_and_served():
+        listing = runs.get("a", "snapshots")
+        answers = (ask(file["url"], runs.pool.token, None, 60) for file in listing["files"])
+        return whole_steps(listing) == {0, 2, 4} and all(answer.status == 200 for answer in answers)
+
+    wait_until(are_whole_and_served, "the snapshots to be written again")
     for step in 2, 4:
         files = flipped.parent.glob(f"snapshot_{step:06}.*.hdf5")
         assert digest_of_files(files, step, tmp_path / str(step)) == reference(IC, 4)[step]
@@ -145,3 +149,21 @@ def test_the_url_of_a_file_never_gives_that_of_another_writing(start_pool):
     start, layout, name = url.rsplit("/", 2)
     assert ask(url, runs.pool.token, None, 60).status == 200
     assert ask(f"{start}/{int(layout, 16) ^ 1:016x}/{name}", runs.pool.token, None, 60).status == 410
+
+
+def test_a_file_of_an_older_version_with_a_damaged_header_is_not_served(tmp_path):
+    driftwell("run", "--dir", tmp_path / "run", "--ic", IC, "--name", "a", "--steps", 0, "--snapshot-every", 2, "--threads", 1)
+    for receipt in tmp_path.glob("run/snapshots/*/.*.receipt"):
+        receipt.write_bytes(without_checksum(receipt.read_bytes()))
+    path = next(tmp_path.glob("run/snapshots/*/snapshot_000000.0.hdf5"))
+    with h5py.File(path, "r+") as file:
+        file["Header"].attrs.modify("Time", 1.0)
+    damaged = path.read_bytes()
+
+    def is_served_mended():
+        answer = pool.request(f"/v1/snapshots/{path.name}")
+        return answer.status == 200 and answer.body != damaged
+
+    with Pool(tmp_path / "run", "--steps", 0, "--stay") as pool:
+        Runs(pool)
+        wait_until(is_served_mended, "the snapshot to be written again")

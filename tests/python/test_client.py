@@ -33,7 +33,7 @@ def scripted(*answers, **options):
     asked = []
 
     def respond(target):
-        if target == "/v1/status":
+        if target.startswith("/v1/status"):
             return json_answer({"servers": []})
         asked.append(target)
         return answers[min(len(asked), len(answers)) - 1]
@@ -162,7 +162,7 @@ def test_a_snapshot_that_is_written_again_during_its_download_is_fetched_anew(tm
         return [{"name": name, "url": f"{url}/v1/snapshots/{layout}/{name}"} for name in names]
 
     def respond(target):
-        if target in ("/v1/status", "/v1/snapshots"):
+        if target.partition("?")[0] in ("/v1/status", "/v1/snapshots"):
             return json_answer({"servers": [], "files": files("new", 2), "incomplete_files": []})
         return refusal(410) if "old/snapshot_000005.3" in target else Answer(200, {}, target.split("/")[3].encode())
 
@@ -175,7 +175,7 @@ def test_a_stale_status_chooses_no_run_and_ends_no_wait():
     caught_up = []
 
     def respond(target):
-        if target.endswith("/steps"):
+        if target.endswith("/status?current=1"):
             caught_up.append(target)
         last_step = 9 if len(caught_up) > 1 else 5  # The run is given more steps after the script has connected.
         run = {"stage": "finished", "last_step": last_step}

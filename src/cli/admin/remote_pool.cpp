@@ -42,6 +42,16 @@ pb::OperatorKey read_operator_key(const std::filesystem::path& path) {
   }
 }
 
+// The list of servers is written last, so a copy that is still starting has the original's.
+bool has_live_servers(const RunFolder& run) {
+  const auto is_own = [&](const LocalServer& server) {
+    std::error_code missing;
+    return std::filesystem::equivalent(server.dir.parent_path().parent_path(), run.root(), missing);
+  };
+  return std::ranges::all_of(run.read_servers(), is_own) &&
+         (run.in_use() || std::ranges::any_of(run.server_dirs(), folder_is_locked));
+}
+
 // An order that was never given has the number 0. The signature is checked, so a server cannot make a number up.
 int64_t serial_of(const pb::Command::SignedRequest& order, const pb::OperatorKey& key) {
   if (order.authorization().empty()) return 0;
@@ -73,7 +83,7 @@ RemotePool::RemotePool(const std::string& pool) : urls_{pool} {
     const PoolFolder& folder = folder_.emplace(pool);
     // A copy of a run's folder has the original's addresses and key.
     const RunFolder run(pool);
-    if (!PoolFolder::was_founded(pool) && !run.in_use() && std::ranges::none_of(run.server_dirs(), folder_is_locked)) {
+    if (!PoolFolder::was_founded(pool) && !has_live_servers(run)) {
       throw InputError("nothing is running in {0}: start it with `driftwell run --dir {0} --stay`", pool);
     }
     urls_ = folder.urls();

@@ -49,9 +49,9 @@ pb::SnapshotReceipt contents_of(const fs::path& path) {
   const std::string number = path.stem().extension();
   pb::SnapshotReceipt contents;
   // Damage to what one header says of the whole snapshot sets its file apart from the others.
-  contents.set_layout(
-      checksum(fmt::format("{} {} {} {} {}", header.time, header.files, header.units->encode(), header.provenance->step,
-                           to_wire(header.provenance->physics).SerializeAsString())));
+  contents.set_layout(checksum(fmt::format("{} {} {} {} {} {} {}", total, header.provenance->digest.hex(), header.time,
+                                           header.files, header.units->encode(), header.provenance->step,
+                                           to_wire(header.provenance->physics).SerializeAsString())));
   contents.set_number(number.empty() ? 0 : std::strtoul(number.c_str() + 1, nullptr, 10));
   contents.set_files(header.files);
   *contents.mutable_tally() = to_wire(Tally{part.tally.count, part.tally.state});
@@ -61,7 +61,17 @@ pb::SnapshotReceipt contents_of(const fs::path& path) {
   return contents;
 }
 
-// All that can be told without reading the file.
+// An HDF5 file begins with a superblock that says where the file ends.
+bool is_cut_short(const fs::path& path, uint64_t bytes) {
+  constexpr size_t kVersionAt = 8;
+  std::array<char, 64> start{};
+  std::ifstream file(path, std::ios::binary);
+  if (!file.read(start.data(), start.size())) return bytes < start.size();
+  const size_t end_at = start[kVersionAt] == 0 ? 40 : start[kVersionAt] == 1 ? 44 : 28;
+  return bytes < ByteReader({start.data() + end_at, sizeof(uint64_t)}).get<uint64_t>();
+}
+
+// All that can be told without reading the file through.
 ListedFile outline_of(const fs::path& path, uint64_t bytes) {
   ListedFile file;
   file.set_name(path.filename());
@@ -69,7 +79,7 @@ ListedFile outline_of(const fs::path& path, uint64_t bytes) {
   if (auto receipt = read_receipt(path)) *file.mutable_receipt() = std::move(*receipt);
   const pb::SnapshotReceipt& receipt = file.receipt();
   file.set_is_damaged((file.has_receipt() && receipt.files() == 0) ||
-                      (receipt.has_file_bytes() && receipt.file_bytes() != bytes));
+                      (receipt.has_file_bytes() ? receipt.file_bytes() != bytes : is_cut_short(path, bytes)));
   return file;
 }
 
@@ -85,7 +95,10 @@ bool adds_up(const std::map<uint32_t, const ListedFile*>& files, const pb::Tally
   if (files.size() != first.files() || files.rbegin()->first + 1 != first.files()) return false;
   Tally sum;
   std::vector<uint64_t> type_counts(kTypes);
+  std::set<uint64_t> headers;
   for (const auto& [number, file] : files) {
+    if (file->has_contents()) headers.insert(file->contents().layout());
+    if (headers.size() > 1) return false;
     const pb::SnapshotReceipt& receipt = account_of(*file);
     if (receipt.type_counts_size() != kTypes || from_wire(receipt.commit()) != from_wire(first.commit())) return false;
     sum += from_wire(receipt.tally());
@@ -191,7 +204,10 @@ std::optional<pb::SnapshotReceipt> read_receipt(const fs::path& file) {
 
 std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> files, const pb::Tally* commit) {
   std::map<std::string, ListedFile> whole;
-  if (std::ranges::none_of(files, &ListedFile::has_receipt) && std::ranges::any_of(files, is_unread)) {
+  std::map<std::string, bool> was_read;  // By any of the servers that share its folder.
+  for (const ListedFile& file : files) was_read[file.name()] |= !is_unread(file);
+  const bool are_all_read = std::ranges::all_of(was_read, [](const auto& entry) { return entry.second; });
+  if (!are_all_read && std::ranges::none_of(files, &ListedFile::has_receipt)) {
     for (const ListedFile& file : files) whole[file.name()] = file;
     const auto is_plausible = [&](const ListedFile& file) {
       return !file.is_damaged() && file.contents().files() <= whole.size();
@@ -247,10 +263,10 @@ ListedFile SnapshotChecker::check(const fs::path& path, const OpenFile& opened) 
   try {
     if (receipt.has_file_bytes()) {
       result.is_damaged = checksum_of(opened) != receipt.file_checksum();
-    } else if (file.has_receipt()) {  // Older versions noted no checksum.
-      result.is_damaged = read_exported_part(path).tally != from_wire(receipt.tally());
-    } else {
+    } else {  // Older versions noted no checksum.
       *file.mutable_contents() = result.contents.emplace(contents_of(path));
+      const Tally found = from_wire(file.contents().tally()), noted = from_wire(receipt.tally());
+      result.is_damaged = file.has_receipt() && (found.count != noted.count || found.state != noted.state);
     }
   } catch (const DiskError&) {
     result.is_damaged = true;

@@ -766,8 +766,19 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& req
       layout != request.captures.end() && layout->second != layout_text(file)) {
     throw HttpError(410, "this snapshot has been written again; /v1/snapshots lists its new files");
   }
+  const Step step = step_of_snapshot(name);
+  if (file.has_receipt() && file.has_contents()) {
+    const auto disagrees = [&](const ListedFile& other) {
+      return other.has_contents() && other.receipt().layout() == file.receipt().layout() &&
+             other.contents().layout() != file.contents().layout();
+    };
+    if (std::ranges::any_of(ask_for_files(view, Audience::everyone, step).files[step], disagrees)) {
+      throw HttpError(
+          503,
+          "the headers of this snapshot's files differ; /v1/snapshots lists its step once it has been written again");
+    }
+  }
   if (!file.has_receipt()) {
-    const Step step = step_of_snapshot(name);
     const std::map<std::string, ListedFile> whole =
         whole_files(view, step, ask_for_files(view, Audience::everyone, step).files[step]);
     const auto was_read = [](const auto& entry) { return entry.second.has_contents(); };
