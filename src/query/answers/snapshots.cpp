@@ -768,14 +768,18 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& req
   }
   const Step step = step_of_snapshot(name);
   if (file.has_receipt() && file.has_contents()) {
-    const auto disagrees = [&](const ListedFile& other) {
-      return other.has_contents() && other.receipt().layout() == file.receipt().layout() &&
-             other.contents().layout() != file.contents().layout();
-    };
-    if (std::ranges::any_of(ask_for_files(view, Audience::everyone, step).files[step], disagrees)) {
-      throw HttpError(
-          503,
-          "the headers of this snapshot's files differ; /v1/snapshots lists its step once it has been written again");
+    Listing listing = ask_for_files(view, Audience::everyone, step);
+    std::map<std::string, bool> was_read;  // Servers that share a folder list the same files.
+    bool is_disputed = false;
+    for (const ListedFile& other : listing.files[step]) {
+      if (!other.has_layout_route() || other.is_damaged() || other.receipt().layout() != file.receipt().layout())
+        continue;
+      was_read[other.name()] |= other.has_contents() || other.receipt().has_file_bytes();
+      is_disputed |= other.has_contents() && other.contents().layout() != file.contents().layout();
+    }
+    if (is_disputed || !std::ranges::all_of(was_read, [](const auto& entry) { return entry.second; })) {
+      throw HttpError(503,
+                      "this file has no checksum, and its header is not yet known to agree with those of its step");
     }
   }
   if (!file.has_receipt()) {
