@@ -146,6 +146,12 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, c
   return Verdict{why, servers};
 }
 
+std::set<ServerId> HealthMonitor::servers_of_stalling_lab() const {
+  const std::optional<Culprit> culprit = blame(ledger_.evidence(), places_, context_.self);
+  if (!culprit || !culprit->party.is_lab() || is_own_lab(culprit->party)) return {};
+  return is_clearly_at_fault(*culprit, places_) ? servers_to_relieve(*culprit) : std::set<ServerId>();
+}
+
 std::optional<pb::Relief> HealthMonitor::own_lab_at_fault() const {
   const std::optional<Culprit> culprit = blame(ledger_.evidence(), places_, context_.self);
   if (!culprit || !is_own_lab(culprit->party) || !is_clearly_at_fault(*culprit, places_)) return {};

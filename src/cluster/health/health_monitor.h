@@ -39,6 +39,8 @@ class HealthMonitor {
   std::optional<pb::Relief> own_lab_at_fault() const;
   // The same, judged by the answers to a prepare round.
   std::optional<pb::Relief> own_lab_at_fault(const Participants& present) const;
+  // The servers of another lab that most of the epoch's reports have in common, even if it has not been relieved.
+  std::set<ServerId> servers_of_stalling_lab() const;
 
  private:
   std::optional<Culprit> widen(std::optional<Culprit> culprit) const;

@@ -100,6 +100,14 @@ TEST_F(HealthMonitorTest, LinksThatStalledWhileThePoolWasStartingAreHeldAgainstN
   EXPECT_EQ(monitor.eligibility().left_out(), 0);
 }
 
+TEST_F(HealthMonitorTest, ALabThatStallsIsNamedBeforeItIsRelieved) {
+  EXPECT_TRUE(monitor.servers_of_stalling_lab().empty());
+  pb::Delays delays;
+  for (int machine = 0; machine < 2; ++machine) delays.add_slow(id(3, machine));
+  for (const ServerId reporter : {id(1, 1), id(2, 1), id(5, 1)}) EXPECT_FALSE(monitor.take_report(reporter, delays));
+  EXPECT_EQ(monitor.servers_of_stalling_lab(), (std::set{id(3, 0), id(3, 1), id(3, 2), id(3, 3)}));
+}
+
 TEST_F(HealthMonitorTest, AServerThatExitsDoesNotTakeItsLabWithIt) {
   pb::Delays brief;
   brief.add_slow(id(3, 1));

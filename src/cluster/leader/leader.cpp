@@ -207,6 +207,8 @@ void Leader::prepare_next_epoch() {
     return relief ? transfer_leadership(*relief, present, epoch) : yield_if_slow(present, epoch);
   };
   campaign_options.suspected = std::exchange(suspected_, {});
+  // The epoch may have ended for another reason first. A poll that relays through such a lab runs into its deadline.
+  campaign_options.suspected.merge(health_.servers_of_stalling_lab());
   for (const pb::MemberEntry& member : config().members()) {
     const ServerId id = id_of(member.server());
     if (!leader_epoch_->participants.contains(id) && !pending_joins_.contains(id))
