@@ -127,7 +127,7 @@ class Leader {
   bool may_join(ServerId server) const;
   void review_own_speed();
   bool could_not_commit(ServerId server) const;
-  bool is_leaving(ServerId server) const;
+  bool is_leaving(const pb::NodeStatus& node_status) const;
   void spare_slow_links(WorkerSet& worker_set) const;
   bool unfit_to_vote(ServerId server) const;
   const pb::NodeStatus* participant(ServerId server) const;

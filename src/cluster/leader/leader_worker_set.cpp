@@ -63,7 +63,7 @@ std::set<ServerId> Leader::draining_among(const Participants& participants) cons
   const std::set<ServerId> faulty = faulty_servers();
   std::set<ServerId> draining = ids_of(participants);
   std::erase_if(draining, [&](ServerId id) {
-    return !departing_.contains(id) && !faulty.contains(id) && !disks_.is_relieved(id);
+    return !is_leaving(participants.at(id)) && !faulty.contains(id) && !disks_.is_relieved(id);
   });
   return draining.size() == participants.size() ? faulty : draining;
 }
@@ -82,10 +82,11 @@ bool Leader::could_not_commit(ServerId server) const {
 
 // The order for the last leader's departure reaches this one only after the first plan. If that plan gave it slices,
 // its removal would have to wait once more for the recent steps to expire.
-bool Leader::is_leaving(ServerId server) const {
+bool Leader::is_leaving(const pb::NodeStatus& node_status) const {
+  const ServerId server = id_of(node_status.server());
   const Duration time_for_order = election::kRetirementTimeouts * context_.suspicion_timeout;
-  const bool has_handed_over = server != context_.self && leader_epoch_->participants.at(server).has_handed_over();
-  return departing_.contains(server) || (has_handed_over && context_.now() - leader_epoch_->opened < time_for_order);
+  const bool is_early = !leader_epoch_ || context_.now() - leader_epoch_->opened < time_for_order;
+  return departing_.contains(server) || (server != context_.self && node_status.has_handed_over() && is_early);
 }
 
 // Voters are the first to stand for election, and every round of a step waits for the leader.
@@ -167,7 +168,7 @@ WorkerSet Leader::worker_set() const {
     worker_set.servers.push_back({id, server.lab(), server.machine(), threads, memory.at(id),
                                   disk ? disk->usable_bytes() : server.disk_bytes(),
                                   is_voter(config().etcd_cluster(), id),
-                                  is_leaving(id) || faulty.contains(id) || disks_.is_relieved(id), speed});
+                                  is_leaving(node_status) || faulty.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
   }
