@@ -57,3 +57,19 @@ def test_a_step_is_shown_only_once_the_slow_disk_of_the_second_machine_has_its_c
         shutil.copytree(labs.servers["c"].dir / "store", left / "servers/c/store", ignore=shutil.ignore_patterns("spare-room"))
         done = driftwell("export", "--from", left, "--step", shown, "--out", tmp_path / "out.hdf5", check=False)
         assert done.returncode == 0, f"step {shown} was shown, but without the first machine: {done.stderr}"
+
+
+def test_an_order_is_confirmed_only_once_the_second_machine_is_back(tmp_path):
+    with Consortium(tmp_path, list("abc")) as labs:
+        north = labs.invite("north")
+        labs.launch("a", [BINARY, "server", *on_machine(labs.flags("a", north), "big"), "--found"])
+        labs.launch("b", [BINARY, "server", *on_machine(labs.flags("b", north), "big")])
+        labs.start("c", labs.invite("south"))
+        labs.wait_for_members(*"abc")
+        kill(labs, "c")
+        wait_until(lambda: labs.states().get("c") == "down", "c to be missed")
+        with subprocess.Popen([BINARY, "submit", "--pool", labs.pool, "--ic", IC], stderr=subprocess.PIPE, text=True) as order:
+            assert any("stored on two machines" in line for line in order.stderr)
+            labs.servers["c"].start()
+            order.communicate()
+        assert order.returncode == 0

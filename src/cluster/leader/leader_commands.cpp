@@ -26,6 +26,21 @@ constexpr size_t kMaxConfigBytes = 4 << 20;
 
 bool is_departure(const pb::Command& command) { return command.has_drain() || command.has_remove(); }
 
+// Removals and revocations are not among these, since they may be the only way to get a second machine back.
+bool is_order_about_a_run(const pb::Command& command) {
+  return command.has_submit() || command.has_delete_run() || command.has_set_state() || command.has_set_last_step();
+}
+
+// Whether the participants share one machine, although the pool has another.
+bool lacks_second_machine(const pb::ClusterConfig& config, const Participants& participants) {
+  const std::string& machine = participants.begin()->second.server().machine();
+  const auto is_here = [&](const auto& entry) { return entry.second.server().machine() == machine; };
+  const auto is_away = [&](const pb::MemberEntry& member) {
+    return !participants.contains(id_of(member.server())) && member.server().machine() != machine;
+  };
+  return std::ranges::all_of(participants, is_here) && std::ranges::any_of(config.members(), is_away);
+}
+
 const std::string& name_to_depart(const pb::Command& order) {
   return order.has_remove() ? order.remove() : order.drain();
 }
@@ -150,6 +165,12 @@ bool Leader::awaits_new_epoch(const pb::Command& command) {
 }
 
 void Leader::carry_out(const pb::Request& request, bool has_fresh_disk_reports) {
+  if (is_order_about_a_run(request.command()) && lacks_second_machine(config(), leader_epoch_->participants)) {
+    pb::Reply wait;
+    wait.set_outcome(pb::Reply::UNAVAILABLE);
+    wait.set_message("an order must be stored on two machines, and only one is here");
+    return respond(request, std::move(wait));
+  }
   if (!authorize(request) || awaits_new_epoch(request.command())) return;
   pb::Command command = request.command();
   if (command.has_signed_request() && verdicts_.contains(request.id())) {
