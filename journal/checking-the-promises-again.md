@@ -1,9 +1,9 @@
 # Checking the promises again
 
 After the bugs of 951aeee were fixed, an independent tester, who wrote none of the code, repeated the campaigns of [the list of promises](../docs/promises.md#repeating-the-check).
-Every server was a process of its own, and no limit, workload, seed or check was changed. This entry has every campaign that was begun. None was run twice on one commit.
+Every server was a process of its own, and no limit, workload, seed or check was changed. This entry has every campaign that was begun. None was run twice on one commit. Seeds 303, 307 and 411 were not run for lack of time.
 
-Two campaigns at a time shared six cores of a busy machine, so the times are rough. Seed 521 is new: `--extra one restores hangs sectors clocks limits --seed 521 --particles 6000`.
+Two campaigns at a time shared six cores of a busy machine, so the times are rough. Seeds 521 and 631 are new, and have the arguments `--extra one restores hangs sectors clocks limits --particles 6000`.
 
 ## At 48cfc64
 
@@ -15,12 +15,35 @@ Two campaigns at a time shared six cores of a busy machine, so the times are rou
 | 521 | Restored machines, hangs, bad sectors, wrong clocks and a lowered limit | 15 | 24,867 | **Failed:** P33 (8 of 1,788). Hangs also cost 7.3 to 7.6 s, which breaks P15 |
 | 201 | One run, all ordinary faults | 40 | 18,385 | Passed |
 | 213 | Several runs, `--disk 100MB` | 22 of 30 | 23,135 | **Failed:** a lost kept step was not back within 120 s. Also P33 (63 of 1,527) and P34 (18 of 783) |
+| 223 | One run, `--disk 100MB` and a crowd | 40 | 14,510 | **Failed:** P33 (52 of 2,048), P34 (175 of 1,428) and P15 (2 of 17) |
+| 306 | Several runs, three substeps, further clients and a crowd | 16 of 30 | 42,963 | **Failed:** lost kept steps were not back within 120 s |
+| 412 | Hung threads and disks | 7 | 7,930 | **Failed:** P15 (5 of 6), with gaps of 7.3 to 7.4 s |
+| 305 | 330,000 particles on three servers | 8 | 6,326 | **Failed:** P33 (1 of 251) and P34 (62 of 161) |
+| 302 | Overlapping faults, and long cuts and pauses | 9 | 24,605 | Passed |
+| 307 | From a file | 0 | | Ended by the tester after 5 s, to free the cores |
 
 No answer had wrong contents, no server crashed, and no server went back past a commit. A campaign that stalls ends there, so its remaining faults and its final reading were not checked.
 
+## At dbb3e96, with a faulty build
+
+With seed 212, every `resume` died of a segmentation fault, and the campaign stalled after 2 faults. The source was not at fault. One object file had an old layout of a class, whose header had changed while it was built.
+So the tester ended the campaigns with seeds 304 and 521, at their 18th and 4th faults, and checked neither record.
+
+## At caa87a2
+
+This commit has fixes for what broke at 48cfc64, apart from the gaps.
+
+| Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|
+| 304 | One run, `--disk 300MB`, further clients and a crowd | 20 | 25,254 | **Failed:** P106 (1 of 148). P33, P34 and P38 held |
+| 212 | Several runs, three substeps | 30 | 37,997 | Passed |
+| 631 | Restored machines, hangs, bad sectors, wrong clocks and a lowered limit | 15 | 25,554 | Passed, but this campaign does not judge gaps. Hangs cost 7.3 to 7.4 s, which breaks P15 |
+
+The checkers accept any number of 503s, so they would not notice [a shown step that cannot be recomputed in time](bug-shown-step-is-gone.md). A seed fixes the order of the faults, but not how they overlap with the clients.
+
 ## What broke, and why
 
-**Named steps on small disks (P33, P34).** These are two known issues: [a step that a status shows is gone](bug-shown-step-is-gone.md), and [a named step gets a 429](bug-named-step-is-refused.md).
+**Named steps on small disks (P33, P34).** These were two known issues: [a step that a status shows is gone](bug-shown-step-is-gone.md), and [a named step gets a 429](bug-named-step-is-refused.md).
 With seed 304 the first 410 came while the fullest disk was 42% full.
 
 **A track ended after `latest` (P38).** While `latest` was step 1591, `/v1/tracks?from=1736` ended with the kept step 1800, and named it. For three more seconds `latest` gave 1591.
@@ -35,6 +58,15 @@ with seed 212 a step took 0.3 to 1 s, and 8 kept steps were still lost when the 
 
 **One run's lost steps held back another's (P66, P68).** With seed 213 the main run had lost 111 steps, and got one back every 25 s. Its replays always took both places for restoring.
 So a side run's kept step had no replay after 120 s, although a client kept asking for it, and its alert said that it was being recomputed.
+
+**Short replays starved a long one (P65, P66).** Seed 306 had no slow link at the time. One replay had 679 steps to compute, and the shortest replay always had the next turn.
+The long one made no step for over 30 s in a row, and had 41 left when the time was up.
+
+**Gaps (P15).** [A hung thread or disk](bug-gaps-pass-their-bound.md) is a known issue. The two gaps of seed 223, of 15.5 s each, were not caused by the faults to which the checker charges them.
+Each was a turn of a replay that restored steps after an earlier loss of two disks. P77 allows such a turn, but P15 makes no exception for it, and so the check was left as it is.
+
+**A pin ran out while its step was restored (P106, P107).** With seed 304 at caa87a2, both copies of a slice were lost just after `with run.pin()` had pinned its step. While the step was being recomputed, a renewal of the pin got a 503 like any query.
+The pin ended after its 60 s, and the block raised `StepGone`. A test on five servers showed the same 503.
 
 ## Seen, but within the promises
 
