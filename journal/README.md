@@ -135,3 +135,178 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Tests that were changed](changed-tests.md): each change that made a test accept more, and an independent review's verdict on it.
 - [Repeating the audit](repeating-the-audit.md): an independent review tried every known loss of data and wrong number again, and each test against the old program.
 - [Checking the promises again](checking-the-promises-again.md): every campaign of a second independent check, and what each one broke.
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The README's [known issues](../README.md#known-issues) lists those that are still open, in whole or in part.
+
+- [What the fixes cost together](cost-of-the-fixes.md), and [every run of the full tests](runs-of-the-tests.md) on the way.
+- [The unfinished redesign](the-unfinished-redesign.md): what was taken from it, and what was left.
+
+- [`--particles-per-file` replaced files that were not named](bug-split-output-replaced-other-files.md)
+- [A `trust-disks` that was signed with a fast clock outranked later ones](bug-trust-disks-from-the-future.md)
+- [A barred server got work again when sound servers left](bug-barred-server-works-again.md)
+- [A built-in model ran in place of a file of the same name](bug-model-hid-a-file.md)
+- [A command for the copy of a run's folder reached the original](bug-command-for-a-copy.md)
+- [A copy with an unreadable sector counted as sound](bug-unreadable-sector.md)
+- [A damaged file of a snapshot was listed as whole, and served](bug-damaged-snapshot-served.md)
+- [A deleted run could lose kept steps that its branches share](bug-deleted-run-thinned.md)
+- [A disk that had hung before was waited for eight times as long](bug-disk-hangs-again.md)
+- [A disk whose reads hung stopped the pool without end](bug-hung-reads.md)
+- [A download could mix files of two writings of one snapshot](bug-download-mixed-two-writings.md)
+- [A false first step and an invented replay outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
+- [A faulty server's steps in a branch were not put in doubt](bug-branch-not-in-doubt.md)
+- [A few tokens took a server far beyond its `--memory`](bug-tokens-exceed-memory.md)
+- [A folder outgrew `--disk 300MB`](bug-folder-outgrows-its-limit.md)
+- [A folder with many kept steps took minutes to resume](bug-slow-resume.md)
+- [A group of particles that the header did not count was dropped](bug-uncounted-particles-dropped.md)
+- [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
+- [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
+- [A late release ended a newer pin](bug-late-release-of-a-pin.md)
+- [A leader whose etcd could not commit kept the lead](bug-leader-without-etcd.md)
+- [A leader's fast clock made a newcomer exit for good](bug-fast-clock-turns-newcomers-away.md)
+- [A light body round a heavy one was refused](bug-light-body-was-refused.md)
+- [A logarithmic axis over negative values overflowed a signed integer](bug-logarithm-of-a-negative-value.md)
+- [A longer history could replace a step that had been shown](bug-longer-history-with-another-digest.md)
+- [A lost step that a client wanted was never recomputed](bug-lost-step-that-a-client-wants.md)
+- [A lost step that a client was reading waited behind all other lost steps](bug-read-step-waits-behind-others.md)
+- [A machine that woke from a suspend took its old view for a fresh one](bug-suspend-kept-an-old-view-fresh.md)
+- [A majority on empty disks took the pool back in silence](bug-empty-majority-goes-back.md)
+- [A member could delete a run with an old replacement](bug-member-deletes-a-run.md)
+- [A member could make a peer hold 2 GiB on each lane of each link](bug-unfinished-packets-take-memory.md)
+- [A nearly full disk stopped checkpoints, and the history grew without bound](bug-no-checkpoints-on-full-disks.md)
+- [A new period of snapshots was applied to the past](bug-new-snapshot-period-rewrote-the-past.md)
+- [A note from a second founding stopped the true pool](bug-note-of-another-founding.md)
+- [A picture without `centre` used one frame for `cut` and another for `mean`](bug-two-frames-in-one-picture.md)
+- [A point mass set velocities or kicks to zero](bug-point-mass-froze-particles.md)
+- [A power cut could lose digests](bug-digests-not-synced.md)
+- [A prepare round waited for the very lab whose links had ended the epoch](bug-prepare-round-through-a-lossy-lab.md)
+- [A release that a proxy holds up can still end a newer pin](bug-release-held-up-by-the-network.md)
+- [A removed server came back by itself](bug-removed-server-returns.md)
+- [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
+- [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)
+- [A resume on fewer servers deleted the only copies of old digests](bug-digests-lost-with-surplus-folders.md)
+- [A revocation dropped kept steps of an earlier schedule](bug-revocation-drops-kept-steps.md)
+- [A revocation ended confirmed pins in a pool that had very many](bug-too-many-pins.md)
+- [A revocation made a server with an old membership lead a pool of its own](bug-revocation-forks-the-pool.md)
+- [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
+- [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
+- [A run that `driftwell run` had resumed was deleted by its replacement](bug-resumed-run-was-replaced.md)
+- [A run that `submit` accepted stood still for good](bug-accepted-run-never-ends.md)
+- [A run that began under a wrong date could not be resumed](bug-run-begun-under-a-wrong-date.md)
+- [A run was accepted that took twice the owners' `--memory`](bug-run-exceeds-memory.md)
+- [A run's folder did not resume after a revocation](bug-revoked-folder-never-resumes.md)
+- [A server over its `--disk` could not vote after a long run](bug-lowered-disk-limit-stops-pool.md)
+- [A server that had missed some enrolments could not come back](bug-server-that-missed-enrolments.md)
+- [A server that refused the pool's configuration won an election](bug-promise-without-its-commits.md)
+- [A server that started under a wrong date stayed out](bug-start-under-a-wrong-date.md)
+- [A server that was absent at `trust-disks` undid what came after it](bug-trust-disks-undone.md)
+- [A server that was cut off called a valid token wrong](bug-valid-token-called-wrong.md)
+- [A server that was cut off went on serving a revoked token](bug-revoked-token-on-a-cut-off-server.md)
+- [A slow removal made the leader refuse all commands](bug-removals-crowd-out-commands.md)
+- [A snapshot that lost all of its files was not written again](bug-snapshot-lost-whole.md)
+- [A sound lab was left out for another lab's slow uplink](bug-sound-lab-is-blamed.md)
+- [A split snapshot that mixed two runs was accepted](bug-split-snapshot-of-two-runs.md)
+- [A step that a status showed could be gone within seconds](bug-shown-step-is-gone.md)
+- [A step that an answer had just named could be refused with a 429](bug-named-step-is-refused.md)
+- [A step was shown while its commit was on one machine only](bug-commit-on-one-machine.md)
+- [A stranger's idle connections used up a server's open files](bug-strangers-use-up-files.md)
+- [A stranger's unfinished TLS greetings took 465 MB](bug-greetings-take-memory.md)
+- [A table that was half written in one block is read with zeros (open)](bug-half-written-table.md)
+- [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seed-blocks-a-restart.md)
+- [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seeds-block-a-restart.md)
+- [An expired invitation could still enrol a server](bug-expired-invitation-enrols.md)
+- [An HDF5 input could read the operator's other files](bug-input-read-other-files.md)
+- [An honest server stayed on probation after an attack](bug-probation-never-ends.md)
+- [An order that was signed with a fast clock could not be undone](bug-order-from-the-future.md)
+- [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](bug-uploads-and-branches-on-another-grid.md)
+- [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
+- [Damage to a snapshot of an older version went unnoticed](bug-old-snapshots-are-taken-on-trust.md)
+- [Dead servers hid what the pool waited for](bug-dead-servers-hid-the-reason.md)
+- [Dispersions were wrong for light or very cold particles](bug-dispersions-of-light-particles.md)
+- [During a removal, new epochs voided all inventories](bug-epochs-void-inventories.md)
+- [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
+- [Forces that all but cancel miss their accuracy (open)](bug-forces-that-all-but-vanish.md)
+- [Forces that cancel missed their accuracy](bug-forces-that-cancel.md)
+- [Frequent restarts kept old steps on the disks](bug-restarts-keep-recent-steps.md)
+- [Going on from a series of snapshots overwrote that series](bug-series-overwrote-snapshots.md)
+- [Gravity was rounded away once a system spread out, and `--forces` hid it](bug-gravity-rounded-away.md)
+- [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)
+- [Interrupted uploads took room for a day, and were not counted](bug-abandoned-uploads.md)
+- [Invented slices made a step unreadable for good](bug-invented-slices-hide-a-step.md)
+- [Kept steps were dropped even if that could not help](bug-kept-steps-dropped-in-vain.md)
+- [`latest` lagged by 30 s after a replay's turn](bug-latest-lags-after-a-replay.md)
+- [`latest` lagged by a minute on small disks](bug-latest-lags-on-small-disks.md)
+- [Lists of IDs timed out in a run that began from a sample](bug-ids-of-a-sample-crowded-the-table.md)
+- [Moving a pool to new servers lost old digests](bug-removal-took-the-digests.md)
+- [`nearest` and long lists of IDs took servers beyond `--memory`](bug-wide-queries-exceed-memory.md)
+- [`newest`, and so `export`, gave an old step](bug-newest-was-old.md)
+- [No test upgraded a live pool across a change of the protocol](bug-no-test-of-an-upgrade.md)
+- [Old disks in two labs took the pool back](bug-old-disks-in-two-labs.md)
+- [On a disk with slow reads, old steps were never deleted](bug-scrub-starves-deletion.md)
+- [On a full disk `record` destroyed the earlier record, and lost output gave status 0](bug-output-lost-on-a-full-disk.md)
+- [One client's hang-up cut another's download](bug-shared-download-was-cut.md)
+- [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
+- [One forged promise made the leaders depose themselves in turn](bug-promise-at-the-ceiling.md)
+- [One full disk cost the whole pool its room for readers](bug-one-disk-ends-the-recent-steps.md)
+- [One histogram took a server beyond its `--memory`, and more in a larger pool](bug-histogram-overflows-memory.md)
+- [One HTTP request aborted any server](bug-one-request-aborts-a-server.md)
+- [One hung thread froze the pool](bug-hung-thread.md)
+- [One server's slow link set the pace of the pool](bug-slow-link-sets-the-pace.md)
+- [One stranger shut everyone out of the live page](bug-stranger-locks-the-page.md)
+- [One wrong clock blocked the operator's commands](bug-wrong-clock-blocks-commands.md)
+- [Particles on the edge of a bin went into the wrong one](bug-particles-on-the-edge-of-a-bin.md)
+- [Pins on an idle pool stalled the next run](bug-pins-stall-the-next-run.md)
+- [Planted answers outlasted a revocation](bug-answers-outlast-a-revocation.md)
+- [Point masses on one point got a wrong potential](bug-potential-of-coincident-point-masses.md)
+- [Point masses on one point got a wrong potential after a restart with a smaller softening](bug-kept-grid-hid-a-heap.md)
+- [Potentials were 0 if one type had a tiny softening](bug-potentials-with-a-tiny-softening.md)
+- [Python chose its run from a stale status](bug-python-trusted-a-stale-status.md)
+- [Python lost a pinned step while one lab hung](bug-pin-expired-while-a-lab-hung.md)
+- [Python raised `StepGone` for a step that was being restored](bug-python-gave-up-on-a-restored-step.md)
+- [Python took an answer that was cut within its header for a whole, empty one](bug-python-took-a-cut-header.md)
+- [`record` wrote the record of a deleted run](bug-record-of-a-deleted-run.md)
+- [`remove` succeeded although the server was still a member](bug-removal-confirmed-too-early.md)
+- [Removing all seeds at once cut the operator off](bug-all-seeds-removed-at-once.md)
+- [Removing one server spoiled every scheduled snapshot](bug-snapshots-lost-with-a-server.md)
+- [Repeating `run` after skipped snapshots gave status 0](bug-repeated-run-hid-skipped-snapshots.md)
+- [Replays, restorations and pauses took turns so that a run stood still](bug-turns-starve-a-run.md)
+- [Restored founders formed a second pool](bug-restored-founders-fork.md)
+- [Resuming a copy made of links changed the original](bug-linked-copy-changed-the-original.md)
+- [Resuming an incomplete copy of a run's folder emptied the original](bug-copy-emptied-the-original.md)
+- [`revoke token` did not wait for every server that could still serve the token](bug-revocation-did-not-wait.md)
+- [`revoke token` said that a token did not exist, and left it in force](bug-revocation-refused-by-an-old-view.md)
+- [`revoke` and `remove --force` waited for a recomputation](bug-forced-removal-waits.md)
+- [`run` ended with status 0 and no word when its snapshots were skipped](bug-run-hid-skipped-snapshots.md)
+- [`run`, `doctor` and `server` deleted the owner's files](bug-owners-files-deleted.md)
+- [Samples were far too large in a run that began from a sample](bug-samples-of-a-sample.md)
+- [Short restorations held back a long one](bug-long-restoration-starves.md)
+- [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
+- [Strangers and revoked labs could reach etcd](bug-strangers-reach-etcd.md)
+- [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
+- [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
+- [The end of a track went backward](bug-tracks-went-backward.md)
+- [The fault harness passed campaigns in which servers crashed](bug-harness-missed-crashes.md)
+- [The guide's formula for a step's time left out the substeps](bug-time-of-a-step-with-substeps.md)
+- [The other servers could exceed `--memory` while one was leaving, barred or too slow](bug-memory-while-a-server-leaves.md)
+- [The page kept one run's charts under another run's name](bug-page-kept-another-runs-charts.md)
+- [The pool recomputed from step 0, and `pause` could not free it](bug-recomputation-holds-the-pool.md)
+- [The pool went on committing forces that it knew to be wrong](bug-known-wrong-forces-go-on.md)
+- [The removal of the leader began again under its successor](bug-removal-of-the-leader-begins-again.md)
+- [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
+- [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
+- [Tracks from a kept step got a 404](bug-tracks-denied-a-kept-step.md)
+- [`trust-disks` was confirmed, and did nothing](bug-trust-disks-ignored.md)
+- [`trust-disks` was refused just after the pool had asked for it](bug-trust-disks-refused-too-early.md)
+- [Two containers counted as two machines](bug-containers-as-two-machines.md)
+- [Two live servers with one name stopped the run](bug-two-servers-with-one-name.md)
+- [Two slow readers shut everyone out of bulk work](bug-slow-readers-block-bulk-work.md)
+- [Uploads went to a server that was being removed](bug-uploads-hold-up-a-removal.md)
+- [Values that were missing from an HDF5 input were read as zeros](bug-missing-values-read-as-zeros.md)
+- [`verify` confirmed a run from an input that it did not come from](bug-verify-accepted-another-input.md)
+- [`verify` passed a record with a false digest](bug-verify-passed-over-a-digest.md)
+- [`verify` refused the true input of a branch that changed the grid at step 0](bug-verify-refused-the-true-input.md)
+- [`verify` refused the true input of a record that begins later](bug-verify-needed-the-first-digest.md)
+- [Very far outliers got no kick](bug-far-outliers-get-no-kick.md)
+- [While any server was down, a lost file of a snapshot was not noticed](bug-silent-server-excused-a-lost-file.md)
+- [With many kept steps, the inventory stalled repair and the status was false](bug-inventory-of-many-steps.md)
