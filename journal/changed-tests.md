@@ -169,7 +169,7 @@ An independent review found this justified. The old input still runs, with the s
 
 The known issue's test required half of the healthy pace with one link of 10 Mbit/s. It passed once the bug was fixed, at 10 and at 20 Mbit/s, but no ordinary test may assert on speed.
 `test_a_server_with_a_slow_link_gets_no_slices` takes its place. It stages the same run and link, and requires that the server is named and has no slices, and that the run goes on.
-An independent review found that **it no longer checks the pace,** but the step that restores the pace. The campaign with seed 212, which the bug had failed, passes unchanged.
+An independent review found that **it no longer checks the pace,** only that the slow server is spared. The campaign with seed 212, which the bug had failed, passes unchanged.
 
 ## With the owed steps
 
