@@ -13,6 +13,7 @@
 **The tests.** `test_every_kept_step_stays_while_the_disks_have_room`, `RetentionPolicyTest.ThousandsOfStepsAreKeptInALargePoolIfTheyFit` and `KeptStepsAreCountedWithoutBeingListed`.
 
 **What it cost.** A store looks at all of its steps after each commit, so a run of very short steps slows as it keeps more. Against a hostile leader, a server still keeps the commits of only 1,000 or more evenly spaced steps. The others would have to be replayed.
+A revocation gives holds back only up to the old caps. At first it went up to the new limit, and an independent tester found that it then called the steps lost which an older version had thinned out.
 
 **What is still open.** Every server has the commit of each kept step in memory, sends them all to a newcomer in one message, and lists the steps in every status. So some limit is needed until those are paged too.
 A limit of 50,000 was tried. With 13,000 kept steps, on a machine that had about ten busy threads for each core, the pool then stood still for minutes, and the servers' loops for seconds at a time. The likely cause is that the store looks at its steps

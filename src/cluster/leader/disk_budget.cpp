@@ -46,10 +46,16 @@ double least_log_bytes(const pb::Run& run, uint64_t particles) {
   return (kMinStepsOfRoomToAdvance - 1) * bytes_of(particles, copies_of(run));
 }
 
+bool is_replay(const pb::ClusterConfig& config, RunId id) {
+  const pb::Run* run = find_run(config, id);
+  return run != nullptr && run->has_replay();
+}
+
 // All that the runs and the uploads take, or are sure to take. Every decision about room starts from this one count.
 struct Claims {
   // First, newest and kept steps and checkpoints, also of the runs that have not begun.
   double lasting = 0;
+  double replays = 0;     // The part of that which replays hold. It ranks below the kept steps.
   double least_logs = 0;  // Of the largest run that may advance. Only one does at a time.
   double uploads = 0;
 };
@@ -73,7 +79,11 @@ Claims count_claims(const pb::Retention& retention, const RetentionInputs& input
     if (!run || particles_of(run->id()) == 0) continue;
     const Step end = std::min(history_of(inputs.histories, run->id()).end(), Step{hold.reviewed_end()});
     const auto steps = static_cast<double>(hold.reason() == Hold::KEPT ? count_steps_of(hold, end) : 1);
-    claims.lasting += steps * bytes_of(particles_of(run->id()), std::max(hold.copies(), copies_of(*run)));
+    const double bytes = steps * bytes_of(particles_of(run->id()), std::max(hold.copies(), copies_of(*run)));
+    claims.lasting += bytes;
+    if (run->has_replay() || (hold.reason() == Hold::BRANCH && is_replay(inputs.config, hold.branch()))) {
+      claims.replays += bytes;
+    }
   }
   for (const pb::Run& run : inputs.config.runs()) {
     if (run.id() == except || !may_advance(run, history_of(inputs.histories, run.id()))) continue;
@@ -132,7 +142,8 @@ double sustained_step_s(const History& history) {
 uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                              uint64_t particles) {
   // The run also needs room for its first step, and for one checkpoint.
-  const double taken = 2 * bytes_of(particles, kCheckpointCopies) + count_claims(retention, inputs, run.id()).lasting;
+  const Claims others = count_claims(retention, inputs, run.id());
+  const double taken = 2 * bytes_of(particles, kCheckpointCopies) + others.lasting - others.replays;
   const double room = kLastingShare * static_cast<double>(inputs.disks.usable_bytes);
   auto budget = static_cast<uint64_t>(std::max(room - taken, 0.0));
   if (run.keep_bytes() > 0) budget = std::min(budget, run.keep_bytes());

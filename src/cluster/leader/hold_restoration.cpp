@@ -133,13 +133,13 @@ void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs,
   wanted.set_reviewed_end(end.value);
   const uint64_t fit =
       history.empty() ? 1 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
-  // Beyond the floor's number, a step that lost its hold may have lost its commit too.
-  const auto is_too_many = [&] {
-    const auto has_commit = [&](Step step) { return history.find(step) != nullptr; };
-    const uint64_t count = count_steps_of(wanted, end);
-    return count > fit || (count > kKeptStepsOfAFloor && !std::ranges::all_of(steps_of(wanted, end), has_commit));
-  };
-  while (is_too_many() && wanted.stride() <= UINT64_MAX / 2) wanted.set_stride(2 * wanted.stride());
+  // Beyond this number, a step that lost its hold may have lost its commit too, or an older version may have thinned it
+  // out and deleted it. Those that are still held stay.
+  constexpr uint64_t kServerStepsOfOlderVersions = 200'000;
+  const uint64_t most =
+      std::min({fit, kKeptStepsOfAFloor, kServerStepsOfOlderVersions / std::max(inputs.config.members_size(), 1)});
+  while (count_steps_of(wanted, end) > most && wanted.stride() <= UINT64_MAX / 2)
+    wanted.set_stride(2 * wanted.stride());
 
   std::set<Step> held;
   bool holds_future_steps = run.hidden();

@@ -215,7 +215,11 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
   const size_t kept = count_kept_steps(retention, run.id(), end);
   const size_t reviewed = count_kept_steps(retention, run.id(), reviewed_end);
   const DiskOutlook& disks = inputs.disks;
-  const double passing = budget.taken_by_readers() + budget.taken_by_uploads();
+  double passing = budget.taken_by_readers() + budget.taken_by_uploads();
+  for (const pb::Run& other : inputs.config.runs()) {
+    if (!other.has_replay() || other.replay().stage() != pb::Replay::COMPUTING) continue;
+    passing += (1 + kMinStepsOfRoomToAdvance) * budget.step_bytes(other.replay().run());
+  }
   const double passing_share = passing / std::max(static_cast<double>(disks.usable_bytes), 1.0);
   const bool is_crowded = disks.used_share - passing_share > kCrowdedShare;
   size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());

@@ -303,6 +303,20 @@ TEST_F(RetentionPolicyTest, KeptStepsDoNotGiveWayToPins) {
   EXPECT_TRUE(is_held(config, kRun, {71}));
 }
 
+TEST_F(RetentionPolicyTest, KeptStepsDoNotGiveWayToAReplay) {
+  start(10, 100);
+  set_room_for_steps(30);
+  commit_up_to(5);
+  const uint64_t fit = kept_steps_that_fit(config.retention(), inputs(), config.runs(0), kParticles);
+  pb::Run& replay = *config.add_runs();
+  replay.set_id(kRun + 1);
+  replay.set_suspended_at(0);
+  replay.mutable_replay()->set_run(kRun);
+  add_first_holds(config, replay, kParticles);
+  commit_up_to(10 * (fit - 1));
+  EXPECT_EQ(kept().size(), fit);
+}
+
 TEST_F(RetentionPolicyTest, PinsGetOnlyTheRoomThatKeptStepsWillNotNeed) {
   start(10, 100);
   set_room_for_steps(50);

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/state/replays.h"
 #include "dynamics/external_field.h"
 #include "dynamics/motion.h"
 #include "query/answers/answers.h"
@@ -42,6 +43,19 @@ std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view, c
   steps.erase(std::unique(steps.begin(), steps.end()), steps.end());
   if (steps.empty()) throw HttpError(400, "from and to leave no step; /v1/steps lists the kept ones");
   return steps;
+}
+
+// A track needs all of its steps at once, and the pool may have room for only one owed step at a time.
+void require_few_owed_steps(const PoolView& view, const std::vector<uint64_t>& steps, Instant now) {
+  const auto must_be_recomputed = [&](uint64_t number) {
+    const Step step{number};
+    const PoolView origin = view.for_step(step);
+    if (origin.is_held(step) || !is_owed(view.config->retention(), origin.selected, step)) return false;
+    const RunId storing = run_storing(*view.config, origin.run(), step).id();
+    return view.for_run(storing).available_for(step, now) < kLongestWaitForCopies;
+  };
+  if (std::ranges::count_if(steps, must_be_recomputed) <= 1) return;
+  throw HttpError(429, "the disks had no room for several of those steps; ask for one at a time, or replay them first");
 }
 
 void append(std::vector<double>& all, const std::vector<double>& more) {
@@ -101,6 +115,8 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
     throw HttpError(413, "ask for at most {} steps, and {} steps times IDs; narrow them with from and to",
                     kMaxTrackSteps, kMaxTrackPoints);
   }
+
+  require_few_owed_steps(pool.view(), steps, pool.watch.now());
 
   constexpr uint64_t kBytesPerPoint = 6 * sizeof(double);
   asker_of(request).reserve_answer(steps.size() * selection.ids_size() * kBytesPerPoint);
