@@ -452,6 +452,10 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   if (request.id() == 0 && !is_pools_own) return refuse("a replay needs an ID");
 
   const pb::Run* earlier = find_replay(config, run->id(), step);
+  const bool waits_already = earlier && earlier->replay().waiting().contains(pin.owner());
+  if (!is_pools_own && !waits_already && !find_run(config, request.id())) {
+    if (std::string why = check_one_more_pin(config.retention(), config, pin.owner()); !why.empty()) return refuse(why);
+  }
   if (earlier && earlier->replay().stage() == Replay::COMPUTING) {
     Replay& replay = *find_run(config, earlier->id())->mutable_replay();
     auto& waiting = *replay.mutable_waiting();

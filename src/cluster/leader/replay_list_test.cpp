@@ -165,6 +165,16 @@ TEST_F(ReplayListTest, TheLongReplayOfAnOwedStepHoldsUpNoShortOneAndEndsWhenNobo
   EXPECT_EQ(ask_for_owed(newest - 1000).outcome(), pb::Reply::REFUSED);
 }
 
+TEST_F(ReplayListTest, WaitingForAReplayCountsAsAPin) {
+  uint64_t granted = 0;
+  for (uint64_t step = 1; step <= 40; ++step) {
+    ASSERT_EQ(ask(100 * step, std::to_string(step)).outcome(), pb::Reply::DONE);
+    granted += ask(100 * step, "ada").outcome() == pb::Reply::DONE ? 1 : 0;
+  }
+  EXPECT_EQ(granted, 32);
+  EXPECT_EQ(ask(100, "ada").outcome(), pb::Reply::DONE);
+}
+
 TEST_F(ReplayListTest, AShortReplayPassesALongOneAndGoesWithItsPin) {
   ask(5000);
   pass_seconds(5);

@@ -270,29 +270,6 @@ std::string check_number_of_pins(const pb::Retention& retention, const Hold& pin
   return pinned.size() > most ? fmt::format("{} steps are pinned already, which is the most", most) : "";
 }
 
-// Whether the pool has more holds of the pin's rank than it may have, or the token more pins, in all runs together.
-// `retention` includes the pin, which is new.
-std::string check_number_in_all_runs(const pb::Retention& retention, const Hold& pin) {
-  // These leave room for all other holds in the part of the list that survives a rebuilding (config_rebuild.cpp).
-  constexpr int kMaxClientsPins = 200 * kMaxPinsOfAnOwner;
-  constexpr int kMaxBriefHolds = 2560;
-  static_assert(kMaxClientsPins + kMaxBriefHolds < kMaxHolds / 3 - 1500);
-  int of_rank = 0;
-  uint64_t of_owner = 0;
-  for (const Hold& hold : retention.holds()) {
-    of_rank += rank_of(hold) == rank_of(pin) ? 1 : 0;
-    of_owner += is_clients_pin(hold) && hold.owner() == pin.owner() ? 1 : 0;
-  }
-  if (of_owner > kMaxPinsOfAnOwner) {
-    return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
-  }
-  // A pin that is released becomes a brief hold, so a client's pin needs a place among both.
-  const bool is_over = is_clients_pin(pin)
-                           ? of_rank > kMaxClientsPins || retention.holds_size() > kMaxClientsPins + kMaxBriefHolds
-                           : of_rank > kMaxBriefHolds && !is_pin_for_latest(pin);
-  return is_over ? "the pool has as many pins as it can keep; ask again when some have ended" : "";
-}
-
 // Whether the pin takes room that its rank, or its token, does not have. `retention` includes the pin.
 std::string check_room_for_pin(const pb::Retention& retention, const RetentionInputs& inputs, const Hold& pin,
                                bool is_renewal) {
@@ -365,7 +342,9 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
            range_of(other).contains(step);
   });
   const Hold wanted = *hold;
-  if (std::string why_not = is_new ? check_number_in_all_runs(draft, wanted) : ""; !why_not.empty()) return why_not;
+  if (is_new && !is_pin_for_latest(wanted)) {
+    if (std::string why = check_one_more_pin(retention, inputs.config, pin.owner()); !why.empty()) return why;
+  }
   const uint64_t particles = history_of(inputs.histories, run.id()).newest().tally().count();
   std::string why_not;
   do {
@@ -447,6 +426,29 @@ void owe_steps_that_absent_servers_show(pb::Retention& retention, const Retentio
   }
   owed.set_expires_ms(inputs.clock_ms + milliseconds_in(kViewLasts + kOwedAfterARequest));
   *retention.add_owed() = owed;
+}
+
+std::string check_one_more_pin(const pb::Retention& retention, const pb::ClusterConfig& config,
+                               const std::string& owner) {
+  // These leave room for all other holds in the part of the list that survives a rebuilding (config_rebuild.cpp).
+  constexpr int kMaxClientsPins = 200 * kMaxPinsOfAnOwner;
+  constexpr int kMaxBriefHolds = 2560;
+  static_assert(kMaxClientsPins + kMaxBriefHolds < kMaxHolds / 3 - 1500);
+  const char* const too_many = "the pool has as many pins as it can keep; ask again when some have ended";
+  const int64_t brief = std::ranges::count_if(retention.holds(), is_brief);
+  if (owner.empty()) return brief >= kMaxBriefHolds ? too_many : "";
+
+  int64_t of_clients = std::ranges::count_if(retention.holds(), is_clients_pin);
+  int64_t of_owner = std::ranges::count(retention.holds(), owner, &Hold::owner);
+  for (const pb::Run& run : config.runs()) {
+    of_clients += run.replay().waiting_size();
+    of_owner += run.replay().waiting().contains(owner) ? 1 : 0;
+  }
+  if (std::cmp_greater_equal(of_owner, kMaxPinsOfAnOwner)) {
+    return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
+  }
+  // A pin that is released becomes a brief hold, so those count too once they are beyond their own limit.
+  return of_clients + std::max<int64_t>(brief - kMaxBriefHolds, 0) >= kMaxClientsPins ? too_many : "";
 }
 
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,

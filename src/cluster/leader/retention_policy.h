@@ -44,6 +44,10 @@ std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, con
 // The same, as the answer to a command.
 pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                        const pb::Command::Pin& pin);
+// Returns why the pool, or this owner, can have no further pin in any run, or nothing. A token that waits for a replay
+// will get a pin, so that counts as one. Without an owner, the question is about a brief pin.
+std::string check_one_more_pin(const pb::Retention& retention, const pb::ClusterConfig& config,
+                               const std::string& owner);
 // Promises the step for the pin's time without holding it. Returns why the token may be owed no more, or nothing.
 std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Pin& pin);
 // Their steps stay for Timing::retention more, since a server may have promised them to other clients.
