@@ -198,3 +198,15 @@ An independent review found these three justified.
 | The fixture of `HealthMonitorTest` | Its servers report that they have caught up | Stalls from before that are no longer held against a lab. A new test covers that case |
 | `test_slow_link.py`, which is expected to fail | The link has 20 Mbit/s in place of 10 | The case with 10 is fixed, and is now an ordinary test |
 | The reviewers' script for [a second founding](bug-note-of-another-founding.md) | It gives the second pool `trust-disks`, and lets the true pool wait for its absent member | Otherwise the case cannot be staged under the rule about old disks. It now also requires that the true pool goes on after the cure, and it still fails on 951aeee |
+
+## Two scripts that empty a majority of the disks
+
+The reviewers' scripts for [a recomputation that held the pool](bug-recomputation-holds-the-pool.md) and for
+[Python's wait for a restored step](bug-python-gave-up-on-a-restored-step.md) each bring two of three servers back on empty disks.
+Such a pool [now waits for its operator](bug-empty-majority-goes-back.md), so both scripts give `trust-disks` after that fault.
+
+An independent review compared them with the originals, without running them, and found this justified. No fault, workload, limit or assertion changed, and the first
+script's 20 s still count from `pause`. It made two remarks:
+
+- The originals also showed that such a pool goes on by itself. That is no longer true, and is a cost in availability of the new rule.
+- The second script now waits for the new message, so it cannot run on 951aeee. Only its original shows the bug there.
