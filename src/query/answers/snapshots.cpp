@@ -766,8 +766,23 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& req
       layout != request.captures.end() && layout->second != layout_text(file)) {
     throw HttpError(410, "this snapshot has been written again; /v1/snapshots lists its new files");
   }
+  const Step step = step_of_snapshot(name);
+  if (file.has_receipt() && file.has_contents()) {
+    Listing listing = ask_for_files(view, Audience::everyone, step);
+    std::map<std::string, bool> was_read;  // Servers that share a folder list the same files.
+    bool is_disputed = false;
+    for (const ListedFile& other : listing.files[step]) {
+      if (!other.has_layout_route() || other.is_damaged() || other.receipt().layout() != file.receipt().layout())
+        continue;
+      was_read[other.name()] |= other.has_contents() || other.receipt().has_file_bytes();
+      is_disputed |= other.has_contents() && other.contents().layout() != file.contents().layout();
+    }
+    if (is_disputed || !std::ranges::all_of(was_read, [](const auto& entry) { return entry.second; })) {
+      throw HttpError(503,
+                      "this file has no checksum, and its header is not yet known to agree with those of its step");
+    }
+  }
   if (!file.has_receipt()) {
-    const Step step = step_of_snapshot(name);
     const std::map<std::string, ListedFile> whole =
         whole_files(view, step, ask_for_files(view, Audience::everyone, step).files[step]);
     const auto was_read = [](const auto& entry) { return entry.second.has_contents(); };
