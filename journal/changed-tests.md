@@ -76,7 +76,9 @@ for this input. So the old assertion is back, unchanged but for allowing a refus
 Version 6 now refuses the workload `outliers` as a new input, and `test_far_outliers_are_refused_in_a_new_input_and_go_on_in_a_run` requires that.
 So the workload names version 5, which accepts it. No assertion or limit changed. `test_awkward_input[outliers]` still checks the forces of version 6, which
 it reaches through an export. Its three steps forward and back, `test_a_step_applies_the_true_kick[outliers]`, `test_export_and_restart[outliers]` and the test of
-the warning now run under version 5. This change awaits an independent review.
+the warning now run under version 5.
+An independent review found this justified, as version 6 refuses the input and no assertion or limit changed. It does narrow what is tested: with such outliers, version 6 is now checked only for its forces and for one step,
+and no longer for going back or for a restart, although a run whose particles escape can reach that state. Version 6 is still checked for both with the other workloads.
 
 ## A server that failed an audit
 
