@@ -79,6 +79,7 @@ class QueryServiceTest : public testing::Test {
     if (command.has_pin() && !is_held(config, command.run(), {command.pin().step()})) {
       reply.set_outcome(pb::Reply::REFUSED);
     }
+    if (!command.pin().owner().empty()) ++clients_pins;
     if (command.has_unpin()) releases.push_back(command);
     if (!command.has_read_barrier()) return done(reply);
     if (link == Link::leader_is_silent) return;
@@ -121,6 +122,7 @@ class QueryServiceTest : public testing::Test {
   Link link = Link::good;
   Instant config_received{};
   std::vector<pb::Command> releases;
+  int clients_pins = 0;
 
   net::TestPool pool{{}};
   const ServerId self = pool.add("lab", server_id("only"));
@@ -299,6 +301,34 @@ class ReleaseTest : public QueryServiceTest {
   pb::Hold& hold = *config.mutable_retention()->add_holds();
   HttpRequest request{.method = "DELETE", .caller = {"ada"}};
 };
+
+TEST_F(QueryServiceTest, APinIsRenewedWhileItsStepIsBeingRestored) {
+  sample.step();
+  pb::Commit lost;  // No server has its slices.
+  lost.set_step(1);
+  *lost.mutable_tally() = history.newest().tally();
+  history.add(lost);
+  hold_only(1);
+  pb::Run& replay = *config.add_runs();
+  replay.set_id(kReplay);
+  replay.set_hidden(true);
+  replay.set_suspended_at(0);
+  replay.set_last_step(1);
+  replay.mutable_replay()->set_run(SampleRun::kRun);
+  replay.mutable_replay()->set_restores(SampleRun::kRun);
+  replay.mutable_replay()->add_lost_steps(1);
+  show();
+  const HttpRequest request{.method = "POST", .caller = {"ada"}};
+  EXPECT_THAT(get("/v1/steps/1/pin", request).body, HasSubstr("is being recomputed"));
+  EXPECT_EQ(clients_pins, 0);
+
+  pb::Hold& pin = *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {1}, 2);
+  pin.set_owner("ada");
+  pin.set_copies_seen_ms(1);
+  show();
+  EXPECT_EQ(get("/v1/steps/1/pin", request).status, 200);
+  EXPECT_EQ(clients_pins, 1);
+}
 
 TEST_F(ReleaseTest, ItEndsOnlyThePinThatItFound) {
   const uint64_t asked_ms = pin();

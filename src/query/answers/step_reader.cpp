@@ -128,7 +128,13 @@ StepReader::StepReader(const PoolAccess& pool, RunId run_id, const std::string& 
           step.value);
     }
   }
-  if (is_being_restored(*view_->config, stored_in_, step) &&
+  // A restoration may take longer than a pin lasts, so a pin that exists must be renewable meanwhile.
+  const auto is_its_pin = [&](const pb::Hold& hold) {
+    return is_clients_pin(hold) && hold.run() == stored_in_ && Step{hold.first()} == step;
+  };
+  const bool is_renewal =
+      purpose == Purpose::pinning && std::ranges::any_of(view_->config->retention().holds(), is_its_pin);
+  if (!is_renewal && is_being_restored(*view_->config, stored_in_, step) &&
       is_held_but_unreadable(pool_, run().id(), step, *asker_.cancellation)) {
     throw BeingReplayed(503, "step {} cannot be read, and is being recomputed", step.value);
   }
