@@ -76,7 +76,9 @@ for this input. So the old assertion is back, unchanged but for allowing a refus
 Version 6 now refuses the workload `outliers` as a new input, and `test_far_outliers_are_refused_in_a_new_input_and_go_on_in_a_run` requires that.
 So the workload names version 5, which accepts it. No assertion or limit changed. `test_awkward_input[outliers]` still checks the forces of version 6, which
 it reaches through an export. Its three steps forward and back, `test_a_step_applies_the_true_kick[outliers]`, `test_export_and_restart[outliers]` and the test of
-the warning now run under version 5. This change awaits an independent review.
+the warning now run under version 5.
+An independent review found this justified, as version 6 refuses the input and no assertion or limit changed. It does narrow what is tested: with such outliers, version 6 is now checked only for its forces and for one step,
+and no longer for going back or for a restart, although a run whose particles escape can reach that state. Version 6 is still checked for both with the other workloads.
 
 ## A server that failed an audit
 
@@ -199,3 +201,15 @@ An independent review found these three justified.
 | The fixture of `HealthMonitorTest` | Its servers report that they have caught up | Stalls from before that are no longer held against a lab. A new test covers that case |
 | `test_slow_link.py`, which is expected to fail | The link has 20 Mbit/s in place of 10 | The case with 10 is fixed, and is now an ordinary test |
 | The reviewers' script for [a second founding](bug-note-of-another-founding.md) | It gives the second pool `trust-disks`, and lets the true pool wait for its absent member | Otherwise the case cannot be staged under the rule about old disks. It now also requires that the true pool goes on after the cure, and it still fails on 951aeee |
+
+## Two scripts that empty a majority of the disks
+
+The reviewers' scripts for [a recomputation that held the pool](bug-recomputation-holds-the-pool.md) and for
+[Python's wait for a restored step](bug-python-gave-up-on-a-restored-step.md) each bring two of three servers back on empty disks.
+Such a pool [now waits for its operator](bug-empty-majority-goes-back.md), so both scripts give `trust-disks` after that fault.
+
+An independent review compared them with the originals, without running them, and found this justified. No fault, workload, limit or assertion changed, and the first
+script's 20 s still count from `pause`. It made two remarks:
+
+- The originals also showed that such a pool goes on by itself. That is no longer true, and is a cost in availability of the new rule.
+- The second script now waits for the new message, so it cannot run on 951aeee. Only its original shows the bug there.
