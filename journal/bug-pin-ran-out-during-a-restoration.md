@@ -10,4 +10,4 @@
 
 **The test.** `QueryServiceTest.APinIsRenewedWhileItsStepIsBeingRestored`.
 
-**The cost.** None.
+**The cost.** None. The renewal takes effect at once, but it is confirmed only when the step has its copies again. Until then the answer is a 503 which says that the step is pinned, and Python asks again.
