@@ -38,6 +38,8 @@ This commit has fixes for what broke at 48cfc64, apart from the gaps.
 | 304 | One run, `--disk 300MB`, further clients and a crowd | 20 | 25,254 | **Failed:** P106 (1 of 148). P33, P34 and P38 held |
 | 212 | Several runs, three substeps | 30 | 37,997 | Passed |
 | 631 | Restored machines, hangs, bad sectors, wrong clocks and a lowered limit | 15 | 25,554 | Passed, but this campaign does not judge gaps. Hangs cost 7.3 to 7.4 s, which breaks P15 |
+| 306 | Several runs, three substeps, further clients and a crowd | 16 of 30 | 37,175 | **Failed:** the run did not make eight steps within 120 s |
+| 213 | Several runs, `--disk 100MB` | | | It had not ended when this was written |
 
 The checkers accept any number of 503s, so they would not notice [a shown step that cannot be recomputed in time](bug-shown-step-is-gone.md). A seed fixes the order of the faults, but not how they overlap with the clients.
 
@@ -66,7 +68,10 @@ The long one made no step for over 30 s in a row, and had 41 left when the time 
 Each was a turn of a replay that restored steps after an earlier loss of two disks. P77 allows such a turn, but P15 makes no exception for it, and so the check was left as it is.
 
 **A pin ran out while its step was restored (P106, P107).** With seed 304 at caa87a2, both copies of a slice were lost just after `with run.pin()` had pinned its step. While the step was being recomputed, a renewal of the pin got a 503 like any query.
-The pin ended after its 60 s, and the block raised `StepGone`. A test on five servers showed the same 503.
+The pin ended after its 60 s, and the block raised `StepGone`. A test on five servers showed the same 503. e80783a lets such a pin be renewed, and the campaign was not run again on it.
+
+**A run waited for its lost newest step (P13).** With seed 306 at caa87a2, the main run's newest step was lost just as the operator paused the run. Its replay, of 213 steps, had no turn for 74 s, while other lost steps were restored.
+It then computed all 213, although a step only 21 before it had come back meanwhile. The run made no step for about 115 s, for half of which it was paused, and then went on. Nothing was lost. This has not been fixed.
 
 ## Seen, but within the promises
 
