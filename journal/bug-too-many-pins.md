@@ -8,6 +8,7 @@
 
 **The fix.** A token's 32 pins are counted over all runs. The pool grants 6,400 pins to clients and 2,560 brief ones, which stays below that number. A pin that exists can always be renewed.
 Waiting for a replay counts as a pin, since it ends in one. Another tester found that this had been left out.
+The bound first let a hostile leader's repeated pins block new ones after its revocation, which `test_a_forgery_that_is_accepted` caught. A revocation now drops the repetitions, and brief pins do not count against clients.
 
 **The test.** `RetentionPolicyTest.ThePoolGrantsNoMorePinsThanSurviveARevocation` and `ReplayListTest.WaitingForAReplayCountsAsAPin`.
 

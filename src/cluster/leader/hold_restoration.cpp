@@ -66,12 +66,14 @@ bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
   }
 }
 
-// Each of these counts as a whole step against the disks' room, even if another holds the same step.
+// Each of these counts against the disks' room or the number of pins, even if another holds the same step.
 void drop_repeated_holds(pb::Retention& retention) {
-  std::set<std::tuple<RunId, Hold::Reason, uint64_t>> seen;
+  std::set<std::tuple<RunId, Hold::Reason, uint64_t, std::string>> seen;
   erase_holds(retention, [&](const Hold& hold) {
     const bool counts = rank_of(hold) == Rank::recovery && hold.reason() != Hold::BRANCH && !hold.has_expires_ms();
-    return counts && !seen.insert({hold.run(), hold.reason(), hold.first()}).second;
+    const bool is_pin = hold.reason() == Hold::PIN;
+    return (counts || is_pin) &&
+           !seen.insert({hold.run(), hold.reason(), hold.first(), is_pin ? hold.owner() : ""}).second;
   });
 }
 

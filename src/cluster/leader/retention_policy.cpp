@@ -433,10 +433,10 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
   // These leave room for all other holds in the part of the list that survives a rebuilding (config_rebuild.cpp).
   constexpr int kMaxClientsPins = 200 * kMaxPinsOfAnOwner;
   constexpr int kMaxBriefHolds = 2560;
-  static_assert(kMaxClientsPins + kMaxBriefHolds < kMaxHolds / 3 - 1500);
+  constexpr int kUncountedReleases = 500;
+  static_assert(kMaxClientsPins + kMaxBriefHolds + kUncountedReleases < kMaxHolds / 3 - 1000);
   const char* const too_many = "the pool has as many pins as it can keep; ask again when some have ended";
-  const int64_t brief = std::ranges::count_if(retention.holds(), is_brief);
-  if (owner.empty()) return brief >= kMaxBriefHolds ? too_many : "";
+  if (owner.empty()) return std::ranges::count_if(retention.holds(), is_brief) >= kMaxBriefHolds ? too_many : "";
 
   int64_t of_clients = std::ranges::count_if(retention.holds(), is_clients_pin);
   int64_t of_owner = std::ranges::count(retention.holds(), owner, &Hold::owner);
@@ -447,8 +447,9 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
   if (std::cmp_greater_equal(of_owner, kMaxPinsOfAnOwner)) {
     return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
   }
-  // A pin that is released becomes a brief hold, so those count too once they are beyond their own limit.
-  return of_clients + std::max<int64_t>(brief - kMaxBriefHolds, 0) >= kMaxClientsPins ? too_many : "";
+  // A pin that is released stays in the list for a while.
+  const int64_t released = std::ranges::count(retention.holds(), Hold::UNPINNED, &Hold::reason);
+  return of_clients + std::max<int64_t>(released - kUncountedReleases, 0) >= kMaxClientsPins ? too_many : "";
 }
 
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
