@@ -768,6 +768,12 @@ void keep_only_recent_steps(Scenario& scenario) {
   scenario.timing.retention = 20s;
 }
 
+// Every plan then gives slices to whoever may have some.
+void scramble_recent_steps(Scenario& scenario) {
+  keep_only_recent_steps(scenario);
+  scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::scrambled));
+}
+
 void keep_all_steps_as_recent(Scenario& scenario) {
   keep_only_recent_steps(scenario);
   scenario.timing.retention = 1h;
@@ -846,7 +852,7 @@ const std::map<std::string, Situation>& situations() {
       {"pin-with-one-copy", {&Stage::pin_step_with_one_copy, keep_all_steps_as_recent}},
       {"drain-during-removals",
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
-      {"removed-leader", {&Stage::remove_leader, keep_only_recent_steps}},
+      {"removed-leader", {&Stage::remove_leader, scramble_recent_steps}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"epochs-during-a-removal", {&Stage::open_epochs_during_removal, keep_only_recent_steps}},
       {"removal-before-digests", {&Stage::remove_before_digests_are_fetched, keep_only_recent_steps}},
