@@ -136,7 +136,8 @@ An independent review read the other changes in this area.
 
 - `test_at_most_a_fifth_of_the_pool_is_barred_...`: justified. The old test required steps while a server known to be faulty could work. The 200 steps are still required, now after the pardon, and the alerts must be gone after them.
 - `forced-removal`, `repeated-removal`, `hangs-again` and `ALongRestorationCannotHoldBackAClientsReplay` are new, and were resized before any release. No check changed. `hangs-again` now has hangs of 15 to 25 s, which are still
-  longer than any limit that the rule should reach there, and each must end in the server being left out within 15 s. Nobody has seen the resized situations fail without their fixes.
+  longer than any limit that the rule should reach there, and each must end in the server being left out within 15 s. Nobody had seen the resized situations fail without their fixes.
+  A second review found `forced-removal` and `repeated-removal` justified: each catches the planted bug that undoes its fix, at its first seed.
 
 ## Steps that are lost
 

@@ -72,9 +72,10 @@ HostSet Autopsy::holders_of_a_slice(RunId run, Step step) {
   return holders.empty() ? HostSet() : holders.begin()->second;
 }
 
-HostSet Autopsy::witnesses(RunId run, Step step) {
-  HostSet found;
+HostSet Autopsy::witnesses(RunId run, Step step, HostSet found, const std::function<bool(const HostSet&)>& suffice) {
   for (Remains& each : remains_) {
+    if (suffice(found)) break;
+    if (found.contains(each.host.id)) continue;
     const std::optional<MetadataRecord> metadata_record = read_metadata_record(each.disk);
     if (metadata_record && history_of(metadata_record->histories, run).find(step)) found.insert(each.host.id);
   }

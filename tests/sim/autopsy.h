@@ -21,8 +21,8 @@ class Autopsy {
   size_t copies(const Physics& physics, RunId run, uint64_t step, const Tally& whole);
   // The servers that store one of the step's slices, which has particles.
   HostSet holders_of_a_slice(RunId run, Step step);
-  // The servers whose journals hold the step's commit.
-  HostSet witnesses(RunId run, Step step);
+  // Adds to `found` servers whose journals hold the step's commit, until they suffice. A journal takes long to read.
+  HostSet witnesses(RunId run, Step step, HostSet found, const std::function<bool(const HostSet&)>& suffice);
 
  private:
   struct Remains {

@@ -235,10 +235,10 @@ void Referee::check_first_showing(RunRecord& run, const PoolView& view) {
   const Step step{commit.step()};
   const size_t copies = autopsy.copies(run, step.value);
   require(copies + machines_of(damaged()).size() >= 2, "step {} is shown with {} durable copies", step.value, copies);
-  HostSet witnesses = autopsy.witnesses(run.id(), step);
-  witnesses.merge(damaged());
-  require(has_majority(*view.config, witnesses), "step {} is shown, but only {} of {} servers have stored its commit",
-          step.value, witnesses.size(), view.config->members_size());
+  const auto is_majority = [&](const HostSet& servers) { return has_majority(*view.config, servers); };
+  const HostSet witnesses = autopsy.witnesses(run.id(), step, damaged(), is_majority);
+  require(is_majority(witnesses), "step {} is shown, but only {} of {} servers have stored its commit", step.value,
+          witnesses.size(), view.config->members_size());
   storage_.inspect(autopsy, StorageReferee::Depth::sample);
   if (copies >= 2) forget_repaired();
 }
