@@ -194,3 +194,8 @@ An independent review found these three justified.
 | The fixture of `HealthMonitorTest` | Its servers report that they have caught up | Stalls from before that are no longer held against a lab. A new test covers that case |
 | `test_slow_link.py`, which is expected to fail | The link has 20 Mbit/s in place of 10 | The case with 10 is fixed, and is now an ordinary test |
 | The reviewers' script for [a second founding](bug-note-of-another-founding.md) | It gives the second pool `trust-disks`, and lets the true pool wait for its absent member | Otherwise the case cannot be staged under the rule about old disks. It now also requires that the true pool goes on after the cure, and it still fails on 951aeee |
+
+## The referee's reading of journals
+
+Seed 1230 passed, but took more than its 60 s of CPU time, mostly to replay every journal at each step. The limit is the same. The referee now stops at a majority, and does not replay an undamaged journal
+whose last record has the commit and no configuration. The seed's history is unchanged, and `journal-not-synced` and `uncommitted-step-shown` are still caught. This change waits for its review.

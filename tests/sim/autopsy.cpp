@@ -1,6 +1,21 @@
 #include "tests/sim/autopsy.h"
 
+#include "proto/cluster.pb.h"
+#include "store/journal.h"
+
 namespace driftwell::sim {
+namespace {
+
+// Replaying a long journal is slow, and the commit is nearly always in its last record.
+bool ends_with_commit(Disk& disk, RunId run, Step step) {
+  const Journal::Contents journal = Journal::read(disk, "witness");
+  pb::MetadataRecord last;
+  if (journal.damaged || journal.records.empty() || !last.ParseFromString(journal.records.back())) return false;
+  const auto is_it = [&](const pb::Commit& commit) { return commit.run() == run && commit.step() == step.value; };
+  return !last.has_config() && std::ranges::any_of(last.commits(), is_it);
+}
+
+}  // namespace
 
 Autopsy::Remains::Remains(const Host& of) : host(of), disk(of.disk.durable()), store(disk, {.read_only = true}) {
   if (!of.up()) return;
@@ -75,6 +90,7 @@ HostSet Autopsy::holders_of_a_slice(RunId run, Step step) {
 HostSet Autopsy::witnesses(RunId run, Step step, HostSet found, const std::function<bool(const HostSet&)>& suffice) {
   for (Remains& each : remains_) {
     if (suffice(found)) break;
+    if (ends_with_commit(each.disk, run, step)) found.insert(each.host.id);
     if (found.contains(each.host.id)) continue;
     const std::optional<MetadataRecord> metadata_record = read_metadata_record(each.disk);
     if (metadata_record && history_of(metadata_record->histories, run).find(step)) found.insert(each.host.id);
