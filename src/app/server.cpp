@@ -217,8 +217,8 @@ class Server {
     };
     node.date = [] { return system_clock::to_time_t(system_clock::now()); };
     node.lacks_digests = [this] { return queries_.lacks_digests(); };
-    node.on_member_keys = [this](const pb::MemberKeys& keys) {
-      peer_authorizer_.vouch_for({keys.fingerprints().begin(), keys.fingerprints().end()});
+    node.on_member_keys = [this](const pb::MemberKeys& keys, const std::vector<ServerId>& senders) {
+      peer_authorizer_.vouch_for({keys.fingerprints().begin(), keys.fingerprints().end()}, senders);
     };
     node.sign = [this](ByteView text) { return credentials_.sign(text); };
     node.verify = [](const pb::Server& signer, ByteView text, ByteView signature) {

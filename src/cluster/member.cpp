@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/common/log_text.h"
+#include "cluster/common/member_key.h"
 #include "cluster/leader/holdings.h"
 #include "cluster/state/cold_starts.h"
 #include "cluster/state/config_check.h"
@@ -25,7 +26,9 @@ Polls::Reply after_cpu_probe(Context& context, Polls::Reply reply) {
 pb::MemberKeys keys_of(const pb::ClusterConfig& config) {
   pb::MemberKeys keys;
   for (const pb::MemberEntry& member : config.members()) {
-    if (!member.server().credential().empty()) keys.add_fingerprints(member.server().credential());
+    const pb::Server& server = member.server();
+    if (!server.credential().empty())
+      keys.add_fingerprints(member_key(server.credential(), server.name(), server.lab()));
   }
   return keys;
 }
@@ -332,8 +335,8 @@ void Member::take_datagram(const net::Path& path, pb::Datagram datagram) {
     case pb::Datagram::kAudit:
       return take_audit(path, std::move(*datagram.mutable_audit()));
     case pb::Datagram::kMemberKeys:
-      if (!in_open_epoch() && context_.options.on_member_keys) context_.options.on_member_keys(datagram.member_keys());
-      return;
+      if (in_open_epoch() || !context_.options.on_member_keys) return;
+      return context_.options.on_member_keys(datagram.member_keys(), {from, path.first_forwarder, path.last_forwarder});
     case pb::Datagram::kDelays:
       if (leader_) leader_->take(path, datagram.delays());
       return;
@@ -851,7 +854,7 @@ void Member::publish() {
   if (status.last_heard != Instant{}) metadata_.note_up_to_date(status.last_heard);
   // It may have learned of members in an election, and must link to them before anything can be committed.
   if (metadata_.config() != publisher_.draft().config && !in_open_epoch() && context_.options.on_member_keys) {
-    context_.options.on_member_keys(keys_of(*metadata_.config()));
+    context_.options.on_member_keys(keys_of(*metadata_.config()), {});
   }
   publisher_.publish(std::move(status));
 }

@@ -90,8 +90,8 @@ struct NodeOptions {
   std::function<void(std::shared_ptr<const PoolView>)> on_view;
   // The plan of a step has arrived. The version is the one that the step gets if it is computed by that plan.
   std::function<void(const Version&, const Plan&)> on_plan;
-  // The keys of the members, by a list that may be newer than the view's.
-  std::function<void(const pb::MemberKeys&)> on_member_keys;
+  // The keys of the members, by a list that may be newer than the view's, and the servers through which it came.
+  std::function<void(const pb::MemberKeys&, const std::vector<ServerId>& senders)> on_member_keys;
   // This server was drained, removed or refused, and should exit.
   std::function<void(bool refused, const std::string& why)> on_dismissed;
   // A rare path was taken; for metrics, and for the simulator's coverage.

@@ -99,7 +99,7 @@ def _as_bytes(message):
 
 # ---- Credentials ----
 
-def mint_credentials(labs, name, invitation):
+def mint_credentials(labs, name, invitation, key=None):
     """Makes a key and a certificate from an invitation, as a server does, but enrols nothing."""
     lab = json.loads(invitation.read_text())
     lab_certificate = lab.get("lab_certificate") or lab["labCertificate"]
@@ -107,7 +107,7 @@ def mint_credentials(labs, name, invitation):
     issuer = x509.load_pem_x509_certificate(lab_certificate.encode()).subject
     subject = x509.Name([*issuer.get_attributes_for_oid(x509.NameOID.ORGANIZATION_NAME),
                          x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
-    key = ec.generate_private_key(ec.SECP256R1())
+    key = key or ec.generate_private_key(ec.SECP256R1())
     now, day = datetime.datetime.utcnow(), datetime.timedelta(days=1)
     certificate = x509.CertificateBuilder(issuer, subject, key.public_key(), x509.random_serial_number(), now - day,
                                           now + day).sign(lab_key, hashes.SHA256())

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/common/member_key.h"
 #include "cluster/state/config_check.h"
 #include "platform/trust/references.h"
 
@@ -38,7 +39,7 @@ bool PeerAuthorizer::is_referred(const Identity& peer, bool current) const {
         !current && ConfigVersion(reference.config_epoch(), reference.config_revision()) > config_version(*config_);
     return (is_new_name || is_newer) && !access_.is_revoked(pb::AccessRecord::SERVER, referee.name()) &&
            !access_.is_revoked(pb::AccessRecord::LAB, referee.lab()) &&
-           is_valid_reference(reference, access_.pool(), referee, peer.fingerprint);
+           is_valid_reference(reference, access_.pool(), referee, peer);
   });
 }
 
@@ -55,8 +56,9 @@ std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* me
   // An old cluster configuration may lack the very servers that could bring it up to date.
   const bool may_be_missing =
       !current && has_read_disk_ && (config.members().empty() || (!member && seeds_.contains(peer.name)));
-  const bool known =
-      (member && member->credential() == peer.fingerprint) || vouched_.contains(peer.fingerprint) || may_be_missing;
+  const bool is_vouched_for =
+      vouched_at_ == access_.version() && vouched_.contains(member_key(peer.fingerprint, peer.name, peer.lab));
+  const bool known = (member && member->credential() == peer.fingerprint) || is_vouched_for || may_be_missing;
   if (!known && std::chrono::system_clock::now() - clock_error_.load() > peer.join_by && !is_referred(peer, current)) {
     return std::string(current ? kInvitationExpired : kUnknownForNow);
   }
@@ -78,10 +80,19 @@ void PeerAuthorizer::update(const PoolView& view) {
     members_[server_id(member.server().name())] = &member.server();
 }
 
-void PeerAuthorizer::vouch_for(std::set<Bytes> fingerprints) {
+void PeerAuthorizer::vouch_for(std::set<Bytes> member_keys, const std::vector<ServerId>& senders) {
   const std::lock_guard lock(mutex_);
-  if (vouched_.size() >= kMaxProven) vouched_.clear();
-  vouched_.merge(fingerprints);
+  const uint64_t version = access_.version();
+  if (std::exchange(vouched_at_, version) != version || vouched_.size() >= kMaxProven) vouched_.clear();
+  // The link of a sender that is no longer welcome may stay open for a moment.
+  for (const ServerId sender : senders) {
+    const auto proven = proven_.find(sender);
+    if (proven == proven_.end()) continue;
+    const auto member = members_.find(sender);
+    if (!objection(proven->second, member == members_.end() ? nullptr : member->second, *config_, current_).empty())
+      return;
+  }
+  vouched_.merge(member_keys);
 }
 
 std::string PeerAuthorizer::judge(const Identity& peer) {

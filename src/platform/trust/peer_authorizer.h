@@ -26,8 +26,10 @@ class PeerAuthorizer {
   void update(const PoolView& view);
   // From now on, deadlines are judged as if this server's clock were that much earlier.
   void set_clock_error(Duration error) { clock_error_ = error; }
-  // A peer that is welcome says that these keys are members'. That counts until a leader has sent the configuration.
-  void vouch_for(std::set<Bytes> fingerprints);
+  // A peer that is welcome says that these keys are members'. That counts until a leader has sent the configuration,
+  // or the access list changes: any of the `senders` may have forged it, and may be revoked. Honest members say it
+  // again.
+  void vouch_for(std::set<Bytes> member_keys, const std::vector<ServerId>& senders);
 
   // Why this peer may not have a link, or nothing.
   std::string judge(const Identity& peer);
@@ -50,6 +52,7 @@ class PeerAuthorizer {
   bool current_ = false;                                     // Whether the cluster configuration is known to be recent.
   bool has_read_disk_ = false;
   std::set<Bytes> vouched_;
+  uint64_t vouched_at_ = 0;                        // The version of the access list for which `vouched_` holds.
   std::unordered_map<ServerId, Identity> proven_;  // What welcome peers have shown.
 };
 

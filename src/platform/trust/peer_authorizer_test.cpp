@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/common/member_key.h"
 #include "platform/files.h"
 #include "platform/test_bed.h"
 #include "platform/trust/references.h"
@@ -21,6 +22,7 @@ class PeerAuthorizerTest : public testing::Test {
     server.set_credential(identity.fingerprint);
     return server;
   }
+  static Bytes key_of(const Identity& peer) { return member_key(peer.fingerprint, peer.name, peer.lab); }
   void enrol(const Identity& identity) { *config_.add_members()->mutable_server() = claim(identity); }
   std::string judge(const Identity& identity, bool caught_up = true) {
     peer_authorizer_.update(
@@ -32,7 +34,7 @@ class PeerAuthorizerTest : public testing::Test {
     pb::ClusterConfig later = config_;
     later.set_revision(config_.revision() + 1);
     pb::References references;
-    *references.add_list() = make_reference(referee, later, identity.fingerprint);
+    *references.add_list() = make_reference(referee, later, identity);
     identity.references = references.SerializeAsString();
     return identity;
   }
@@ -120,7 +122,7 @@ TEST_F(PeerAuthorizerTest, WithoutALeaderAnExpiredInvitationNeedsAMembersWord) {
   const Identity unknown = pool_.enrol("b", "south", kExpired)->identity();
   EXPECT_EQ(peer_authorizer_.judge(unknown), kUnknownForNow);  // The server listens before it has read its disk.
   EXPECT_EQ(judge(unknown, /*caught_up=*/false), kUnknownForNow);
-  peer_authorizer_.vouch_for({unknown.fingerprint});
+  peer_authorizer_.vouch_for({key_of(unknown)}, {});
   EXPECT_EQ(judge(unknown, /*caught_up=*/false), "");
   EXPECT_THAT(judge(unknown), HasSubstr("expired"));
 }
@@ -144,6 +146,39 @@ TEST_F(PeerAuthorizerTest, AReferenceCountsForItsOwnKeyWhileItsRefereeIsAMember)
   access_.add(pool_.revocation(pb::AccessRecord::SERVER, "a"));
   EXPECT_NE(judge(newcomer, /*caught_up=*/false), "");
   EXPECT_FALSE(peer_authorizer_.has_reference(claim(newcomer)));
+}
+
+TEST_F(PeerAuthorizerTest, AMembersWordCountsForOneNameAndLab) {
+  const auto member = pool_.enrol("a", "north");
+  enrol(member->identity());
+  const Identity newcomer = referred(pool_.enrol("b", "south", kExpired)->identity(), *member);
+  Identity renamed = newcomer;
+  renamed.name = "c";
+  Identity moved = newcomer;
+  moved.lab = "east";
+  for (const Identity& peer : {renamed, moved}) EXPECT_NE(judge(peer, /*caught_up=*/false), "");
+  peer_authorizer_.vouch_for({key_of(newcomer)}, {});
+  for (const Identity& peer : {renamed, moved}) EXPECT_NE(judge(peer, /*caught_up=*/false), "");
+}
+
+TEST_F(PeerAuthorizerTest, ARevocationEndsWhatWasVouchedFor) {
+  const Identity honest = pool_.enrol("a", "north")->identity();
+  const Identity stolen = pool_.enrol("x", "south")->identity();
+  const Identity outsider = pool_.enrol("y", "east", kExpired)->identity();
+  enrol(honest);
+  enrol(stolen);
+  for (const Identity& peer : {honest, stolen}) ASSERT_EQ(judge(peer, /*caught_up=*/false), "");
+  const auto is_welcome_after_word_of = [&](const std::string& sender) {
+    peer_authorizer_.vouch_for({key_of(outsider)}, {server_id(sender)});
+    return judge(outsider, /*caught_up=*/false).empty();
+  };
+  ASSERT_TRUE(is_welcome_after_word_of("x"));
+
+  access_.add(pool_.revocation(pb::AccessRecord::LAB, "south"));
+  EXPECT_NE(judge(outsider, /*caught_up=*/false), "");
+  EXPECT_FALSE(is_welcome_after_word_of("x"));
+  EXPECT_FALSE(is_welcome_after_word_of("y"));
+  EXPECT_TRUE(is_welcome_after_word_of("a"));
 }
 
 TEST_F(PeerAuthorizerTest, AReferenceDoesNotOutlastARemovalOrANewKey) {

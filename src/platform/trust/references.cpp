@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/common/member_key.h"
 #include "cluster/common/quorum.h"
 
 namespace driftwell {
@@ -14,9 +15,9 @@ constexpr Duration kAskAgainAfter = 5s;
 // The other places keep earlier referees, who may be the only ones that some absent server knows.
 constexpr size_t kReferees = Credentials::kMaxReferences / 2;
 
-std::string text_to_sign(uint64_t pool, const pb::Reference& reference, ByteView fingerprint) {
+std::string text_to_sign(uint64_t pool, const pb::Reference& reference, const Identity& subject) {
   return fmt::format("driftwell reference\n{}\n{}\n{}\n{}\n", pool, reference.config_epoch(),
-                     reference.config_revision(), to_hex(fingerprint));
+                     reference.config_revision(), to_hex(member_key(subject.fingerprint, subject.name, subject.lab)));
 }
 
 // The oldest members that take part, from as many labs as possible. Members are listed in the order of their enrolment.
@@ -37,19 +38,19 @@ std::vector<const pb::Server*> choose_referees(const PoolView& view) {
 
 }  // namespace
 
-pb::Reference make_reference(const Credentials& referee, const pb::ClusterConfig& config, ByteView fingerprint) {
+pb::Reference make_reference(const Credentials& referee, const pb::ClusterConfig& config, const Identity& subject) {
   pb::Reference reference;
   reference.set_referee(referee.identity().name);
   reference.set_config_epoch(config.epoch());
   reference.set_config_revision(config.revision());
-  reference.set_signature(referee.sign(text_to_sign(referee.pool(), reference, fingerprint)));
+  reference.set_signature(referee.sign(text_to_sign(referee.pool(), reference, subject)));
   return reference;
 }
 
 bool is_valid_reference(const pb::Reference& reference, uint64_t pool, const pb::Server& referee,
-                        ByteView fingerprint) {
+                        const Identity& subject) {
   return reference.referee() == referee.name() &&
-         is_signed_by_server(referee.credential(), text_to_sign(pool, reference, fingerprint), reference.signature());
+         is_signed_by_server(referee.credential(), text_to_sign(pool, reference, subject), reference.signature());
 }
 
 ReferenceExchange::ReferenceExchange(Clock& clock, net::Rpc& rpc, Credentials& credentials)
@@ -57,8 +58,9 @@ ReferenceExchange::ReferenceExchange(Clock& clock, net::Rpc& rpc, Credentials& c
   rpc_.serve(pb::METHOD_REFERENCE, [this](const net::Request& request, const net::Responder& responder) {
     const pb::MemberEntry* member = view_ && view_->caught_up ? find_member(*view_->config, request.from) : nullptr;
     if (!member) return responder.refuse("it knows no such member");
-    responder.respond(
-        share(make_reference(credentials_, *view_->config, member->server().credential()).SerializeAsString()));
+    const pb::Server& server = member->server();
+    const Identity subject{.name = server.name(), .lab = server.lab(), .fingerprint = server.credential()};
+    responder.respond(share(make_reference(credentials_, *view_->config, subject).SerializeAsString()));
   });
 }
 
@@ -79,7 +81,7 @@ void ReferenceExchange::ask(const pb::Server& referee) {
     pb::Reference reference;
     if (result.status != net::CallResult::Status::ok || !reference.ParseFromString(*result.body)) return;
     reference.DiscardUnknownFields();  // They could make the greeting too long.
-    if (!is_valid_reference(reference, credentials_.pool(), referee, credentials_.identity().fingerprint)) return;
+    if (!is_valid_reference(reference, credentials_.pool(), referee, credentials_.identity())) return;
     next_request_[referee.name()] = Instant::max();
     thread_.submit([this, reference] {
       try {

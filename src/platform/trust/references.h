@@ -1,6 +1,6 @@
-// A reference is one member's signed word that another server's key is enrolled. A server that was away does not know
-// the members who joined meanwhile, and their invitations may have expired since. It tells them from outsiders by their
-// references from members that it does know.
+// A reference is one member's signed word that another server is enrolled with a certain key, name and lab. A server
+// that was away does not know the members who joined meanwhile, and their invitations may have expired since. It tells
+// them from outsiders by their references from members that it does know.
 #pragma once
 
 #include <map>
@@ -13,8 +13,9 @@
 namespace driftwell {
 
 // `config` is committed, and lists both servers.
-pb::Reference make_reference(const Credentials& referee, const pb::ClusterConfig& config, ByteView fingerprint);
-bool is_valid_reference(const pb::Reference& reference, uint64_t pool, const pb::Server& referee, ByteView fingerprint);
+pb::Reference make_reference(const Credentials& referee, const pb::ClusterConfig& config, const Identity& subject);
+bool is_valid_reference(const pb::Reference& reference, uint64_t pool, const pb::Server& referee,
+                        const Identity& subject);
 
 // Gives references to members who ask, and collects this server's own in its credentials. It asks the oldest members,
 // since those are known to the most servers. Used on the loop.

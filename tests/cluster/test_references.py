@@ -1,0 +1,35 @@
+"""A reference lets the holder of an expired invitation connect. That must not undo a revocation."""
+
+import time
+
+import pytest
+from cryptography.hazmat.primitives import serialization
+
+from support import hostile
+from support.hostile import HostileMember, mint_credentials, pb
+from support.program import wait_until
+from support.stored_steps import pool_of
+
+
+def key_of(labs, name):
+    return serialization.load_pem_private_key((labs.folder / f"{name}.credentials/server.key").read_bytes(), None)
+
+
+def test_a_revoked_server_cannot_use_its_references_under_another_name(tmp_path, monkeypatch):
+    with pool_of(tmp_path, "abcx") as labs:
+        file = tmp_path / "x.credentials/references"
+        wait_until(file.exists, "references")
+        references = pb.References.FromString(file.read_bytes())
+        mint_credentials(labs, "y", labs.invite("x", "--expires", "0s"), key_of(labs, "x"))
+        labs.operate("revoke", "server", "x")
+        labs.servers.pop("x").kill()
+        greet = hostile.send_greeting
+
+        def greet_with_references(connection, greeting):
+            greeting.references.CopyFrom(references)
+            greet(connection, greeting)
+
+        monkeypatch.setattr(hostile, "send_greeting", greet_with_references)
+        time.sleep(1.1)  # Deadlines are in whole seconds.
+        with pytest.raises(ConnectionRefusedError, match="expired"), HostileMember(labs, "y", "a"):
+            pass
