@@ -160,6 +160,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A folder outgrew `--disk 300MB`](bug-folder-outgrows-its-limit.md)
 - [A folder with many kept steps took minutes to resume](bug-slow-resume.md)
 - [A group of particles that the header did not count was dropped](bug-uncounted-particles-dropped.md)
+- [A key that a revoked lab had vouched for kept the lead](bug-vouching-outlasts-a-revocation.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
 - [A late release ended a newer pin](bug-late-release-of-a-pin.md)
@@ -178,6 +179,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A new period of snapshots was applied to the past](bug-new-snapshot-period-rewrote-the-past.md)
 - [A note from a second founding stopped the true pool](bug-note-of-another-founding.md)
 - [A picture without `centre` used one frame for `cut` and another for `mean`](bug-two-frames-in-one-picture.md)
+- [A pin could not be renewed while its step was being restored](bug-pin-ran-out-during-a-restoration.md)
 - [A point mass set velocities or kicks to zero](bug-point-mass-froze-particles.md)
 - [A power cut could lose digests](bug-digests-not-synced.md)
 - [A prepare round waited for the very lab whose links had ended the epoch](bug-prepare-round-through-a-lossy-lab.md)
@@ -190,6 +192,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A revocation ended confirmed pins in a pool that had very many](bug-too-many-pins.md)
 - [A revocation made a server with an old membership lead a pool of its own](bug-revocation-forks-the-pool.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
+- [A revoked server came back under a new name with its old references](bug-references-under-a-new-name.md)
+- [A revoked server gets tokens again under a new name (open)](bug-revoked-server-renames-itself.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [A run that `driftwell run` had resumed was deleted by its replacement](bug-resumed-run-was-replaced.md)
 - [A run that `submit` accepted stood still for good](bug-accepted-run-never-ends.md)
@@ -292,6 +296,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The page kept one run's charts under another run's name](bug-page-kept-another-runs-charts.md)
 - [The pool recomputed from step 0, and `pause` could not free it](bug-recomputation-holds-the-pool.md)
 - [The pool went on committing forces that it knew to be wrong](bug-known-wrong-forces-go-on.md)
+- [The referee checked only the newest of the steps that were shown together](bug-adopted-steps-not-checked.md)
 - [The removal of the leader began again under its successor](bug-removal-of-the-leader-begins-again.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)

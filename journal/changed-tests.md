@@ -217,4 +217,5 @@ script's 20 s still count from `pause`. It made two remarks:
 ## The referee's reading of journals
 
 Seed 1230 passed, but took more than its 60 s of CPU time, mostly to replay every journal at each step. The limit is the same. The referee now stops at a majority, and does not replay an undamaged journal
-whose last record has the commit and no configuration. The seed's history is unchanged, and `journal-not-synced` and `uncommitted-step-shown` are still caught. This change waits for its review.
+whose last record has the commit and no configuration. The seed's history is unchanged, and `journal-not-synced` and `uncommitted-step-shown` are still caught.
+An independent review found this as strict: a server counts only if its durable journal is undamaged and holds the commit, and a majority is still required.
