@@ -370,6 +370,21 @@ TEST_F(ReplayListTest, ShortRestorationsCannotHoldBackALongOne) {
   EXPECT_EQ(find_run(config, long_one)->replay().stage(), pb::Replay::FINISHED);
 }
 
+TEST_F(ReplayListTest, TheRestorationForWhichARunWaitsGoesFirst) {
+  keep({9900, 9950, 9990});
+  const auto restore = [&](uint64_t step) {
+    *unreadable = {{kFirst, {10'000}}, {kFirst, {9950}}, {kFirst, {9990}}};
+    begin_restoring(config, inputs(), *route_to_lost_steps(inputs(), config.runs(0), {Step{step}}, Sources::lasting),
+                    kFirst);
+    return find_restoring_replay(config, kFirst, {step})->id();
+  };
+  const RunId shorter = restore(9950), awaited = restore(10'000);
+  config.mutable_runs(0)->set_last_step(20'000);
+  pass_seconds(40);
+  EXPECT_GT(steps[awaited], 10);
+  EXPECT_EQ(steps[shorter], 0);
+}
+
 TEST_F(ReplayListTest, ALongRestorationCannotHoldBackAClientsReplay) {
   keep({5000});
   *unreadable = {{kFirst, {5000}}};

@@ -206,20 +206,31 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
   return next != queue.end() ? *next : queue.empty() ? 0 : queue.front();
 }
 
-// The one that can finish soonest, or 0. A blocked one comes last. Those that restore lost steps and those of clients
-// have the turns alternately, since either kind could otherwise hold back the other for ever. For the same reason, the
-// time that a restoring replay still needs is measured against its age ("highest response ratio next").
+// Whether the replay restores the newest step of a run that would otherwise go on.
+bool holds_up_a_run(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& replay) {
+  const pb::Run* holder = is_restoring(replay) ? find_run(config, replay.replay().restores()) : nullptr;
+  if (!holder) return false;
+  const History& history = history_of(histories, holder->id());
+  return wants_steps(*holder, history) &&
+         std::ranges::count(replay.replay().lost_steps(), newest_or_first(*holder, history).value) > 0;
+}
+
+// The one that can finish soonest, or 0. One that holds up a run comes first, and a blocked one last. Those that
+// restore lost steps and those of clients have the turns alternately, since either kind could otherwise hold back the
+// other for ever. For the same reason, the time that a restoring replay still needs is measured against its age
+// ("highest response ratio next").
 RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked, uint64_t clock_ms) {
-  std::optional<std::tuple<bool, bool, double, uint64_t, RunId>> best;
+  std::optional<std::tuple<bool, bool, bool, double, uint64_t, RunId>> best;
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || !can_work(config, histories, run)) continue;
     const bool has_had_its_turn = is_restoring(run) == config.turn().last_replay_restored();
     const uint64_t waited_ms = is_restoring(run) ? clock_ms - std::min(clock_ms, run.replay().stage_began_ms()) : 0;
     const double need = seconds_left(run, histories) / static_cast<double>(waited_ms + 1);
-    const std::tuple rank(run.id() == blocked, has_had_its_turn, need, steps_left(run, histories), run.id());
+    const std::tuple rank(run.id() == blocked, has_had_its_turn, !holds_up_a_run(config, histories, run), need,
+                          steps_left(run, histories), run.id());
     if (!best || rank < *best) best = rank;
   }
-  return best ? std::get<4>(*best) : 0;
+  return best ? std::get<5>(*best) : 0;
 }
 
 uint64_t age_ms(const pb::Turn& turn, uint64_t clock_ms) { return clock_ms - std::min(clock_ms, turn.began_ms()); }
