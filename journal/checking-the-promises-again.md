@@ -1,7 +1,7 @@
 # Checking the promises again
 
 After the bugs of 951aeee were fixed, an independent tester, who wrote none of the code, repeated the campaigns of [the list of promises](../docs/promises.md#repeating-the-check).
-Every server was a process of its own, and no limit, workload, seed or check was changed. This entry has every campaign that was begun. None was run twice on one commit. Seeds 303, 307 and 411 were not run for lack of time.
+Every server was a process of its own, and no limit, workload, seed or check was changed. This entry has every campaign that was begun. None was run twice on one commit. Seed 303 was not run for lack of time.
 
 Two campaigns at a time shared six cores of a busy machine, so the times are rough. Seeds 521 and 631 are new, and have the arguments `--extra one restores hangs sectors clocks limits --particles 6000`.
 
@@ -39,7 +39,9 @@ This commit has fixes for what broke at 48cfc64, apart from the gaps.
 | 212 | Several runs, three substeps | 30 | 37,997 | Passed |
 | 631 | Restored machines, hangs, bad sectors, wrong clocks and a lowered limit | 15 | 25,554 | Passed, but this campaign does not judge gaps. Hangs cost 7.3 to 7.4 s, which breaks P15 |
 | 306 | Several runs, three substeps, further clients and a crowd | 16 of 30 | 37,175 | **Failed:** the run did not make eight steps within 120 s |
-| 213 | Several runs, `--disk 100MB` | | | It had not ended when this was written |
+| 213 | Several runs, `--disk 100MB` | 30 | 30,555 | **Failed:** three kept steps were thinned out. P33 and P34 held |
+| 307 | From a file, overlapping faults | 14 | 23,143 | Passed |
+| 411 | Restored machines, bad sectors, wrong clocks and a lowered limit | 8 | 12,863 | Passed |
 
 The checkers accept any number of 503s, so they would not notice [a shown step that cannot be recomputed in time](bug-shown-step-is-gone.md). A seed fixes the order of the faults, but not how they overlap with the clients.
 
@@ -72,6 +74,10 @@ The pin ended after its 60 s, and the block raised `StepGone`. A test on five se
 
 **A run waited for its lost newest step (P13).** With seed 306 at caa87a2, the main run's newest step was lost just as the operator paused the run. Its replay, of 213 steps, had no turn for 74 s, while other lost steps were restored.
 It then computed all 213, although a step only 21 before it had come back meanwhile. The run made no step for about 115 s, for half of which it was paused, and then went on. Nothing was lost. This has not been fixed.
+
+**Kept steps were thinned out (perhaps P72).** With seed 213 at caa87a2, the kept steps 48, 80 and 112 were dropped, and an alert had said so a minute before. P64 allows that, but the checker allows no thinning, and it was left as it is.
+The thinning began while a lab was left out for 8 s, a working server's disk was nearly full, and readers had steps replayed. So readers may have cost the run those steps, which P72 forbids. The cause was not confirmed.
+05f3c0e keeps replays from costing kept steps, and the campaign was not run again on it.
 
 ## Seen, but within the promises
 
