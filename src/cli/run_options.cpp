@@ -37,6 +37,8 @@ void RunOptions::add_to(CLI::App& command) {
   // replay. The gain was not measured. See journal/copies-of-kept-steps.md.
   command.add_option("--keep-every", keep_every, "Keep every k-th step for queries and export")
       ->check(whole_number(0, kMaxSteps));
+  // Off by default, since the pool plans a budget from its disks. Turn it on to leave more of them to other runs. The
+  // gain was not measured. See journal/planning-disk-space.md.
   command.add_option("--keep-bytes", keep_bytes, "The pool's disk budget for kept steps, such as 200GB")
       ->transform(size_in_bytes())
       ->type_name("SIZE");
