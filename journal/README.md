@@ -160,6 +160,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A folder outgrew `--disk 300MB`](bug-folder-outgrows-its-limit.md)
 - [A folder with many kept steps took minutes to resume](bug-slow-resume.md)
 - [A group of particles that the header did not count was dropped](bug-uncounted-particles-dropped.md)
+- [A hostile member could make every other server exit](bug-false-namesake.md)
 - [A key that a revoked lab had vouched for kept the lead](bug-vouching-outlasts-a-revocation.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
@@ -188,6 +189,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
 - [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)
 - [A resume on fewer servers deleted the only copies of old digests](bug-digests-lost-with-surplus-folders.md)
+- [A resumed `cp -al` copy overwrote the original's receipts of snapshots](bug-linked-copy-spoiled-receipts.md)
 - [A revocation dropped kept steps of an earlier schedule](bug-revocation-drops-kept-steps.md)
 - [A revocation ended confirmed pins in a pool that had very many](bug-too-many-pins.md)
 - [A revocation made a server with an old membership lead a pool of its own](bug-revocation-forks-the-pool.md)
@@ -195,6 +197,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A revoked server came back under a new name with its old references](bug-references-under-a-new-name.md)
 - [A revoked server gets tokens again under a new name (open)](bug-revoked-server-renames-itself.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
+- [A run stood still while other lost steps were restored before its own](bug-awaited-restoration-has-no-turn.md)
 - [A run that `driftwell run` had resumed was deleted by its replacement](bug-resumed-run-was-replaced.md)
 - [A run that `submit` accepted stood still for good](bug-accepted-run-never-ends.md)
 - [A run that began under a wrong date could not be resumed](bug-run-begun-under-a-wrong-date.md)
@@ -228,6 +231,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Damage to a snapshot of an older version went unnoticed](bug-old-snapshots-are-taken-on-trust.md)
 - [Dead servers hid what the pool waited for](bug-dead-servers-hid-the-reason.md)
 - [Dispersions were wrong for light or very cold particles](bug-dispersions-of-light-particles.md)
+- [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [During a removal, new epochs voided all inventories](bug-epochs-void-inventories.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
 - [Forces that all but cancel miss their accuracy (open)](bug-forces-that-all-but-vanish.md)

@@ -73,7 +73,8 @@ Each was a turn of a replay that restored steps after an earlier loss of two dis
 The pin ended after its 60 s, and the block raised `StepGone`. A test on five servers showed the same 503. e80783a lets such a pin be renewed, and the campaign was not run again on it.
 
 **A run waited for its lost newest step (P13).** With seed 306 at caa87a2, the main run's newest step was lost just as the operator paused the run. Its replay, of 213 steps, had no turn for 74 s, while other lost steps were restored.
-It then computed all 213, although a step only 21 before it had come back meanwhile. The run made no step for about 115 s, for half of which it was paused, and then went on. Nothing was lost. This has not been fixed.
+It then computed all 213, although a step only 21 before it had come back meanwhile. The run made no step for about 115 s, for half of which it was paused, and then went on. Nothing was lost. 44edaed gives such a replay the first turn.
+On that commit the campaign failed at the same fault, now only because [57 other steps were not back in time](bug-many-lost-steps-come-back-slowly.md). Its author made that run, on four cores.
 
 **Kept steps were thinned out (perhaps P72).** With seed 213 at caa87a2, the kept steps 48, 80 and 112 were dropped, and an alert had said so a minute before. P64 allows that, but the checker allows no thinning, and it was left as it is.
 The thinning began while a lab was left out for 8 s, a working server's disk was nearly full, and readers had steps replayed. So readers may have cost the run those steps, which P72 forbids. The cause was not confirmed.

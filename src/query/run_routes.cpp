@@ -15,6 +15,8 @@ constexpr std::string_view kRunPrefix = "/runs/{run}";
 void require_fresh_view(const PoolAccess& pool, Freshness freshness, const HttpRequest& request) {
   pool.watch.trusted_view();
   const auto step = request.captures.find("step");
+  // Off by default, since it needs a leader. Turn it on before acting on a status, which then has every confirmed
+  // change. The gain was not measured. No journal entry covers it.
   const auto current = request.parameters.find("current");
   const bool asks_for_current =
       freshness == Freshness::last_known && current != request.parameters.end() && current->second == "1";

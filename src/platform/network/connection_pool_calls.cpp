@@ -132,7 +132,8 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
   if (identity.name == greeting_.name()) {
     // With the same address it is this very process, to which somebody has passed its own call.
     const bool is_sought = link.dialled() && clock_.now() < peer_of(id).wanted_until;
-    if (is_sought && greeting.address() != greeting_.address()) events_.namesake(greeting.address());
+    const bool is_of_this_lab = identity.lab == credentials_.identity().lab;  // Any lab can sign any name.
+    if (is_sought && is_of_this_lab && greeting.address() != greeting_.address()) events_.namesake(greeting.address());
     return turn_away(link, identity.name, "another server has that name");
   }
   if (greeting.wire_version() != kWireVersion) {

@@ -177,7 +177,7 @@ void add_to_receipt(const Particles& particles, pb::SnapshotReceipt& receipt) {
 }
 
 void write_receipt(const fs::path& file, const pb::SnapshotReceipt& receipt) {
-  fs::remove(file);
+  remove_with_receipt(file);  // A copy of the folder may share either of them by a hard link.
   store_receipt(file, receipt);
 }
 
