@@ -10,8 +10,12 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | 5f39189 | Ended after the check of formatting failed | One line was formatted |
 | b94678e | Passed | |
 | dbb3e96 | Ended after the unit tests, of which five failed | Four seeds and the drill had found two bugs, which were fixed. One new unit test was wrong |
+| b417991 | Only the system tests were run, and two failed | Both had found bugs in new fixes: a cut snapshot file was listed, and pins that a hostile leader had planted blocked new ones |
+| d04ddaf | Only the unit tests were run. Seed 1230 exceeded its 60 s of CPU time | [The referee reads less](changed-tests.md#the-referees-reading-of-journals). That seed still takes about 30 s, so a machine of half the speed would fail it |
+| d52f3d0 | Passed | |
 
 ## The reviewers' scripts that no longer stage their case
 
 - Two attacks are now refused at their first move: a commit far ahead, and a request to etcd without a voter's key.
+- The script about abandoned uploads no longer sees them pile up, probably because each upload now deletes the earlier ones. A copy that counts new files passes, and nobody has reviewed it.
 - Three scripts empty or restart a majority, after which the pool now waits for `trust-disks`. [Copies that give that command](changed-tests.md) show no bug.
