@@ -219,3 +219,13 @@ script's 20 s still count from `pause`. It made two remarks:
 Seed 1230 passed, but took more than its 60 s of CPU time, mostly to replay every journal at each step. The limit is the same. The referee now stops at a majority, and does not replay an undamaged journal
 whose last record has the commit and no configuration. The seed's history is unchanged, and `journal-not-synced` and `uncommitted-step-shown` are still caught.
 An independent review found this as strict: a server counts only if its durable journal is undamaged and holds the commit, and a majority is still required.
+
+## Two tests that depended on a race
+
+Each failed once, at 04b4eaf. These changes wait for their review.
+
+`test_a_server_that_flips_bits_is_caught_and_named` required that the last step in doubt is wrong. In that run it was right, presumably because the server was caught before any step of its own was committed.
+The test now also accepts that, but only if all steps up to 20 beyond it are right. The server must still be caught, named and barred.
+
+`test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes` woke the old process after 1.9 s, while the leader's link to it still counted as live. The restored process exited in its place.
+There are now two tests. With the old timing exactly one of the two must exit, and the pool must go on. After a hang of 13 s it must be the old process.

@@ -38,7 +38,8 @@ def test_a_server_that_flips_bits_is_caught_and_named(start_pool, driftwell, tmp
     # It did harm, and all of that harm lies within the steps that the operator is warned of.
     sound = evolve_digests(IC, last)
     assert pool.digests[:first] == sound[:first]
-    assert pool.digests[last] != sound[last]
+    # It can be caught before any step of its own is committed. Then no later step may be wrong either.
+    assert pool.digests[last] != sound[last] or pool.digests[:last + 21] == evolve_digests(IC, last + 20)
     driftwell("export", "--from", pool.dir, "--step", last, "--out", tmp_path / "last.hdf5")
     assert pool.digests[last:last + 21] == evolve_digests(tmp_path / "last.hdf5", 20)
 

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -45,8 +46,9 @@ def test_a_second_server_with_a_name_that_is_in_use_exits(labs):
     labs.wait_for_members(*"abc")
 
 
-def test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes(labs):
+def restore_c_elsewhere_and_wake_it(labs, hang_s):
     send(labs, "c", signal.SIGSTOP)
+    time.sleep(hang_s)
     for suffix in "", ".credentials":
         wait_until(lambda: copy_folder(labs.folder / f"c{suffix}", labs.folder / f"twin{suffix}"), "a backup")
     start_namesake_of_c(labs)
@@ -54,6 +56,20 @@ def test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes(labs):
     wait_until(lambda: labs.states().get("c") == "working", "the restored server to work")
     labs.advance(10)
     send(labs, "c", signal.SIGCONT)
+
+
+def test_one_of_the_two_exits_if_a_server_wakes_while_some_links_to_it_still_count(labs):
+    restore_c_elsewhere_and_wake_it(labs, 0)
+    gone = wait_until(lambda: [name for name in ("c", "twin") if "another server runs under" in labs.log(name).read_text()],
+                      "one of them to give up")
+    await_refusal(labs, gone[0])
+    labs.advance()
+    labs.wait_for_members(*"abc")
+    assert all(server.alive() for server in labs.servers.values())
+
+
+def test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes(labs):
+    restore_c_elsewhere_and_wake_it(labs, 13)  # A quiet link counts as live for 12 s.
     await_refusal(labs, "c")
     labs.advance()
     labs.wait_for_members(*"abc")
