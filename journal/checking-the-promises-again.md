@@ -84,3 +84,8 @@ The thinning began while a lab was left out for 8 s, a working server's disk was
 
 With seed 201, about 120 epochs ended because a server had found a damaged copy, for minutes after the damage. Most cost a few milliseconds.
 The run also stood still for 15 s several times while a restoring replay had its turn.
+
+## At 04b4eaf
+
+One of the authors ran these two, once each, on four cores. Seed 304 passed, with 20 faults and 19,175 requests. Seed 213 **failed** at its 23rd fault: on disks of 100 MB, no pin was confirmed within 120 s.
+No step lacked copies then, and no answer was wrong. The cause has not been found.
