@@ -302,6 +302,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The pool went on committing forces that it knew to be wrong](bug-known-wrong-forces-go-on.md)
 - [The referee checked only the newest of the steps that were shown together](bug-adopted-steps-not-checked.md)
 - [The removal of the leader began again under its successor](bug-removal-of-the-leader-begins-again.md)
+- [The restored server can exit in place of the old one that wakes (open)](bug-wrong-namesake-exits.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
 - [Tracks from a kept step got a 404](bug-tracks-denied-a-kept-step.md)

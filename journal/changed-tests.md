@@ -222,10 +222,11 @@ An independent review found this as strict: a server counts only if its durable 
 
 ## Two tests that depended on a race
 
-Each failed once, at 04b4eaf. These changes wait for their review.
+Each failed once, at 04b4eaf. An independent review read both.
 
-`test_a_server_that_flips_bits_is_caught_and_named` required that the last step in doubt is wrong. In that run it was right, presumably because the server was caught before any step of its own was committed.
-The test now also accepts that, but only if all steps up to 20 beyond it are right. The server must still be caught, named and barred.
+`test_a_server_that_flips_bits_is_caught_and_named` required that the last step in doubt is wrong. In that run it was right, because the server was caught before any step of its own was committed.
+The test now also accepts that, but only if all steps up to 20 beyond it are right. The server must still be caught, named and barred. The review found this justified, and noted that a run can now pass without any harm having been staged.
 
 `test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes` woke the old process after 1.9 s, while the leader's link to it still counted as live. The restored process exited in its place.
-There are now two tests. With the old timing exactly one of the two must exit, and the pool must go on. After a hang of 13 s it must be the old process.
+The review rejected a replacement that accepted either exit, since this is [a real bug](bug-wrong-namesake-exits.md). So the old test, with its timing and assertions, is now among the known issues.
+The ordinary test of that name covers only a hang of 13 s.

@@ -58,16 +58,6 @@ def restore_c_elsewhere_and_wake_it(labs, hang_s):
     send(labs, "c", signal.SIGCONT)
 
 
-def test_one_of_the_two_exits_if_a_server_wakes_while_some_links_to_it_still_count(labs):
-    restore_c_elsewhere_and_wake_it(labs, 0)
-    gone = wait_until(lambda: [name for name in ("c", "twin") if "another server runs under" in labs.log(name).read_text()],
-                      "one of them to give up")
-    await_refusal(labs, gone[0])
-    labs.advance()
-    labs.wait_for_members(*"abc")
-    assert all(server.alive() for server in labs.servers.values())
-
-
 def test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes(labs):
     restore_c_elsewhere_and_wake_it(labs, 13)  # A quiet link counts as live for 12 s.
     await_refusal(labs, "c")
