@@ -212,6 +212,14 @@ def named_steps_stay(r, by_header):
             yield tell(line) if has_no_room and by_header else denial(line)
 
 
+def named_steps_are_given(r):
+    """The other checks accept any number of 503s. A patient client gives up once servers that answered about `latest`
+    have refused it a named step for as long as the harness allows any recovery."""
+    for line in r.kind("wait"):
+        yield None if line["status"] not in (0, 429, 503) else (
+            f"step {line['waited_for']}, shown at {line['sent']:.2f}, was refused for {line['refused_s']} s: {line['error']}")
+
+
 def recent_steps_stay(r):
     """Only while no status of the minute around shows a disk that is half full."""
     tight = [line["sent"] for line in r.kind("status") if (line.get("answer", {}).get("fullest") or 0) > 0.5]
@@ -484,6 +492,7 @@ def further_verdicts(r):
         "P7 no valid request gets a final refusal": refusals_are_right(r),
         "P15 gaps are within their bounds": gaps_are_bounded(r),
         "P33 a step in a header stays for 30 s": named_steps_stay(r, True),
+        "P34 a shown step is given to a client that keeps asking": named_steps_are_given(r),
         "P34 a step in a status or history without the header stays for 30 s": named_steps_stay(r, False),
         "P35 the steps of the last 45 s stay while disks are under half full": recent_steps_stay(r),
         "P37 answers and refusals are well formed": well_formed(r),

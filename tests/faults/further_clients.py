@@ -37,6 +37,7 @@ from faults.reference import read_particles, read_physics
 from support.program import driftwell
 
 PATIENCE_S = 120
+PATIENT_CLIENTS = 3
 HEADERS = {"named_run": "Driftwell-Run", "run_id": "Driftwell-Run-Id", "count_header": "Driftwell-Count",
            "sample_header": "Driftwell-Sample", "replay_header": "Driftwell-Replay", "retry_after": "Retry-After"}
 
@@ -189,6 +190,36 @@ class Clients:
             old = [step for when, step in list(self.sightings) if now() - age_s - 1 < when < now() - age_s]
             if old:
                 self.ask("visitor", "sums", f"/v1/steps/{old[-1]}/sums", timeout_s=3)
+
+    def wait_for_named_steps(self):
+        """Returns to steps within the 30 s after a status has shown them, and asks for each until it gets it."""
+        shown = []
+        while not self.stopping.wait(0.5):
+            status = self.ask("patient", "status", "/v1/status", keep_status)
+            shown = [line for line in [*shown, status]
+                     if line.get("answer", {}).get("step") is not None and line["sent"] > now() - record.RECALL_S]
+            if shown:
+                named = random.choice(shown)
+                step = named["answer"]["step"]
+                self.write({"sent": named["sent"], "kind": "wait", "waited_for": step, **self.wait_for(step), "got": now()})
+
+    def wait_for(self, step):
+        """Only the time in which a server answers about `latest`, and not about this step, counts as refused."""
+        refused_s, status, error = 0, None, None
+        while refused_s <= PATIENCE_S:
+            url = random.choice(self.urls)
+            latest = self.ask("patient", "sums", "/v1/steps/latest/sums", url=url)
+            if latest["status"] != 200:
+                time.sleep(0.2)
+                continue
+            asked = self.ask("patient", "sums", f"/v1/steps/{step}/sums", url=url, timeout_s=25)
+            status, error = asked["status"], asked.get("error")
+            if status not in (0, 429, 503):
+                break
+            time.sleep(1)
+            if self.ask("patient", "sums", "/v1/steps/latest/sums", url=url)["status"] == 200:
+                refused_s += now() - asked["sent"]
+        return {"status": status, "error": error, "refused_s": round(refused_s, 1)}
 
     def pin(self):
         """Pins a step, and leaves it alone until its pin, or the time after its release, is nearly over."""
@@ -389,10 +420,12 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--extra", action="store_true")
     parser.add_argument("--crowd", action="store_true")
+    parser.add_argument("--patient", action="store_true")
     options = parser.parse_args()
     clients = Clients(options)
     signal.signal(signal.SIGTERM, lambda *_: clients.stopping.set())
-    for name in ["crowd", *(["prober", "visitor", "pinner", "replayer", "reader", "python"] if options.extra else [])]:
+    for name in ["crowd", *(["patient"] if options.patient else []),
+                 *(["prober", "visitor", "pinner", "replayer", "reader", "python"] if options.extra else [])]:
         assert clients.issue(name), "a token could not be issued"
     time.sleep(1)
     jobs = [(clients.crowd,)] if options.crowd else []
@@ -408,13 +441,17 @@ def main():
             clients.write({"sent": now(), "kind": "client failed", "error": traceback.format_exc()})
 
     threads = [threading.Thread(target=work, args=job, daemon=True) for job in jobs]
-    for thread in threads:
+    patient_threads = [threading.Thread(target=work, args=(clients.wait_for_named_steps,), daemon=True)
+                       for _ in range(PATIENT_CLIENTS if options.patient else 0)]
+    for thread in threads + patient_threads:
         thread.start()
     (options.out / "extra.ready").touch()
     clients.stopping.wait(86400)
     deadline = time.monotonic() + 30
     for thread in threads:
         thread.join(max(deadline - time.monotonic(), 0))
+    for thread in patient_threads:
+        thread.join()
     if options.extra:
         work(clients.read_back)
 
