@@ -89,3 +89,28 @@ The run also stood still for 15 s several times while a restoring replay had its
 
 One of the authors ran these two, once each, on four cores. Seed 304 passed, with 20 faults and 19,175 requests. Seed 213 **failed** at its 23rd fault: on disks of 100 MB, no pin was confirmed within 120 s.
 No step lacked copies then, and no answer was wrong. The cause has not been found.
+
+## At c900636
+
+A third check was made by another independent tester, in the same way. Two campaigns and one stream of tests shared six cores. Seeds 741 and 742 are new.
+
+| Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|
+| 305 | 330,000 particles on three servers | 8 | 8,410 | Passed |
+| 223 | One run, `--disk 100MB` and a crowd | 40 | 19,228 | **Failed:** P15 (2 of 17), with gaps of 12.5 and 6.9 s. P33 and P34 held |
+| 304 | One run, `--disk 300MB`, further clients and a crowd | 20 | 22,409 | Passed |
+| 303 | Several runs, further clients and overlapping faults | 31 | 63,096 | Passed |
+| 201 | One run, all ordinary faults | 40 | 17,626 | **Failed:** P15 (1 of 17), with a gap of 15.6 s |
+| 301 | One run, further clients and a crowd | 38 | 24,620 | Passed |
+| 742 | One run, `--disk 100MB`, a crowd and patient clients | 15 | 7,389 | **Failed:** P15 (1 of 7), with a gap of 7.2 s |
+
+**Gaps (P15).** Each of these four gaps was a turn of a replay that the pool had begun by itself, and not the fault to which the checker charges it.
+With seed 201, 39 epochs of that turn ended because the same server had found a damaged copy.
+
+**Steps that come back late (P34).** The checkers accepted any number of 503s, so the tester added *patient clients*, which ask for a shown step until they get it.
+They allow 120 s, as the harness does for any recovery, and count only the time in which the same server answers about `latest`.
+In `--patient one losses --rounds 2`, the program of 951aeee fails this check (2 of 28), since it [never restored a lost recent step](bug-lost-step-that-a-client-wants.md).
+c900636 passes it, but one lost step was refused for 47 s. With seed 742, a step for which the disks had no room came 82 s after it had been shown.
+A first form of these clients, which seed 742 had, asked about too few steps: in `--patient one losses` it passed both programs.
+
+**Rows that no campaign covers.** The tester ran 98 tests that those rows name, and 16 old cases. All passed.
