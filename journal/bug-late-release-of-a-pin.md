@@ -18,4 +18,4 @@ that follows a token's revocation is refused if that name has a valid token agai
 with a client that hangs up and one that does not.
 
 **The cost.** A release waits for a read barrier, which takes up to a quarter of a second. One that races with a renewal gets a 503. Two fields were
-added to the protocol. A request that the network itself holds up, on a connection that is still open, cannot be told from a new one.
+added to the protocol. A request that the network itself holds up needed [a change to the API](bug-release-held-up-by-the-network.md).

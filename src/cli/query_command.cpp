@@ -75,11 +75,26 @@ std::string await_replay(const HttpClient& client, const std::string& target, Ht
   return report.dump() + "\n";
 }
 
+// A release that names its pin ends no later one, however late it arrives. Unless the user has named one, the first
+// request names a pin that does not exist, and its answer has the right number.
+std::string release_pin(const HttpClient& client, QueryOptions options, HttpResponse& response) {
+  if (options.parameters.empty()) {
+    options.parameters = {"pin=0"};
+    response = request_patiently(client, "DELETE", target_of(options));
+    if (response.status != 202) return response.body;
+    options.run = response.headers["driftwell-run-id"];
+    options.parameters = {"pin=" + Json::parse(response.body).at("pin").dump()};
+  }
+  response = request_patiently(client, "DELETE", target_of(options));
+  if (response.status == 202) throw Error("the step stays pinned, since this token has another pin on it by now");
+  return response.body;
+}
+
 HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   std::ostringstream ids;
   if (!options.ids_file.empty()) ids << std::ifstream(options.ids_file).rdbuf();
   const bool post = options.kind == "pin" || options.kind == "replay" || !options.ids_file.empty();
-  const char* const method = options.kind == "unpin" ? "DELETE" : post ? "POST" : "GET";
+  const char* const method = post ? "POST" : "GET";
   HttpResponse response;
   const auto live = [&](const HttpClient& client) {
     bool begun = false;
@@ -89,6 +104,7 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
     };
     try {
       if (options.kind == "replay") return write(await_replay(client, target_of(options), response));
+      if (options.kind == "unpin") return write(release_pin(client, options, response));
       // A force check is silent until it is done.
       response =
           request_patiently(client.with_timeout(std::chrono::hours(1)), method, target_of(options), ids.str(), write);

@@ -5,6 +5,7 @@
 
 #include "cluster/leader/disk_budget.h"
 #include "cluster/leader/run_list.h"
+#include "cluster/state/pin_requests.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
 #include "store/wire.h"
@@ -211,10 +212,15 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
     Hold& pin = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), {run.last_step()}, copies_of(run));
     pin.set_owner(owner);
     if (owner.empty()) pin.set_charged_to(replay.owed_to());
-    if (!owner.empty()) pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
     pin.set_expires_ms(expiry_after(std::chrono::seconds(seconds), inputs));
+    if (owner.empty()) continue;
+    pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
+    // The pin keeps the number that its request got. It is promised at once, and an inventory still checks its copies.
+    pin.set_asked_ms(replay_asked_ms(replay, owner));
+    pin.set_copies_seen_ms(pin.asked_ms());
   }
   replay.clear_waiting();
+  replay.clear_asked_ms_of();
 }
 
 // The step stays on the list until the holder has two copies of it, or until the replay's own copy is of no use.
@@ -249,8 +255,25 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   Replay& state = *begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
   *state.mutable_expected() = replay.expected();
   state.set_asked_ms(replay.asked_ms());
+  *state.mutable_asked_ms_of() = replay.asked_ms_of();
   state.set_owed_to(replay.owed_to());
   state.mutable_waiting()->swap(*replay.mutable_waiting());
+}
+
+pb::Reply wait_for_replay(pb::Retention& retention, const RetentionInputs& inputs, Replay& replay,
+                          const pb::Command::Pin& pin) {
+  if (!pin.owner().empty()) {
+    const PinRequest request{replay.run(), {pin.step()}, pin.owner()};
+    const bool is_again =
+        replay.waiting().contains(pin.owner()) || was_pinned_before(retention.pin_requests(), request);
+    note_pin_request(*retention.mutable_pin_requests(), request, is_again);
+    (*replay.mutable_asked_ms_of())[pin.owner()] = inputs.clock_ms;
+  }
+  uint32_t& seconds = (*replay.mutable_waiting())[pin.owner()];
+  seconds = std::max(seconds, pin.seconds());
+  pb::Reply reply = accept();
+  reply.set_pin_number(inputs.clock_ms);
+  return reply;
 }
 
 // For a step that `holder` holds. The pin makes it a lasting step, which stays while it is restored.
@@ -295,7 +318,10 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
   pb::Reply reply = reply_to_pin(*config.mutable_retention(), known, holder, pin);
   if (reply.outcome() == pb::Reply::REFUSED && !is_pools_own) return reply;
   if (route) begin_restoring(config, known, *route, holder.id());
-  return earlier || route || is_pools_own ? accept() : reply;  // Nobody waits here for the copies of a lost step.
+  if (is_pools_own) return accept();
+  reply.set_pin_number(reply.pin_asked_ms());
+  if (earlier || route) reply.clear_pin_asked_ms();  // Nobody waits here for the copies of a lost step.
+  return reply;
 }
 
 // Whether the disks can take a replay's first step, and its newest with a short log, beside all that they hold now.
@@ -357,7 +383,7 @@ bool is_finished_and_needed(const RetentionInputs& inputs, const pb::Run& run) {
   const Replay& replay = run.replay();
   const pb::Commit* reached = history_of(inputs.histories, run.id()).find({run.last_step()});
   const bool is_finished = replay.stage() == Replay::FINISHED && run.has_suspended_at() && run.has_last_step() &&
-                           reached != nullptr && replay.waiting().empty();
+                           reached != nullptr && replay.waiting().empty() && replay.asked_ms_of().empty();
   if (!is_finished || std::cmp_greater(replay.lost_steps_size(), kMaxStepsRestoredTogether)) return false;
   if (is_restoring(run)) return true;
 
@@ -458,11 +484,8 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   }
   if (earlier && earlier->replay().stage() == Replay::COMPUTING) {
     Replay& replay = *find_run(config, earlier->id())->mutable_replay();
-    auto& waiting = *replay.mutable_waiting();
-    if (waiting.size() >= kMaxWaitingForAReplay) return refuse("too many wait for that step already");
-    waiting[pin.owner()] = std::max(waiting[pin.owner()], pin.seconds());
-    if (!is_pools_own) replay.set_asked_ms(inputs.clock_ms);
-    return accept();
+    if (replay.waiting().size() >= kMaxWaitingForAReplay) return refuse("too many wait for that step already");
+    return wait_for_replay(*config.mutable_retention(), inputs, replay, pin);
   }
   if (find_run(config, request.id())) return accept();
 
@@ -477,9 +500,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   const RunId id = is_pools_own ? unused_run_id(config, inputs.clock_ms) : request.id();
   Replay& replay = *begin_replay(config, inputs, *route, id).mutable_replay();
   *replay.mutable_expected() = request.expected();
-  (*replay.mutable_waiting())[pin.owner()] = pin.seconds();
-  replay.set_asked_ms(inputs.clock_ms);
-  return accept();
+  return wait_for_replay(*config.mutable_retention(), inputs, replay, pin);
 }
 
 bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin) {
@@ -488,7 +509,9 @@ bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin)
 
 void stop_waiting_for_replay(pb::ClusterConfig& config, const pb::Command& unpin) {
   for (pb::Run& run : *config.mutable_runs()) {
-    if (is_meant_by(run, unpin)) run.mutable_replay()->mutable_waiting()->erase(unpin.unpin().owner());
+    if (!is_meant_by(run, unpin)) continue;
+    run.mutable_replay()->mutable_waiting()->erase(unpin.unpin().owner());
+    run.mutable_replay()->mutable_asked_ms_of()->erase(unpin.unpin().owner());
   }
 }
 

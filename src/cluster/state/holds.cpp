@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/state/pin_requests.h"
 #include "cluster/state/runs.h"
 #include "store/wire.h"
 
@@ -303,7 +304,9 @@ std::optional<uint64_t> pin_asked_ms(const pb::ClusterConfig& config, RunId run,
     if (is_owners && hold.run() == run && Step{hold.first()} == step) return hold.asked_ms();
   }
   for (const pb::Run& replay : config.runs()) {
-    if (replay.id() == run && replay.replay().waiting().contains(owner)) return replay.replay().asked_ms();
+    if (replay.id() == run && replay.replay().waiting().contains(owner)) {
+      return replay_asked_ms(replay.replay(), owner);
+    }
   }
   return std::nullopt;
 }

@@ -129,10 +129,12 @@ pb::Reply Commands::send_pin(const StepKey& step, const pb::Command& command) {
   return reply;
 }
 
-void Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner) {
+uint64_t Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner) {
   pb::Command command = pin_command(step, duration, "");
   command.mutable_pin()->set_owner(owner);
-  await_copies(step, owner, send_pin(step, command));
+  const pb::Reply reply = send_pin(step, command);
+  await_copies(step, owner, reply);
+  return reply.pin_asked_ms();
 }
 
 void Commands::await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const {

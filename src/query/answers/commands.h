@@ -41,8 +41,9 @@ class Commands {
   // These three throw a 410 if the step is gone, a 429 if there is no room for it, and a 503 if there is no leader to
   // ask. `user` is the token that a brief pin is charged to, or nothing if the pool needs the step for its own sake.
 
-  // Pins the step for a client, and returns once it has all of its copies. Throws a 503 if that takes long.
-  void pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner);
+  // Pins the step for a client, and returns the pin's number once it has all of its copies. Throws a 503 if that takes
+  // long.
+  uint64_t pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner);
   // Has the step stay while work on it is under way.
   void pin_briefly(const StepKey& step, std::chrono::seconds duration, const std::string& user = "");
   // Makes sure that a step can be asked for for 30 s more. A kept step usually needs no pin for that. Another is pinned

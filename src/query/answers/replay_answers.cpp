@@ -99,6 +99,7 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
     return progress["stage"] != "failed" || find_run(*view.config, replay.id()) != nullptr;
   });
   if (progress.is_null()) throw HttpError(503, "the replay has not reached this server yet");
+  if (reply.has_pin_number()) progress["pin"] = reply.pin_number();
   return json_response(progress, 202);
 }
 

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "cluster/common/quorum.h"
+#include "cluster/state/pin_requests.h"
 #include "cluster/state/replays.h"
 #include "proto/query.pb.h"
 #include "query/answers/parameters.h"
@@ -322,15 +323,18 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   if (std::ranges::none_of(pool.view().config->retention().holds(), is_its_pin)) {
     pool.engine.locate({reader.key()}, true, *request.cancellation);
   }
-  pool.commands.pin(reader.key(), duration, request.caller.name);
+  const uint64_t number = pool.commands.pin(reader.key(), duration, request.caller.name);
   reader.keep_askable();
-  return about_step({{"pinned_s", duration.count()}}, reader);
+  return about_step({{"pinned_s", duration.count()}, {"pin", number}}, reader);
 }
 
-// The request may have waited in a server that hung, while its sender gave up, released the pin elsewhere and pinned
-// the step again. So it ends only pins that were asked for before it arrived, and none once its sender has gone.
+// The request may have waited in a proxy, or in a server that hung, while its sender gave up and pinned the step again.
+// So it ends only the pin that it names, or else the only one that the token has had on the step. It ends none that was
+// asked for after it arrived, and none once its sender has gone.
 HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
-  Parameters(request).finish();
+  Parameters parameters(request);
+  const std::optional<uint64_t> named = parameters.whole("pin", 0, UINT64_MAX);
+  parameters.finish();
   const Step step = parse_step(request.captures.at("step"));
   const Instant now = pool.watch.now();
   const Instant arrived = now - std::chrono::duration_cast<Duration>(request.age());
@@ -342,14 +346,26 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
 
   std::vector<RunId> runs{view.for_step(step).selected};
   if (const pb::Run* replay = find_replay(*view.config, runs.front(), step)) runs.push_back(replay->id());
+  std::map<RunId, uint64_t> pins;
+  uint64_t newest = 0;
   for (const RunId run : runs) {
     const std::optional<uint64_t> asked_ms = pin_asked_ms(*view.config, run, step, request.caller.name);
-    if (!asked_ms) continue;
-    if (!is_surely_before(*asked_ms, arrived, before) && !is_surely_before(*asked_ms, arrived, view)) {
+    if (asked_ms) newest = std::max(newest, pins[run] = *asked_ms);
+  }
+  if (!pins.empty()) {
+    if (!named && !is_surely_before(newest, arrived, before) && !is_surely_before(newest, arrived, view)) {
       throw HttpError(503, "the pin was not released: the step may have been pinned again since this request arrived");
     }
-    pool.commands.unpin({run, step}, request.caller.name, *asked_ms);
+    const PinRequest asked{runs.front(), step, request.caller.name};
+    if (named ? *named != newest : was_pinned_again(view.config->retention().pin_requests(), asked)) {
+      const std::string note = fmt::format(
+          "the pin stays until its time is over, since this release may have been meant for an earlier one; to end "
+          "it now, add pin={}",
+          newest);
+      return json_response({{"step", step.value}, {"pin", newest}, {"note", note}}, 202);
+    }
   }
+  for (const auto& [run, asked_ms] : pins) pool.commands.unpin({run, step}, request.caller.name, asked_ms);
   return json_response({{"step", step.value}, {"pinned_s", 0}});
 }
 

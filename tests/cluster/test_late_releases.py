@@ -1,0 +1,68 @@
+"""A release that a proxy delivers long after its client gave up. See journal/bug-release-held-up-by-the-network.md."""
+
+import json
+import socket
+import urllib.parse
+
+import pytest
+
+from support.pool import ask
+from support.program import driftwell, wait_until
+from support.stored_steps import get_json, pool_of, status_of, wait_for_step
+
+
+def test_a_release_that_a_proxy_holds_up_ends_no_newer_pin(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 4, "--keep-every", 2)
+        wait_for_step(labs, 4)
+        url, path = labs.servers["a"].url, "/v1/steps/2/pin"
+
+        def insist(method):
+            wait_until(lambda: ask(url + path, labs.token, None, 30, method).status == 200, method, 30)
+
+        insist("POST")
+        held_up = f"DELETE {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {labs.token}\r\n\r\n".encode()
+        insist("DELETE")  # The client has given up on the first release, and tries again.
+        insist("POST")
+
+        address = urllib.parse.urlsplit(url)
+        with socket.create_connection((address.hostname, address.port), timeout=30) as proxy:
+            proxy.sendall(held_up)
+            proxy.recv(4096)
+        assert [entry["step"] for entry in get_json(labs, "/v1/steps")["kept"] if entry["pinned"]] == [2]
+
+
+@pytest.mark.parametrize("route, step", [("pin", 2), ("replay", 2), ("replay", 3)])
+def test_a_release_ends_the_pin_that_it_names_and_no_other(tmp_path, route, step):
+    """Step 3 is stored only if the disks have room for the recent steps, and these disks are too small."""
+    with pool_of(tmp_path, "abc", "--disk", "40MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 200, "--keep-every", 2)
+        wait_for_step(labs, 200)
+        wait_until(lambda: status_of(labs)["oldest"] > step, "the recent steps to go")
+        url = f"{labs.servers['a'].url}/v1/steps/{step}"
+
+        def insist(method, path):
+            def final():
+                answer = ask(f"{url}/{path}", labs.token, None, 30, method)
+                return answer.status not in (429, 503) and answer
+
+            answer = wait_until(final, f"{method} {path}", 30)
+            return answer.status, json.loads(answer.body)
+
+        def pin():
+            number = insist("POST", route)[1]["pin"]
+            assert insist("GET", "sums")[0] == 200
+            return number
+
+        def is_pinned():
+            return any(entry["step"] == step and entry["pinned"] for entry in get_json(labs, "/v1/steps")["kept"])
+
+        first = pin()
+        assert insist("DELETE", f"pin?pin={first}")[0] == 200
+        second, renewed = pin(), pin()
+        for late in "pin", f"pin?pin={first}", f"pin?pin={second}":
+            status, answer = insist("DELETE", late)
+            assert (status, answer["pin"]) == (202, renewed) and is_pinned()
+        driftwell("query", "unpin", "--step", step, "--from", labs.servers["a"].url,
+                  env={"DRIFTWELL_TOKEN": labs.token})
+        assert insist("DELETE", "pin?pin=0")[0] == 200
