@@ -17,12 +17,9 @@ has the pool replay it, waits up to 20 s, and otherwise gets a 503. It never get
 and `ReplayListTest.OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore`.
 
 An independent tester then found two bugs in this. A replay's steps lowered the number of kept steps that fit, so one query could cost a kept step. They no longer count there (`KeptStepsDoNotGiveWayToAReplay`).
-And a track through several owed steps had them recomputed in a circle. It now gets a 429 that says what to do (`test_a_track_through_several_owed_steps_is_answered_or_refused`).
+And a track through several owed steps had them recomputed in a circle. It now reads them one after another.
 
 **What it cost.** Readers of such steps interrupt the run for about a second at a time, and take up to a third of the pool's time, as they always could by asking for replays. With the usual turns of 15 s the step came back sooner, but the gaps between commits passed their bound.
 The list of holds, a replay and a pin have new fields. A leader of an older version ignores them.
 
-**What is still open.** The step may not be back within its 30 s. Recomputing takes as long as the run took from there to the nearest stored step, and it needs room for three steps. The largest runs that `submit` accepts
-do not leave that room, so the answer stays a 503 while they advance. No pool can both run at its own pace and hold a step for which it has no room, so only refusing those runs would end this.
-`tests/known_issues/test_no_room_to_recompute.py` shows it.
-Also, `submit --branch` does not have an owed step recomputed, but refuses it and names the command that does (`tests/known_issues/test_branch_of_an_owed_step.py`). No fix for that has been tried.
+Recomputing takes three times as long as the run took from the nearest stored step, so a client may have to ask for longer than 30 s. Each request renews the promise. [Some owed steps never came back](bug-owed-step-never-comes-back.md), which was fixed later.

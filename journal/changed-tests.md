@@ -230,3 +230,8 @@ The test now also accepts that, but only if all steps up to 20 beyond it are rig
 `test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes` woke the old process after 1.9 s, while the leader's link to it still counted as live. The restored process exited in its place.
 The review rejected a replacement that accepted either exit, since this is [a real bug](bug-wrong-namesake-exits.md). So the old test, with its timing and assertions, is now among the known issues.
 The ordinary test of that name covers only a hang of 13 s.
+
+## Room for the replay of an owed step
+
+`submit` now [counts half a step more](bug-owed-step-never-comes-back.md). So the three cases of `AdmissionTest` have room for one more copy. Each still checks both sides of its limit.
+`test_a_track_through_several_owed_steps_is_answered_or_refused` allowed a 429. `test_a_track_and_a_force_check_go_through_owed_steps` replaces it, and requires the answer.

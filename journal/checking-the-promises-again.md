@@ -78,7 +78,7 @@ On that commit the campaign failed at the same fault, now only because [57 other
 
 **Kept steps were thinned out (perhaps P72).** With seed 213 at caa87a2, the kept steps 48, 80 and 112 were dropped, and an alert had said so a minute before. P64 allows that, but the checker allows no thinning, and it was left as it is.
 The thinning began while a lab was left out for 8 s, a working server's disk was nearly full, and readers had steps replayed. So readers may have cost the run those steps, which P72 forbids. The cause was not confirmed.
-05f3c0e keeps replays from costing kept steps, and the campaign was not run again on it.
+05f3c0e keeps replays from costing kept steps, and the campaign was not run again on it. The servers that were left out [were a cause too](bug-absent-servers-cost-kept-steps.md).
 
 ## Seen, but within the promises
 
@@ -88,4 +88,4 @@ The run also stood still for 15 s several times while a restoring replay had its
 ## At 04b4eaf
 
 One of the authors ran these two, once each, on four cores. Seed 304 passed, with 20 faults and 19,175 requests. Seed 213 **failed** at its 23rd fault: on disks of 100 MB, no pin was confirmed within 120 s.
-No step lacked copies then, and no answer was wrong. The cause has not been found.
+No step lacked copies then, and no answer was wrong. [Three causes](bug-visitors-keep-pins-out.md) were found later.

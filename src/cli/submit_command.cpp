@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
+#include "api/client.h"
 #include "cli/admin/branch.h"
 #include "cli/admin/remote_pool.h"
 #include "cli/admin/upload.h"
@@ -13,6 +14,7 @@
 #include "cli/scratch_folder.h"
 #include "cli/step_export.h"
 #include "cluster/state/runs.h"
+#include "cluster/state/storage_params.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -124,9 +126,30 @@ std::string digest_to_branch_from(RemotePool& pool, const pb::Run& branch) {
   return "none";  // An honest leader refuses the branch, and says why.
 }
 
+// A step that was shown a moment ago may have left the disks. A query has the pool recompute it, if it is still owed.
+bool bring_back_first_step(RemotePool& pool, const pb::Run& branch) {
+  const std::string target = fmt::format("/v1/runs/{}/steps/{}", run_id_text(branch.parent()), branch.first_step());
+  const HttpClient client = pool.client().with_timeout(2 * kLongestWaitForCopies);
+  try {
+    request_patiently(client, "GET", target);
+    return true;
+  } catch (const HttpError& error) {
+    spdlog::debug("the step has not come back: {}", error.what());
+    return false;
+  }
+}
+
 // Whoever has seen a refused replacement could use it later, so it is made void.
 std::string send(RemotePool& pool, const pb::Command& submission) try {
-  return pool.command(submission);
+  constexpr int kAttempts = 3;  // The step stays for only a few seconds.
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return pool.command(submission);
+    } catch (const InputError& refusal) {
+      const bool is_gone = std::string_view(refusal.what()).find("is no longer kept") != std::string_view::npos;
+      if (!is_gone || attempt == kAttempts || !bring_back_first_step(pool, submission.submit().run())) throw;
+    }
+  }
 } catch (const InputError&) {
   if (!submission.submit().replace()) throw;
   pb::Command deletion;

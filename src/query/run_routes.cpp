@@ -43,7 +43,7 @@ ViewPtr select_run(const ViewWatch& watch, const HttpRequest& request) {
 std::string ask_for_owed_step(const PoolAccess& pool, const StepKey& key, const HttpRequest& request) {
   const std::optional<Digest> recorded = pool.digests.find(key.run, key.step, 1).front();
   if (!recorded) return "no server has its digest";
-  std::string obstacle = pool.commands.recompute(key, *recorded, request.caller.name);
+  std::string obstacle = pool.commands.recompute(key, *recorded, request.caller.name, request.path.ends_with("/pin"));
   request.budget->end_turn();
   pool.watch.wait(std::chrono::seconds(1), [&](const PoolView& view) {
     const pb::Run* run = find_run(*view.config, key.run);

@@ -26,6 +26,10 @@ constexpr uint64_t kBytesPerTurn = 1 << 20;
 using Question = Answerer (*)(Parameters&);
 using Scope = AnswerExchange::Scope;
 
+constexpr uint64_t kAnswersPerTrackPieces = 8;  // These take that part of the memory for answers.
+
+uint64_t answer_bytes(const QueryConfig& config) { return config.memory_bytes / kMemoryParts * kAnswerParts; }
+
 std::string key_of(const StepReader& reader, const HttpRequest& request) {
   ByteWriter key;
   key.put(reader.run().id());
@@ -52,7 +56,8 @@ struct QueryService::Parts {
         digests(watch, client, net.tree, config.digests_folder),
         snapshots(pool, digests, net.tree, config.snapshot_folder, config.disk_quota),
         room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
-        answers(net.rpc, watch, client, config.memory_bytes / kMemoryParts * kAnswerParts),
+        answers(net.rpc, watch, client, answer_bytes(config) - answer_bytes(config) / kAnswersPerTrackPieces),
+        track_pieces(watch, answer_bytes(config) / kAnswersPerTrackPieces),
         signed_alerts(config.signed_alerts) {}
 
   QueryEngineOptions engine_options(const QueryConfig& config) {
@@ -143,6 +148,7 @@ struct QueryService::Parts {
   Snapshots snapshots;
   Room room;
   AnswerExchange answers;
+  TrackPieces track_pieces;
   std::function<std::vector<std::string>()> signed_alerts;
   std::atomic<bool> sweep_due = false;
 };
@@ -239,7 +245,7 @@ std::vector<Route> QueryService::routes() {
       [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, Scope::pool, request); });
   add_question("force-check", ask_force_check, Scope::server, Role::administrator);
   add_selecting("/v1/tracks", Role::researcher, [&parts](auto& pool, auto& request) {
-    return parts.metered(request, [&] { return answer_tracks(pool, parts.room, request); });
+    return parts.metered(request, [&] { return answer_tracks(pool, parts.room, parts.track_pieces, request); });
   });
   return routes;
 }

@@ -55,12 +55,3 @@ def test_latest_keeps_up_with_a_run_that_leaves_room_for_few_served_steps(tmp_pa
                 assert asked - next((when for step, when in shown if step > latest), asked) <= 20
             shown.append((status_of(labs)["step"] or 0, time.monotonic()))
             time.sleep(0.5)
-
-
-def test_a_track_through_several_owed_steps_is_answered_or_refused(tmp_path):
-    with pool_of(tmp_path, "abcd", "--disk", 40 * MEGABYTE) as labs:
-        labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01)
-        labs.advance(30)
-        last = status_of(labs)["step"]
-        wait_until(lambda: status_of(labs)["oldest"] > last, "the steps to leave the disks")
-        assert labs.request("a", f"/v1/tracks?ids=1&steps={last - 3},{last - 2},{last - 1},{last}").status in (200, 429)

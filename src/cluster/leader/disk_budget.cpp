@@ -179,6 +179,8 @@ RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& i
 
   const double step = bytes_of(particles, copies_of(run));
   room.needed += step + least_log_bytes(run, particles);
+  // A step that is shown may have to be recomputed beside the newest. The run's steps then wait, and need no room.
+  room.needed += (2 * kStepsOfRoomToRecompute - kMinStepsOfRoomToAdvance) * step;
   room.left += std::min(others.least_logs, least_log_bytes(run, particles));
   if (is_long(run, inputs.timing)) room.needed += bytes_of_a_checkpoint(run, particles);
   if (run.keep_every() > 0) {
@@ -318,9 +320,11 @@ double DiskBudget::room(Rank rank, RunId run) const {
 
 double DiskBudget::taken_by_uploads() const { return count_claims(retention_, inputs_).uploads; }
 
+// The disks' reports have no part in this. They take room from served steps much sooner than from pins, and the few
+// served steps that are always there would then keep the pins out for good.
 bool DiskBudget::is_overdrawn(RunId run) const {
-  const double slack = kMinServedSteps * step_bytes(run);
-  return taken_by_served_steps_ > room(Rank::served, run) + slack;
+  const double planned = for_served_steps_.room + logs_shared_with_served_steps() - taken_by_pins_ - recent_bytes_;
+  return taken_by_served_steps_ > std::max(planned, least_for_latest(run)) + kMinServedSteps * step_bytes(run);
 }
 
 std::set<Step> DiskBudget::steps_sure_to_stay(Rank rank, const pb::Run& run) const {

@@ -31,7 +31,7 @@ bool has_room_for_checkpoint(const pb::Retention& retention, const RetentionInpu
 
 // The sizes that decide whether a new run can go on to its end.
 struct RoomForRun {
-  double needed = 0;   // For its first step, its newest with a short log, and in a long run a checkpoint.
+  double needed = 0;   // For its first step, its newest, one that is recomputed, and in a long run a checkpoint.
   double kept = 0;     // For the other steps that it will keep.
   double left = 0;     // What the other runs leave, with those that wait for their turn.
   double uploads = 0;  // The part of that which other uploads take.

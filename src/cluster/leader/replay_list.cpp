@@ -130,7 +130,8 @@ bool has_lost_its_start(const RetentionInputs& inputs, const pb::Run& run) {
   for (const Hold& hold : inputs.config.retention().holds()) {
     if (hold.branch() == run.id()) return is_unreadable(inputs, hold.run(), {hold.first()});
   }
-  return run.model().empty() && is_unreadable(inputs, run.id(), {run.first_step()}) &&
+  const Step first{run.first_step()};
+  return run.model().empty() && (!is_held(inputs.config, run.id(), first) || is_unreadable(inputs, run.id(), first)) &&
          is_unreadable(inputs, run.id(), newest_or_first(run, history_of(inputs.histories, run.id())));
 }
 
@@ -223,6 +224,14 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   replay.clear_asked_ms_of();
 }
 
+// It must fit in the least room that `submit` leaves, so it keeps no copy of the step from which it starts. If it loses
+// its newest step, it begins again.
+void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to) {
+  replay.mutable_replay()->set_owed_to(owed_to);
+  erase_holds(*config.mutable_retention(),
+              [&](const Hold& hold) { return hold.run() == replay.id() && hold.reason() == Hold::INITIAL; });
+}
+
 // The step stays on the list until the holder has two copies of it, or until the replay's own copy is of no use.
 bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step step,
                          const std::map<RunStep, size_t>& copies) {
@@ -252,11 +261,12 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   end_replay(amend(), *find_run(amend(), run.id()));
   if (!route) return;
   if (replay.restores() != 0) return begin_restoring(amend(), inputs, *route, replay.restores());
-  Replay& state = *begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
+  pb::Run& successor = begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms));
+  if (!replay.owed_to().empty()) make_replay_of_owed_step(amend(), successor, replay.owed_to());
+  Replay& state = *successor.mutable_replay();
   *state.mutable_expected() = replay.expected();
   state.set_asked_ms(replay.asked_ms());
   *state.mutable_asked_ms_of() = replay.asked_ms_of();
-  state.set_owed_to(replay.owed_to());
   state.mutable_waiting()->swap(*replay.mutable_waiting());
 }
 
@@ -324,10 +334,10 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
   return reply;
 }
 
-// Whether the disks can take a replay's first step, and its newest with a short log, beside all that they hold now.
+// Whether the disks can take a replay's newest step with a short log, beside all that they hold now.
 bool has_room_to_recompute(const RetentionInputs& inputs, double step_bytes) {
   const double free = (kFullShare - inputs.disks.used_share) * static_cast<double>(inputs.disks.usable_bytes);
-  return !inputs.disks.crowded && (1 + kMinStepsOfRoomToAdvance) * step_bytes <= free;
+  return kStepsOfRoomToRecompute * step_bytes <= free;
 }
 
 // Where visitors have no room left, owed steps are recomputed one after another, and share the room of one. But a step
@@ -342,6 +352,18 @@ double count_replays_ahead(const RetentionInputs& inputs, const ReplayRoute& rou
     if (replay.stage() == Replay::COMPUTING) return !is_short || seconds_left(other, inputs.histories) <= short_s;
     return inputs.clock_ms < replay.stage_began_ms() + in_milliseconds(kRecomputedStepStays);
   }));
+}
+
+// Whether the step is wanted for a pin that would be granted. That ranks above visitors, and does not queue with them.
+bool is_for_a_pin(const RetentionInputs& inputs, const DiskBudget& budget, RunId run, const pb::Command::Pin& pin) {
+  if (pin.owner().empty() || !check_one_more_pin(inputs.config.retention(), inputs.config, pin.owner()).empty()) {
+    return false;
+  }
+  const auto is_under_way = [](const pb::Run& other) {
+    return !other.replay().owed_to().empty() && other.replay().stage() == Replay::COMPUTING;
+  };
+  const auto replays = static_cast<double>(std::ranges::count_if(inputs.config.runs(), is_under_way));
+  return budget.taken(Rank::pinned) + (replays + 1) * budget.step_bytes(run) <= budget.room(Rank::pinned, run);
 }
 
 // The sender repeats this for as long as its client waits, and each time the step stays owed for longer.
@@ -366,14 +388,15 @@ pb::Reply recompute_owed_step(pb::ClusterConfig& config, const RetentionInputs& 
   if (!has_room_to_recompute(inputs, step_bytes)) return refuse("the pool's disks have no room to recompute it");
   const double others = count_replays_ahead(inputs, *route);
   const double needed = budget.taken(Rank::served) + (others + 1) * (1 + kMinStepsOfRoomToAdvance) * step_bytes;
-  if ((others > 0 && needed > budget.room_for_visitors(run.id())) ||
-      std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2) {
+  const bool must_queue = others > 0 && needed > budget.room_for_visitors(run.id()) &&
+                          !is_for_a_pin(inputs, budget, run.id(), request.pin());
+  if (must_queue || std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2) {
     return refuse("other steps are recomputed first");
   }
-  Replay& replay = *begin_replay(config, inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
-  *replay.mutable_expected() = request.expected();
-  (*replay.mutable_waiting())[""] = kRecomputedStepStays.count();
-  replay.set_owed_to(request.pin().charged_to());
+  pb::Run& replay = begin_replay(config, inputs, *route, unused_run_id(config, inputs.clock_ms));
+  make_replay_of_owed_step(config, replay, request.pin().charged_to());
+  *replay.mutable_replay()->mutable_expected() = request.expected();
+  (*replay.mutable_replay()->mutable_waiting())[""] = kRecomputedStepStays.count();
   return accept();
 }
 

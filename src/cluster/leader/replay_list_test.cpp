@@ -71,13 +71,14 @@ class ReplayListTest : public testing::Test {
   }
 
   // What a server sends while a query waits for a step of the second run.
-  pb::Reply ask_for_owed(uint64_t step) {
+  pb::Reply ask_for_owed(uint64_t step, const std::string& to_pin_for = "") {
     pb::Command command;
     command.set_run(kSecond);
     pb::Command::Pin& pin = *command.mutable_replay()->mutable_pin();
     pin.set_step(step);
     pin.set_seconds(35);
     pin.set_charged_to("ada");
+    pin.set_owner(to_pin_for);
     pin.set_may_be_owed(true);
     return request_replay(config, inputs(), command);
   }
@@ -150,6 +151,30 @@ TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore
   EXPECT_GE(steps[kSecond], seconds / 2);
   pass_seconds(60);
   EXPECT_EQ(config.runs_size(), 2);
+}
+
+TEST_F(ReplayListTest, AnOwedStepThatIsWantedForAPinDoesNotQueueWithVisitors) {
+  disks = {.usable_bytes = 1000 * bytes_of_a_step(0, 2), .used_share = 0.6, .tight = true, .fullest_share = 0.78};
+  pass_seconds(100);
+  const uint64_t newest = histories[kSecond].newest().step();
+  for (uint64_t back = 4; back <= 16; back += 4) ask_for_owed(newest - back);
+  EXPECT_EQ(ask_for_owed(newest - 10).outcome(), pb::Reply::REFUSED);
+  EXPECT_EQ(ask_for_owed(newest - 10, "ada").outcome(), pb::Reply::DONE);
+}
+
+TEST_F(ReplayListTest, TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsLost) {
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.72, .tight = true};
+  pass_seconds(100);
+  const Step owed{histories[kSecond].newest().step() - 30};
+  ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
+  const RunId id = find_replay(config, kSecond, owed)->id();
+  pass_seconds(15);
+  EXPECT_FALSE(is_held(config, id, {find_run(config, id)->first_step()}));
+
+  unreadable->insert({id, {histories[id].newest().step()}});
+  take_inventory();
+  ASSERT_NE(find_replay(config, kSecond, owed), nullptr);
+  EXPECT_NE(find_replay(config, kSecond, owed)->id(), id);
 }
 
 TEST_F(ReplayListTest, TheLongReplayOfAnOwedStepHoldsUpNoShortOneAndEndsWhenNobodyAsks) {

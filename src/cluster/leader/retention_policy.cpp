@@ -205,7 +205,7 @@ void drop_kept_steps_for_room(pb::Retention& retention, const RetentionInputs& i
 }
 
 // An old step goes only to make room for a new one, so disks that something else fills for a while cost few steps.
-// It never goes for room that a lower rank takes.
+// It never goes for room that a lower rank takes, nor for room that has been lacking only for a moment.
 void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                        const DiskBudget& budget) {
   const History& history = history_of(inputs.histories, run.id());
@@ -222,8 +222,10 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
     passing += (1 + kMinStepsOfRoomToAdvance) * budget.step_bytes(other.replay().run());
   }
   const double passing_share = passing / std::max(static_cast<double>(disks.usable_bytes), 1.0);
-  const bool is_crowded = disks.used_share - passing_share > kCrowdedShare;
-  size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
+  const bool is_crowded = std::min(disks.used_share, disks.least_used_share) - passing_share > kCrowdedShare;
+  RetentionInputs at_best = inputs;
+  at_best.disks.usable_bytes = std::max(disks.usable_bytes, disks.most_usable_bytes);
+  size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, at_best, run, history.newest().tally().count());
   allowed = std::max({allowed, reviewed, size_t{1}});
 
   for (int i = 0; i < kMaxDropsAtOnce && count_kept_steps(retention, run.id(), end) > allowed; ++i) {

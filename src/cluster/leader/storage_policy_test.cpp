@@ -356,6 +356,66 @@ TEST_F(RetentionPolicyTest, PinsGetOnlyTheRoomThatKeptStepsWillNotNeed) {
   EXPECT_TRUE(pin(0, "ada"));  // The first step stays anyway.
 }
 
+TEST_F(RetentionPolicyTest, OneCrowdedDiskAndAFewServedStepsKeepNoPinOut) {
+  start(0, 0);
+  set_room_for_steps(900);
+  commit_up_to(40);
+  for (uint64_t step = 20; step < 35; ++step) ASSERT_TRUE(read(step, "visitor"));
+  disks.used_share = 0.6;
+  disks.fullest_share = 0.78;
+  EXPECT_FALSE(read(39, "visitor"));
+  EXPECT_TRUE(pin(40, "ada"));
+}
+
+// Seven disks of 100 steps each, of which `present` take part and hold `used` steps each.
+class KeptStepsAndAbsentServersTest : public RetentionPolicyTest {
+ protected:
+  void run_for(uint64_t seconds, ServerId present, uint64_t used) {
+    for (const uint64_t end = histories[kRun].end().value + seconds; histories[kRun].end().value < end;) {
+      std::map<ServerId, std::string> machines;
+      for (ServerId server = 1; server <= present; ++server) {
+        machines[server] = std::to_string(server);
+        pb::DiskReport report;
+        report.set_server(server);
+        report.set_used_bytes(used * bytes_of_a_step(kParticles, 2));
+        report.set_usable_bytes(sizes[server - 1] * bytes_of_a_step(kParticles, 2));
+        planner->take(report);
+      }
+      planner->review(machines, sizes.size(), Instant(std::chrono::seconds(histories[kRun].end().value)));
+      disks = planner->outlook();
+      commit_up_to(histories[kRun].end().value);
+    }
+  }
+  bool is_thinned() const { return !describe_thinning(config.retention(), config.runs(0)).empty(); }
+
+  std::vector<uint64_t> sizes = std::vector<uint64_t>(7, 100);
+  std::optional<DiskPlanner> planner{45s};
+};
+
+TEST_F(KeptStepsAndAbsentServersTest, CrowdedDisksCostAKeptStepOnlyIfTheyStaySo) {
+  start(5, 0);
+  run_for(300, 7, 50);
+  run_for(60, 4, 84);
+  run_for(10, 7, 50);
+  planner.emplace(45s);  // A new leader.
+  run_for(60, 4, 84);
+  EXPECT_FALSE(is_thinned());
+  run_for(180, 4, 84);
+  EXPECT_TRUE(is_thinned());
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, LargeDisksThatAreAwayCostAKeptStepOnlyIfTheyStayAway) {
+  sizes = {20, 20, 20, 20, 500, 500, 500};
+  start(2, 0);
+  run_for(300, 7, 5);
+  run_for(60, 4, 5);
+  planner.emplace(45s);
+  run_for(60, 4, 5);
+  EXPECT_FALSE(is_thinned());
+  run_for(180, 4, 5);
+  EXPECT_TRUE(is_thinned());
+}
+
 TEST_F(RetentionPolicyTest, OneTokenCannotTakeAllTheRoomForReaders) {
   start(0, 0);
   set_room_for_steps(30);
@@ -421,23 +481,23 @@ class AdmissionTest : public RetentionPolicyTest {
 };
 
 TEST_F(AdmissionTest, ALongRunNeedsRoomForThreeCopiesOfItsFirstStepAndOfACheckpoint) {
-  set_room_for_copies(9.5);
+  set_room_for_copies(10.5);
   EXPECT_TRUE(admits(from_a_file(1, 10)));
   EXPECT_FALSE(admits(from_a_file(1, std::nullopt)));
-  set_room_for_copies(10.5);
+  set_room_for_copies(11.5);
   EXPECT_TRUE(admits(from_a_file(1, std::nullopt)));
 }
 
 TEST_F(AdmissionTest, ARunThatWaitsForItsTurnCounts) {
-  set_room_for_copies(11.5);
+  set_room_for_copies(12.5);
   add_first_holds(config, *config.add_runs() = from_a_file(1, 10), kParticles);
   EXPECT_FALSE(admits(from_a_file(2, 10)));
-  set_room_for_copies(12.5);
+  set_room_for_copies(13.5);
   EXPECT_TRUE(admits(from_a_file(2, 10)));
 }
 
 TEST_F(AdmissionTest, TheUploadThatHasBeenSilentLongestGivesWayToANewRun) {
-  set_room_for_copies(10.5);
+  set_room_for_copies(11.5);
   for (const RunId id : {1, 2, 3}) EXPECT_TRUE(announce(id));
   EXPECT_FALSE(announce(1, true));
   EXPECT_TRUE(announce(2, true));

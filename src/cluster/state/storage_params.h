@@ -21,6 +21,9 @@ constexpr double kStepsOfRoomToAdvance = 1 + 96 * kChangeBytesPerParticle / kPac
 // A store that is short of space keeps the newest step within one and a half bases. The rest is for the steps under
 // way, and for the slice that is being compacted.
 constexpr double kMinStepsOfRoomToAdvance = 2;
+// The replay of an owed step stores only its newest step, which on such a disk is one and a half bases. So is the
+// run's.
+constexpr double kStepsOfRoomToRecompute = 1.25;
 // Clients' pins leave this much, so that `latest` can move on while one token stays on an earlier step.
 constexpr double kMinServedSteps = 3;
 // In a large run `latest` moves on about this often, and each of its steps is pinned for about 80 s. So this many are

@@ -94,8 +94,16 @@ Answerer ask_nearest(Parameters& parameters);
 Answerer ask_rotation_curve(Parameters& parameters);
 Answerer ask_force_check(Parameters& parameters);
 
+// What tracks through owed steps have found so far, a step at a time.
+struct TrackPieces {
+  TrackPieces(const ViewWatch& watch, uint64_t bytes);
+
+  Memo<Particles> memo;
+  const uint64_t most_bytes;
+};
+
 // Not about one step, but made of queries that are.
-HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest& request);
+HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& pieces, const HttpRequest& request);
 
 // Appends the step, its time and the units, and encodes all in one body.
 HttpResponse table_response(const StepReader& reader, std::vector<Array> arrays, const std::string& format);

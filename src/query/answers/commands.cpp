@@ -1,6 +1,7 @@
 #include "query/answers/commands.h"
 
 #include "env/http.h"
+#include "query/answers/step_reader.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -120,7 +121,12 @@ pb::Reply Commands::send_pin(const StepKey& step, const pb::Command& command) {
   pb::Reply reply = send(command);
   if (reply.outcome() == pb::Reply::REFUSED) {
     // If the step is still there, too many are pinned, or it is about to go.
-    const int status = watch_.view()->for_run(step.run).is_held(step.step) ? 429 : 410;
+    const PoolView view = watch_.view()->for_run(step.run);
+    const RunId origin = view.run().has_replay() ? view.run().replay().run() : step.run;
+    if (!view.is_held(step.step) && is_owed(view.config->retention(), origin, step.step)) {
+      throw StepIsOwed({origin, step.step});
+    }
+    const int status = view.is_held(step.step) ? 429 : 410;
     throw HttpError(status, "step {} cannot be kept: {}", step.step.value, reply.message());
   }
   if (reply.outcome() != pb::Reply::DONE) {
@@ -196,13 +202,17 @@ void Commands::keep_askable(const StepKey& step, const std::string& user, bool m
   });
 }
 
-std::string Commands::recompute(const StepKey& step, const Digest& recorded, const std::string& user) {
+std::string Commands::recompute(const StepKey& step, const Digest& recorded, const std::string& user,
+                                bool is_for_a_pin) {
   constexpr Duration kBetweenRequests = 250ms;  // Each one changes the cluster configuration.
   pb::Command command;
   command.set_run(step.run);
   *command.mutable_replay()->mutable_pin() = pin_command(step, kOwedAfterARequest, user, true).pin();
   *command.mutable_replay()->mutable_expected() = to_wire(Tally{.state = recorded});
-  return replies_.get("recompute " + user, kBetweenRequests, [&] { return send(command); })->message();
+  if (is_for_a_pin) command.mutable_replay()->mutable_pin()->set_owner(user);
+  return replies_
+      .get(fmt::format("recompute {} {}", is_for_a_pin, user), kBetweenRequests, [&] { return send(command); })
+      ->message();
 }
 
 void Commands::pin_in_background(const StepKey& step, const std::string& user) {

@@ -51,8 +51,8 @@ class Commands {
   // no reason for a 429: the pool then promises to recompute the step.
   void keep_askable(const StepKey& step, const std::string& user, bool may_be_owed);
   // Asks the leader to recompute a step that is owed, unless this user has just asked for one. Returns why it has not
-  // begun, if that is known.
-  std::string recompute(const StepKey& step, const Digest& recorded, const std::string& user);
+  // begun, if that is known. A step that the user wants to pin does not wait for those that are only being read.
+  std::string recompute(const StepKey& step, const Digest& recorded, const std::string& user, bool is_for_a_pin);
 
   // Returns once the pin that the leader has granted with this reply has all of its copies, or throws a 503.
   void await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const;

@@ -8,6 +8,8 @@
 #include "query/answers/answers.h"
 #include "query/answers/samples.h"
 #include "query/holder/fields.h"
+#include "query/records.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -15,6 +17,8 @@ namespace {
 constexpr size_t kMaxTrackSteps = 256;
 constexpr size_t kMaxTrackPoints = 1'000'000;
 constexpr size_t kMaxSmallTrackPoints = 10'000;
+constexpr uint64_t kBytesOfAPickedParticle = 64;  // At most.
+constexpr std::chrono::hours kTrackPiecesLast(1);
 constexpr size_t kMaxProbes = 10'000;
 constexpr std::chrono::minutes kDirectSumPin(10);
 
@@ -45,17 +49,38 @@ std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view, c
   return steps;
 }
 
-// A track needs all of its steps at once, and the pool may have room for only one owed step at a time.
-void require_few_owed_steps(const PoolView& view, const std::vector<uint64_t>& steps, Instant now) {
-  const auto must_be_recomputed = [&](uint64_t number) {
-    const Step step{number};
-    const PoolView origin = view.for_step(step);
-    if (origin.is_held(step) || !is_owed(view.config->retention(), origin.selected, step)) return false;
-    const RunId storing = run_storing(*view.config, origin.run(), step).id();
-    return view.for_run(storing).available_for(step, now) < kLongestWaitForCopies;
-  };
-  if (std::ranges::count_if(steps, must_be_recomputed) <= 1) return;
-  throw HttpError(429, "the disks had no room for several of those steps; ask for one at a time, or replay them first");
+bool has_owed_steps(const PoolView& view, const std::vector<uint64_t>& steps) {
+  return std::ranges::any_of(steps, [&](uint64_t number) {
+    const PoolView origin = view.for_step({number});
+    return !origin.is_held({number}) && is_owed(view.config->retention(), origin.selected, {number});
+  });
+}
+
+// The pool may have room for only one owed step at a time. So they are read one by one, and what has been found is kept
+// for the request's next attempt. Throws StepIsOwed for the first one that is missing.
+std::vector<Particles> pick_one_by_one(const PoolAccess& pool, Room& room, TrackPieces& pieces, const Asker& asker,
+                                       const pb::Selection& selection, std::span<const uint64_t> steps) {
+  const uint64_t selection_key = checksum(selection.SerializeAsString());
+  std::vector<Particles> found;
+  std::exception_ptr first_owed;
+  for (const uint64_t step : steps) {
+    const auto pick = [&] {
+      StepReader reader(pool, pool.run, std::to_string(step), asker);
+      const Admission::Ticket ticket = selection.ids_size() <= static_cast<int>(kMaxSmallTrackPoints)
+                                           ? room.admit_small(asker)
+                                           : room.admit_bulk(reader);
+      return std::move(StepReader::pick_all({&reader, 1}, selection).front());
+    };
+    try {
+      const std::string key = fmt::format("{} {} {} {}", pool.run, step, selection_key, asker.user);
+      found.push_back(*pieces.memo.get(key, kTrackPiecesLast, pick));
+    } catch (const StepIsOwed& owed) {
+      pool.commands.keep_askable(owed.key, asker.user, true);  // It must stay owed until it has its turn.
+      if (!first_owed) first_owed = std::current_exception();
+    }
+  }
+  if (first_owed) std::rethrow_exception(first_owed);
+  return found;
 }
 
 void append(std::vector<double>& all, const std::vector<double>& more) {
@@ -64,6 +89,8 @@ void append(std::vector<double>& all, const std::vector<double>& more) {
 
 StepReader successor_of(const StepReader& reader) try {
   return {reader.pool(), reader.pool().run, std::to_string(reader.step().value + 1), reader.asker()};
+} catch (const StepIsOwed&) {
+  throw;
 } catch (const HttpError& error) {
   throw HttpError(error.status, "the forces of step {} are read from the next one, but {}", reader.step().value,
                   error.what());
@@ -99,13 +126,18 @@ std::vector<Array> compare_forces(const Physics& physics, const Particles& befor
 
 }  // namespace
 
-HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest& request) {
+TrackPieces::TrackPieces(const ViewWatch& watch, uint64_t bytes)
+    : memo(watch, bytes, [](const Particles& piece) { return piece.size() * kBytesOfAPickedParticle; }),
+      most_bytes(bytes) {}
+
+HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& pieces, const HttpRequest& request) {
   Parameters parameters(request);
   const pb::Selection selection = parameters.selection();
   const RunId run = pool.run;
+  const PoolView view = pool.view();
   std::optional<Step> latest;
-  const std::vector<uint64_t> steps = read_steps(
-      parameters, pool.view(), [&] { return latest.emplace(pool.engine.latest(run, *request.cancellation)); });
+  const std::vector<uint64_t> steps =
+      read_steps(parameters, view, [&] { return latest.emplace(pool.engine.latest(run, *request.cancellation)); });
   const std::string format = parameters.choice("format", {"json", "npz"});
   parameters.finish();
   if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty() || !selection.cuts().empty()) {
@@ -116,28 +148,42 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, const HttpRequest
                     kMaxTrackSteps, kMaxTrackPoints);
   }
 
-  require_few_owed_steps(pool.view(), steps, pool.watch.now());
-
   constexpr uint64_t kBytesPerPoint = 6 * sizeof(double);
   asker_of(request).reserve_answer(steps.size() * selection.ids_size() * kBytesPerPoint);
 
+  // The last step is always read anew, since the answer names it.
+  std::vector<Particles> found;
+  if (steps.size() > 1 && has_owed_steps(view, steps)) {
+    if (steps.size() * selection.ids_size() * kBytesOfAPickedParticle > pieces.most_bytes / 2) {
+      throw HttpError(429, "the disks had no room for some of those steps; ask for fewer, or replay them first");
+    }
+    const StepKey last{view.for_step({steps.back()}).selected, {steps.back()}};
+    if (is_owed(view.config->retention(), last.run, last.step)) {
+      pool.commands.keep_askable(last, request.caller.name, true);
+    }
+    found = pick_one_by_one(pool, room, pieces, asker_of(request), selection, std::span(steps).first(steps.size() - 1));
+  }
   std::vector<StepReader> readers;
-  for (const uint64_t step : steps) readers.emplace_back(pool, run, std::to_string(step), asker_of(request));
+  for (const uint64_t step : std::span(steps).subspan(found.size())) {
+    readers.emplace_back(pool, run, std::to_string(step), asker_of(request));
+  }
   const bool is_small = steps.size() * selection.ids_size() <= kMaxSmallTrackPoints;
   const Admission::Ticket ticket = is_small ? room.admit_small(asker_of(request)) : room.admit_bulk(readers.front());
-  const std::vector<Particles> found = StepReader::pick_all(readers, selection);
+  std::ranges::move(StepReader::pick_all(readers, selection), std::back_inserter(found));
 
   const Particles& particles = found.back();
   if (particles.empty()) throw HttpError(400, "this run has no selected particle with any of those IDs");
   std::vector<double> times, coordinates, velocities;
   coordinates.reserve(3 * steps.size() * particles.size());
   velocities.reserve(coordinates.capacity());
-  for (size_t index = 0; index < readers.size(); ++index) {
+  for (size_t index = 0; index < steps.size(); ++index) {
     if (found[index].id != particles.id)
       throw HttpError(400, "the run does not have the same particles in all those steps");
-    times.push_back(readers[index].time());
-    append(coordinates, coordinates_of(readers[index].physics().grid, found[index]));
-    append(velocities, velocities_of(readers[index].physics().grid, found[index]));
+    const pb::Run& origin = run_with_step(*view.config, view.run(), {steps[index]});
+    const Grid grid = from_wire(origin.physics()).grid;
+    times.push_back(time_of(origin, {steps[index]}));
+    append(coordinates, coordinates_of(grid, found[index]));
+    append(velocities, velocities_of(grid, found[index]));
   }
   readers.back().keep_askable();
   // A client may take the end of a track for the latest step, so no later answer may have an earlier one.
@@ -164,13 +210,13 @@ Answerer ask_force_check(Parameters& parameters) {
                       "the forces are read from two steps that are one leapfrog step apart, but this run has substeps");
     }
     const Admission::Ticket ticket = room.admit_bulk(reader);
-    if (reader.key().run != reader.run().id()) throw HttpError(400, "the forces of a replayed step cannot be checked");
+    // This comes first, since the next step may have to be recomputed.
+    reader.pool().commands.pin_briefly(reader.key(), kDirectSumPin, reader.asker().user);
     StepReader next = successor_of(reader);
     if (next.physics().grid != reader.physics().grid) {
       throw HttpError(400, "the next step is on another grid, so the forces of step {} cannot be read from it",
                       reader.step().value);
     }
-    reader.pool().commands.pin_briefly(reader.key(), kDirectSumPin, reader.asker().user);
     const auto urgency = reader.asker().holds_key ? pb::QueryTask::UNMETERED : pb::QueryTask::BULK;
     reader.set_urgency(urgency);
     next.set_urgency(urgency);

@@ -45,7 +45,10 @@ struct Holder::ParsedTask {
     for (const pb::Version& version : task.versions()) {
       const pb::Run* run = find_run(*view.config, version.run());
       if (run == nullptr) throw DataError("this server does not know the run");
-      if (!physics.contains(run->id())) physics.emplace(run->id(), from_wire(run->physics()));
+      if (physics.contains(run->id())) continue;
+      physics.emplace(run->id(), from_wire(run->physics()));
+      const pb::Run* replayed = find_run(*view.config, run->replay().run());
+      if (task.has_field_at()) forward_physics.emplace(run->id(), from_wire((replayed ? replayed : run)->physics()));
     }
     if (physics.empty()) throw DataError("the task names no step");
   }
@@ -85,7 +88,8 @@ struct Holder::ParsedTask {
       selector.scan(slice, range, binner);
       if (!binner.is_empty()) result.add_sums(binner.encode_sums());
     } else if (task.has_field_at()) {
-      result.add_sums(field_of_slice(its_physics, slice.read_all(), task.field_at()).encode());
+      result.add_sums(
+          field_of_slice(forward_physics.at(key_of(part).version.run), slice.read_all(), task.field_at()).encode());
     } else if (task.has_publish()) {
       slice.id_index();
       slice.sample(task.selection().sample_salt());
@@ -98,6 +102,7 @@ struct Holder::ParsedTask {
   const SharedBytes bytes;
   const pb::QueryTask task;
   std::map<RunId, Physics> physics;
+  std::map<RunId, Physics> forward_physics;  // For fields. A replay may have gone backward.
 };
 
 // One share. The request's cancellation keeps it alive, and so does any of its work that is waiting or running.

@@ -1,0 +1,16 @@
+# Some requests never got an owed step
+
+**Found by.** An independent tester of [owed steps](bug-shown-step-is-gone.md).
+
+**How it showed.** Beside a large run, a step that a status had just shown answered 503 for as long as the run advanced. `submit --branch` refused an owed step. A track through two of them got a 429.
+The force check gave 410 if the next step was owed, and 400 if its own step had been recomputed. A pin got a 410 if the step left the disks just as it was asked for.
+
+**The cause.** The replay of an owed step kept three copies of its first step beside its newest, and `submit` counted no room for it. The other requests did not go through the code that waits for an owed step.
+
+**The fix.** Such a replay now stores only its newest step, and begins again if that is lost. `submit` counts the room for it. `submit --branch` has the step recomputed, and then sends its order again.
+A track reads its owed steps one by one, and the server remembers them for the client's next attempt. The force check and a pin wait like any other query, and forces are summed with the original run's physics, even if the replay went backward.
+
+**The tests.** `tests/cluster/test_owed_steps.py`, whose tests all fail on 0.2.0, and `ReplayListTest.TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsLost`.
+
+**What it cost.** A new run needs room for half a step more, so the largest that `submit` accepts is 9 to 14% smaller. The tracks' pieces take an eighth of the memory for remembered answers.
+A track whose pieces would not fit in half of that still gets a 429, which says to ask for fewer steps.
