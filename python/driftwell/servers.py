@@ -2,10 +2,12 @@
 
 import ipaddress
 import json
+import os
 import random
 import ssl
 import threading
 import time
+import weakref
 from pathlib import Path
 from urllib.parse import quote, urlsplit
 
@@ -78,8 +80,14 @@ def _is_loopback(url):
         return host == "localhost"
 
 
+def decoded(value):
+    """Bytes are text, and not a list of small numbers. Anything else stays as it is."""
+    return value.decode(errors="replace") if isinstance(value, (bytes, bytearray)) else value
+
+
 def _as_text(value):
     """A parameter as the API spells it. Lists may nest, so a sphere can be (centre, radius)."""
+    value = decoded(value)
     if isinstance(value, (bool, np.bool_)):
         return "true" if value else "false"
     if isinstance(value, str) or not np.iterable(value):
@@ -94,8 +102,33 @@ def _complaint(response):
         return f"{response.url} gave HTTP status {response.status_code}; is it a Driftwell server?"
 
 
+class ForkSafeLock:
+    """A lock that a forked child finds open, even if another thread of its parent held it."""
+
+    _all = weakref.WeakSet()
+
+    def __init__(self):
+        self._lock = threading.Lock()
+        self._all.add(self)
+
+    def __enter__(self):
+        self._lock.acquire()
+
+    def __exit__(self, *_):
+        self._lock.release()
+
+    @classmethod
+    def renew_all(cls):
+        for lock in cls._all:
+            lock._lock = threading.Lock()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=ForkSafeLock.renew_all)
+
+
 class Servers:
-    """The addresses of one pool. Threads may share it."""
+    """The addresses of one pool. Threads may share it, and so may forked processes."""
 
     def __init__(self, urls, token, ca, patience_s, progress):
         self._urls = list(urls)  # The first is the one to ask.
@@ -105,7 +138,7 @@ class Servers:
         self.patience_s = patience_s
         self._progress = progress
         self._has_answered = False
-        self._lock = threading.Lock()
+        self._lock = ForkSafeLock()
         self._thread = threading.local()
 
     @property
@@ -207,8 +240,9 @@ class Servers:
                 self._urls.append(self._urls.pop(0))
 
     def _session(self):
-        if not hasattr(self._thread, "session"):
-            self._thread.session = requests.Session()
+        # A forked child inherits its parent's connections, on which it would read answers that are meant for others.
+        if getattr(self._thread, "process", None) != os.getpid():
+            self._thread.session, self._thread.process = requests.Session(), os.getpid()
             self._thread.session.trust_env = not _is_loopback(self.url)  # A proxy's loopback is not ours.
             if self._verify is not True:
                 self._thread.session.mount("https://", _RefusingRevoked(self._verify))

@@ -1,7 +1,6 @@
 """The queries about one committed step."""
 
 import contextlib
-import copy
 import io
 import json
 import os
@@ -17,7 +16,7 @@ import numpy as np
 
 from .answers import Answer, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
-from .servers import BeingRecomputed
+from .servers import BeingRecomputed, ForkSafeLock, decoded
 from .units import AXES, NUMBER
 
 # A pin is short and renewed: a script that dies holds the pool's disks for a minute.
@@ -30,12 +29,12 @@ def id_list(ids):
     """The body that selects these IDs, or None to select by no IDs."""
     if ids is None:
         return None
-    if isinstance(ids, str):
+    if isinstance(ids := decoded(ids), str):
         return ids
     # A list never goes through NumPy, which would round one that mixes IDs above and below 2**63.
     if isinstance(ids, np.ndarray):
         ids = ids.ravel().tolist()
-    return " ".join(map(str, ids if np.iterable(ids) else [ids]))
+    return " ".join(str(decoded(one)) for one in (ids if np.iterable(ids) else [ids]))
 
 
 def cut_list(cuts):
@@ -87,7 +86,7 @@ class Step:
         self.step = step
         self._may_replay = replay
         self._highest = 0  # Of the steps that the name has stood for.
-        self._highest_lock = threading.Lock()
+        self._highest_lock = ForkSafeLock()
 
     def __repr__(self):
         return f"<step {self.step} of {self._servers.name} at {self._servers.url}>"
@@ -130,8 +129,7 @@ class Step:
         peak = self.centres(count=1, **selection)
         if len(peak.centres) == 0:
             raise BadRequest("the selection has too few particles to have a centre")
-        same_step = copy.copy(self)
-        same_step.step = peak.step
+        same_step = Step(self._servers, peak.step, self._may_replay)
         centre = peak.centres[0]
         # A cut refers to the selection's own frame, so it must not be moved to the frame that is being found.
         selection = dict(selection, sphere=(centre, radius))

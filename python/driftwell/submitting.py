@@ -11,6 +11,7 @@ import numpy as np
 
 from .errors import BadRequest, DriftwellError
 from .run import connect
+from .servers import decoded
 
 TYPES = 6
 BAD_INPUT = 2  # The program's exit status.
@@ -83,7 +84,7 @@ def _write_gadget(path, columns, time):
 
 def _flags(settings):
     for name, value in settings.items():
-        flag = "--" + name.replace("_", "-")
+        flag, value = "--" + name.replace("_", "-"), decoded(value)
         if isinstance(value, (bool, np.bool_)) or value is None:
             yield from [flag] if value else []
         elif isinstance(value, str) or not np.iterable(value):

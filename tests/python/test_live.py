@@ -1,6 +1,7 @@
 """The Python package, its guide and its example, against live pools."""
 
 import json
+import multiprocessing
 import os
 import re
 import socket
@@ -86,6 +87,9 @@ def test_a_frame_is_the_same_whether_a_cut_or_a_box_selects_its_particles(run):
 
 def test_ids_as_text_and_infinite_limits(run):
     assert list(run.particles(ids="4,8,15").ids) == [4, 8, 15]
+    for ids in b"4,8", bytearray(b"4 8"), np.array([b"4", b"8"]):
+        assert list(run.particles(ids=ids).ids) == [4, 8]
+    assert list(run.tracks(b"4,8", steps=b"2").steps) == [2]
     assert run.sums(cut={"r": (np.inf, None)}).count == run.sums(cut={"x": (None, -np.inf)}).count == 0
 
 
@@ -191,3 +195,28 @@ def test_a_run_from_arrays_beside_another(start_pool, reference, tmp_path, monke
     program.wait_until(lambda: first.id not in [entry["id"] for entry in first.runs()], "the deletion")
     with pytest.raises(driftwell.NotFound):
         first.sums()
+
+
+def test_forked_workers_get_their_own_answers(run):
+    def work(step):
+        for radius, count in expected[step].items():
+            answer = run.at(step).sums(sphere=(0, 0, 0, radius))
+            assert (answer.step, answer.count) == (step, count)
+
+    expected = {step: {radius: run.at(step).sums(sphere=(0, 0, 0, radius)).count for radius in range(10, 200, 10)}
+                for step in range(0, STEPS + 1, 2)}
+    workers = [multiprocessing.get_context("fork").Process(target=work, args=[step], daemon=True) for step in expected]
+    for worker in workers:
+        worker.start()
+    for worker in workers:
+        worker.join(program.TIMEOUT_S)
+    assert [worker.exitcode for worker in workers] == [0] * len(workers)
+    work(0)
+
+
+def test_a_frame_is_of_one_step_though_another_thread_sees_a_later_one(run, monkeypatch):
+    early = run.at(2)
+    expected, peak = early.frame(10, types=[2, 3]), early.centres(count=1, types=[2, 3])
+    monkeypatch.setattr(run, "centres", lambda **_: peak)  # As if `latest` had moved on since this answer.
+    found = run.frame(10, types=[2, 3])
+    assert all((found[key] == expected[key]).all() for key in expected)
