@@ -1,6 +1,7 @@
 #include "formats/type_writer.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "dynamics/external_field.h"
 #include "dynamics/grid_choice.h"
@@ -22,6 +23,7 @@ int64_t residual(int64_t exact, std::optional<int64_t> rounded) {
 TypeWriter::TypeWriter(const hdf5::Handle& file, int type, const SnapshotOptions& options)
     : options_(options),
       potential_unit_(options.fields.potential ? force_units(options.physics).potential : 0),
+      needs_density_(type == 0 && options.units != Units{}),
       group_(hdf5::create_group(file, fmt::format("PartType{}", type))) {}
 
 void TypeWriter::add(const Particles& particles, std::span<const Force> forces, size_t index) {
@@ -72,6 +74,9 @@ void TypeWriter::write(const char* name, size_t columns, std::vector<T>& values,
 void TypeWriter::flush(bool last) {
   write("Coordinates", 3, coordinates_, last);
   write("Velocities", 3, velocities_, last);
+  // yt opens a file with AREPO's mark only if its gas has a density. Ours are point masses, with no volume.
+  std::vector<double> densities(needs_density_ ? masses_.size() : 0, std::numeric_limits<double>::infinity());
+  write("Density", 1, densities, last);
   write("Masses", 1, masses_, last);
   write("ParticleIDs", 1, ids_, last);
   write("Acceleration", 3, accelerations_, last);

@@ -27,6 +27,7 @@ class TypeWriter {
 
   const SnapshotOptions& options_;
   double potential_unit_;
+  bool needs_density_;
   hdf5::Handle group_;
   std::map<std::string, hdf5::Table> tables_;
   size_t written_ = 0;

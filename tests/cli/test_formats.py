@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from support import workloads
+from support.cloud import cloud
 from support.snapshots import read_hdf5, write_gadget, write_hdf5, write_tipsy
 
 PHYSICS = workloads.Workload(None).flags()
@@ -90,6 +91,18 @@ def test_yt_reads_the_units(flags, kiloparsecs, solar_masses, km_per_s, evolve, 
     assert np.allclose(data["all", "particle_position"].to_value("kpc")[order], written.position * kiloparsecs, 1e-3, 0)
     assert np.allclose(data["all", "particle_mass"].to_value("Msun")[order], written.mass * solar_masses, 1e-3, 0)
     assert np.allclose(data["all", "particle_velocity"].to_value("km/s")[order], written.velocity * km_per_s, 1e-3, 0)
+
+
+def test_yt_loads_gas_in_other_units(evolve, tmp_path):
+    import yt
+
+    particles = cloud(600, seed=1)
+    particles.type[:300] = 0
+    flags = "--softening", 0.1, "--dt", 1e-4, "--G", 1, "--gas-as-collisionless"
+    written = evolve(write_hdf5(tmp_path / "ic.hdf5", particles), 1, *flags)
+    dataset = yt.load(written.path)
+    assert sorted(dataset.all_data()["all", "particle_index"]) == sorted(particles.id)
+    assert np.isfinite(dataset.all_data()["PartType0", "particle_position"]).all()
 
 
 def test_units_pass_from_input_to_output(evolve):
