@@ -7,7 +7,7 @@ import h5py
 import pytest
 
 from support.pool import Pool, ask
-from support.program import driftwell, evolve_digests, wait_until
+from support.program import BINARY, driftwell, evolve_digests, wait_until
 from support.runs import Runs
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
@@ -167,3 +167,53 @@ def test_a_file_of_an_older_version_with_a_damaged_header_is_not_served(tmp_path
     with Pool(tmp_path / "run", "--steps", 0, "--stay") as pool:
         Runs(pool)
         wait_until(is_served_mended, "the snapshot to be written again")
+
+
+def test_an_old_header_is_checked_when_no_other_file_can_be_compared_with_it(tmp_path):
+    """The other files are out of reach, as when their servers are down. The last step's file is sound."""
+    damages = [("Header", "Time", 1.0), ("Header", "UnitLength_in_cm", 3.0), ("Driftwell", "G", 2.0), ("Driftwell", "Step", 9)]
+    last = len(damages)
+    driftwell("run", "--dir", tmp_path / "run", "--ic", IC, "--name", "a", "--steps", last, "--snapshot-every", 1,
+              "--threads", 1)
+    for receipt in list(tmp_path.glob("run/snapshots/*/.*.receipt")):
+        receipt.write_bytes(without_checksum(receipt.read_bytes()))
+    for other in list(tmp_path.glob("run/snapshots/*/*snapshot_00000[0-3].[1-9].*")):
+        other.unlink()
+    paths = sorted(tmp_path.glob("run/snapshots/*/snapshot_*.0.hdf5"))
+    assert len(paths) == last + 1
+    for path, (group, name, value) in zip(paths, damages):
+        with h5py.File(path, "r+") as file:
+            file[group].attrs.modify(name, value)
+    before = [path.read_bytes() for path in paths]
+
+    with Pool(tmp_path / "run", "--steps", last, "--stay") as pool:
+        Runs(pool)
+        for path, damaged in zip(paths[:last], before):
+            assert pool.request(f"/v1/snapshots/{path.name}").body != damaged
+        wait_until(lambda: pool.request(f"/v1/snapshots/{paths[last].name}").body == before[last], "the sound file")
+
+
+def test_a_write_protected_snapshot_is_served(tmp_path):
+    program = tmp_path / "program"  # Root may write to any file, unless it gives that right up.
+    prefix = "setpriv --bounding-set=-dac_override" if os.geteuid() == 0 else ""
+    program.write_text(f'#!/bin/sh\nexec {prefix} {BINARY} "$@"\n')
+    program.chmod(0o755)
+    with Pool(tmp_path / "run", "--ic", IC, "--name", "a", "--steps", 0, "--snapshot-every", 2, "--stay", binary=program) as pool:
+        runs = Runs(pool)
+        url = wait_until(lambda: runs.get("a", "snapshots")["files"], "the snapshot")[0]["url"]
+        for path in pool.dir.glob("snapshots/*/snapshot_*.hdf5"):
+            path.chmod(0o444)
+        assert ask(url, pool.token, None, 60).status == 200
+
+
+def test_a_branch_misses_its_own_snapshots_though_its_parents_period_has_changed(tmp_path):
+    driftwell("run", "--dir", tmp_path / "run", "--ic", IC, "--name", "a", "--steps", 8, "--keep-every", 2,
+              "--snapshot-every", 4, "--threads", 1)
+    with Pool(tmp_path / "run", "--steps", 8, "--snapshot-every", 2, "--stay") as pool:
+        runs = Runs(pool)
+        runs.operate("submit", "--branch", 2, "--name", "b", "--steps", 6)
+        folder = pool.dir / "snapshots" / f"run-{runs.wait_for('b')['id']}"
+        wait_until(lambda: 6 in whole_steps(runs.get("b", "snapshots")), "the snapshots")
+        for file in folder.glob("snapshot_000004.*"):
+            file.unlink()
+        assert 4 in runs.get("b", "snapshots")["missing_steps"]

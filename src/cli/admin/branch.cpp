@@ -2,6 +2,7 @@
 
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
+#include "query/answers/snapshots.h"
 #include "query/records.h"
 #include "store/wire.h"
 
@@ -21,6 +22,7 @@ pb::Run branch_settings(const pb::Run& parent, Step step) {
   settings.clear_submission();
   settings.clear_state_order();
   settings.clear_last_step_order();
+  forget_earlier_snapshot_periods(settings);
   return settings;
 }
 

@@ -22,7 +22,8 @@ DiskError failure(const char* action) {
 
 }  // namespace
 
-OpenFile::OpenFile(const std::filesystem::path& path) : descriptor_(open(path.c_str(), O_RDWR | O_APPEND | O_CLOEXEC)) {
+OpenFile::OpenFile(const std::filesystem::path& path, Access access)
+    : descriptor_(open(path.c_str(), (access == Access::read ? O_RDONLY : O_RDWR | O_APPEND) | O_CLOEXEC)) {
   if (descriptor_ < 0) throw failure("open");
   size_ = lseek(descriptor_, 0, SEEK_END);
 }
@@ -32,7 +33,7 @@ OpenFile::~OpenFile() { close(descriptor_); }
 std::shared_ptr<OpenFile> OpenFile::make_nameless(const std::filesystem::path& folder) {
   const std::filesystem::path path = unused_name(folder);
   std::ofstream(path).close();
-  auto file = std::make_shared<OpenFile>(path);
+  auto file = std::make_shared<OpenFile>(path, Access::append);
   std::filesystem::remove(path);
   return file;
 }

@@ -11,7 +11,9 @@ namespace driftwell {
 // An open file, which stays readable if its name is removed. Throws DiskError.
 class OpenFile {
  public:
-  explicit OpenFile(const std::filesystem::path& path);
+  enum class Access { read, append };
+
+  explicit OpenFile(const std::filesystem::path& path, Access access = Access::read);
   // An empty one with no name, so that it cannot be left behind.
   static std::shared_ptr<OpenFile> make_nameless(const std::filesystem::path& folder);
   OpenFile(const OpenFile&) = delete;

@@ -10,6 +10,7 @@
 #include "base/errors.h"
 #include "formats/exported_part.h"
 #include "query/engine/step_map.h"
+#include "query/records.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -41,9 +42,30 @@ uint64_t checksum_of(const OpenFile& file) {
   return checksum(pieces.take());
 }
 
-// In place of the receipt that the first version did not write. Throws DataError.
-pb::SnapshotReceipt contents_of(const fs::path& path) {
-  const ExportedPart part = read_exported_part(path);
+// Whether the header says what the run says of that step. The first version noted no version of the physics, and wrote
+// the units as they were labelled.
+bool fits_its_run(const SnapshotHeader& header, const pb::Run& run, Step step, bool is_of_first_version) {
+  Physics physics = from_wire(run.physics());
+  physics.grid_basis = header.provenance->physics.grid_basis;  // Not every version knows of it.
+  if (is_of_first_version) physics.version = header.provenance->physics.version;
+  const auto label = run.labels().find(Units::kLabel);
+  const bool has_its_units =
+      header.units == units_of(run) ||
+      (is_of_first_version && header.units == Units::decode(label == run.labels().end() ? "" : label->second));
+  return has_its_units && header.time == time_of(run, step) && header.provenance->step == step.value &&
+         header.provenance->physics == physics;
+}
+
+bool fits_its_receipt(const pb::SnapshotReceipt& contents, const pb::SnapshotReceipt& receipt) {
+  const auto are_same = [](const pb::Tally& a, const pb::Tally& b) {
+    return a.count() == b.count() && from_wire(a).state == from_wire(b).state;
+  };
+  return are_same(contents.tally(), receipt.tally()) && are_same(contents.commit(), receipt.commit()) &&
+         contents.files() == receipt.files() && std::ranges::equal(contents.type_totals(), receipt.type_totals());
+}
+
+// In place of the receipt that the first version did not write.
+pb::SnapshotReceipt contents_of(const fs::path& path, const ExportedPart& part) {
   const SnapshotHeader& header = part.header;
   const uint64_t total = std::accumulate(header.totals->begin(), header.totals->end(), uint64_t{0});
   const std::string number = path.stem().extension();
@@ -253,7 +275,7 @@ bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>
   return !files.empty() && std::ranges::none_of(layouts, may_be_whole);
 }
 
-ListedFile SnapshotChecker::check(const fs::path& path, const OpenFile& opened) {
+ListedFile SnapshotChecker::check(const fs::path& path, const OpenFile& opened, const pb::Run& run, Step step) {
   std::error_code ignored;
   const fs::file_time_type modified = fs::last_write_time(path, ignored);
   ListedFile file = outline_of(path, opened.size());
@@ -264,9 +286,10 @@ ListedFile SnapshotChecker::check(const fs::path& path, const OpenFile& opened) 
     if (receipt.has_file_bytes()) {
       result.is_damaged = checksum_of(opened) != receipt.file_checksum();
     } else {  // Older versions noted no checksum.
-      *file.mutable_contents() = result.contents.emplace(contents_of(path));
-      const Tally found = from_wire(file.contents().tally()), noted = from_wire(receipt.tally());
-      result.is_damaged = file.has_receipt() && (found.count != noted.count || found.state != noted.state);
+      const ExportedPart part = read_exported_part(path);
+      *file.mutable_contents() = result.contents.emplace(contents_of(path, part));
+      result.is_damaged = !fits_its_run(part.header, run, step, !file.has_receipt()) ||
+                          (file.has_receipt() && !fits_its_receipt(file.contents(), receipt));
     }
   } catch (const DiskError&) {
     result.is_damaged = true;
@@ -279,7 +302,8 @@ ListedFile SnapshotChecker::check(const fs::path& path, const OpenFile& opened) 
   return file;
 }
 
-std::optional<ListedFile> SnapshotChecker::glance_at(const fs::path& path, Time deadline) {
+std::optional<ListedFile> SnapshotChecker::glance_at(const fs::path& path, const pb::Run& run, Step step,
+                                                     Time deadline) {
   constexpr std::chrono::hours kCheckEvery(24);
   std::error_code gone;
   ListedFile file = outline_of(path, fs::file_size(path, gone));
@@ -298,7 +322,7 @@ std::optional<ListedFile> SnapshotChecker::glance_at(const fs::path& path, Time 
   const std::unique_lock reading(reading_mutex_, std::try_to_lock);
   if (!reading || now > deadline) return file;
   try {
-    return check(path, OpenFile(path));
+    return check(path, OpenFile(path), run, step);
   } catch (const Error&) {
     return file;  // That it cannot be opened just now says nothing about its bytes.
   }

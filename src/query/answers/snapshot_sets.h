@@ -13,6 +13,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "proto/pool.pb.h"
 #include "proto/query_tasks.pb.h"
 #include "query/answers/files.h"
 #include "world/digest.h"
@@ -52,12 +53,13 @@ class SnapshotChecker {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
-  // Each describes the file: its size, its receipt or else its contents, and whether it is damaged.
+  // Each describes the file: its size, its receipt or else its contents, and whether it is damaged. It was written for
+  // that step of that run.
   // This reads all of the file, which `opened` has.
-  ListedFile check(const std::filesystem::path& path, const OpenFile& opened);
+  ListedFile check(const std::filesystem::path& path, const OpenFile& opened, const pb::Run& run, Step step);
   // This reads it only if it has changed or has not been read for a day, and then only before the deadline. Nothing if
   // the file has gone.
-  std::optional<ListedFile> glance_at(const std::filesystem::path& path, Time deadline);
+  std::optional<ListedFile> glance_at(const std::filesystem::path& path, const pb::Run& run, Step step, Time deadline);
 
  private:
   struct Result {

@@ -242,6 +242,8 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
   return alerts;
 }
 
+void forget_earlier_snapshot_periods(pb::Run& branch) { branch.mutable_labels()->erase(kPeriodBeginsLabel); }
+
 void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run) {
   std::map<RunId, std::string> alerts = alerts_by_run(config, kSkippedNote);
   if (alerts.erase(run) == 0) return;
@@ -587,7 +589,7 @@ pb::SnapshotFiles Snapshots::list_files(const pb::SnapshotTask& task) {
         if (!fs::exists(folder_of(run->id()) / name, replaced)) files.add_files()->set_name(entry.path().filename());
         continue;
       }
-      std::optional<ListedFile> file = checker_.glance_at(entry.path(), deadline);
+      std::optional<ListedFile> file = checker_.glance_at(entry.path(), *run, step_of_snapshot(name), deadline);
       if (!file) continue;
       file->set_server(view.self);
       file->set_has_layout_route(true);
@@ -608,7 +610,7 @@ void Snapshots::remove_replaced_files(RunId run, Step step) {
     const fs::path path = folder_of(run) / file.name();
     const std::lock_guard lock(publishing_mutex_);
     // The listing came through other servers, and may be old.
-    std::optional<ListedFile> now = checker_.glance_at(path, {});
+    std::optional<ListedFile> now = checker_.glance_at(path, view.run(), step, {});
     const bool is_being_finished = now && now->receipt().has_file_bytes() && now->receipt().file_bytes() == 0;
     if (is_being_finished) now->set_is_damaged(false);
     if (now && is_replaced(*now, whole)) remove_with_receipt(path);
@@ -756,8 +758,9 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& req
     throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
   }
   auto opened = std::make_shared<const OpenFile>(path);
+  const Step step = step_of_snapshot(name);
   ListedFile file;
-  run_serially([&] { file = checker_.check(path, *opened); });
+  run_serially([&] { file = checker_.check(path, *opened, writer_of(view, step), step); });
   if (file.is_damaged()) {
     throw HttpError(503,
                     "this file is damaged or unfinished; /v1/snapshots lists its step once it has been written again");
@@ -765,22 +768,6 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& req
   if (const auto layout = request.captures.find("layout");
       layout != request.captures.end() && layout->second != layout_text(file)) {
     throw HttpError(410, "this snapshot has been written again; /v1/snapshots lists its new files");
-  }
-  const Step step = step_of_snapshot(name);
-  if (file.has_receipt() && file.has_contents()) {
-    Listing listing = ask_for_files(view, Audience::everyone, step);
-    std::map<std::string, bool> was_read;  // Servers that share a folder list the same files.
-    bool is_disputed = false;
-    for (const ListedFile& other : listing.files[step]) {
-      if (!other.has_layout_route() || other.is_damaged() || other.receipt().layout() != file.receipt().layout())
-        continue;
-      was_read[other.name()] |= other.has_contents() || other.receipt().has_file_bytes();
-      is_disputed |= other.has_contents() && other.contents().layout() != file.contents().layout();
-    }
-    if (is_disputed || !std::ranges::all_of(was_read, [](const auto& entry) { return entry.second; })) {
-      throw HttpError(503,
-                      "this file has no checksum, and its header is not yet known to agree with those of its step");
-    }
   }
   if (!file.has_receipt()) {
     const std::map<std::string, ListedFile> whole =
