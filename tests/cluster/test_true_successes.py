@@ -1,5 +1,6 @@
 """`verify` passes exactly the true input, and `run` succeeds only if it did all that was asked."""
 
+import itertools
 import json
 
 import h5py
@@ -117,3 +118,17 @@ def test_a_run_whose_snapshots_were_skipped_fails_and_says_why(tmp_path):
     again = driftwell("run", "--dir", folder, "--threads", 1, "--steps", 2, "--snapshot-every", 2, check=False)
     assert again.returncode == 1 and "have been skipped" in again.stderr
     driftwell("run", "--dir", folder, "--threads", 1, "--steps", 3, "--snapshot-every", 3)
+
+
+def test_a_run_ends_exactly_at_a_last_step_that_was_accepted(start_pool):
+    """The steps are slow, so that the first try names one that is under way."""
+    runs = Runs(start_pool("--ic", "plummer:n=20000", "--name", "a", "--substeps", 4, "--threads", 1, "--stay"))
+    runs.pool.wait_for_step(1)
+    for ahead in itertools.count(1):
+        last = runs.get("a", "status")["step"] + ahead
+        if runs.operate("resume", "--steps", last, check=False).returncode == 0:
+            break
+    runs.wait_for("a")
+    runs.operate("submit", "--ic", "plummer:n=10", "--name", "b", "--steps", 1)
+    runs.wait_for("b")  # It has its turn only when no step of the other is under way.
+    assert runs.get("a", "status")["step"] == last

@@ -28,7 +28,7 @@ endforeach()
 foreach(situation IN ITEMS drain-during-removals epochs-during-a-removal forced-removal hangs-again hangs-in-a-storm
                            hung-queue leader-without-etcd long-writes many-kept-steps-lost pause-while-recomputing
                            probation-with-a-long-timeout promise-at-the-ceiling
-                           removal-before-digests removed-leader repeated-removal
+                           drain-before-digests removal-before-digests removed-leader repeated-removal
                            two-digests)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()

@@ -206,6 +206,19 @@ class Stage : Actors {
     await("remove the server", has_gone);
   }
 
+  // A drained server exits, and could then be removed without ever being asked for its digests.
+  void drain_before_digests_are_fetched() {
+    advance(run_, 12);
+    world.are_digests_being_fetched = true;
+    pb::Command drain;
+    drain.set_drain(followers(1).front()->name());
+    admin.ask(drain);
+    const auto has_gone = [&] { return world.timeline.counts().contains("server dismissed"); };
+    require(!world.timeline.run(60s, has_gone), "a server is drained before the others have its digests");
+    world.are_digests_being_fetched = false;
+    await("drain the server", has_gone);
+  }
+
   // Both holders of a slice are gone, and one is removed by force. That must not wait for the long recomputation.
   void force_removal_during_recomputation() {
     for (int i = 0; i < 3; ++i) advance(run_, 20);
@@ -855,6 +868,7 @@ const std::map<std::string, Situation>& situations() {
       {"removed-leader", {&Stage::remove_leader, scramble_recent_steps}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"epochs-during-a-removal", {&Stage::open_epochs_during_removal, keep_only_recent_steps}},
+      {"drain-before-digests", {&Stage::drain_before_digests_are_fetched, keep_only_recent_steps}},
       {"removal-before-digests", {&Stage::remove_before_digests_are_fetched, keep_only_recent_steps}},
       {"forced-removal", {&Stage::force_removal_during_recomputation, keep_no_checkpoint}},
       {"hung-queue", {&Stage::hang_for_good, keep_true_time}},

@@ -331,6 +331,16 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
 
   if (found->hidden()) return refuse("the run has been deleted");
   if (command.set_state() > pb::Run::STOPPED) return refuse("a run can only be resumed, paused or stopped");
+  // Steps that are under way will be committed, so the run could not stop before them. One more may be in planning.
+  if (command.has_set_last_step() && (!found->has_last_step() || command.set_last_step() < found->last_step())) {
+    Step begun = newest_or_first(*found, parts_.metadata.history(id));
+    const StepCoordinator* coordinator = id == replicator.opening_run() ? leader_epoch_->coordinator.get() : nullptr;
+    if (coordinator) begun = std::max(begun, coordinator->planned() + (coordinator->quiet() ? 0 : 1));
+    if (command.set_last_step() < begun.value) {
+      return refuse(fmt::format("the run cannot end at step {}, since the steps up to {} are done or under way",
+                                command.set_last_step(), begun.value));
+    }
+  }
   pb::Run& run = *find_run(replicator.amend(), id);
   if (command.has_set_last_step()) {
     run.set_last_step(command.set_last_step());

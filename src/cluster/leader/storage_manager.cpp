@@ -312,7 +312,8 @@ void StorageManager::take_inventory() {
 }
 
 void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers) {
-  // A server that leaves for good may have the only digests of old steps, until two that stay have fetched them.
+  // A server that leaves may have the only digests of old steps, until two that stay have fetched them. That also holds
+  // for one that is only drained, since it can no longer be asked if it is removed afterwards.
   size_t staying = 0;
   size_t with_digests = 0;
   for (const pb::NodeStatus& status : answers.servers()) {
@@ -330,7 +331,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     if (const auto leaving = leaving_.find(id); leaving != leaving_.end()) {
       std::optional<Unrepaired>& unrepaired = leaving->second.unrepaired;
       if (unrepaired && stores_any_from(status, *unrepaired)) unrepaired.reset();
-      if (leaving->second.state.for_good && !are_digests_safe) unrepaired.reset();
+      if (!are_digests_safe) unrepaired.reset();
     }
     auto& holdings = *status.mutable_holdings();
     // A server cannot pass for another lab's copy by naming that lab in its answer.
