@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "app/server.h"
@@ -92,11 +93,37 @@ void send_away(const Options& options, bool for_good) {
   replace_as_seed();
 }
 
+// A server has its folder open for as long as it runs.
+bool has_folder_open(pid_t pid, const std::filesystem::path& dir) {
+  namespace fs = std::filesystem;
+  std::error_code error, closed;
+  for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error); !error && entry != fs::end(entry);
+       entry.increment(error)) {
+    if (fs::equivalent(entry->path(), dir, closed)) return true;
+  }
+  return false;
+}
+
+// The pid file outlasts its server, and the next one writes it only once it has started. The number may also be one of
+// another container. So it is believed only if that process has the folder.
+pid_t find_server(const std::filesystem::path& dir) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(5);
+  do {
+    if (!folder_is_locked(dir)) throw InputError("no server is running in {}", dir.string());
+    pid_t pid = 0;
+    if (std::ifstream(pid_file(dir)) >> pid && pid > 0 && has_folder_open(pid, dir)) return pid;
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  } while (std::chrono::steady_clock::now() < deadline);
+  throw Error(
+      "{} is in use, but its pid file names no process that has it, so nothing was signalled. Its server may still be "
+      "starting, or run as another user or in another container",
+      dir.string());
+}
+
 // A lab's administrator has no operator's token, but may signal the server.
 void leave_locally(const std::filesystem::path& dir) {
-  if (!folder_is_locked(dir)) throw InputError("no server is running in {}", dir.string());
-  const pid_t pid = std::atoi(read_file(pid_file(dir)).c_str());
-  if (pid <= 0 || ::kill(pid, SIGTERM) != 0) throw Error("cannot signal process {}: {}", pid, std::strerror(errno));
+  const pid_t pid = find_server(dir);
+  if (::kill(pid, SIGTERM) != 0) throw Error("cannot signal process {}: {}", pid, std::strerror(errno));
   while (folder_is_locked(dir)) std::this_thread::sleep_for(std::chrono::milliseconds(50));
 }
 

@@ -16,6 +16,7 @@
 #include "cli/physics_options.h"
 #include "cli/run_choice.h"
 #include "cli/run_options.h"
+#include "cluster/leader/run_list.h"
 #include "platform/machine.h"
 #include "platform/trust/authority.h"
 #include "query/answers/snapshots.h"
@@ -119,12 +120,36 @@ Started found(const RunFolder& folder, const LocalPool& pool, const InitialCondi
   }
 }
 
-void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const RunOptions& options, size_t servers) {
+// The run that will be deleted once this one has computed a step, or null.
+const pb::Run* run_to_be_replaced(const MetadataRecord& metadata_record, const pb::Run& run) {
+  const pb::Run* old = find_run(metadata_record.config, run.replaces());
+  const bool is_pending = old && !old->hidden() && !is_replacement_withdrawn(metadata_record.config, run) &&
+                          !has_advanced(run, history_of(metadata_record.histories, run.id()));
+  return is_pending ? old : nullptr;
+}
+
+// The operator may start the pool just to call a replacement off.
+void pause_replacements(MetadataRecord& metadata_record) {
+  for (pb::Run& run : *metadata_record.config.mutable_runs()) {
+    const pb::Run* old = run_to_be_replaced(metadata_record, run);
+    if (!old || run.state() != pb::Run::RUNNING || (run.has_last_step() && run.last_step() <= run.first_step()))
+      continue;
+    run.set_state(pb::Run::PAUSED);
+    spdlog::warn("run {} is paused, since its next step would delete run {}; `driftwell resume --run {}` lets it go on",
+                 run.name(), old->name(), run_id_text(run.id()));
+  }
+}
+
+void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Options& all_options, size_t servers) {
+  const RunOptions& options = all_options.run;
   const History& history = history_of(metadata_record.histories, run.id());
   const pb::Run* namesake = options.name ? find_run(metadata_record.config, *options.name) : nullptr;
   if (namesake && namesake != &run) throw InputError("the pool has a run named {} already", *options.name);
   const pb::Run before = run;
   options.apply(run);
+  const bool is_asked_to_go_on = options.steps || !all_options.resumed_run.empty();
+  const bool only_starts_the_pool = all_options.stay && !is_asked_to_go_on;
+  if (only_starts_the_pool && before.has_last_step()) run.set_last_step(before.last_step());
   if (snapshot_period(run) != snapshot_period(before)) begin_new_snapshot_period(metadata_record.config, run);
   change_holds(metadata_record.config, before, run, std::max(history.end(), Step{run.first_step()}));
   check_copies(run, servers);
@@ -133,6 +158,19 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const RunO
     throw InputError("--steps {} is in the past: step {} is committed", *options.steps, history.newest().step());
   }
   require_physics_version(run.physics().version());
+  if (only_starts_the_pool) return pause_replacements(metadata_record);
+
+  if (const pb::Run* old = run_to_be_replaced(metadata_record, run)) {
+    const bool would_go_on =
+        before.state() == pb::Run::RUNNING && (!before.has_last_step() || before.last_step() > before.first_step());
+    if (!is_asked_to_go_on && !would_go_on) {
+      throw InputError(
+          "resuming run {} would delete run {}, which it is to replace. Give `--run {}` if that is meant, or --stay to "
+          "start the pool and leave its runs as they are",
+          run.name(), old->name(), run_id_text(run.id()));
+    }
+    spdlog::warn("run {} will be deleted once run {} has computed a step", old->name(), run.name());
+  }
   run.set_state(pb::Run::RUNNING);
   run.clear_failure();
   for (pb::Run& other : *metadata_record.config.mutable_runs()) {
@@ -145,7 +183,7 @@ Started resume(const RunFolder& folder, const LocalPool& pool, const Options& op
   Started started;
   started.record = enrol_again(folder, pool.members(), [&](MetadataRecord& record) {
     started.run = RunList(run_list_json(record.config, record.histories)).to_halt(options.resumed_run).id;
-    prepare_to_resume(record, *find_run(record.config, started.run), options.run, pool.members().size());
+    prepare_to_resume(record, *find_run(record.config, started.run), options, pool.members().size());
     return started.run;
   });
   return started;
@@ -266,7 +304,9 @@ void add_run_command(CLI::App& app) {
   command.add_option("--listen", options->listen, "HOST:PORT at which the pool answers, whichever servers are up");
   // This and --linger are off by default, so that the command ends with its run. Turn one on to query the finished run,
   // or to look at its page. The gain was not measured. No journal entry covers them.
-  command.add_flag("--stay", options->stay, "Go on answering after the last step, until SIGINT or SIGTERM");
+  command.add_flag("--stay", options->stay,
+                   "Go on answering after the last step, until SIGINT or SIGTERM. Without --steps or --run, it resumes "
+                   "no run that has ended or is paused");
   command.add_option("--linger", options->linger_s, "Go on answering for this many seconds after the last step")
       ->excludes("--stay");
   // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain

@@ -1,5 +1,7 @@
 """No command destroys what it did not make, or what it was not told to replace."""
 
+import fcntl
+import os
 import resource
 import shutil
 import signal
@@ -8,6 +10,7 @@ import subprocess
 import pytest
 
 from support.consortium import Consortium
+from support.pool import Pool
 from support.program import driftwell, evolve_digests, wait_until
 from support.runs import Runs
 
@@ -100,6 +103,62 @@ def test_resuming_with_fewer_servers_removes_only_their_own_files(stopped):
     planted = plant(stopped / "servers", "server-3/notes", "backup/store/notes")
     run(stopped, "--servers", 2, "--steps", 31)
     assert are_intact(planted) and not (stopped / "servers/server-3/store").exists()
+
+
+@pytest.mark.parametrize("part", ["store", "digests"])
+def test_resuming_with_fewer_servers_leaves_a_folder_that_it_cannot_read(part, stopped):
+    """A folder in the place of a file gives an error when it is read. Permissions would not bind root."""
+    surplus = stopped / "servers/server-3"
+    (surplus / part).mkdir(exist_ok=True)
+    unreadable = surplus / "digests/run-00000000000000ab"
+    if part == "store":
+        unreadable = min(surplus.glob("store/witness.*"))
+        unreadable.unlink()
+    unreadable.mkdir()
+    assert "server-3 is not removed" in run(stopped, "--servers", 2, "--steps", 31).stderr
+    assert unreadable.exists() and (surplus / "store").exists()
+    unreadable.rmdir()
+    run(stopped, "--servers", 2, "--steps", 32)
+    assert not surplus.exists()
+
+
+@pytest.mark.parametrize("waits_as", ["finished", "queued"])
+def test_starting_a_stopped_pool_to_call_off_a_replacement_deletes_nothing(waits_as, tmp_path):
+    """The queued replacement waits for a run that never ends."""
+    with Pool(tmp_path / "run", "--ic", IC, "--name", "old", "--steps", 4, "--stay") as pool:
+        runs = Runs(pool)
+        runs.wait_for("old")
+        if waits_as == "queued":
+            runs.operate("submit", "--ic", IC, "--name", "endless")
+        runs.operate("submit", "--ic", IC, "--name", "new", "--run", "old", "--replace", "--steps", 5 * (waits_as == "queued"))
+        if waits_as == "finished":
+            runs.wait_for("new")
+        pool.stop()
+    if waits_as == "finished":
+        assert "would delete run old" in driftwell("run", "--dir", pool.dir, check=False, timeout_s=30).stderr
+    with Pool(pool.dir, "--stay") as pool:
+        runs = Runs(pool)
+        if waits_as == "queued":
+            runs.operate("stop", "--run", "endless")
+        runs.operate("submit", "--ic", IC, "--name", "later", "--steps", 2)
+        runs.wait_for("later")
+        runs.operate("delete", "new")
+        assert runs.get("old", "steps/4")["step"] == 4
+
+
+def test_leave_signals_no_process_that_a_stale_pid_file_names(tmp_path):
+    """The folder is locked, as by a server that has not written its pid file yet, or by one in another container."""
+    stranger = subprocess.Popen(["sleep", "100"])
+    lock = os.open(tmp_path, os.O_RDONLY)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        (tmp_path / "pid").write_text(f"{stranger.pid}\n")
+        done = driftwell("leave", "--dir", tmp_path, check=False, timeout_s=30)
+        assert done.returncode == 1 and "nothing was signalled" in done.stderr and stranger.poll() is None
+    finally:
+        os.close(lock)
+        stranger.kill()
+        stranger.wait()
 
 
 @pytest.mark.parametrize("linked", [False, True])

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "app/server.h"
 #include "cli/admin/pool_folder.h"
@@ -158,9 +159,11 @@ void check_resumable(const StoppedPool& pool, const MetadataRecord& metadata_rec
                   pool.describe_loss(config, run.id(), Step{newest.step()}, newest.tally().count()));
 }
 
-void gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata_record,
+// Returns whether the recipients have all of them whole.
+bool gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata_record,
                          std::vector<Recipient>& recipients) {
   const pb::ClusterConfig& config = metadata_record.config;
+  bool are_all_whole = true;
   for (const pb::Hold& hold : config.retention().holds()) {
     const pb::Run* run = find_run(config, hold.run());
     if (!run || is_dropped_on_restart(hold)) continue;
@@ -168,9 +171,10 @@ void gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
     const Step newest = newest_or_first(*run, history);
     const uint32_t copies = std::max(copies_of(*run), hold.copies());
     for (const Step step : hold.copies() > 0 ? steps_of(hold, newest + 1) : std::vector{newest}) {
-      gather_step(pool, *run, step, history.find(step), copies, recipients);
+      are_all_whole &= gather_step(pool, *run, step, history.find(step), copies, recipients);
     }
   }
+  return are_all_whole;
 }
 
 void gather_digests(const RunFolder& folder, const std::vector<pb::Server>& members,
@@ -185,6 +189,18 @@ void gather_digests(const RunFolder& folder, const std::vector<pb::Server>& memb
           .fill_from(sources, {run.first_step()}, end);
     }
   }
+}
+
+// To all other readers, a digest that cannot be read is merely unknown.
+bool can_read_digests(const fs::path& dir) try {
+  if (!fs::exists(fs::symlink_status(digests_folder(dir)))) return true;
+  for (const fs::directory_entry& entry : fs::directory_iterator(digests_folder(dir))) {
+    std::ifstream file(entry.path(), std::ios::binary);
+    if (!file || file.ignore(std::numeric_limits<std::streamsize>::max()).bad()) return false;
+  }
+  return true;
+} catch (const fs::filesystem_error&) {
+  return false;
 }
 
 // Whatever else is in it stays, and then so does the folder.
@@ -240,10 +256,19 @@ MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server
   }
 
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
-  gather_needed_steps(pool, metadata_record, recipients);
+  const bool are_all_whole = gather_needed_steps(pool, metadata_record, recipients);
   if (!surplus.empty()) gather_digests(folder, members, metadata_record);
   enrol(pool, folder, members, metadata_record);
-  for (const fs::path& dir : surplus) remove_server_folder(dir);
+  for (const fs::path& dir : surplus) {
+    std::error_code unknown;
+    const bool has_no_store = fs::status(store_folder(dir), unknown).type() == fs::file_type::not_found;
+    if (has_no_store || (are_all_whole && pool.can_read(dir) && can_read_digests(dir))) {
+      remove_server_folder(dir);
+    } else {
+      spdlog::warn("{} is not removed, since {}. The next resume tries again", dir.string(),
+                   are_all_whole ? "some of it cannot be read" : "the servers that stay lack parts of some steps");
+    }
+  }
   return metadata_record;
 }
 

@@ -52,7 +52,7 @@ Tally store_initial_conditions(const InitialConditions& ic, RunId run, size_t co
                                   });
 }
 
-void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, const pb::Commit* commit, size_t copies,
+bool gather_step(const StoppedPool& pool, const pb::Run& run, Step step, const pb::Commit* commit, size_t copies,
                  std::vector<Recipient>& recipients) {
   const Physics physics = from_wire(run.physics());
   // One whole version is enough. The next is tried only if a slice of this one has no sound copy.
@@ -67,8 +67,10 @@ void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, const p
         whole = false;
       }
     }
-    if (whole) return;
+    // An upload has no commit until its run begins.
+    if (whole) return commit ? held.is_whole : held.tally.count >= run.initial().count();
   }
+  return commit == nullptr && !(run.has_initial() && step.value == run.first_step());
 }
 
 }  // namespace driftwell

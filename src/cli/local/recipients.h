@@ -22,8 +22,9 @@ struct Recipient {
 Tally store_initial_conditions(const InitialConditions& ic, RunId run, size_t copies, Disk& scratch,
                                std::vector<Recipient>& recipients, const std::function<void()>& poll);
 
-// Sees to it that the recipients alone hold that many copies of all that is left of the step.
-void gather_step(const StoppedPool& pool, const pb::Run& run, Step step, const pb::Commit* commit, size_t copies,
+// Sees to it that the recipients alone hold that many copies of all that is left of the step. Returns false if they are
+// known to lack a part of it.
+bool gather_step(const StoppedPool& pool, const pb::Run& run, Step step, const pb::Commit* commit, size_t copies,
                  std::vector<Recipient>& recipients);
 
 }  // namespace driftwell

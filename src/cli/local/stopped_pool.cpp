@@ -40,6 +40,14 @@ ServerFolder& StoppedPool::open(const std::filesystem::path& dir) {
   return *folders_.emplace_back(std::make_unique<ServerFolder>(dir, options_));
 }
 
+bool StoppedPool::can_read(const std::filesystem::path& dir) const try {
+  const auto found = std::ranges::find(folders_, dir, &ServerFolder::dir);
+  if (found != folders_.end()) read_metadata_record((*found)->disk);
+  return found != folders_.end();
+} catch (const Error&) {
+  return false;
+}
+
 MetadataRecord StoppedPool::metadata_record() const {
   std::vector<MetadataRecord> all;
   for (const auto& folder : folders_) {

@@ -33,6 +33,8 @@ class StoppedPool {
   StoppedPool(const RunFolder& run, Store::Options options);
 
   const std::vector<std::unique_ptr<ServerFolder>>& folders() const { return folders_; }
+  // Whether it is among them, and its record of commits can be read.
+  bool can_read(const std::filesystem::path& dir) const;
   // Makes the folder if it is not among them. Throws DiskError.
   ServerFolder& open(const std::filesystem::path& dir);
 
