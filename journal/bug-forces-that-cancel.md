@@ -26,4 +26,4 @@ These are the worst errors for 250,000 particles at accuracies from 1e-2 to 3e-5
 **Cost.** The forces take longer: about 40% for that zoom region. The merger's median error fell from 0.57 to 0.41 of its
 limit, which by [earlier measurements](physics-versions.md) costs about a tenth more time. That was not measured, since
 the machine was too busy. The tables in `docs/performance.md`, and most in `docs/validation.md`, are still those of older versions.
-[Stronger cancellation is still open](bug-forces-that-all-but-vanish.md).
+[Stronger cancellation needed another fix](bug-forces-that-all-but-vanish.md).

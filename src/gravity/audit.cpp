@@ -17,9 +17,9 @@ uint64_t checksum_of(std::span<const Force> forces) {
 }
 
 // Returns false if the walk needs a cell that is hollow.
-bool walk_all(const Walk& walk, const Cell& root) {
+bool walk_all(const Walk& walk) {
   WalkMemory memory;
-  for (std::vector<Job> jobs{root_job(root)}; !jobs.empty();) {
+  for (std::vector<Job> jobs{root_job(walk.root)}; !jobs.empty();) {
     JobResult result = run_job(walk, jobs.back(), memory);
     if (!result.stalled.empty()) return false;
     jobs.pop_back();
@@ -36,8 +36,8 @@ class SampleWriter : public WalkObserver {
   Bytes write(const Rules& rules) {
     const Cell& root = top_.cell(TopTree::kRoot);
     // If this fails, so will the audit. With no room for forces, it only decides which cells to open.
-    walk_all({rules.for_tree(root, top_.count()), {}, [this](const Cell& cell) { return is_target(cell); }, this},
-             root);
+    walk_all(
+        {rules.for_tree(root, top_.count()), root, {}, [this](const Cell& cell) { return is_target(cell); }, this});
     writer_.put_number(top_.count());
     put_sources(root, false);
     put_targets(root);
@@ -102,9 +102,8 @@ class Auditor {
 
   bool agrees(const Rules& rules) const {
     std::vector<Force> forces(slots_);
-    return walk_all(
-               {rules.for_tree(root_, count_), forces, [this](const Cell& cell) { return targets_.contains(&cell); }},
-               root_) &&
+    const auto is_target = [this](const Cell& cell) { return targets_.contains(&cell); };
+    return walk_all({rules.for_tree(root_, count_), root_, forces, is_target}) &&
            checksum_of(forces) == claimed_checksum_;
   }
 

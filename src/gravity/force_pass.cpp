@@ -11,6 +11,13 @@ namespace {
 
 constexpr ServerId kOnlyServer = 1;
 
+constexpr uint32_t kFirstVersionThatWalksAgain = 7;
+
+uint64_t checksum_of_forces(const Physics& physics, const Particles& particles) {
+  const std::vector<Force> forces = compute_forces(physics, particles);
+  return checksum({reinterpret_cast<const char*>(forces.data()), forces.size() * sizeof(Force)});
+}
+
 // Two softenings, a dense core, a wide halo and an outlier, so that every kernel takes part.
 uint64_t fingerprint(uint32_t version, Kernel kernel, double accuracy, uint64_t count) {
   const Physics physics{.softening = {0, 0x1p14, 0x1p15}, .kernel = kernel, .accuracy = accuracy, .version = version};
@@ -23,8 +30,25 @@ uint64_t fingerprint(uint32_t version, Kernel kernel, double accuracy, uint64_t 
     for (int64_t& x : particle.position) x = Grid::kPositionCentre + (static_cast<int64_t>(random()) >> (63 - bits));
     particles.push_back(particle);
   }
-  const std::vector<Force> forces = compute_forces(physics, particles);
-  return checksum({reinterpret_cast<const char*>(forces.data()), forces.size() * sizeof(Force)});
+  return checksum_of_forces(physics, particles);
+}
+
+// Tracers in the middle of masses that lie in opposite pairs, so that the tracers' leaves walk the tree again.
+uint64_t fingerprint_where_pulls_cancel(uint32_t version) {
+  constexpr uint64_t kTracers = 64, kCount = 1000;
+  std::mt19937_64 random(kCount);
+  Particles particles;
+  GridVector offset{};
+  for (uint64_t id = 0; id < kCount; ++id) {
+    const bool is_tracer = id < kTracers;
+    Particle particle{.id = id, .type = static_cast<uint8_t>(is_tracer ? 1 : 2), .mass = is_tracer ? 0 : 0x1p-10};
+    for (int axis = 0; axis < 3; ++axis) {
+      offset[axis] = id % 2 == 1 ? -offset[axis] : static_cast<int64_t>(random()) >> (is_tracer ? 43 : 33);
+      particle.position[axis] = Grid::kPositionCentre + offset[axis];
+    }
+    particles.push_back(particle);
+  }
+  return checksum_of_forces({.softening = {0, 0x1p14, 0x1p15}, .version = version}, particles);
 }
 
 }  // namespace
@@ -57,6 +81,7 @@ const std::map<uint32_t, uint64_t>& known_answers() {
     for (uint32_t version = kOldestPhysicsVersion; version <= kPhysicsVersion; ++version) {
       found[version] =
           version ^ fingerprint(version, Kernel::spline, 1e-3, 4200) ^ fingerprint(version, Kernel::plummer, 1e-4, 300);
+      if (version >= kFirstVersionThatWalksAgain) found[version] ^= fingerprint_where_pulls_cancel(version);
     }
     return found;
   }();

@@ -102,11 +102,36 @@ TEST(ForcePass, GivesTheSameBitsOnEveryInstructionSet) {
   EXPECT_THROW(limit_simd("mmx"), InputError);
 }
 
+// The leaves inside a shell walk the tree again, and open cells that no server has foreseen.
+TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWherePullsCancel) {
+  const Particles particles = World(8).shell(30'000, 1, 2000).halo(3000, 1e-6, 50).particles;
+  for (const Kernel kernel : {Kernel::spline, Kernel::plummer}) {
+    Physics physics = menagerie_physics(), walks_once = menagerie_physics();
+    physics.kernel = walks_once.kernel = kernel;
+    walks_once.version = 6;
+    const std::vector<Force> expected = compute_forces(physics, particles);
+    EXPECT_FALSE(same_bits(compute_forces(walks_once, particles), expected));
+    for (const char* name : {"portable", "avx2", "avx512"}) {
+      limit_simd(name);
+      EXPECT_TRUE(same_bits(compute_forces(physics, particles), expected)) << name;
+    }
+    for (const size_t servers : {2, 25}) {
+      SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, servers, servers, servers));
+      simulated_pass.run(shuffled(servers));
+      ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
+      for (const SimulatedPass::Server& server : simulated_pass.servers())
+        EXPECT_TRUE(audit(physics, server.pass->audit_sample(1, 1)));
+    }
+  }
+}
+
 // If this fails, a step gives other bits than it did. Then make the change a new physics version, or find the
 // compiler's mistake. Never edit an answer.
 TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
-  EXPECT_EQ(known_answers(), (std::map<uint32_t, uint64_t>{
-                                 {4, 0x819177e0452edda9U}, {5, 0x60ceedf4c9578119U}, {6, 0x60ceedf4c957811aU}}));
+  EXPECT_EQ(
+      known_answers(),
+      (std::map<uint32_t, uint64_t>{
+          {4, 0x819177e0452edda9U}, {5, 0x60ceedf4c9578119U}, {6, 0x60ceedf4c957811aU}, {7, 0x70e8a8ff59129223U}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {

@@ -28,6 +28,7 @@ struct VersionConstants {
   ReferenceCriteria lower;
   float opening_ratio_for_leaves;
   double min_share_for_small_runs;
+  float most_cancellation = INFINITY;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -47,6 +48,12 @@ constexpr VersionConstants kVersions[] = {
      .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15},
+    // Version 7: see journal/bug-forces-that-all-but-vanish.md.
+    {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
+     .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
+     .opening_ratio_for_leaves = 1.2F,
+     .min_share_for_small_runs = 0.15,
+     .most_cancellation = 12},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -89,6 +96,8 @@ Rules::Rules(const Physics& physics)
   lower = constants.lower.scaled(ratio, crowding, std::min(1.0, std::sqrt(fourth_root)));
   opening_ratio_for_leaves = constants.opening_ratio_for_leaves;
   min_share_for_small_runs = constants.min_share_for_small_runs;
+  this->accuracy = static_cast<float>(accuracy);
+  most_cancellation = constants.most_cancellation;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;

@@ -73,7 +73,10 @@ struct Rules {
   // children.
   float opening_ratio_for_leaves;
   double min_share_for_small_runs;  // Of the tolerance.
-  float core;                       // In kernel sizes: nearer than this, the softened field is no rougher than here.
+  float accuracy;
+  // The tolerances allow for pulls of up to this many times their sum. A leaf with more gets a walk of its own.
+  float most_cancellation;
+  float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 
   const Criteria& criteria_for(const Cell& target) const { return target.is_upper ? upper : lower; }

@@ -31,6 +31,17 @@ class World {
     return *this;
   }
 
+  // Equal masses at random on a sphere about the grid's centre.
+  World& shell(size_t count, double mass, double radius) {
+    std::normal_distribution normal;
+    for (size_t i = 0; i < count; ++i) {
+      const std::array<double, 3> direction{normal(random_), normal(random_), normal(random_)};
+      const double factor = radius / std::hypot(direction[0], direction[1], direction[2]);
+      add({direction[0] * factor, direction[1] * factor, direction[2] * factor}, mass / static_cast<double>(count), 2);
+    }
+    return *this;
+  }
+
   World& sheet(int side, double mass, double spacing) {
     for (int i = 0; i < side * side; ++i)
       add({spacing * (i % side), spacing * std::floor(1.0 * i / side), 0}, mass / side / side, 1);

@@ -15,7 +15,7 @@ WorkQueue::WorkQueue(const Rules& rules, const TopTree& top, std::vector<uint32_
     : top_(top),
       workspace_(workspace),
       own_branch_nodes_(std::move(own_branch_nodes)),
-      walk_{rules.for_tree(top.cell(TopTree::kRoot), top.count()), forces,
+      walk_{rules.for_tree(top.cell(TopTree::kRoot), top.count()), top.cell(TopTree::kRoot), forces,
             [this](const Cell& cell) { return branch_nodes_within(*top_.node_of(cell), own_branch_nodes_) > 0; },
             workspace.observer},
       costs_(own_branch_nodes_.size()) {

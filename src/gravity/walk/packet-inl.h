@@ -35,6 +35,7 @@ class Packet {
   int count() const { return count_; }
   const Cell& cell(int lane) const { return *cell_[lane]; }
   float tolerance(int lane) const { return tolerance_[lane]; }
+  float pulls(int lane) const { return pulls_[lane]; }
   float scale() const { return scale_; }
 
   // Moves the inherited expansion to each lane, and sets its tolerance.
@@ -46,7 +47,7 @@ class Packet {
       rescale(terms, scale_ / expansion.scale);
       DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k], &deferred_list.terms[k][lane]);
 
-      store(tolerance_for(lane, {terms[1], terms[2], terms[3]}, sources, count), &tolerance_[lane]);
+      set_tolerance(lane, {terms[1], terms[2], terms[3]}, sources, count);
     }
     for (int lane = 0; lane < kLanes; ++lane)
       error_factor_[lane] = 1 / rough_two_fifths_power(criteria_.octupole_share * tolerance_[lane]);
@@ -152,7 +153,7 @@ class Packet {
   static constexpr float kAngleToUnmix = 0.25F;
 
   // From the acceleration at each lane: the inherited part, and a rough sum over the inherited sources.
-  HWY_INLINE Floats tolerance_for(int lane, Floats3 acceleration, const Sources& sources, int count) const {
+  HWY_INLINE void set_tolerance(int lane, Floats3 acceleration, const Sources& sources, int count) {
     const Floats3 offset = load(offset_, lane);
     const Floats radius = load(&radius_[lane]), size = load(&widest_[lane]), heaviest = load(&heaviest_[lane]);
     const Floats softening = size * size * all(rules_.plummer ? 1 : kSplineAsPlummer);
@@ -176,7 +177,8 @@ class Packet {
     const Floats divisor = fma(pulls, -criteria_.cancellation, fma(own_field, criteria_.graininess, field));
     const Floats tolerance = field * (field / divisor) * all(criteria_.tolerance);
     const Mask kernel_is_wide = field * size * size > all(rules_.wide_kernel_mass);
-    return hn::IfThenElse(kernel_is_wide, tolerance * all(kToleranceInWideKernel), tolerance);
+    store(hn::IfThenElse(kernel_is_wide, tolerance * all(kToleranceInWideKernel), tolerance), &tolerance_[lane]);
+    store(hn::Neg(pulls), &pulls_[lane]);
   }
 
   // Lanes stop at the next tier: buckets, then cells of 16 leaves, then leaves.
@@ -211,7 +213,7 @@ class Packet {
   int count_ = 0;
   Lanes<const Cell*> cell_;
   alignas(64) std::array<Lanes<float>, 3> offset_;
-  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, error_factor_;
+  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, pulls_, error_factor_;
 };
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

@@ -13,6 +13,9 @@
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
 
+// The acceleration along each axis, and then the potential.
+struct alignas(64) LeafForces : std::array<Lanes<float>, 4> {};
+
 class LeafTarget {
  public:
   LeafTarget(const Rules& rules, const Cell& target, float tolerance)
@@ -82,8 +85,7 @@ class LeafTarget {
     sources.passed_list.size = kept;
   }
 
-  HWY_NOINLINE void finish(const Sources& sources, const Expansion& expansion, std::span<Force> forces) const {
-    alignas(64) std::array<Lanes<float>, 4> result;
+  HWY_NOINLINE void finish(const Sources& sources, const Expansion& expansion, LeafForces& result) const {
     // A leaf that never met itself as particles has itself in a multipole, where each particle adds to its own
     // potential.
     const float own_depth = met_itself_ ? 0 : (rules_.plummer ? 1 : kSplineDepth) / rules_.kernel_size[target_.widest];
@@ -100,13 +102,48 @@ class LeafTarget {
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) store(terms[1 + axis] - pull.outward[axis], &result[axis][lane]);
       store(all(0) - fma(terms[0], expansion.scale, pull.psi), &result[3][lane]);
     }
-    for (int i = 0; i < target_.count; ++i) {
-      if (leaf_.slot[i] < forces.size())
-        forces[leaf_.slot[i]] = {{result[0][i], result[1][i], result[2][i]}, result[3][i]};
+  }
+
+  // Sets the accelerations from the sources alone. A float holds only the sum of a few pulls, and the total is a
+  // double. The rules must be precise.
+  HWY_NOINLINE void sum_in_doubles(const Sources& sources, LeafForces& result) const {
+    for (int lane = 0; lane < target_.count; lane += kWidth) {
+      const Floats3 offset = load(leaf_.offset, lane);
+      double total[3][kWidth] = {};
+      const auto add = [&](const Pull& pull) {
+        for (int axis = 0; axis < 3; ++axis) {
+          float outward[kWidth];
+          store(pull.outward[axis], outward);
+          for (int i = 0; i < kWidth; ++i) total[axis][i] -= outward[i];
+        }
+      };
+      const Pull none{all(0), {all(0), all(0), all(0)}};
+      Sources some = sources;
+      for (int first = 0; first < std::max(sources.far_list.size, sources.near_list.size); first += kLanes) {
+        some.far_list = part_of(sources.far_list, first);
+        some.near_list = part_of(sources.near_list, first);
+        Pull pull = none;
+        add_far_cells(some, offset, pull);
+        add_near_cells(some, offset, pull);
+        add(pull);
+      }
+      for (const int32_t i : std::span<const int32_t>(sources.open_list)) {
+        Pull pull = none;
+        add_exact_pairs(rules_, target_, *sources.cell[i], lane, pull);
+        add(pull);
+      }
+      for (int axis = 0; axis < 3; ++axis) {
+        for (int i = 0; i < kWidth; ++i) result[axis][lane + i] = static_cast<float>(total[axis][i]);
+      }
     }
   }
 
  private:
+  static List part_of(const List& list, int first) {
+    const int begin = std::min(first, list.size);
+    return {list.items + begin, std::min(kLanes, list.size - begin)};
+  }
+
   static HWY_INLINE void sort(Sources& queue, int begin, int end) {
     Sources sources = queue;
     const Ints zero = all_ints(0);

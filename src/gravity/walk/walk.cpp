@@ -25,6 +25,34 @@ double cost_of_pairs(const Rules& rules, const Cell& leaf) {
   return !rules.plummer && leaf.radius < rules.kernel_size[leaf.widest] ? kNearPairsCost : kFarPairsCost;
 }
 
+// Each walk of a leaf alone has this share of the tolerance of the one before. The last is the first that falls below
+// this share of the sum of the pulls, where the rounding of each pull to a float matters more.
+constexpr float kRefinement = 0x1p-5F;
+constexpr float kFinestShareOfPulls = 0x1p-32F;
+
+double length_at(const LeafForces& forces, int i) {
+  const double x = forces[0][i], y = forces[1][i], z = forces[2][i];
+  return std::sqrt(x * x + y * y + z * z);
+}
+
+// The harmonic mean of the sizes of the accelerations, so that an error over it is the mean of the relative errors.
+float typical_field(const Cell& leaf, const LeafForces& forces) {
+  double sum = 0;
+  for (int i = 0; i < leaf.count; ++i) sum += 1 / length_at(forces, i);
+  return static_cast<float>(leaf.count / sum);
+}
+
+// The mean of the relative changes of the accelerations.
+double mean_change(const Cell& leaf, const LeafForces& before, const LeafForces& after) {
+  LeafForces difference;
+  double sum = 0;
+  for (int i = 0; i < leaf.count; ++i) {
+    for (int axis = 0; axis < 3; ++axis) difference[axis][i] = before[axis][i] - after[axis][i];
+    if (const double change = length_at(difference, i); change > 0) sum += change / length_at(after, i);
+  }
+  return sum / leaf.count;
+}
+
 class Walker {
  public:
   Walker(const Walk& walk, WalkMemory& memory) : walk_(walk), memory_(memory), sources_(walk.rules, memory.sources) {}
@@ -32,7 +60,7 @@ class Walker {
   JobResult run(const Job& job) {
     sources_.reserve(job.sources.size());
     std::copy(job.sources.begin(), job.sources.end(), sources_.cell);
-    visit(*job.target, {job.expansion, job.tolerance, static_cast<int>(job.sources.size())}, 0);
+    visit(*job.target, {job.expansion, job.tolerance, job.pulls, static_cast<int>(job.sources.size())}, 0);
     return std::move(result_);
   }
 
@@ -40,6 +68,7 @@ class Walker {
   struct ParentState {
     const Expansion& expansion;
     float tolerance;
+    float pulls;
     int sources;  // They are at the start of the queue.
   };
 
@@ -72,7 +101,8 @@ class Walker {
       Expansion expansion;
       expansion.scale = packet.scale();
       DW_UNROLL for (int k = 0; k < kTerms; ++k) expansion.terms[k] = deferred_list.terms[k][lane];
-      const ParentState share{expansion, packet.tolerance(lane), claim(deferred_list, passed, lane)};
+      const ParentState share{expansion, packet.tolerance(lane), std::max(parent_state.pulls, packet.pulls(lane)),
+                              claim(deferred_list, passed, lane)};
       if (target.is_upper) {
         result_.spawned.push_back(job_for(packet.cell(lane), share));
       } else {
@@ -85,23 +115,72 @@ class Walker {
     for (const uint32_t slot : target.leaf->slot)
       __builtin_prefetch(walk_.forces.data() + (slot < walk_.forces.size() ? slot : 0), 1);
     LeafTarget leaf(walk_.rules, target, parent_state.tolerance);
-    int end = parent_state.sources;
+    const int end = choose_sources(leaf, target, parent_state.sources);
+    if (walk_.observer != nullptr) report(target);
+    leaf.pick_pairs(sources_, missing_);
+    if (!missing_.empty()) {
+      sources_.open_list.size = 0;
+      return stall(target, parent_state);
+    }
+    LeafForces forces;
+    leaf.finish(sources_, parent_state.expansion, forces);
+    double cost = kLeafCost + end_leaf(target, end);
+    if (parent_state.pulls > walk_.rules.most_cancellation * typical_field(target, forces)) [[unlikely]] {
+      Job job = job_for(target, parent_state);
+      cost += refine(target, parent_state.pulls, forces);
+      if (!missing_.empty()) return result_.stalled.push_back({std::move(job), std::exchange(missing_, {})});
+    }
+    result_.cost += cost;
+    for (int i = 0; i < target.count; ++i) {
+      const uint32_t slot = target.leaf->slot[i];
+      if (slot < walk_.forces.size()) walk_.forces[slot] = {{forces[0][i], forces[1][i], forces[2][i]}, forces[3][i]};
+    }
+  }
+
+  // Takes the first `end` sources of the queue down to those that act on the leaf. Returns the new end.
+  HWY_INLINE int choose_sources(const LeafTarget& leaf, const Cell& target, int end) {
     for (int begin = 0; begin < end;) {
       walk_.rules.mixed ? leaf.judge<true>(sources_, begin, end) : leaf.judge<false>(sources_, begin, end);
       begin = end;
       end = open(target, end);
     }
-    if (walk_.observer != nullptr) report(target);
-    leaf.pick_pairs(sources_, missing_);
-    if (missing_.empty()) {
-      if (!walk_.forces.empty()) leaf.finish(sources_, parent_state.expansion, walk_.forces);
-      result_.cost +=
-          kLeafCost + kTestCost * end + kFarM2PCost * sources_.far_list.size + kNearM2PCost * sources_.near_list.size +
-          cost_of_pairs(walk_.rules, target) * sources_.passed_list.size + kExactPairsCost * sources_.open_list.size;
-    } else {
-      stall(target, parent_state);
+    return end;
+  }
+
+  // Frees the list of exact pairs for the next target. Returns the cost of the leaf's sources.
+  double end_leaf(const Cell& target, int end) {
+    return kTestCost * end + kFarM2PCost * sources_.far_list.size + kNearM2PCost * sources_.near_list.size +
+           cost_of_pairs(walk_.rules, target) * sources_.passed_list.size +
+           kExactPairsCost * std::exchange(sources_.open_list.size, 0);
+  }
+
+  // Where the pulls on a leaf all but cancel, errors that are small beside each pull are large beside their sum, and
+  // that shows only once they are summed. So the leaf walks the whole tree alone, with ever finer tolerances, until its
+  // accelerations no longer change. Returns the cost, and stops early if a cell is missing.
+  HWY_NOINLINE double refine(const Cell& target, float pulls, LeafForces& forces) {
+    Rules rules = walk_.rules;
+    rules.precise = true;
+    double cost = 0;
+    for (float tolerance = INFINITY; tolerance > kFinestShareOfPulls * pulls;) {
+      const float allowed = std::max(rules.accuracy * typical_field(target, forces), kFinestShareOfPulls * pulls);
+      tolerance = kRefinement * std::min(tolerance, allowed);
+      if (rules.plummer) rules.clearance = walk_.rules.clearance * std::sqrt(rules.accuracy * pulls / allowed);
+
+      sources_.clear_lists();
+      sources_.reserve(1);
+      sources_.cell[0] = &walk_.root;
+      sources_.locate(0, 1, target.centre);
+      LeafTarget leaf(rules, target, tolerance);
+      const int end = choose_sources(leaf, target, 1);
+      if (walk_.observer != nullptr) report_opened_leaves();
+      leaf.pick_pairs(sources_, missing_);
+      const LeafForces before = forces;
+      if (missing_.empty()) leaf.sum_in_doubles(sources_, forces);
+      cost += end_leaf(target, end);
+      const bool only_pairs = sources_.far_list.size + sources_.near_list.size == 0;
+      if (!missing_.empty() || only_pairs || mean_change(target, before, forces) <= rules.accuracy) break;
     }
-    sources_.open_list.size = 0;
+    return cost;
   }
 
   HWY_INLINE int open(const Cell& target, int end) {
@@ -138,8 +217,11 @@ class Walker {
   }
 
   Job job_for(const Cell& target, const ParentState& parent_state) const {
-    return {
-        &target, {sources_.cell, sources_.cell + parent_state.sources}, parent_state.expansion, parent_state.tolerance};
+    return {&target,
+            {sources_.cell, sources_.cell + parent_state.sources},
+            parent_state.expansion,
+            parent_state.tolerance,
+            parent_state.pulls};
   }
 
   void stall(const Cell& target, const ParentState& parent_state) {
@@ -161,6 +243,10 @@ class Walker {
     for (const std::span<const int32_t> list : {sources_.far_list, sources_.near_list, sources_.passed_list}) {
       for (const int32_t i : list) walk_.observer->met(leaf, *sources_.cell[i]);
     }
+    report_opened_leaves();
+  }
+
+  void report_opened_leaves() const {
     for (const int32_t i : std::span<const int32_t>(sources_.passed_list)) walk_.observer->opened(*sources_.cell[i]);
   }
 

@@ -21,6 +21,7 @@ struct Job {
   std::vector<const Cell*> sources;  // The mass that is not yet in the expansion.
   Expansion expansion;
   float tolerance = 0;  // If the target is a leaf: the error in acceleration allowed to one interaction.
+  float pulls = 0;      // A rough lower bound of the sum of the sizes of all pulls on each of its particles.
 };
 
 // A job that could not start, because these cells have to be opened and are hollow.
@@ -45,6 +46,7 @@ class WalkObserver {
 
 struct Walk {
   Rules rules;
+  const Cell& root;
   std::span<Force> forces;                     // By slot. Those that do not fit are dropped.
   std::function<bool(const Cell&)> is_wanted;  // Asked of buckets and the cells above them.
   WalkObserver* observer = nullptr;

@@ -1,0 +1,28 @@
+"""The force meets the accuracy also where the pulls are many times their sum."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from support import direct, workloads
+from support.snapshots import Snapshot
+from support.workloads import Workload, on_spheres
+
+
+def assert_meets(accuracy, workload, rng, evolve):
+    snapshot = evolve(workload, 0, "--forces", "--accuracy", accuracy).snapshot()
+    errors = direct.errors(snapshot, workload, rng.permutation(len(snapshot))[:1000])[0]
+    assert np.median(errors) <= accuracy and np.percentile(errors, 99) <= 5 * accuracy
+
+
+@pytest.mark.parametrize("mass, accuracy", [(0.003, 3e-4), (0, 1e-3), (0, 1e-5)])
+def test_light_particles_inside_a_shell(mass, accuracy, evolve):
+    rng = np.random.default_rng(5)
+    inside = Snapshot.of(on_spheres(rng, 10 * np.cbrt(rng.random(30_000))), 0, mass, 2)
+    assert_meets(accuracy, Workload(inside + Snapshot.of(on_spheres(rng, np.full(20_000, 20.0))), 0.1, 1e-5), rng, evolve)
+
+
+def test_particles_on_a_line(evolve):
+    rng = np.random.default_rng(5)
+    assert_meets(3e-4, dataclasses.replace(workloads.line(rng, 250_000), cancels=False), rng, evolve)
