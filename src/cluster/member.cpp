@@ -182,6 +182,7 @@ void Member::tick() {
     metadata_.tick(was_paused);
     store_worker_.tick();
     watch_progress(was_paused ? Duration{} : interval);
+    auditor_.tick(leader());
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
     report_dead_voters();
@@ -465,9 +466,9 @@ void Member::take_audit(const net::Path& path, pb::Audit audit) {
     if (leader_) leader_->take(path, std::move(audit));
     return;
   }
-  if (leader() == 0) return;
+  if (audit.stage() == pb::Audit::APPEAL && leader() == 0) return;
   require_sender(path.origin == (audit.stage() == pb::Audit::FIRST ? audit.subject() : leader()));
-  auditor_.check(std::move(audit), leader());
+  auditor_.check(std::move(audit));
 }
 
 void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
@@ -718,6 +719,7 @@ void Member::committed(const pb::Append& append) {
   metadata_.note_date(append.date());
   metadata_.mark_committed();
   progress_watch_.rejoined();
+  auditor_.committed();
   publisher_.take_commit(append.number(), {append.history_end()});
   const pb::ClusterConfig& config = *metadata_.config();
   const RunId active = active_run(config).id();

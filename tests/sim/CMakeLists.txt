@@ -28,12 +28,12 @@ endforeach()
 foreach(situation IN ITEMS drain-during-removals epochs-during-a-removal forced-removal hangs-again hangs-in-a-storm
                            hung-queue leader-without-etcd long-writes many-kept-steps-lost pause-while-recomputing
                            probation-with-a-long-timeout promise-at-the-ceiling
-                           removal-before-digests removed-leader repeated-removal
+                           removal-after-a-return removal-before-digests removed-leader repeated-removal
                            two-digests)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()
-foreach(situation IN ITEMS old-disks-in-two-labs restored-founders restored-membership trusted-at-once
-                           trusted-empty-disk)
+foreach(situation IN ITEMS disturbed-dispute ended-before-given-up-steps old-disks-in-two-labs restored-founders
+                           restored-membership trusted-at-once trusted-empty-disk)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..20 --jobs 1)
 endforeach()
 add_test(NAME simulator_slow_servers COMMAND driftwell_day --servers 60 --slow-from-start --old-scheduler --healthy 30

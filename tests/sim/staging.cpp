@@ -1,6 +1,7 @@
 #include "tests/sim/staging.h"
 
 #include "balance/balancer.h"
+#include "cluster/common/audit_signatures.h"
 #include "cluster/election/params.h"
 #include "cluster/leader/etcd_committer.h"
 #include "cluster/state/replays.h"
@@ -591,6 +592,104 @@ class Stage : Actors {
     check();
   }
 
+  // The operator gives up many steps that one server alone knows, and then ends the run before them. That server must
+  // be taken back, and the run must stay where it has ended.
+  void end_run_before_given_up_steps() {
+    Host &returning = world.hosts[0], &restored = world.hosts[1], &behind = world.hosts[2];
+    advance(run_, 8);
+    const size_t backup = faults.back_up();
+    behind.crash();
+    const uint64_t last_step = run_.end() + 12;
+    advance(run_, 50);
+    referee.waive_promises();
+    referee.note_damage({restored.id}, true);
+    for (Host& host : world.hosts) host.cut_power();
+    faults.restore(restored, backup, true);
+    restored.start();
+    behind.start();
+    require_waiting({&restored, &behind}, "trust-disks");
+    require(trust_disks(behind) == pb::Reply::DONE, "`trust-disks` is not confirmed");
+    pb::Command limit;
+    limit.set_run(run_.id());
+    limit.set_set_last_step(last_step);
+    require(answer_to(signed_by_operator(limit, world.timeline), behind) == pb::Reply::DONE, "the limit is refused");
+    world.timeline.run(15s);
+    const auto end_of = [&](const Host& host) { return history_of(host.view()->histories, run_.id()).end().value; };
+    const uint64_t end = end_of(behind);
+
+    // It returns to a running pool, or to an election.
+    if (world.timeline.chance.happens(0.5)) restored.restart();
+    returning.start();
+    await("take the server back", [&] { return returning.view()->caught_up; });
+    for (Host& host : world.hosts) {
+      await("show its last step everywhere", [&] { return all_show([](auto&) { return true; }); });
+      for (const Host& each : world.hosts) require(end_of(each) == end, "{} goes beyond the last step", each.name());
+      host.restart();
+    }
+  }
+
+  // A sample shows wrong forces, and one mishap befalls the audit. The server must be barred all the same.
+  void disturb_a_dispute() {
+    enum class Mishap { lost_message, epoch_ends, leader_dies, receiver_dies, other_run };
+    Chance& chance = world.timeline.chance;
+    const Mishap mishap = chance.among(
+        {Mishap::lost_message, Mishap::epoch_ends, Mishap::leader_dies, Mishap::receiver_dies, Mishap::other_run});
+    const auto stage = mishap == Mishap::receiver_dies
+                           ? pb::Audit::APPEAL
+                           : chance.among({pb::Audit::DISPUTED, pb::Audit::APPEAL, pb::Audit::REJECTED});
+    advance(run_, 8);
+    if (mishap == Mishap::other_run) {
+      RunRecord& other = admin.add_branch(run_, 0);
+      admin.submit(other);
+      advance(other, 3);
+    }
+    referee.waive_promises();  // The referee takes every server for sound.
+    const std::vector<Host*> parties = followers(2);
+    Host &subject = *parties[0], &auditor = *parties[1], &first_leader = leader();
+    const auto strike = [&, mishap, stage, has_struck = false](ServerId to, Packet& packet) mutable {
+      if (has_struck || !packet.body || !parse<pb::Frame>(packet.head).has_datagram()) return;
+      const auto datagram = parse<pb::Datagram>(*packet.body);
+      if (!datagram.has_audit() || datagram.audit().stage() != stage) return;
+      has_struck = true;
+      if (mishap == Mishap::lost_message) packet.body = share(Bytes());
+      Host* victim = mishap == Mishap::epoch_ends ? &subject : mishap == Mishap::leader_dies ? &first_leader : nullptr;
+      if (mishap == Mishap::receiver_dies) victim = &*std::ranges::find(world.hosts, to, &Host::id);
+      if (victim) world.timeline.after({}, [victim] { victim->crash(); });
+    };
+    const auto earlier_tap =
+        std::exchange(world.fabric.tap,
+                      [strike = strike](ServerId, ServerId to, Lane, Packet& packet) mutable { strike(to, packet); });
+    send_wrong_sample(subject, auditor);
+    await("bar the server that has failed an audit",
+          [&] { return !find_member(referee.config(), subject.id)->barred().empty(); });
+    world.fabric.tap = earlier_tap;
+    require(find_run(referee.config(), run_.id())->doubt().last_step() >= 8, "the audited run is not in doubt");
+    require(!has_alert("disagree"), "the alert of a dispute outlasts its verdict");
+  }
+
+  // An order to remove a server comes again after that server has been removed and has enrolled anew. It is either the
+  // same request, or the same command with a new signature, as from a client that has missed the answer.
+  void repeat_removal_after_a_return() {
+    advance(run_, 8);
+    Host& host = *followers(1).front();
+    pb::Command removal = removal_of(host);
+    removal.set_serial(1);
+    removal.set_force(world.timeline.chance.happens(0.5));
+    const pb::Command first = signed_by_operator(removal, world.timeline);
+    await("remove the server", [&] {
+      answer_to(first, leader());
+      return referee.config().removals().contains(host.name());
+    });
+    const auto is_back = [&] { return referee.is_member(host) && leader().view()->plan->parents.contains(host.id); };
+    await("take the server in again", is_back);
+    advance(run_, 3);
+
+    const pb::Command again = world.timeline.chance.happens(0.5) ? first : signed_by_operator(removal, world.timeline);
+    require(answer_to(again, leader()) == pb::Reply::REFUSED, "an order that has been carried out is not refused");
+    require(!world.timeline.run(20s, [&] { return !referee.is_member(host); }) && is_back(),
+            "an order that has been carried out sends the server away again");
+  }
+
  private:
   static constexpr std::string_view kLacks = "commits that the pool lacks";
 
@@ -653,6 +752,29 @@ class Stage : Actors {
     admin.trust_disks(host, [outcome](const pb::Reply& reply) { *outcome = reply.outcome(); });
     require(world.timeline.run(30s, [&] { return outcome->has_value(); }), "`trust-disks` gets no answer");
     return outcome->value_or(pb::Reply::UNAVAILABLE);
+  }
+
+  pb::Reply::Outcome answer_to(const pb::Command& command, Host& host) {
+    const auto outcome = std::make_shared<std::optional<pb::Reply::Outcome>>();
+    host.command(command, [outcome](const pb::Reply& reply) { *outcome = reply.outcome(); });
+    world.timeline.run(60s, [&] { return outcome->has_value(); });
+    return outcome->value_or(pb::Reply::UNAVAILABLE);
+  }
+
+  void send_wrong_sample(const Host& subject, const Host& auditor) {
+    pb::Datagram datagram;
+    pb::Audit& audit = *datagram.mutable_audit();
+    audit.set_run(run_.id());
+    audit.set_step(run_.end() - 1);
+    audit.set_subject(subject.id);
+    audit.set_auditor(auditor.id);
+    audit.set_sample("wrong forces");
+    sign_as_subject({.pool = kPoolId, .sign = std::bind_front(sign_as_server, subject.server)}, audit);
+    pb::Frame frame;
+    frame.set_pool(kPoolId);
+    frame.set_datagram(true);
+    world.fabric.arrive(subject.id, auditor.id, Lane::background,
+                        {frame.SerializeAsString(), share(datagram.SerializeAsString())});
   }
 
   static bool has_alert_in(const PoolView& view, std::string_view words) {
@@ -846,6 +968,10 @@ const std::map<std::string, Situation>& situations() {
         [](Scenario& scenario) { set_up_labs(scenario, 3, scenario.job.run.id() / 2 % 2 == 0 ? 2 : 4); }}},
       {"trusted-empty-disk", {&Stage::trust_an_empty_disk, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"trusted-at-once", {&Stage::trust_disks_at_once, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
+      {"ended-before-given-up-steps",
+       {&Stage::end_run_before_given_up_steps, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
+      {"disturbed-dispute", {&Stage::disturb_a_dispute}},
+      {"removal-after-a-return", {&Stage::repeat_removal_after_a_return}},
       {"holders-left-out", {&Stage::leave_out_holders}},
       {"replay-from-a-lost-step", {&Stage::lose_source_of_replay, keep_only_recent_steps}},
       {"lost-upload", {&Stage::lose_upload, upload_one_step}},

@@ -9,7 +9,8 @@ namespace driftwell {
 
 // The leader answers when others have copies of all that the server stores, which can take longer than a request may
 // last. The order stands meanwhile, and repeating it is harmless.
-void send_away(RemotePool& pool, const pb::Command& order) {
+void send_away(RemotePool& pool, pb::Command order) {
+  pool.order_after_earlier_orders(order);  // Only once, or a repetition could remove a server that has joined again.
   const std::string& server = order.has_remove() ? order.remove() : order.drain();
   const auto is_member = [&] {
     const pb::ClusterConfig config = pool.config();

@@ -211,7 +211,7 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
 // An earlier order may have been signed by a clock that was ahead.
 void RemotePool::order_after_earlier_orders(pb::Command& command) {
   const bool is_about_a_run = command.has_set_state() || command.has_set_last_step() || command.submit().replace();
-  if (!is_about_a_run && !command.has_remove()) return;
+  if ((!is_about_a_run && !command.has_remove()) || command.serial() != 0) return;
   const pb::ClusterConfig known = config();
   pb::Command::SignedRequest earlier;
   if (const pb::Run* run = is_about_a_run ? find_run(known, command.run()) : nullptr) {
@@ -220,7 +220,8 @@ void RemotePool::order_after_earlier_orders(pb::Command& command) {
     earlier = known.removals().at(command.remove());
   }
   const int64_t serial = serial_of(earlier, key());
-  if (serial >= std::time(nullptr)) command.set_serial(serial + 1);
+  // A removal always names its number, so that the leader can tell if it has been carried out under another signature.
+  if (serial >= std::time(nullptr) || command.has_remove()) command.set_serial(serial + 1);
 }
 
 std::string RemotePool::command(pb::Command command) {

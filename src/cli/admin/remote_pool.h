@@ -54,6 +54,8 @@ class RemotePool {
   // clock may be wrong.
   HttpResponse request(const std::string& method, const std::string& target, ByteView body = {});
 
+  // Gives the command a serial number if it needs one and has none. `command` does this itself.
+  void order_after_earlier_orders(pb::Command& command);
   // Returns what the leader says, once a majority has stored the change.
   std::string command(pb::Command command);
   // Returns once the pool has gone on. The order ranks above the last one, whatever the date of that.
@@ -70,7 +72,6 @@ class RemotePool {
  private:
   HttpClientConfig config_for(const std::string& url) const;
   void check_member_url(const std::string& url) const;
-  void order_after_earlier_orders(pb::Command& command);
 
   std::vector<std::string> urls_;
   std::vector<ServerUrl> given_;  // What the user or the pool's folder named, as opposed to a member.

@@ -303,6 +303,10 @@ void Session::take_append(ServerId from, pb::Append append) {
   news.set_history_epoch(epoch().value);
   parts_.metadata.learn(std::move(news));
   parts_.metadata.mark_complete();
+  if (parts_.metadata.config()->disks_trusted().signed_at() >
+      parts_.metadata.committed_config().disks_trusted().signed_at()) {
+    parts_.metadata.drop_given_up_commits({append.history_end()});
+  }
 
   pb::Report acked;
   acked.set_step(append.step());

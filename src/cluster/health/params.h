@@ -87,6 +87,13 @@ constexpr int kCongestionRemembered = 2;
 constexpr Duration kFirstSpare = 1min;
 constexpr Duration kLongestSpare = 32min;
 
+// ---- Audits, in suspicion timeouts ----
+
+// An auditor brings a dispute up again this often, and in each new epoch, until it is decided.
+constexpr int kDisputeRepeatedTimeouts = 4;
+// A third server has this long to decide, before another is asked. A hostile auditor thus cannot pick its own judge.
+constexpr int kAppealTimeouts = 10;
+
 // ---- Coming back ----
 
 // From its second strike on, a party rests for 2^strikes times Timing::suspicion, up to this many.

@@ -95,6 +95,11 @@ class Leader {
     Step last_begun;         // It cannot have worked on a later step.
   };
 
+  struct Appeal {
+    std::vector<ServerId> asked;  // The third servers, in turn. Any of them may decide.
+    Instant next_turn{};
+  };
+
   // leader.cpp: epochs.
   void open(Campaign::Outcome won);
   Participants choose_worker_set(Participants present, RecoveryPoint& recovery_point);
@@ -152,6 +157,8 @@ class Leader {
 
   // leader_audits.cpp.
   void take_dispute(const net::Path& path, pb::Audit audit);
+  ServerId choose_third(const pb::Audit& audit, const std::vector<ServerId>& asked) const;
+  Step last_step_begun() const;
   void convict(ServerId server, const Conviction& conviction);
   bool bar(ServerId server, const std::string& why);
   void pardon(pb::MemberEntry& member);
@@ -168,6 +175,7 @@ class Leader {
   std::string rebuild_config();
   pb::Reply amend_run(const pb::Command& command);
   pb::Reply send_away(const pb::Command& order);
+  std::string why_spent(const pb::Command& order) const;
   void refuse_departure(ServerId server, const std::string& why);
   void confirm(const pb::Request& request);
   void respond(const pb::Request& request, pb::Reply reply);
@@ -207,8 +215,8 @@ class Leader {
   std::map<uint64_t, net::Responder> read_barriers_;  // Apart from the commands, so that they cannot crowd those out.
   Instant next_read_barrier_{};
   std::map<std::pair<std::string, uint64_t>, bool> has_reopened_for_;  // Each revocation, by its key and serial number.
-  // The third server to which each dispute was sent, by its subject, its auditor, its step and its sample's signature.
-  std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, ServerId> appeals_;
+  // By the dispute's subject, its auditor, its step and its sample's signature.
+  std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, Appeal> appeals_;
   std::map<ServerId, Conviction> convictions_;  // Until they are committed.
   Lifetime lifetime_;
 };

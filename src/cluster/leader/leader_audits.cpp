@@ -5,6 +5,7 @@
 
 #include "cluster/common/audit_signatures.h"
 #include "cluster/common/log_text.h"
+#include "cluster/health/params.h"
 #include "cluster/leader/leader.h"
 #include "cluster/leader/run_list.h"
 
@@ -14,33 +15,43 @@ namespace {
 constexpr size_t kMaxAppeals = 1024;
 constexpr int kMembersForEachBarred = 5;
 
+constexpr std::string_view kDisputeAlert = "dispute";
+std::string in_alert_key(ServerId server) { return fmt::format(" {:08x}", server); }
+
 }  // namespace
 
+// A dispute outlasts its epoch, and its subject need not be here. One that comes between two epochs is brought up
+// again.
 void Leader::take(const net::Path& path, pb::Audit audit) {
-  if (!in_epoch() || !leader_epoch_->coordinator) return;
-  const Participants& participants = leader_epoch_->participants;
-  if (!participants.contains(audit.subject()) || !find_member(config(), audit.subject())) return;
-  const std::set<ServerId> barred = barred_servers();
-  if (barred.contains(audit.subject()) || barred.contains(audit.auditor())) return;
+  if (!find_member(config(), audit.subject()) || !find_member(config(), audit.auditor())) return;
+  const std::set<ServerId> faulty = faulty_servers();
+  if (faulty.contains(audit.subject()) || faulty.contains(audit.auditor())) return;
   if (!is_signed_by_sender(context_.options, config(), audit, path.origin)) {
     return spdlog::warn("Ignored a message about an audit, which its sender has not signed. It came from {}",
                         describe(config(), path));
   }
   if (audit.stage() == pb::Audit::DISPUTED) {
-    if (path.origin == audit.auditor()) take_dispute(path, std::move(audit));
+    if (stage_ == Stage::running && path.origin == audit.auditor()) take_dispute(path, std::move(audit));
     return;
   }
 
-  // Only the server that was asked can decide a dispute.
+  // Only a server that was asked can decide a dispute.
   const auto appeal = appeals_.find({audit.subject(), audit.auditor(), audit.step(), audit.subject_signature()});
-  if (appeal == appeals_.end() || appeal->second != path.origin) return;
+  if (appeal == appeals_.end() || std::ranges::count(appeal->second.asked, path.origin) == 0) return;
   appeals_.erase(appeal);
-  const ServerId faulty = audit.stage() == pb::Audit::REJECTED ? audit.subject() : audit.auditor();
+  const ServerId loser = audit.stage() == pb::Audit::REJECTED ? audit.subject() : audit.auditor();
   spdlog::info("The dispute between {} and its auditor {} was decided by {}", name_and_lab(config(), audit.subject()),
                name_and_lab(config(), audit.auditor()), describe(config(), path));
-  convict(faulty, {.why = fmt::format("it computed wrong forces for step {}", audit.step()),
-                   .is_proven = true,
-                   .last_begun = leader_epoch_->coordinator->planned() + 1});
+  convict(loser, {.why = fmt::format("it computed wrong forces for step {}", audit.step()),
+                  .is_proven = true,
+                  .last_begun = last_step_begun()});
+}
+
+// Between epochs, the steps that were under way in the last one count.
+Step Leader::last_step_begun() const {
+  const Step end = parts_.metadata.history().end();
+  const StepCoordinator* coordinator = leader_epoch_ ? leader_epoch_->coordinator.get() : nullptr;
+  return coordinator ? std::max(coordinator->planned() + 1, end) : end + kRunAheadSteps;
 }
 
 // Nothing more that the server has computed may be committed, so the steps under way are given up. The next epoch gives
@@ -51,7 +62,13 @@ void Leader::convict(ServerId server, const Conviction& conviction) {
     return void(convictions_.erase(server));
   }
   convictions_[server] = conviction;
+  parts_.metadata.forget_finished();
+  if (stage_ != Stage::running) return;  // The next epoch begins with it.
   LogReplicator& replicator = *leader_epoch_->replicator;
+  for (const pb::Alert& alert : std::vector(config().alerts().begin(), config().alerts().end())) {
+    if (alert.key().starts_with(kDisputeAlert) && alert.key().find(in_alert_key(server)) != std::string::npos)
+      replicator.set_alert(alert.key(), "");
+  }
   if (!conviction.is_proven || !bar(server, conviction.why)) {
     context_.event("run waits for a server that failed an audit");
     find_member(replicator.amend(), server)->set_failed_audit(conviction.why);
@@ -61,7 +78,6 @@ void Leader::convict(ServerId server, const Conviction& conviction) {
     replicator.set_alert(alert.key(), alert.text(), alert.run());
   }
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->hold();
-  parts_.metadata.forget_finished();
   replicator.refuse_further_steps();
   replicator.when_committed([this, server] {
     convictions_.erase(server);
@@ -79,29 +95,52 @@ void Leader::take_dispute(const net::Path& path, pb::Audit audit) {
                                          who + " disputed a forged audit sample, so it may be hostile: revoke it.");
     return;
   }
-  const Participants& participants = leader_epoch_->participants;
-  if (!participants.contains(audit.auditor())) return;
-  const auto server = [&](ServerId id) -> const pb::Server& { return participants.at(id).server(); };
-  const auto merit = [&](ServerId id) {
-    if (id == audit.subject() || id == audit.auditor() || shunned(id)) return 0;
-    return 1 + (server(id).lab() != server(audit.subject()).lab()) +
-           (server(id).lab() != server(audit.auditor()).lab());
-  };
-  const auto less_fit = [&](const auto& a, const auto& b) { return merit(a.first) < merit(b.first); };
-  const ServerId third = std::max_element(participants.begin(), participants.end(), less_fit)->first;
-  if (merit(third) == 0) {
-    const std::string why = fmt::format("{} and {} disagree on forces of step {}, and no third server can decide",
-                                        server(audit.subject()).name(), server(audit.auditor()).name(), audit.step());
-    for (const ServerId id : {audit.subject(), audit.auditor()})
-      convict(id, {.why = why, .last_begun = leader_epoch_->coordinator->planned() + 1});
-    return;
-  }
+  if (!find_run(config(), audit.run())) return;
+  const auto name_of = [&](ServerId id) { return find_member(config(), id)->server().name(); };
+  const std::string quarrel =
+      fmt::format("{} and {} disagree on forces", name_of(audit.subject()), name_of(audit.auditor()));
   if (appeals_.size() >= kMaxAppeals) appeals_.erase(appeals_.begin());
-  appeals_[{audit.subject(), audit.auditor(), audit.step(), audit.subject_signature()}] = third;
+  Appeal& appeal = appeals_[{audit.subject(), audit.auditor(), audit.step(), audit.subject_signature()}];
+  if (appeal.asked.empty() || context_.now() >= appeal.next_turn ||
+      !leader_epoch_->participants.contains(appeal.asked.back())) {
+    const ServerId third = choose_third(audit, appeal.asked);
+    if (third == 0) {
+      const std::string why = fmt::format("{} of step {}, and no third server can decide", quarrel, audit.step());
+      for (const ServerId id : {audit.subject(), audit.auditor()})
+        convict(id, {.why = why, .last_begun = last_step_begun()});
+      return;
+    }
+    std::erase(appeal.asked, third);
+    appeal.asked.push_back(third);
+    appeal.next_turn = context_.now() + health::kAppealTimeouts * context_.suspicion_timeout;
+  }
+  // The auditor may die with the only copy of the sample.
+  leader_epoch_->replicator->set_alert(
+      fmt::format("{}{}{}", kDisputeAlert, in_alert_key(audit.subject()), in_alert_key(audit.auditor())),
+      quarrel +
+          ", so one of them computes wrongly. If no verdict follows, test both machines, doubt every step that "
+          "they have worked on, and end this alert with `driftwell pardon --all`.",
+      audit.run());
   pb::Datagram datagram;
   *datagram.mutable_audit() = std::move(audit);
   datagram.mutable_audit()->set_stage(pb::Audit::APPEAL);
-  context_.notify(third, datagram, Lane::background);
+  context_.notify(appeal.asked.back(), datagram, Lane::background);
+}
+
+// One that has not been asked yet, and is in another lab than both, if there is such a one. Returns 0 if there is none.
+ServerId Leader::choose_third(const pb::Audit& audit, const std::vector<ServerId>& asked) const {
+  const std::set<ServerId> faulty = faulty_servers();
+  const std::string& subjects_lab = find_member(config(), audit.subject())->server().lab();
+  const std::string& auditors_lab = find_member(config(), audit.auditor())->server().lab();
+  ServerId third = 0;
+  std::pair<bool, int> best_merit;
+  for (const auto& [id, status] : leader_epoch_->participants) {
+    if (id == audit.subject() || id == audit.auditor() || departing_.contains(id) || faulty.contains(id)) continue;
+    const std::pair merit(std::ranges::count(asked, id) == 0,
+                          1 + (status.server().lab() != subjects_lab) + (status.server().lab() != auditors_lab));
+    if (merit > best_merit) std::tie(third, best_merit) = std::pair(id, merit);
+  }
+  return third;
 }
 
 // Two hostile servers can outvote an honest one in a dispute, so only a fifth of the pool can be barred, or one server.

@@ -349,7 +349,19 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
   return accept();
 }
 
+// Why this order can remove nobody any more, or nothing. A client that has missed the answer signs its command again,
+// but keeps the serial number that it chose to go above the last removal.
+std::string Leader::why_spent(const pb::Command& order) const {
+  const pb::MemberEntry* member = order.has_remove() ? find_member(config(), server_id(order.remove())) : nullptr;
+  if (!member || member->state() == pb::MemberEntry::LEAVING) return "";
+  if (order.serial() != 0 && order.serial() <= last_removal_of(config(), order.remove(), context_.signatures)) {
+    return fmt::format("{} was removed after this command was given, and has joined again since", order.remove());
+  }
+  return check_removal(config(), order.remove(), order.signed_request(), context_.signatures);
+}
+
 pb::Reply Leader::send_away(const pb::Command& order) {
+  if (const std::string why = why_spent(order); !why.empty()) return refuse(why);
   const bool for_good = order.has_remove();
   const bool force = for_good && order.force();
   const std::string& name = name_to_depart(order);

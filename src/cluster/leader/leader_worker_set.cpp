@@ -390,6 +390,10 @@ void Leader::note_newcomers() {
 
 // A departing server stays in the epoch until others have copies of all that it stores.
 void Leader::review_departures() {
+  for (auto next = departing_.begin(); next != departing_.end();) {
+    const auto& [id, departure] = *next++;
+    if (const std::string why = why_spent(departure.order); !why.empty()) refuse_departure(id, why);
+  }
   StorageManager& storage = *leader_epoch_->storage;
   std::map<ServerId, StorageManager::Leaving> leaving;
   for (auto& [id, departure] : departing_) {

@@ -465,7 +465,8 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
   for (const pb::Run* run : visible_runs(config)) {
     const auto joined = run->joined_after().find(server_id(name));
     const Step first_doubtful{joined == run->joined_after().end() ? 1 : joined->second + 1};
-    const Step last = run->has_suspended_at() ? newest_or_first(*run, history_of(histories, run->id())) : last_begun;
+    const Step newest = newest_or_first(*run, history_of(histories, run->id()));
+    const Step last = run->has_suspended_at() ? newest : std::max(newest, last_begun);
     if (last < first_doubtful) continue;
     add_doubt(*find_run(config, run->id()), first_doubtful, last);
 

@@ -1,6 +1,9 @@
 #include "cluster/server/auditor.h"
 
 #include "cluster/common/audit_signatures.h"
+#include "cluster/common/quorum.h"
+#include "cluster/health/params.h"
+#include "cluster/leader/config_rebuild.h"
 #include "gravity/force_pass.h"
 #include "store/wire.h"
 
@@ -50,9 +53,9 @@ void Auditor::send_sample(ServerId auditor, const Version& version, Bytes sample
       });
 }
 
-void Auditor::check(pb::Audit request, ServerId leader) {
-  if (!busy_ || request.stage() == pb::Audit::APPEAL) return repeat(std::move(request), leader);
-  put_off_.push_back({std::move(request), leader, context_.now() + kLongestPutOff});
+void Auditor::check(pb::Audit request) {
+  if (!busy_ || request.stage() == pb::Audit::APPEAL) return repeat(std::move(request));
+  put_off_.push_back({std::move(request), context_.now() + kLongestPutOff});
   if (put_off_.size() > kMaxPutOff) begin_those_due(put_off_.front().due);
   context_.clock.after(kLongestPutOff, [this] { begin_those_due(context_.now()); });
 }
@@ -64,13 +67,15 @@ void Auditor::idle() {
 
 void Auditor::begin_those_due(Instant time) {
   for (; !put_off_.empty() && put_off_.front().due <= time; put_off_.pop_front()) {
-    repeat(std::move(put_off_.front().audit), put_off_.front().leader);
+    repeat(std::move(put_off_.front().audit));
   }
 }
 
-void Auditor::repeat(pb::Audit request, ServerId leader) {
-  const pb::Run& run = active_run(*metadata_.config());
-  if (request.run() != run.id() || run.id() == 0) return;
+// Another run may have the pool by now.
+void Auditor::repeat(pb::Audit request) {
+  const std::shared_ptr<const pb::ClusterConfig> config = metadata_.config();
+  const pb::Run* run = find_run(*config, request.run());
+  if (!run) return;
   if (waiting_ >= kMaxWaitingSamples) return context_.event("audit skipped");
   ++waiting_;
   const auto datagram = std::make_shared<pb::Datagram>();
@@ -80,16 +85,58 @@ void Auditor::repeat(pb::Audit request, ServerId leader) {
 
   context_.attempt(
       Queue::background,
-      [datagram, agrees, tells_leader, config = metadata_.config(), &options = context_.options] {
-        *agrees = gives_same_bits(active_run(*config).physics(), datagram->audit().sample());
+      [datagram, agrees, tells_leader, config, run, &options = context_.options] {
+        *agrees = gives_same_bits(run->physics(), datagram->audit().sample());
         *tells_leader = judge(options, *config, *agrees, *datagram->mutable_audit());
       },
-      [this, datagram, agrees, tells_leader, leader](const std::exception_ptr&) {
+      [this, datagram, agrees, tells_leader, config](const std::exception_ptr&) {
         --waiting_;
         if (!*tells_leader) return context_.event(*agrees ? "audit passed" : "audit sample not signed");
-        if (datagram->audit().stage() == pb::Audit::DISPUTED) context_.event("audit disputed");
-        context_.notify(leader, *datagram, Lane::background);
+        if (datagram->audit().stage() != pb::Audit::DISPUTED) {
+          if (leader_ != 0) context_.notify(leader_, *datagram, Lane::background);
+          return;
+        }
+        context_.event("audit disputed");
+        const ServerId subject = datagram->audit().subject();
+        if (disputes_.size() >= kMaxWaitingSamples && !disputes_.contains(subject)) disputes_.erase(disputes_.begin());
+        disputes_[subject] = {std::move(*datagram), find_member(*config, subject)->server().credential()};
+        raise_disputes();
       });
+}
+
+void Auditor::tick(ServerId leader) {
+  leader_ = leader;
+  raise_disputes();
+}
+
+void Auditor::committed() {
+  const Epoch epoch{metadata_.committed_config().epoch()};
+  if (std::exchange(epoch_, epoch) != epoch) {
+    for (auto& entry : disputes_) entry.second.due = {};
+  }
+  std::erase_if(disputes_, [this](const auto& entry) { return is_settled(entry.second); });
+}
+
+// Also if nobody could decide it any more. A sample that was signed with an earlier key would pass for a forged one.
+bool Auditor::is_settled(const Dispute& dispute) const {
+  const pb::Audit& audit = dispute.message.audit();
+  const pb::MemberEntry* subject = find_member(*metadata_.config(), audit.subject());
+  if (!subject || subject->server().credential() != dispute.subjects_key) return true;
+  if (!find_run(*metadata_.config(), audit.run())) return true;
+  const pb::ClusterConfig& committed = metadata_.committed_config();
+  const auto is_convicted = [&](ServerId id) {
+    const pb::MemberEntry* member = find_member(committed, id);
+    return member && (!member->failed_audit().empty() || (!member->barred().empty() && !are_bars_ignored(committed)));
+  };
+  return is_convicted(audit.subject()) || is_convicted(audit.auditor());
+}
+
+void Auditor::raise_disputes() {
+  for (auto& [subject, dispute] : disputes_) {
+    if (leader_ == 0 || context_.now() < dispute.due || is_settled(dispute)) continue;
+    dispute.due = context_.now() + health::kDisputeRepeatedTimeouts * context_.suspicion_timeout;
+    context_.notify(leader_, dispute.message, Lane::background);
+  }
 }
 
 }  // namespace driftwell

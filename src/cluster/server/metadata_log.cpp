@@ -343,6 +343,21 @@ void MetadataLog::mark_complete() {
   state_.incomplete = false;
 }
 
+void MetadataLog::drop_given_up_commits(Step active_end) {
+  for (auto& [id, history] : state_.histories) {
+    const pb::Run& run = *find_run(*state_.config, id);
+    const bool is_active = id == active_run(*state_.config).id();
+    const Step end = is_active ? active_end : run.has_suspended_at() ? Step{run.suspended_at()} : history.end();
+    if (history.end() <= end) continue;
+    spdlog::warn("This server drops its commits of steps {} to {} of run {}, which `trust-disks` has given up",
+                 end.value, history.newest().step(), run.name());
+    history = history.before(end);
+    const std::set<Step> checkpoints = floor_checkpoints(state_.floor, id);
+    if (checkpoints.lower_bound(end) != checkpoints.end()) state_.floor.mutable_runs()->erase(id);
+    must_rewrite_ = true;
+  }
+}
+
 void MetadataLog::forget_histories() {
   state_.histories.clear();
   state_.incomplete = true;

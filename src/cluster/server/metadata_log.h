@@ -71,6 +71,9 @@ class MetadataLog {
   void forget_revoked_majority();
   // A leader has told this server all that it knows.
   void mark_complete();
+  // The operator has given up, with `trust-disks`, whatever this server alone knew. Drops the commits that the pool
+  // lacks. `active_end` is where the pool's history of the active run ends.
+  void drop_given_up_commits(Step active_end);
   // Drops all commits, as if that part of the journal had been lost. The next leader fills them in.
   void forget_histories();
 

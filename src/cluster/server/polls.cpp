@@ -34,6 +34,12 @@ pb::Answers read_answers(const Bytes& bytes) {
   return answers;
 }
 
+bool have_all_missed_the_trust(const pb::Answers& answers, const pb::ClusterConfig& config) {
+  return std::ranges::all_of(answers.servers(), [&](const pb::NodeStatus& server) {
+    return server.disks_trusted_at() < config.disks_trusted().signed_at();
+  });
+}
+
 }  // namespace
 
 // A malformed part is dropped, as if its servers had not answered. A forged configuration goes before the parts are
@@ -45,7 +51,13 @@ pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts) {
       if (!part) continue;
       pb::Answers answers = read_answers(*part);
       if (answers.has_config()) drop_forged_config(answers);
-      const std::string doubt = metadata_.doubt_about(&answers.config(), answers.commits());
+      std::string doubt = metadata_.doubt_about(&answers.config(), answers.commits());
+      // Commits that the operator has given up may lie beyond all that the pool has been allowed since.
+      if (!doubt.empty() && have_all_missed_the_trust(answers, *metadata_.config())) {
+        answers.clear_commits();
+        answers.clear_history_epoch();
+        doubt = metadata_.doubt_about(&answers.config(), answers.commits());
+      }
       if (!doubt.empty()) {
         spdlog::warn("Refused some answers to a poll: {}", doubt);
         continue;
