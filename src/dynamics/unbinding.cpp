@@ -19,7 +19,9 @@ constexpr double kCoreFraction = 0.05;
 }  // namespace
 
 // A particle orbits the others with its reduced mass. That matters only for a black hole that outweighs its stars.
+// A body with all the mass lies in no potential, but it is what holds its tracers.
 bool Unbinding::is_bound(size_t i, const Vector& frame) const {
+  if (mass_ > 0 && remaining_.mass[i] == mass_) return true;
   double kinetic = 0;
   for (int axis = 0; axis < 3; ++axis) {
     const double speed = physics_.grid.velocity(remaining_.velocity[axis][i]) - frame[axis];

@@ -71,6 +71,20 @@ def test_a_black_hole_is_bound_to_stars_that_it_outweighs(step_zero):
     assert found["type_masses"][5] == pytest.approx(1e-3) and found["bound_count"] > 250
 
 
+@pytest.mark.parametrize("bodies, type, light", [(1, 5, 0), (1, 1, 1e-12), (1, 1, 0), (40, 1, 1e-12)])
+def test_heavy_bodies_among_light_ones(bodies, type, light, step_zero):
+    rng = np.random.default_rng(1)
+    dust = Snapshot.of(rng.normal(size=(120_000, 3)), 0.1 * rng.normal(size=(120_000, 3)), light)
+    heavy = Snapshot.of([0.5, 0, 0] + rng.normal(0, 0.002, (bodies, 3)), 0, 1 / Workload.G / bodies, type)
+    pool = step_zero(Workload(heavy + dust, 0.02))
+    for count in 1000, 30_000:
+        found = arrays(pool, "bound", count=count, members="true")
+        assert found["mass"] == pytest.approx(1 / Workload.G, rel=0.01) and set(range(1, bodies + 1)) <= set(found["ids"])
+    assert arrays(pool, "centres", count=1)["centres"][0] == pytest.approx([0.5, 0, 0], abs=0.01)
+    half = arrays(pool, "bound", sample=0.5, members="true")["ids"]
+    assert set(half) <= set(arrays(pool, "particles", sample=0.5)["ids"]), "the favour stays within the selection"
+
+
 @pytest.mark.parametrize("softening", [0.06, 0.2])
 def test_the_nucleus_of_a_galaxy(softening, step_zero):
     pool = step_zero(f"galaxy:n=3e5,star_fraction=0.8,seed=8,softening={softening},x=5")

@@ -117,13 +117,15 @@ std::vector<Clump> find_peaks(std::vector<Clump> clumps, size_t most) {
   return peaks;
 }
 
-// `share` is the part of all such particles that these are. Those whose type has no bit in `types` are left out.
-std::vector<Point> points_of(const Grid& grid, const Particles& particles, double share = 1, uint32_t types = ~0U) {
+// For particles that were drawn from `selection` with this share. Those whose type has no bit in `types` are left out.
+std::vector<Point> points_of(const Grid& grid, const Particles& particles, const pb::Selection& selection, double share,
+                             uint32_t types = ~0U) {
   const std::vector<double> xyz = coordinates_of(grid, particles);
   std::vector<Point> points;
   for (size_t i = 0; i < particles.size(); ++i) {
     if ((types >> particles.type[i] & 1) == 0) continue;
-    points.push_back({{xyz[3 * i], xyz[3 * i + 1], xyz[3 * i + 2]}, particles.mass[i] / share});
+    const double mass = particles.mass[i] / chance_of_keeping(selection, share, particles.mass[i]);
+    points.push_back({{xyz[3 * i], xyz[3 * i + 1], xyz[3 * i + 2]}, mass});
   }
   return points;
 }
@@ -279,7 +281,7 @@ class SphereSettler {
     if (wanted.empty()) return;
     const std::vector<Particles> drawn = reader_.pick_each(selections, positions_only());
     for (size_t i = 0; i < drawn.size(); ++i) {
-      wanted[i].points = points_of(reader_.physics().grid, drawn[i], wanted[i].share);
+      wanted[i].points = points_of(reader_.physics().grid, drawn[i], selection_, wanted[i].share);
       samples_.push_back(std::move(wanted[i]));
     }
   }
@@ -363,11 +365,10 @@ struct FirstSample {
   Particles rare;             // All the selected particles of the other types.
 };
 
-FirstSample draw_first_sample(StepReader& reader, const pb::Selection& selection) {
-  pb::Binning by_type;
-  by_type.set_count(true);
-  *by_type.add_axes() = type_axis();
-  const std::vector<uint64_t> counts = Cells(reader, selection, by_type).counts();
+// Makes the selection favour heavy particles, if it must.
+FirstSample draw_first_sample(StepReader& reader, pb::Selection& selection) {
+  const Cells types = count_types(reader, selection);
+  const std::vector<uint64_t> counts = types.counts();
   const uint64_t selected = std::accumulate(counts.begin(), counts.end(), uint64_t{0});
   if (selected == 0) return {};
 
@@ -383,16 +384,21 @@ FirstSample draw_first_sample(StepReader& reader, const pb::Selection& selection
   std::vector<Particles> drawn = reader.pick_each(selections, positions_only());
   first.particles = std::move(drawn.front());
   if (rare_types != 0) first.rare = std::move(drawn.back());
+  if (favour_heavy_if_misjudged(selection, types, first.particles)) {
+    pb::Selection thinned = selection;
+    thin(thinned, first.share);
+    first.particles = std::move(reader.pick_each({&thinned, 1}, positions_only()).front());
+  }
   return first;
 }
 
-std::vector<Sphere> find_nuclei(StepReader& reader, const pb::Selection& selection, size_t most) {
+std::vector<Sphere> find_nuclei(StepReader& reader, pb::Selection selection, size_t most) {
   const FirstSample first = draw_first_sample(reader, selection);
   if (first.particles.empty()) return {};
   const Grid& grid = reader.physics().grid;
   double softening = INFINITY;
   for (const uint8_t type : first.particles.type) softening = std::min(softening, reader.physics().softening[type]);
-  std::vector<Point> points = points_of(grid, first.particles);
+  std::vector<Point> points = points_of(grid, first.particles, selection, first.share);
   std::vector<Clump> clumps;
   split_into_clumps(points, softening, clumps);
 
@@ -400,8 +406,8 @@ std::vector<Sphere> find_nuclei(StepReader& reader, const pb::Selection& selecti
   common.set_types(first.common_types);
   SphereSettler settler(
       reader, std::move(common),
-      {.share = first.share, .points = points_of(grid, first.particles, first.share, first.common_types)},
-      points_of(grid, first.rare), kMinRadiusInSoftenings * softening);
+      {.share = first.share, .points = points_of(grid, first.particles, selection, first.share, first.common_types)},
+      points_of(grid, first.rare, selection, 1), kMinRadiusInSoftenings * softening);
   std::vector<Sphere> spheres;
   for (const Clump& peak : find_peaks(std::move(clumps), most)) {
     spheres.push_back(settler.settle_roughly({peak.centre, 3 * peak.radius}));

@@ -1,9 +1,8 @@
 #include "query/answers/samples.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
-
-#include "query/answers/cells.h"
 
 namespace driftwell {
 namespace {
@@ -12,18 +11,79 @@ namespace {
 constexpr double kMinOfAType = 100;
 constexpr double kMinShareOfAType = 0.05;
 
-void give_masses(Particles& sample, const std::vector<double>& type_masses) {
+// A sample by ID alone serves if it is off by less than this share of the selected mass, which is about its own noise.
+constexpr double kTolerableMisjudgement = 0.01;
+
+// Each particle stands for those that the sample left out in its place, and each type gets its whole mass.
+void give_masses(Particles& sample, const pb::Selection& selection, const std::array<double, kTypes>& shares,
+                 std::vector<double> type_masses) {
   std::array<double, kTypes> sampled{};
-  for (size_t i = 0; i < sample.size(); ++i) sampled[sample.type[i]] += sample.mass[i];
+  std::vector<size_t> standing_for_others;
   for (size_t i = 0; i < sample.size(); ++i) {
-    if (sample.mass[i] > 0) sample.mass[i] *= type_masses[sample.type[i]] / sampled[sample.type[i]];
+    const double chance = chance_of_keeping(selection, shares[sample.type[i]], sample.mass[i]);
+    if (chance == 1) {
+      type_masses[sample.type[i]] -= sample.mass[i];
+    } else if (sample.mass[i] > 0) {
+      sampled[sample.type[i]] += sample.mass[i] /= chance;
+      standing_for_others.push_back(i);
+    }
   }
+  for (const size_t i : standing_for_others)
+    sample.mass[i] *= std::max(type_masses[sample.type[i]], 0.0) / sampled[sample.type[i]];
+}
+
+// Sorted by ID. Types with the same share are fetched in one scan.
+Particles draw_types(StepReader& reader, const pb::Selection& selection, const std::array<double, kTypes>& shares) {
+  std::map<double, uint32_t> types_by_share;
+  for (size_t type = 0; type < kTypes; ++type) {
+    if (shares[type] > 0) types_by_share[shares[type]] |= 1U << type;
+  }
+  std::vector<pb::Selection> parts;
+  for (const auto& [share, type_bits] : types_by_share) {
+    pb::Selection& part = parts.emplace_back(selection);
+    part.set_types(type_bits);
+    thin(part, share);
+  }
+  Particles drawn;
+  for (const Particles& part : reader.pick_each(parts)) drawn.append(part);
+  return types_by_share.size() > 1 ? sorted_by_id(drawn) : drawn;
 }
 
 }  // namespace
 
 void thin(pb::Selection& selection, double share) {
   if (share < 1) selection.set_sample((selection.has_sample() ? selection.sample() : 1) * share);
+}
+
+Cells count_types(StepReader& reader, const pb::Selection& selection) {
+  pb::Binning by_type;
+  by_type.set_count(true);
+  by_type.set_mass_words(2);
+  *by_type.add_axes() = type_axis();
+  return {reader, selection, by_type};
+}
+
+bool favour_heavy_if_misjudged(pb::Selection& selection, const Cells& types, const Particles& sample) {
+  std::array<double, kTypes> sampled_count{}, sampled_mass{};
+  for (size_t i = 0; i < sample.size(); ++i) {
+    ++sampled_count[sample.type[i]];
+    sampled_mass[sample.type[i]] += sample.mass[i];
+  }
+  double count = 0, mass = 0, misjudged = 0;
+  for (size_t type = 0; type < kTypes; ++type) {
+    const auto of_type = static_cast<double>(types.count(type));
+    count += of_type;
+    mass += types.mass(type);
+    misjudged += std::abs(sampled_mass[type] * of_type / std::max(sampled_count[type], 1.0) - types.mass(type));
+  }
+  if (!(mass > 0) || misjudged <= kTolerableMisjudgement * mass) return false;
+  selection.mutable_favour()->set_mean_mass(mass / count);
+  selection.mutable_favour()->set_greatest_share(selection.has_sample() ? selection.sample() : 1);
+  return true;
+}
+
+double chance_of_keeping(const pb::Selection& selection, double share, double mass) {
+  return std::min(1.0, selection.has_favour() ? share * std::max(1.0, mass / selection.favour().mean_mass()) : share);
 }
 
 pb::Pick positions_only() {
@@ -43,14 +103,9 @@ Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t coun
   return std::move(reader.pick_each({&selection, 1}, pick).front());
 }
 
-WeightedSample draw_weighted_sample(StepReader& reader, const pb::Selection& selection, uint64_t count) {
-  pb::Binning by_type;
-  by_type.set_count(true);
-  by_type.set_mass_words(2);
-  *by_type.add_axes() = type_axis();
-  const Cells types(reader, selection, by_type);
-
-  WeightedSample sample;
+WeightedSample draw_weighted_sample(StepReader& reader, pb::Selection selection, uint64_t count) {
+  const Cells types = count_types(reader, selection);
+  WeightedSample sample{.is_whole = true};
   double selected = 0;
   for (size_t type = 0; type < kTypes; ++type) {
     selected += static_cast<double>(types.count(type));
@@ -58,22 +113,16 @@ WeightedSample draw_weighted_sample(StepReader& reader, const pb::Selection& sel
   }
   const auto wanted = static_cast<double>(count);
   const double fewest = std::max(kMinOfAType, kMinShareOfAType * wanted);
-  std::map<double, uint32_t> types_by_share;  // Types with the same share are fetched in one scan.
+  std::array<double, kTypes> shares{};
   for (size_t type = 0; type < kTypes; ++type) {
     if (types.count(type) == 0) continue;
-    const double share = std::max(wanted / selected, fewest / static_cast<double>(types.count(type)));
-    types_by_share[std::min(share, 1.0)] |= 1U << type;
+    shares[type] = std::min(std::max(wanted / selected, fewest / static_cast<double>(types.count(type))), 1.0);
+    sample.is_whole &= shares[type] == 1;
   }
-  std::vector<pb::Selection> parts;
-  for (const auto& [share, type_bits] : types_by_share) {
-    pb::Selection& part = parts.emplace_back(selection);
-    part.set_types(type_bits);
-    thin(part, share);
-  }
-  for (const Particles& part : reader.pick_each(parts)) sample.particles.append(part);
-  if (types_by_share.size() > 1) sample.particles = sorted_by_id(sample.particles);
-  give_masses(sample.particles, types.masses());
-  sample.is_whole = types_by_share.empty() || types_by_share.begin()->first == 1;
+  sample.particles = draw_types(reader, selection, shares);
+  if (favour_heavy_if_misjudged(selection, types, sample.particles))
+    sample.particles = draw_types(reader, selection, shares);
+  give_masses(sample.particles, selection, shares, types.masses());
   return sample;
 }
 

@@ -66,7 +66,8 @@ void list_indices(const std::vector<uint8_t>& mask, std::vector<uint32_t>& indic
 
 Selector::Selector(const pb::Selection& selection, const Grid& grid) : selection_(selection), grid_(grid) {
   const int sphere = selection.sphere_size(), box = selection.box_size();
-  if ((sphere != 0 && sphere != 4) || (box != 0 && box != 6) || !(selection.sample() >= 0)) {
+  if ((sphere != 0 && sphere != 4) || (box != 0 && box != 6) || !(selection.sample() >= 0) ||
+      (selection.has_favour() && !(selection.favour().mean_mass() > 0 && selection.favour().greatest_share() >= 0))) {
     throw DataError("a selection is malformed");
   }
   for (const pb::Selection::Cut& cut : selection.cuts()) {
@@ -88,7 +89,7 @@ Selector::Overlap Selector::overlap(const GridBox& box) const {
 
 void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& visitor) const {
   const bool by_id = !selection_.ids().empty();
-  if (!by_id && is_sampled() && selection_.sample() <= kFixedSampleShare) {
+  if (!by_id && is_sampled() && !favours_heavy() && selection_.sample() <= kFixedSampleShare) {
     return scan_sample(*slice.sample(selection_.sample_salt()), range, visitor);
   }
   const bool tests_ids = by_id || is_sampled() || selection_.has_id_range();
@@ -118,7 +119,7 @@ void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& vis
     const uint32_t whole_types = found == Overlap::whole && !tests_ids && !has_cuts ? types() : 0;
     if (found == Overlap::none || visitor.take_block(number, block, whole_types)) continue;
 
-    const bool tests_positions = found == Overlap::part || (types_in(block) & ~types()) != 0;
+    const bool tests_positions = found == Overlap::part || favours_heavy() || (types_in(block) & ~types()) != 0;
     candidates.push_back({number, found, tests_positions});
     for (const ColumnGroup group : kColumnGroups) {
       const bool is_tested = group == ColumnGroup::ids ? tests_ids : group == ColumnGroup::positions && tests_positions;
@@ -157,6 +158,7 @@ void Selector::scan(const ServedSlice& slice, BlockRange range, ScanVisitor& vis
     if (candidate.tests_positions) {
       unpack_once(ColumnGroup::positions);
       test_positions(particles, candidate.overlap, mask);
+      if (favours_heavy()) test_favoured(particles, mask);
     }
     if (tests_ids || candidate.tests_positions) {
       list_indices(mask, indices);
@@ -231,11 +233,20 @@ void Selector::test_ids(const Particles& particles, Mask& mask) const {
     keep_if(mask, [first = selection_.id_range().first(), last = selection_.id_range().last(),
                    id = particles.id.data()](size_t i) { return (id[i] >= first) & (id[i] <= last); });
   }
-  if (!is_sampled()) return;
+  if (!is_sampled() || favours_heavy()) return;
   const auto limit = hash_limit_of(selection_.sample());
   keep_if(mask, [limit, salt = selection_.sample_salt(), id = particles.id.data()](size_t i) {
     return sample_hash(id[i], salt) < limit;
   });
+}
+
+void Selector::test_favoured(const Particles& particles, Mask& mask) const {
+  const pb::Selection::Favour& favour = selection_.favour();
+  for (size_t i = 0; i < mask.size(); ++i) {
+    const double share =
+        std::min(favour.greatest_share(), selection_.sample() * std::max(1.0, particles.mass[i] / favour.mean_mass()));
+    if (share < 1 && sample_hash(particles.id[i], selection_.sample_salt()) >= hash_limit_of(share)) mask[i] = 0;
+  }
 }
 
 void Selector::test_positions(const Particles& particles, Overlap overlap, Mask& mask) const {

@@ -49,8 +49,10 @@ class Selector {
   Overlap overlap(const GridBox& box) const;
   uint32_t types() const;
   bool is_sampled() const { return selection_.has_sample() && selection_.sample() < 1; }
+  bool favours_heavy() const { return is_sampled() && selection_.has_favour(); }
   void scan_sample(const SliceSample& sample, BlockRange range, ScanVisitor& visitor) const;
   void test_ids(const Particles& particles, Mask& mask) const;
+  void test_favoured(const Particles& particles, Mask& mask) const;
   void test_positions(const Particles& particles, Overlap overlap, Mask& mask) const;
   bool cuts_need(ColumnGroup group) const;
   void apply_cuts(const Particles& particles, QuantityColumns& columns, std::vector<uint32_t>& indices) const;
