@@ -82,10 +82,11 @@ class Step:
     the line of sight. They refer to the frame given by the keywords `centre`, `velocity` and `pole`: see `frame`.
     """
 
-    def __init__(self, servers, step, replay=False):
+    def __init__(self, servers, step, replay=False, pinned=False):
         self._servers = servers
         self.step = step
         self._may_replay = replay
+        self._is_pinned = pinned  # The pool then restores it unasked.
         self._highest = 0  # Of the steps that the name has stood for.
         self._highest_lock = threading.Lock()
 
@@ -215,7 +216,10 @@ class Step:
 
     @contextlib.contextmanager
     def pin(self):
-        """Keeps the step for as long as the `with` lasts, and gives it with a fixed number."""
+        """Keeps the step for as long as the `with` lasts, and gives it with a fixed number.
+
+        A thread renews the pin. If that is held up for a minute, as by a long call of compiled code, the step may go.
+        The next query then recomputes it, with the same bits, unless `at` was told not to replay."""
         pinned = Step(self._servers, self._renew_pin())
         ended = threading.Event()
 
@@ -227,7 +231,7 @@ class Step:
 
         threading.Thread(target=renew, name="driftwell pin", daemon=True).start()
         try:
-            yield pinned
+            yield Step(self._servers, pinned.step, replay=self._may_replay or self.step == "latest", pinned=True)
         finally:
             ended.set()
 
@@ -272,7 +276,7 @@ class Step:
         highest = self._highest
         try:
             # A replay is followed with a progress bar, for however long it takes.
-            headers = ask(self.step, waits_for_step=not self._may_replay)
+            headers = ask(self.step, waits_for_step=self._is_pinned or not self._may_replay)
         except (StepGone, BeingRecomputed):
             if not self._may_replay:
                 raise

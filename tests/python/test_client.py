@@ -206,6 +206,13 @@ def test_a_pin_is_renewed(monkeypatch):
         assert pinned.step == 5 and set(asked[1:]) == {"/v1/steps/5/pin?seconds=60"}
 
 
+def test_a_step_whose_pin_ran_out_is_recomputed():
+    replayed = json_answer({"stage": "done", "steps": 1, "steps_done": 1})
+    with scripted(record(5), refusal(410), replayed, record(5), progress=False) as (run, asked), run.pin() as pinned:
+        assert pinned.record()["step"] == 5
+    assert asked[2].startswith("/v1/steps/5/replay")
+
+
 def test_a_long_download_shows_progress(monkeypatch, capsys):
     monkeypatch.setattr(servers, "PROGRESS_AFTER_S", 0)
     for progress in True, False:
