@@ -7,11 +7,12 @@ A run with longer steps committed none, while the status showed every server at 
 
 **The cause.** Each call from a name was taken to come from a restarted server, so the two processes took each other's links and places for ever.
 
-**The fix.** A server refuses a call from a name to which it has a live link at another address, and says which address. The caller dials that, and exits with status 2 if a server with its own name answers there.
+**The fix.** A server refuses a call from a name to which it has a live link at another address, and says which address. The caller dials that, and if a server with its own name answers there, [one of the two](bug-wrong-namesake-exits.md) exits with status 2.
 So no other member's word can make it stop. A server that accepts a name's new address closes its links to the old one, so that a hung process must call again when it wakes.
 
 **The test.** `tests/cluster/test_namesakes.py`.
 
 **The cost.** If a machine vanishes without closing its links, a server that takes its name at another address is refused for 2 s, or 12 s on a quiet link.
 
-**What is left.** Two processes that advertise the same address are not told apart. Nor are two that no server can reach both of, as on the two sides of a partition.
+**What is left (open).** Two processes that advertise the same address are not told apart, so neither exits, and they can take each other's links. `tests/known_issues/test_namesakes_at_one_address.py` shows that, and is expected to fail.
+A member cannot refuse the second at once, since it looks like a restart after a power cut. Two processes on the two sides of a partition go on until it heals. In neither case can they [make two majorities](bug-restored-copy-forks-the-pool.md).

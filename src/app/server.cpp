@@ -161,6 +161,7 @@ class Server {
             .max_unfinished_bytes = usable_memory_bytes(config_) / kPacketShareOfMemory,
             .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); },
             .on_refused = [this](const std::string& why) { heed_refusal(why); },
+            .last_epoch = [this] { return last_epoch_.load(); },
             .on_namesake =
                 [this](const std::string& address) {
                   exit(kRefusedStatus,
@@ -239,6 +240,7 @@ class Server {
     const Duration error = view->leader == view->self ? lead_over_most_clocks() : Duration{};
     peer_authorizer_.set_clock_error(error);
     signatures_.set_clock_error(error);
+    if (view->last_append.first > last_epoch_) last_epoch_ = view->last_append.first;
     peer_authorizer_.update(*view);
     queries_.update(view);
     certificate_renewer_.update(*view);
@@ -365,6 +367,7 @@ class Server {
   Store store_;
   ThreadWorkers workers_;
   EtcdConsensus consensus_;
+  std::atomic<uint64_t> last_epoch_ = 0;  // For the network's thread.
   TcpNetwork network_;
   net::Endpoint net_;
   ReferenceExchange references_{loop_, net_.rpc, credentials_};

@@ -658,7 +658,6 @@ bool Member::cast_vote(const pb::Poll::Question& question, const Polls::Asking& 
       break;
   }
   if (question.kind() == pb::Poll::PREPARE) {
-    promise_.vouched |= asking.vouched;
     promise_.last_asked = context_.now();
     finder_.promised_to(origin);
     blocked_reason_ = {};
@@ -704,7 +703,6 @@ void Member::promise(const pb::Poll::Question& question) {
 // ---- What the session and the disk report ----
 
 void Member::accepted() {
-  log_is_current_ |= promise_.vouched;
   // The view must have the new commits' numbers before this server acknowledges them. LatestRegister relies on that.
   if (publisher_.has_new_commits()) publish();
   std::vector<EtcdCluster> seats = seats_of(*metadata_.config(), context_.self, context_.incarnation);

@@ -40,7 +40,6 @@ class Member {
   struct Promise {
     pb::Contact leader;
     Instant last_asked{};
-    bool vouched = false;  // The round began after this process did.
   };
 
   // The operator's word on the disks, from when it is given until the pool has a leader or the word has lapsed.
@@ -148,7 +147,7 @@ class Member {
   Epoch last_transfer_;                           // A transfer comes in several copies, and only the first counts.
   std::optional<Instant> leaderless_since_;
   BlockedReason blocked_reason_{"this server is looking for the pool's leader"};
-  // A leader has brought its metadata log up to date since it started.
+  // An append has been committed with it since it started.
   bool log_is_current_ = context_.options.has_just_founded;
   std::optional<Trust> trust_;
   std::optional<pb::NodeStatus> forgotten_;  // The last server that has shown this one's membership to be old.

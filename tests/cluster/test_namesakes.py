@@ -1,4 +1,4 @@
-"""Of two live servers with one name, the one that calls later must exit, and the run must go on."""
+"""Of two live servers with one name, the one that has worked less lately must exit, and the run must go on."""
 
 import contextlib
 import shutil
@@ -8,8 +8,10 @@ import time
 import pytest
 
 from support.program import BINARY, wait_until
-from support.restores import IC, send, status_of
+from support.restores import IC, kill, send, status_of
 from support.stored_steps import pool_of
+
+PAUSE = b'{"set_state": "PAUSED"}'
 
 
 @pytest.fixture
@@ -46,15 +48,19 @@ def test_a_second_server_with_a_name_that_is_in_use_exits(labs):
     labs.wait_for_members(*"abc")
 
 
-def restore_c_elsewhere_and_wake_it(labs, hang_s):
-    send(labs, "c", signal.SIGSTOP)
-    time.sleep(hang_s)
+def restore_c_elsewhere(labs):
     for suffix in "", ".credentials":
         wait_until(lambda: copy_folder(labs.folder / f"c{suffix}", labs.folder / f"twin{suffix}"), "a backup")
     start_namesake_of_c(labs)
     wait_until(lambda: status_of(labs, "twin").get("step"), "the restored server to be taken in")
     wait_until(lambda: labs.states().get("c") == "working", "the restored server to work")
     labs.advance(10)
+
+
+def restore_c_elsewhere_and_wake_it(labs, hang_s):
+    send(labs, "c", signal.SIGSTOP)
+    time.sleep(hang_s)
+    restore_c_elsewhere(labs)
     send(labs, "c", signal.SIGCONT)
 
 
@@ -63,3 +69,32 @@ def test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes(labs):
     await_refusal(labs, "c")
     labs.advance()
     labs.wait_for_members(*"abc")
+
+
+def test_the_old_process_exits_even_if_its_links_still_count(labs):
+    restore_c_elsewhere_and_wake_it(labs, 0)
+    await_refusal(labs, "c")
+    labs.advance()
+    labs.wait_for_members(*"abc")
+
+
+def test_a_server_and_its_restored_copy_do_not_make_two_majorities(labs):
+    """The old process and a are one majority, and the new one and b another. The two sides never hear of each other."""
+    send(labs, "c", signal.SIGSTOP)
+    restore_c_elsewhere(labs)
+    labs.wait_for_members(*"abc")
+    send(labs, "a", signal.SIGSTOP)
+    wait_until(lambda: labs.signed_request("b", "/v1/admin/commands", PAUSE).status == 200, "a pause without a")
+    kill(labs, ["b", "twin"])
+    seen = {name: len(labs.log(name).read_text()) for name in "ac"}
+    send(labs, "ac", signal.SIGCONT)
+
+    def waits():
+        news = "".join(labs.log(name).read_text()[seen[name]:] for name in "ac")
+        assert "opens with" not in news, "the old process makes a majority that knows nothing of the pause"
+        return "trust-disks" in news
+
+    wait_until(waits, "the old process and a to wait for b")
+    labs.servers["b"].start()
+    for name in "abc":
+        wait_until(lambda name=name: status_of(labs, name).get("run", {}).get("state") == "paused", f"{name} to learn of the pause")

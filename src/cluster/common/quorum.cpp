@@ -57,6 +57,11 @@ bool knows_everything(const pb::ClusterConfig& config, const Participants& prese
   });
 }
 
+bool is_replaced(const pb::ClusterConfig& config, const pb::NodeStatus& status) {
+  const pb::MemberEntry* member = find_member(config, id_of(status.server()));
+  return member && status.committed_epoch() < member->taken_in_epoch();
+}
+
 bool has_lost_a_majority(const pb::ClusterConfig& config, const Participants& present) {
   std::set<ServerId> emptied;
   for (const pb::MemberEntry& member : config.members()) {

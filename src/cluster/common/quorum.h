@@ -20,6 +20,10 @@ bool is_majority(const pb::ClusterConfig& config, const std::set<ServerId>& serv
 // was ever committed. Any other server proves nothing, in whatever lab, since its disk or its whole machine may be old.
 bool knows_everything(const pb::ClusterConfig& config, const Participants& present);
 
+// Whether the pool has taken in another process under this server's name, such as its restored backup, since this one
+// last saw a commit. If both counted as caught up, each could be part of a majority of its own.
+bool is_replaced(const pb::ClusterConfig& config, const pb::NodeStatus& status);
+
 // Whether a majority of the members is here with empty or damaged journals. It may have committed what no other knows.
 bool has_lost_a_majority(const pb::ClusterConfig& config, const Participants& present);
 

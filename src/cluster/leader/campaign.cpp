@@ -23,6 +23,14 @@ bool names_a_leader(const pb::Answers& answers) {
   return std::any_of(answers.servers().begin(), answers.servers().end(), follows_another);
 }
 
+// By all that this server has heard, which may be more than the configuration says.
+bool has_revoked_member(pb::ClusterConfig config, Signatures& signatures) {
+  if (!revoked_members(config, signatures).empty()) return true;
+  for (const pb::Command::Note& note : signatures.notes_missing_from(config))
+    (*config.mutable_notes())[note.key()] = note.value();
+  return !revoked_members(config, signatures).empty();
+}
+
 // Why a majority is not enough, and what the operator would vouch for.
 std::string why_in_doubt(const pb::ClusterConfig& config, const Participants& present,
                          const std::vector<std::string>& absent) {
@@ -87,8 +95,11 @@ pb::Poll::Question question_from(const Context& context, const MetadataLog& meta
 Participants willing_servers(const Context& context, const pb::ClusterConfig& config, const pb::Answers& answers) {
   Participants participants;
   for (const pb::NodeStatus& node_status : answers.servers()) {
-    if (node_status.willing() && refusal(context, config, node_status).empty())
-      participants[id_of(node_status.server())] = node_status;
+    if (!node_status.willing() || !refusal(context, config, node_status).empty()) continue;
+    pb::NodeStatus& status = participants[id_of(node_status.server())] = node_status;
+    // A hostile leader can call anyone replaced, and that must not outlast its revocation.
+    if (status.caught_up() && is_replaced(config, status) && !has_revoked_member(config, context.signatures))
+      status.set_caught_up(false);
   }
   return participants;
 }

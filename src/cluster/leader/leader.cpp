@@ -50,7 +50,9 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
     auto spared = present.extract(id);
     RecoveryPoint without = recovery_point_for(present);
     const bool is_as_good = without.steps == recovery_point.steps && start_of(without) == start_of(recovery_point);
-    if (is_as_good || (without.steps && !recovery_point.steps)) {
+    // Those on whose word a restarted server is taken in must all learn of that, since it may replace a live process.
+    const bool must_learn = spared.mapped().caught_up() && !knows_everything(config(), present);
+    if (!must_learn && (is_as_good || (without.steps && !recovery_point.steps))) {
       recovery_point = std::move(without);
     } else {
       present.insert(std::move(spared));

@@ -254,6 +254,11 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
     context_.event("server refused");
     return turn_away(from, node_status.incarnation(), why);
   }
+  // A restarted process has not caught up, so this is one that the participant has replaced.
+  if (in_epoch() && participant(from) && participant(from)->incarnation() != node_status.incarnation() &&
+      node_status.caught_up()) {
+    return context_.event("replaced process ignored");
+  }
   if (!join_request.asked_to_leave()) cancel_unwanted_drain(from);
   if (const auto gone = dismissed_.find(from); gone != dismissed_.end()) {
     if (gone->second.incarnation == node_status.incarnation()) return dismiss(from, gone->second);  // It has not heard.

@@ -87,7 +87,9 @@ void LogReplicator::enrol_participant(ServerId server) {
   if (!check_enrolment(draft_, status.server(), status.enrolment(), context_.signatures).empty()) return;
   const bool is_new = !find_member(draft_, server);
   pb::MemberEntry& member = enrol(amend(), status.server(), status.enrolment());
-  if (is_new) member.set_state(pb::MemberEntry::JOINING);
+  if (!is_new) return;
+  member.set_state(pb::MemberEntry::JOINING);
+  member.set_taken_in_epoch(draft_.epoch());
 }
 
 void LogReplicator::record(StoredStep step) {
@@ -144,7 +146,10 @@ void LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Appen
   for (const ServerId id : tree) {
     if (!caught_up_.insert(id).second) continue;
     amended_ = true;
-    const MetadataLog::HistoryEnds& ends = participants_.at(id).history_ends();
+    const pb::NodeStatus& status = participants_.at(id);
+    pb::MemberEntry* member = find_member(draft_, id);
+    if (member && (!status.caught_up() || is_replaced(draft_, status))) member->set_taken_in_epoch(draft_.epoch());
+    const MetadataLog::HistoryEnds& ends = status.history_ends();
     for (const pb::Run& run : draft_.runs()) {
       const uint64_t end = ends.contains(run.id()) ? ends.at(run.id()) : 0;
       lacking[run.id()] = lacking.contains(run.id()) ? std::min(lacking.at(run.id()), end) : end;

@@ -83,6 +83,7 @@ class ConnectionPool final : Link::Owner {
   void turn_away(Link& link, const std::string& name, const std::string& why);
   std::string other_address_of(ServerId id, const std::string& address) const;
   void call_namesake(const std::string& address);
+  void meet_namesake(const Link& link, const Identity& identity, const pb::Greeting& greeting);
   void adopt(Peer& peer, Link& link);
   void retire(Link& link);
 
@@ -112,6 +113,7 @@ class ConnectionPool final : Link::Owner {
   boost::asio::ip::tcp::acceptor acceptor_;
   uint16_t port_ = 0;
   bool accepting_ = false;
+  std::optional<uint64_t> yielded_at_epoch_;  // Set once this process has given its name up.
 
   std::unordered_map<ServerId, std::string> addresses_;
   std::map<ServerId, Peer> peers_;  // Those that are talked to.

@@ -115,6 +115,7 @@ Identity ConnectionPool::identify(const Link& link, const pb::Greeting& greeting
 pb::Greeting ConnectionPool::greeting_with_references() const {
   pb::Greeting greeting = greeting_;
   *greeting.mutable_references() = credentials_.references();
+  greeting.set_last_epoch(yielded_at_epoch_.value_or(config_.last_epoch()));
   return greeting;
 }
 
@@ -130,10 +131,7 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
   const ServerId id = server_id(identity.name);
   if (link.dialled() && id != link.peer) return turn_away(link, identity.name, identity.name + " answers there");
   if (identity.name == greeting_.name()) {
-    // With the same address it is this very process, to which somebody has passed its own call.
-    const bool is_sought = link.dialled() && clock_.now() < peer_of(id).wanted_until;
-    const bool is_of_this_lab = identity.lab == credentials_.identity().lab;  // Any lab can sign any name.
-    if (is_sought && is_of_this_lab && greeting.address() != greeting_.address()) events_.namesake(greeting.address());
+    meet_namesake(link, identity, greeting);
     return turn_away(link, identity.name, "another server has that name");
   }
   if (greeting.wire_version() != kWireVersion) {
@@ -193,14 +191,29 @@ void ConnectionPool::call_namesake(const std::string& address) {
   peer_of(self).wanted_until = clock_.now() + kPatientCall;
 }
 
+// The process that has worked for the pool more lately keeps the name. Both judge by the same order, and neither's rank
+// falls, or rises once it has yielded. So they never both yield, however their calls cross.
+void ConnectionPool::meet_namesake(const Link& link, const Identity& identity, const pb::Greeting& greeting) {
+  // With the same address it is this very process, to which somebody has passed its own call.
+  if (yielded_at_epoch_ || greeting.address() == greeting_.address()) return;
+  const uint64_t own_epoch = config_.last_epoch();
+  if (std::pair(greeting.last_epoch(), greeting.address()) < std::pair(own_epoch, greeting_.address())) return;
+  // Any lab can sign any name, and whoever has this lab's invitation can sign it for this lab. So another key ends only
+  // a process that has never taken part, and that a member has sent there.
+  const Identity& own = credentials_.identity();
+  const bool is_sought = link.dialled() && clock_.now() < peer_of(link.peer).wanted_until;
+  const bool is_copy = config_.tls ? identity.fingerprint == own.fingerprint : is_sought;
+  if (identity.lab != own.lab || !(is_copy || (is_sought && own_epoch == 0))) return;
+  yielded_at_epoch_ = own_epoch;
+  events_.namesake(greeting.address());
+}
+
 void ConnectionPool::adopt(Peer& peer, Link& link) {
   // If the process at the former address is only hung, it must call again when it wakes, and so learn of this one.
   for (auto next = links_.begin(); next != links_.end();) {
     Link& other = *(next++)->second;
     if (other.peer == peer.id && other.identity && differ(other.address, link.address)) retire(other);
   }
-  // Once this server is welcome, it is the namesake that must go if it wakes.
-  if (const auto self = peers_.find(server_id(greeting_.name())); self != peers_.end()) self->second.wanted_until = {};
   peer.forget_attempt(link);
   peer.was_reached = true;
   peer.hangups = 0;

@@ -26,7 +26,9 @@ struct NetworkConfig {
   std::function<std::string(const Identity&)> judge;
   // A peer has turned this server away. Runs on the loop, and may be unset.
   std::function<void(const std::string& why)> on_refused;
-  // This server has called another that runs under its name, and was answered. Runs on the loop, and may be unset.
+  // The last epoch in which this process has seen a commit, or 0. Asked on the network's thread.
+  std::function<uint64_t()> last_epoch = [] { return 0; };
+  // Another process runs under this one's name, and has the better right to it. Runs on the loop, and may be unset.
   std::function<void(const std::string& address)> on_namesake;
 };
 
