@@ -1,7 +1,6 @@
 """The queries about one committed step."""
 
 import contextlib
-import copy
 import io
 import json
 import os
@@ -17,7 +16,7 @@ import numpy as np
 
 from .answers import Answer, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
-from .servers import BeingRecomputed
+from .servers import BeingRecomputed, ForkSafeLock, decoded
 from .units import AXES, NUMBER
 
 # A pin is short and renewed: a script that dies holds the pool's disks for a minute.
@@ -30,12 +29,12 @@ def id_list(ids):
     """The body that selects these IDs, or None to select by no IDs."""
     if ids is None:
         return None
-    if isinstance(ids, str):
+    if isinstance(ids := decoded(ids), str):
         return ids
     # A list never goes through NumPy, which would round one that mixes IDs above and below 2**63.
     if isinstance(ids, np.ndarray):
         ids = ids.ravel().tolist()
-    return " ".join(map(str, ids if np.iterable(ids) else [ids]))
+    return " ".join(str(decoded(one)) for one in (ids if np.iterable(ids) else [ids]))
 
 
 def cut_list(cuts):
@@ -82,12 +81,13 @@ class Step:
     the line of sight. They refer to the frame given by the keywords `centre`, `velocity` and `pole`: see `frame`.
     """
 
-    def __init__(self, servers, step, replay=False):
+    def __init__(self, servers, step, replay=False, pinned=False):
         self._servers = servers
         self.step = step
         self._may_replay = replay
+        self._is_pinned = pinned  # The pool then restores it unasked.
         self._highest = 0  # Of the steps that the name has stood for.
-        self._highest_lock = threading.Lock()
+        self._highest_lock = ForkSafeLock()
 
     def __repr__(self):
         return f"<step {self.step} of {self._servers.name} at {self._servers.url}>"
@@ -130,8 +130,7 @@ class Step:
         peak = self.centres(count=1, **selection)
         if len(peak.centres) == 0:
             raise BadRequest("the selection has too few particles to have a centre")
-        same_step = copy.copy(self)
-        same_step.step = peak.step
+        same_step = Step(self._servers, peak.step, self._may_replay)
         centre = peak.centres[0]
         # A cut refers to the selection's own frame, so it must not be moved to the frame that is being found.
         selection = dict(selection, sphere=(centre, radius))
@@ -215,7 +214,10 @@ class Step:
 
     @contextlib.contextmanager
     def pin(self):
-        """Keeps the step for as long as the `with` lasts, and gives it with a fixed number."""
+        """Keeps the step for as long as the `with` lasts, and gives it with a fixed number.
+
+        A thread renews the pin. If that is held up for a minute, as by a long call of compiled code, the step may go.
+        The next query then recomputes it, with the same bits, unless `at` was told not to replay."""
         pinned = Step(self._servers, self._renew_pin())
         ended = threading.Event()
 
@@ -227,7 +229,7 @@ class Step:
 
         threading.Thread(target=renew, name="driftwell pin", daemon=True).start()
         try:
-            yield pinned
+            yield Step(self._servers, pinned.step, replay=self._may_replay or self.step == "latest", pinned=True)
         finally:
             ended.set()
 
@@ -272,7 +274,7 @@ class Step:
         highest = self._highest
         try:
             # A replay is followed with a progress bar, for however long it takes.
-            headers = ask(self.step, waits_for_step=not self._may_replay)
+            headers = ask(self.step, waits_for_step=self._is_pinned or not self._may_replay)
         except (StepGone, BeingRecomputed):
             if not self._may_replay:
                 raise
