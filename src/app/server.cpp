@@ -137,7 +137,11 @@ class Server {
     node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_},
                   node_options(has_just_founded));
     observe(node_->view());
-    credentials_.save_access();
+    try {
+      credentials_.save_access();
+    } catch (const DiskError& error) {
+      spdlog::warn("{}", error.what());  // The renewer tries again.
+    }
     pass_on_records_later();
     http_.emplace(http_config(), routes());
 

@@ -50,8 +50,9 @@ void CertificateRenewer::schedule_renewal() {
     const Duration period = std::min(kRenewEvery, Duration(credentials_.lifetime()) / kMinRenewalsInALifetime);
     if (const WallTime now = std::chrono::system_clock::now(); std::chrono::abs(now - renewed_) >= period) {
       renewed_ = now;
-      in_background([this] { credentials_.renew(); });
+      in_background(File::certificate, [this] { credentials_.renew(); });
     }
+    if (must_try_again_.exchange(false)) thread_.submit([this] { write_unsaved(); });
     schedule_renewal();
   });
 }
@@ -59,7 +60,7 @@ void CertificateRenewer::schedule_renewal() {
 void CertificateRenewer::update(const PoolView& view) {
   const uint64_t access_version = credentials_.access().version();
   if (std::exchange(access_version_, access_version) != access_version) {
-    in_background([this] { credentials_.save_access(); });
+    in_background(File::access, [this] { credentials_.save_access(); });
   }
   std::erase_if(awaited_seeds_, [&](const Seed& seed) { return is_listed_or_removed(*view.config, seed.name()); });
   if (!view.caught_up) return;
@@ -69,7 +70,7 @@ void CertificateRenewer::update(const PoolView& view) {
     if (!seeds.empty()) {
       next_seeds_ = clock_.now() + kSeedsEvery;
       seeds.insert(seeds.end(), awaited_seeds_.begin(), awaited_seeds_.end());
-      in_background([this, seeds] { credentials_.remember_seeds(seeds); });
+      in_background(File::seeds, [this, seeds] { credentials_.remember_seeds(seeds); });
     }
   }
 }
@@ -88,19 +89,30 @@ void CertificateRenewer::note_membership(const pb::ClusterConfig& config) {
   const auto has_vanished = [&](const std::string& name) { return !is_listed_or_removed(config, name); };
   if (std::ranges::any_of(members_, has_vanished)) next_seeds_ = clock_.now();
   members_ = std::move(members);
-  in_background([this, note = fmt::format("{} {} {}\n", config.epoch(), config.revision(), config.founding())] {
-    write_secret(credentials_.config_version_file(), note);
+  in_background(File::membership,
+                [this, note = fmt::format("{} {} {}\n", config.epoch(), config.revision(), config.founding())] {
+                  write_secret(credentials_.config_version_file(), note);
+                });
+}
+
+void CertificateRenewer::in_background(File file, Task job) {
+  thread_.submit([this, file, job = std::move(job)] {
+    unsaved_[file] = job;
+    write_unsaved();
   });
 }
 
-void CertificateRenewer::in_background(Task job) {
-  thread_.submit([job = std::move(job)] {
+void CertificateRenewer::write_unsaved() {
+  for (auto job = unsaved_.begin(); job != unsaved_.end();) {
     try {
-      job();
+      job->second();
+      job = unsaved_.erase(job);
     } catch (const Error& error) {
-      spdlog::warn("cannot update the credentials: {}", error.what());
+      if (!std::exchange(is_failing_, true)) spdlog::warn("cannot update the credentials: {}", error.what());
+      ++job;
     }
-  });
+  }
+  must_try_again_ = is_failing_ = !unsaved_.empty();
 }
 
 }  // namespace driftwell

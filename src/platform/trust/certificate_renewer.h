@@ -3,6 +3,9 @@
 // has seen, in case the data folder is ever restored from an old backup.
 #pragma once
 
+#include <atomic>
+#include <map>
+
 #include "cluster/view.h"
 #include "platform/event_loop.h"
 #include "platform/trust/credentials.h"
@@ -26,7 +29,10 @@ class CertificateRenewer {
  private:
   void schedule_renewal();
   void note_membership(const pb::ClusterConfig& config);
-  void in_background(Task job);
+  enum class File { certificate, access, seeds, membership };
+  // A job that fails is tried again until it succeeds, or another for the same file takes its place.
+  void in_background(File file, Task job);
+  void write_unsaved();
 
   Clock& clock_;
   Credentials& credentials_;
@@ -37,6 +43,9 @@ class CertificateRenewer {
   std::vector<Seed> awaited_seeds_;
   Instant next_seeds_;
   WallTime renewed_ = credentials_.identity().expires - credentials_.lifetime();
+  std::map<File, Task> unsaved_;  // Only `thread_` uses it.
+  std::atomic<bool> must_try_again_ = false;
+  bool is_failing_ = false;  // Only `thread_` uses it.
   JobThread thread_{"renewer"};
 };
 

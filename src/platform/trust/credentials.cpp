@@ -24,6 +24,10 @@ pb::Invitation combine(const std::optional<pb::Invitation>& given, const std::fi
   return *given;
 }
 
+bool holds(const std::filesystem::path& file, const std::string& text) {
+  return std::filesystem::exists(file) && read_file(file) == text;
+}
+
 }  // namespace
 
 Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation,
@@ -36,8 +40,7 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   check_name(name_);
   const Descriptor lock = lock_folder(folder_);
   // The pool's certificate is the first file that a server replaces here, so it marks the folder as a server's.
-  const bool is_own = exist(folder_) || (std::filesystem::exists(pool_file()) &&
-                                         read_file(pool_file()) == invitation_.pool_certificate());
+  const bool is_own = exist(folder_) || holds(pool_file(), invitation_.pool_certificate());
   for (const auto& file : {pool_file(), chain_file(), access_file(), references_file()}) {
     if (is_own || !std::filesystem::exists(file)) continue;
     throw InputError("{} is not of this pool, and would be replaced: choose another --credentials", file.string());
@@ -51,15 +54,23 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   } catch (const DataError& error) {
     throw InputError("the invitation cannot be used: {}", error.what());
   }
-  write_secret(pool_file(), invitation_.pool_certificate());
-  renew();
+  if (!holds(pool_file(), invitation_.pool_certificate())) write_secret(pool_file(), invitation_.pool_certificate());
   load_access();
-  save_access();
+  use_new_chain();
   // The members give new ones if the file is damaged.
   if (std::filesystem::exists(references_file()) && !references_.ParseFromString(read_file(references_file()))) {
     references_.Clear();
   }
-  write_invitation(invitation_file(folder_), invitation_);
+  // A server that has joined must start on a full disk too, since the pool may wait for it. These are saved again
+  // later.
+  try {
+    write_secret(chain_file(), chain_);
+    save_access();
+    write_invitation(invitation_file(folder_), invitation_);
+  } catch (const DiskError& error) {
+    if (!exist(folder_)) throw;
+    spdlog::warn("cannot update the credentials: {}", error.what());
+  }
 }
 
 std::shared_ptr<SSL_CTX> Credentials::link_context() const {
@@ -72,10 +83,7 @@ std::shared_ptr<SSL_CTX> Credentials::https_context() const {
   if (https_) return https_;
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  if (SSL_CTX_use_certificate_chain_file(context.get(), chain_file().c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context.get(), key_file().c_str(), SSL_FILETYPE_PEM) != 1) {
-    throw DiskError("cannot read the certificate in {}", folder_.string());
-  }
+  use_certificate(*context, chain_, key_file());
   return https_ = context;
 }
 
@@ -84,13 +92,17 @@ std::string Credentials::make_chain() const {
                            std::chrono::system_clock::now() + lifetime_);
 }
 
-void Credentials::renew() {
-  write_secret(chain_file(), make_chain());
-  std::shared_ptr<SSL_CTX> link = make_link_context(chain_file(), key_file(), pool_file());
+std::string Credentials::use_new_chain() {
+  std::string chain = make_chain();
+  std::shared_ptr<SSL_CTX> link = make_link_context(chain, key_file(), pool_file());
   const std::lock_guard lock(mutex_);
   link_ = std::move(link);
   https_ = nullptr;
+  chain_ = chain;
+  return chain;
 }
+
+void Credentials::renew() { write_secret(chain_file(), use_new_chain()); }
 
 // A damaged file does not stop the server, since the cluster configuration has the records too.
 void Credentials::load_access() {

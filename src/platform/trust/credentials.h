@@ -67,6 +67,8 @@ class Credentials {
   std::filesystem::path access_file() const { return folder_ / "access"; }
   std::filesystem::path references_file() const { return folder_ / "references"; }
   std::string make_chain() const;
+  // It takes effect from memory, so a full disk lets no certificate expire.
+  std::string use_new_chain();
   void load_access();
 
   std::filesystem::path folder_;
@@ -85,6 +87,7 @@ class Credentials {
 
   mutable std::mutex mutex_;
   pb::References references_;
+  std::string chain_;
   std::shared_ptr<SSL_CTX> link_;
   mutable std::shared_ptr<SSL_CTX> https_;  // Made when first needed.
 };

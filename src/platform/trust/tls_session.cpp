@@ -49,18 +49,29 @@ std::string failure(const SSL* ssl) {
 
 }  // namespace
 
-std::shared_ptr<SSL_CTX> make_link_context(const std::filesystem::path& chain_file,
-                                           const std::filesystem::path& key_file,
+void use_certificate(SSL_CTX& context, const std::string& chain, const std::filesystem::path& key_file) {
+  const std::shared_ptr<BIO> text(BIO_new_mem_buf(chain.data(), static_cast<int>(chain.size())), BIO_free);
+  const auto next = [&] {
+    return std::shared_ptr<X509>(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  };
+  DW_CHECK(SSL_CTX_use_certificate(&context, next().get()) == 1);
+  while (const std::shared_ptr<X509> issuer = next()) DW_CHECK(SSL_CTX_add1_chain_cert(&context, issuer.get()) == 1);
+  ERR_clear_error();  // The end of the text counts as one.
+  if (SSL_CTX_use_PrivateKey_file(&context, key_file.c_str(), SSL_FILETYPE_PEM) != 1) {
+    throw DiskError("cannot read {}", key_file.string());
+  }
+}
+
+std::shared_ptr<SSL_CTX> make_link_context(const std::string& chain, const std::filesystem::path& key_file,
                                            const std::filesystem::path& pool_file) {
   std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.get(), ciphers_fastest_first());
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, overlook_harmless_dates);
   SSL_CTX_set_num_tickets(context.get(), 0);  // No session is resumed, so every link checks the certificates anew.
-  if (SSL_CTX_use_certificate_chain_file(context.get(), chain_file.c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_load_verify_file(context.get(), pool_file.c_str()) != 1) {
-    throw DiskError("cannot read the certificates in {}", chain_file.parent_path().string());
+  use_certificate(*context, chain, key_file);
+  if (SSL_CTX_load_verify_file(context.get(), pool_file.c_str()) != 1) {
+    throw DiskError("cannot read {}", pool_file.string());
   }
   return context;
 }

@@ -12,9 +12,11 @@
 
 namespace driftwell {
 
+// Makes the context present this chain, which is in PEM form. Throws DiskError.
+void use_certificate(SSL_CTX& context, const std::string& chain, const std::filesystem::path& key_file);
+
 // For both ends of a link. Throws DiskError.
-std::shared_ptr<SSL_CTX> make_link_context(const std::filesystem::path& chain_file,
-                                           const std::filesystem::path& key_file,
+std::shared_ptr<SSL_CTX> make_link_context(const std::string& chain, const std::filesystem::path& key_file,
                                            const std::filesystem::path& pool_file);
 
 class TlsSession {
