@@ -13,6 +13,7 @@
 #include "cli/local/local_pool.h"
 #include "cli/local/proxy.h"
 #include "cli/local/run_watch.h"
+#include "cli/local/stopped_pool.h"
 #include "cli/physics_options.h"
 #include "cli/run_choice.h"
 #include "cli/run_options.h"
@@ -277,7 +278,9 @@ void run(const Options& options) {
   ic.reset();
   announce(folder, pool, shape, proxy, options.print_link);
   try {
+    note_start(folder);
     serve(options, folder, pool, started, proxy);
+    note_stop(folder);
   } catch (const StartError&) {
     if (is_new) folder.discard();
     throw;

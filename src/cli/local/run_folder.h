@@ -28,6 +28,8 @@ class RunFolder {
   const Path& root() const { return root_; }
   Path token_file() const { return root_ / "token"; }
   Path steps_file() const { return root_ / "steps.jsonl"; }
+  // The version of the newest cluster configuration as of a tidy stop, and no number otherwise.
+  Path last_config_file() const { return root_ / "last-config"; }
   Path snapshots() const { return root_ / "snapshots"; }
   Path keys() const { return root_ / "keys"; }
   Path credentials() const { return keys() / "servers"; }

@@ -4,9 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "cli/local/step_log.h"
 #include "cli/run_choice.h"
+#include "platform/files.h"
 #include "query/records.h"
 #include "store/whole_version.h"
 #include "store/wire.h"
@@ -50,12 +52,25 @@ bool StoppedPool::can_read(const std::filesystem::path& dir) const try {
 
 MetadataRecord StoppedPool::metadata_record() const {
   std::vector<MetadataRecord> all;
+  std::set<std::string> present;
+  std::map<uint64_t, std::vector<std::string>> names_by_pool;
   for (const auto& folder : folders_) {
     try {
-      if (auto metadata_record = read_metadata_record(folder->disk)) all.push_back(std::move(*metadata_record));
+      std::optional<MetadataRecord> metadata_record = read_metadata_record(folder->disk);
+      if (!metadata_record) continue;
+      if (!metadata_record->config.members().empty()) {
+        present.insert(folder->dir.filename());
+        names_by_pool[metadata_record->config.pool()].push_back(folder->dir.filename());
+      }
+      all.push_back(std::move(*metadata_record));
     } catch (const Error& error) {
       spdlog::warn("the record of commits in {} is unreadable: {}", folder->dir.string(), error.what());
     }
+  }
+  if (names_by_pool.size() > 1) {
+    throw DataError("in {}, {} holds the data of another pool than {}: move away what does not belong there",
+                    run_.server_dir("").string(), fmt::join(names_by_pool.begin()->second, ", "),
+                    fmt::join(names_by_pool.rbegin()->second, ", "));
   }
   MetadataRecord best;
   for (const MetadataRecord& one : all) {
@@ -64,6 +79,7 @@ MetadataRecord StoppedPool::metadata_record() const {
   }
   if (best.config.runs().empty() && best.config.runs_submitted() == 0)
     throw DataError("no server's folder in {} knows of a run", run_.root().string());
+  check_not_outdated(best.config, present);
   for (const MetadataRecord& one : all) {
     for (const pb::Run& run : best.config.runs()) {
       History history = history_of(one.histories, run.id());
@@ -72,6 +88,21 @@ MetadataRecord StoppedPool::metadata_record() const {
     }
   }
   return best;
+}
+
+// A majority has stored whatever was confirmed, so any half of the members knows it. Fewer may all have been down.
+void StoppedPool::check_not_outdated(const pb::ClusterConfig& config, const std::set<std::string>& present) const {
+  std::vector<std::string> absent;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (!present.contains(member.server().name())) absent.push_back(member.server().name());
+  }
+  std::ifstream file(run_.last_config_file());
+  if (!file || 2 * absent.size() <= static_cast<size_t>(config.members_size())) return;
+  if (ConfigVersion last; file >> last.first >> last.second && last <= config_version(config)) return;
+  const std::string doubt = fmt::format("the folders of {} are missing or empty, and the others may lack runs or pins",
+                                        fmt::join(absent, ", "));
+  if (options_.read_only) return spdlog::warn("{}", doubt);
+  throw DataError("{}. Restore them, or remove {} to accept the loss", doubt, run_.last_config_file().string());
 }
 
 void StoppedPool::check_not_rolled_back(const MetadataRecord& metadata_record, const pb::Run& run) const {
@@ -136,6 +167,21 @@ std::string StoppedPool::describe_loss(const pb::ClusterConfig& config, RunId ru
                                  held.empty() ? 0 : held[0].tally.count, count, step.value);
   if (!absent.empty()) text += fmt::format(" (missing or empty folders: {})", fmt::join(absent, ", "));
   return text;
+}
+
+void note_start(const RunFolder& run) { write_secret(run.last_config_file(), "unknown\n"); }
+
+void note_stop(const RunFolder& run) try {
+  ConfigVersion last;
+  for (const LocalServer& server : run.read_servers()) {
+    if (!std::filesystem::is_directory(store_folder(server.dir)) || folder_is_locked(server.dir)) return;
+    PosixDisk disk(store_folder(server.dir));
+    const std::optional<MetadataRecord> record = read_metadata_record(disk);
+    if (record) last = std::max(last, config_version(record->config));
+  }
+  write_secret(run.last_config_file(), fmt::format("{} {}\n", last.first, last.second));
+} catch (const std::runtime_error& error) {
+  spdlog::debug("the last configuration stays unknown: {}", error.what());
 }
 
 const pb::Run& run_to_read(const MetadataRecord& metadata_record, const std::string& name) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "cli/local/run_folder.h"
@@ -39,7 +40,7 @@ class StoppedPool {
   ServerFolder& open(const std::filesystem::path& dir);
 
   // The latest cluster configuration, the highest promise and the longest history of any folder. Throws DataError if
-  // none has any.
+  // none has any, if they are of several pools, or if those that are missing may know more.
   MetadataRecord metadata_record() const;
   // Throws DataError if the run's own log shows a later commit than the record does.
   void check_not_rolled_back(const MetadataRecord& metadata_record, const pb::Run& run) const;
@@ -52,10 +53,16 @@ class StoppedPool {
   std::string describe_loss(const pb::ClusterConfig& config, RunId run, Step step, uint64_t count) const;
 
  private:
+  void check_not_outdated(const pb::ClusterConfig& config, const std::set<std::string>& present) const;
+
   RunFolder run_;
   Store::Options options_;
   std::vector<std::unique_ptr<ServerFolder>> folders_;
 };
+
+// Keep `RunFolder::last_config_file` true. Call the first before any server starts, and the second once all have ended.
+void note_start(const RunFolder& run);
+void note_stop(const RunFolder& run);
 
 // The run with this name or ID, or the default run if it is empty. Throws InputError if there is none.
 const pb::Run& run_to_read(const MetadataRecord& metadata_record, const std::string& name);
