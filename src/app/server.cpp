@@ -137,7 +137,11 @@ class Server {
     node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_},
                   node_options(has_just_founded));
     observe(node_->view());
-    credentials_.save_access();
+    try {
+      credentials_.save_access();
+    } catch (const DiskError& error) {
+      spdlog::warn("{}", error.what());  // The renewer tries again.
+    }
     pass_on_records_later();
     http_.emplace(http_config(), routes());
 
@@ -161,6 +165,7 @@ class Server {
             .max_unfinished_bytes = usable_memory_bytes(config_) / kPacketShareOfMemory,
             .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); },
             .on_refused = [this](const std::string& why) { heed_refusal(why); },
+            .last_epoch = [this] { return last_epoch_.load(); },
             .on_namesake =
                 [this](const std::string& address) {
                   exit(kRefusedStatus,
@@ -239,6 +244,7 @@ class Server {
     const Duration error = view->leader == view->self ? lead_over_most_clocks() : Duration{};
     peer_authorizer_.set_clock_error(error);
     signatures_.set_clock_error(error);
+    if (view->last_append.first > last_epoch_) last_epoch_ = view->last_append.first;
     peer_authorizer_.update(*view);
     queries_.update(view);
     certificate_renewer_.update(*view);
@@ -365,6 +371,7 @@ class Server {
   Store store_;
   ThreadWorkers workers_;
   EtcdConsensus consensus_;
+  std::atomic<uint64_t> last_epoch_ = 0;  // For the network's thread.
   TcpNetwork network_;
   net::Endpoint net_;
   ReferenceExchange references_{loop_, net_.rpc, credentials_};
