@@ -7,7 +7,7 @@
 **The cause.** The request named a step and a token, but no particular pin. The server received the same bytes as from a client that wanted to release the new pin.
 
 **The fix.** Every request for a pin or a replay now returns a number, and a release with `?pin=NUMBER` ends that pin alone. A renewal gives the pin a new number. `driftwell query unpin` always names the pin.
-The Python package and the page release none.
+So does the Python package. The page releases none.
 
 Old clients send no number, and their releases must go on working. So the pool remembers which steps each token has pinned more than once (`src/cluster/state/pin_requests.h`), and a release without a number ends only a token's first pin on a step.
 Otherwise the answer is 202, with the pin's number, and the pin stays until its time is over. A client that asks again because its pin was not confirmed yet has still pinned only once.

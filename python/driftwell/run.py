@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 import numpy as np
 
 from .answers import Answer
-from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone
+from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
 from .servers import RunRoutes, Servers, parse_address
 from .step import Step, id_list, whole_file
 from .units import DIMENSIONS, NUMBER, Units
@@ -172,7 +172,7 @@ class Run(Step):
                     self._servers.pool.fetch(file, url.path, server=f"{url.scheme}://{url.netloc}")
                 paths.append(path)
             return paths
-        except (NotFound, StepGone):
+        except (NotFound, StepGone, Unavailable):  # Another server may have the snapshot by now.
             deadline = time.monotonic() + self._servers.pool.patience_s
             while True:
                 listing = self._get("snapshots")

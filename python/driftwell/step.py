@@ -23,6 +23,7 @@ from .units import AXES, NUMBER
 PIN_S = 60
 RENEW_EVERY_S = 15
 REPLAY_POLL_S = 0.25
+REPLAYS_KEPT = 8
 
 
 def id_list(ids):
@@ -240,6 +241,7 @@ class Step:
             return json.load(file)
 
         progress = report("POST", seconds=PIN_S)
+        pin = progress.get("pin")  # Older servers give no number.
         with self._servers.pool.progress_bar(desc=f"recomputing step {self.step}", total=progress["steps"],
                                              unit="step") as bar:
             while progress["stage"] == "computing":
@@ -248,6 +250,17 @@ class Step:
                 bar.update(progress["steps_done"] - bar.n)
         if progress["stage"] == "failed":
             raise StepGone(f"the replay of step {self.step} failed: {progress['failure']}")
+        if pin is not None:
+            self._release_older_replays(pin)
+
+    def _release_older_replays(self, pin):
+        """A token may pin only 32 steps, and each replay pins one. A step that is needed after all is replayed again."""
+        pins = self._servers.pool.replay_pins
+        pins.append((self._servers, self.step, pin))
+        with contextlib.suppress(IndexError, DriftwellError):  # Other threads take from the queue too.
+            while len(pins) > REPLAYS_KEPT:
+                routes, step, number = pins.popleft()
+                routes.fetch(io.BytesIO(), f"steps/{step}/pin", {"pin": number}, "DELETE")
 
     def _renew_pin(self):
         return self._json("/pin", "POST", seconds=PIN_S)["step"]

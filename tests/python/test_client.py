@@ -213,6 +213,35 @@ def test_a_step_whose_pin_ran_out_is_recomputed():
     assert asked[2].startswith("/v1/steps/5/replay")
 
 
+def test_only_the_last_few_replays_stay_pinned():
+    asked = []
+
+    def respond(target):
+        asked.append(target)
+        number = target.split("/")[3].partition("?")[0] if "/steps/" in target else 0
+        if "/replay" in target or "/pin" in target or "/status" in target:
+            return json_answer({"stage": "done", "steps": 1, "pin": f"10{number}", "servers": []})
+        return record(number) if asked.count(target) > 1 else refusal(410)
+
+    with stand_in(respond) as url:
+        run = driftwell.connect(url, "token", progress=False)
+        for number in range(step.REPLAYS_KEPT + 2):
+            run.at(number).record()
+    assert [target for target in asked if "/pin" in target] == ["/v1/steps/0/pin?pin=100", "/v1/steps/1/pin?pin=101"]
+
+
+def test_a_download_goes_on_from_another_server(tmp_path):
+    def respond(target):
+        return json_answer({"servers": [], "incomplete_files": [], "files": [{"name": name, "url": f"{url}/v1/file"}]})
+
+    name = "snapshot_000005.0.hdf5"
+    with stand_in(respond) as dead:
+        pass
+    with stand_in(respond) as url:
+        run = driftwell.connect(url, "token", patience_s=1, progress=False)
+        assert run.download([{"name": name, "url": f"{dead}/v1/file"}], tmp_path) == [tmp_path / name]
+
+
 def test_a_long_download_shows_progress(monkeypatch, capsys):
     monkeypatch.setattr(servers, "PROGRESS_AFTER_S", 0)
     for progress in True, False:
