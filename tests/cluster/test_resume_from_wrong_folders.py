@@ -54,3 +54,17 @@ def test_one_folder_of_three_resumes_only_if_it_is_up_to_date(crashed, tmp_path)
         assert "last-config to accept the loss" in resumed.stderr
         (folder / "last-config").unlink()
         run(folder, *flags)
+
+
+def test_a_revocation_that_only_one_server_knew_outlasts_a_resume(tmp_path):
+    with Pool(tmp_path / "run", "--ic", IC, "--steps", 5, "--stay") as pool:
+        runs = Runs(pool)
+        runs.wait_for("run-1")
+        token = runs.operate("token", "ada").stdout.strip()
+        for server in pool.servers[1:]:
+            server.kill()
+        assert "in force on 1 of 3 servers" in runs.operate("revoke", "token", "ada", check=False).stderr
+        pool.stop()
+    with Pool(tmp_path / "run", "--steps", 5, "--stay") as pool:
+        Runs(pool).get("", "steps/5/sums")
+        assert pool.request("/v1/steps/5/sums", token=token).status == 401

@@ -15,6 +15,7 @@
 #include "env/own_files.h"
 #include "platform/trust/authority.h"
 #include "platform/trust/command_authorizer.h"
+#include "platform/trust/credentials.h"
 #include "platform/trust/pool_signatures.h"
 #include "platform/trust/signed_request.h"
 #include "query/digests/digest_file.h"
@@ -55,10 +56,28 @@ void withdraw_revocation(const RunFolder& folder, const AccessList& access, pb::
   spdlog::warn("{} was revoked, and takes part again with new credentials", name);
 }
 
+// A revocation may be in force on some servers, though no leader has stored it yet.
+void keep_revocations(const RunFolder& folder, const Authority& authority, pb::ClusterConfig& config) {
+  AccessList known(authority.signer().certificate);
+  known.add_notes(config);
+  for (const fs::path& dir : entries_named(folder.credentials(), ".*")) {
+    if (!fs::exists(Credentials::access_file(dir))) continue;
+    try {
+      known.restore(parse<pb::SavedAccess>(read_file(Credentials::access_file(dir))));
+    } catch (const Error& error) {
+      spdlog::warn("{} is damaged: {}", Credentials::access_file(dir).string(), error.what());
+    }
+  }
+  for (const pb::Command::Note& note : known.missing_from(config)) {
+    if (known.verify(note.value()).revoked()) (*config.mutable_notes())[note.key()] = note.value();
+  }
+}
+
 // Labs may have changed, so every server gets new credentials.
 void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& members, pb::ClusterConfig& config) {
   const Authority authority(folder.keys());
   config.set_pool(authority.pool());
+  keep_revocations(folder, authority, config);
   fs::remove_all(folder.credentials());
   std::vector<Seed> seeds;
   std::set<std::string> labs;

@@ -29,6 +29,7 @@ class Credentials {
   static std::filesystem::path invitation_file(const std::filesystem::path& folder) {
     return folder / "invitation.json";
   }
+  static std::filesystem::path access_file(const std::filesystem::path& folder) { return folder / "access"; }
   static bool exist(const std::filesystem::path& folder) { return std::filesystem::exists(invitation_file(folder)); }
 
   const pb::Invitation& invitation() const { return invitation_; }
@@ -64,7 +65,7 @@ class Credentials {
   void add_reference(const pb::Reference& reference);
 
  private:
-  std::filesystem::path access_file() const { return folder_ / "access"; }
+  std::filesystem::path access_file() const { return access_file(folder_); }
   std::filesystem::path references_file() const { return folder_ / "references"; }
   std::string make_chain() const;
   // It takes effect from memory, so a full disk lets no certificate expire.
