@@ -235,3 +235,7 @@ The ordinary test of that name covers only a hang of 13 s.
 
 `submit` now [counts half a step more](bug-owed-step-never-comes-back.md). So the three cases of `AdmissionTest` have room for one more copy. Each still checks both sides of its limit.
 `test_a_track_through_several_owed_steps_is_answered_or_refused` allowed a 429. `test_a_track_and_a_force_check_go_through_owed_steps` replaces it, and requires the answer.
+
+An independent review found the change to `AdmissionTest` justified: half a step is one copy, and every limit moved by exactly that. The new test of tracks was stricter about the answer, but had an easier workload:
+a third of the particles, fewer steps and a paused run. So the review added `test_a_track_through_several_owed_steps_is_answered_while_the_run_advances`, which has the old workload and requires the answer.
+It also compared the five tests that left `tests/known_issues` with their successors, which have the same workloads and assertions.

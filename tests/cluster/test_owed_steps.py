@@ -63,3 +63,13 @@ def test_a_track_and_a_force_check_go_through_owed_steps(tmp_path):
         assert track["steps"] == steps and len({str(place) for place in track["coordinates"]}) == 3
         alone = final_answer(labs, f"/v1/tracks?ids=1&steps={steps[0]}")
         assert (alone["times"][0], alone["coordinates"][0]) == (track["times"][0], track["coordinates"][0])
+
+
+def test_a_track_through_several_owed_steps_is_answered_while_the_run_advances(tmp_path):
+    with pool_of(tmp_path, "abcd", "--disk", "40MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01)
+        labs.advance(30)
+        last = status_of(labs)["step"]
+        wait_until(lambda: status_of(labs)["oldest"] > last, "the steps to leave the disks")
+        steps = list(range(last - 3, last + 1))
+        assert final_answer(labs, f"/v1/tracks?ids=1&steps={','.join(map(str, steps))}")["steps"] == steps
