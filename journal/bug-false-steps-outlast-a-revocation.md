@@ -1,4 +1,4 @@
-# A false first step and an invented replay outlasted a revocation
+# False steps, rewritten energies and ended pins outlasted a revocation
 
 **Found by.** An independent review of 951aeee.
 
@@ -13,15 +13,19 @@ replay with the record, and gives 409 if they differ.
 `revoke` already compared the servers' histories from the operator's machine, where no member can forge a majority. It now mends a server that the majority contradicts. A signed request that names the server
 has it drop its commits and digests, and the leader sends them again. Until then the server proves nothing in an election, like one with an empty disk.
 
-**False energies and ended pins are not fixed.**
+**Energies.** A leader could take a commit back and send it again with other energies. A server now remembers the commits that it is told to take back, and one that returns with its old digest returns
+as it was. `revoke` also compares the servers' energies, and mends a server that the majority contradicts.
 
-- Energies are sums that the workers report in mid-step, and cannot be worked out from a stored step. A hostile worker can falsify its share of a true step, and no honest server sees a difference. Only computing every step
-  of its membership again would tell. Refusing to take commits back would protect the earlier steps, but it is how a server gets rid of a false commit that only a minority was shown.
-- A researcher has a token and no key. A true release that goes through the hostile member and a forged one bring the same messages to every honest server. So the pool could only bring back every pin that ended
-  early, which would undo true releases and recompute their steps. A step whose pin has ended can be [replayed](../docs/replays.md).
+**Pins.** Every server remembers the pins that it has seen, and the releases that its own clients have asked for. `revoke` collects both lists from the servers that are not revoked. It pins again each step whose pin has
+ended without such a release, and has it replayed if it is gone. A true release that went through the revoked member is undone too, but that member could as well have swallowed it.
 
-**Test.** `ConfigCheckTest.ALeaderCannotChooseTheFirstStepOfABranch`, `OldReplayTest`, `tests/cluster/test_runs_outlast_a_hostile_leader.py` and `test_revoke_mends_a_server_that_was_given_a_false_history`. The
-two that are left are expected to fail in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.
+**What is left, and why no fix is possible.** A member can falsify the energies of a step that is computed while it takes part. They are sums to which each worker adds its share in mid-step, and a worker
+that changes only its share sends everything else as an honest one would. So the honest servers hold the same data in both cases, and only a second computation of the step can tell them apart. That is
+the cost of the whole run since the member joined. It is a spoiled step, like one with false forces, and has the same cure: branch from an earlier step.
 
-**Cost.** A submission has a new field, and operators have a new route. A query on a replay of an old step reads one digest from the disk. If a hostile leader has filled the empty disks of more than half of
-the servers, `revoke` takes their side.
+**Test.** `ConfigCheckTest.ALeaderCannotChooseTheFirstStepOfABranch`, `OldReplayTest`, `tests/cluster/test_runs_outlast_a_hostile_leader.py`, `test_revoke_mends_a_server_that_was_given_a_false_history`, and
+`tests/cluster/test_harm_ends_with_a_revocation.py`, whose cases about energies and pins fail on 0.2.0. The case that is left is in `tests/known_issues/test_false_energies_of_a_true_step.py`.
+
+**Cost.** A submission has a new field, and operators have two new routes. A query on a replay of an old step reads one digest from the disk. If a hostile leader has filled the empty disks of more than half of
+the servers, `revoke` takes their side. Both memories are lost in a restart. So `revoke` also undoes a true release whose server has since restarted or does not answer, and that pin then lasts until it would have
+expired, which is within an hour.

@@ -9,14 +9,15 @@ the pool was busy for good.
 it listed.
 
 **Fix.** `check_commits` refuses an append or an answer to a poll with a commit beyond the signed last step, or with a leap of more than 10,000 steps
-for each second since the server last heard from a leader. `/v1/record` skips what it does not list. **A case is left:** a run that has not reached
-its last step can still get false commits within those limits, and a server with an empty or damaged disk cannot apply the second.
-A restarted one goes by [the date in its journal](bug-expired-invitation-enrols.md).
+for each second since the server last heard from a leader. `/v1/record` skips what it does not list.
+A restarted server goes by [the date in its journal](bug-expired-invitation-enrols.md).
 
-Refusing every gap would not cure that, since a leader can as well invent each commit in turn. Only taking such commits back at the revocation would. But a step that no honest server stores looks the same
-whether it was invented or its copies are lost, and in the second case clients have seen a true step. So the pool recomputes it, and the operator branches from an earlier step.
+A run that has not reached its last step can still get false commits within those limits. A step that no honest server stores looks the same whether it was invented or its copies are lost, but recomputing it tells
+the two apart. So `revoke` waits for that, for up to 30 s, if a run's newest step cannot be read. If the step comes out with another digest, or the history has a gap that thinning never leaves, it replaces the run with a
+branch of the same name and settings, from the newest step that can be read. Taking the commits back in place would need every cache of every server, and every absent server, to forget them. A new ID needs none of that.
 
-**Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py`, and `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on`.
-The case that is left is in `tests/known_issues/test_harm_that_outlasts_a_revocation.py`.
+**Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py`, `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on`, and `tests/cluster/test_harm_ends_with_a_revocation.py`, whose three cases about
+commits fail on 0.2.0.
 
-**Cost.** A machine that was suspended, so that its monotonic clock stood still, waits a second for every 10,000 steps that it has missed.
+**Cost.** A machine that was suspended, so that its monotonic clock stood still, waits a second for every 10,000 steps that it has missed. A mended run has a new ID, comes last in the list, and computes again
+whatever true steps were no longer stored. If the recomputation takes longer than 30 s, `revoke` says so, and must be given again once that has failed. Until then the status shows the step, with an alert that it is lost.

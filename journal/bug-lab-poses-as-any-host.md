@@ -9,9 +9,13 @@
 **Fix.** `invite --hosts` writes the lab's domains and ranges of addresses into its certificate, as X.509 name constraints. Every TLS client applies those, browsers too. A server whose address
 lies outside them does not start, and says why.
 
-**What is left.** An invitation without `--hosts` is as before, and so are all that exist already. Only the operator knows a lab's hosts, and `invite` needs no live pool, so there is no safe default.
-Making the flag compulsory would break the documented commands, and leave the old invitations as they are. OpenSSL does not apply the constraints to a name without a dot in a certificate's subject, so use full domain names.
+OpenSSL does not apply the constraints to a common name without a dot, so a lab could still pose as `localhost` or `node1` with a certificate that lists no hosts. The command line and the Python package now refuse
+such a certificate, as browsers do.
 
-**Test.** `tests/cluster/test_hosts_of_labs.py`. The case that is left is in `tests/known_issues/test_posing_as_a_host.py`.
+**What is left.** An invitation without `--hosts` is as before, and so are all that exist already. No default can mend that. The documented commands invite a lab without
+naming its hosts, and its servers must then be accepted on whichever host they run. That may be a machine which another lab uses too. So the certificate that a client must accept from an honest lab is the very one
+that it should refuse from an impostor. Only a compulsory flag would help, and it would break those commands and leave the old invitations as they are. `curl` still goes by a common name, so give it full domain names.
+
+**Test.** `tests/cluster/test_hosts_of_labs.py`, whose case about a common name fails on 0.2.0. The case that is left is in `tests/known_issues/test_posing_as_a_host.py`.
 
 **Cost.** A new flag.

@@ -1,12 +1,15 @@
-# A revoked server gets tokens again under a new name (open)
+# A revoked server got tokens again under a new name
 
 **Found by.** An independent tester of the fixes to revocation.
 
-**How it shows.** After `revoke server x`, the thief uses the lab's expired invitation to sign a certificate for the same host with another name. No server accepts it.
-But the command line and the Python package send it their token if they are given its URL, even with `pool.pem.revoked`.
+**How it showed.** After `revoke server x`, the thief used the lab's expired invitation to sign a certificate for the same host with another name. No server accepted it.
+But the command line and the Python package sent it their token if they were given its URL, even with `pool.pem.revoked`.
 
-**Cause.** Clients compare the list with the name in the certificate, which the thief chooses.
+**Cause.** Clients compared the list with the name in the certificate, which the thief chooses.
 
-**What is left.** No fix has been tried. The list could also hold the revoked server's host, which changes its format and both clients. Until then, stop using the URL, or revoke the whole lab, whose name the thief cannot choose.
+**Fix.** `revoke server` also lists the server's hosts, with its lab and the date. At those hosts, clients refuse every invitation of that lab which had expired by then. The thief can change neither the lab nor the
+deadline, since the pool has signed them. A machine that is installed again needs an invitation that has not expired, so it is not refused. If the stolen invitation is still valid, the lab must be revoked, as before.
 
-**Test.** `tests/known_issues/test_revoked_server_under_a_new_name.py`.
+**Test.** `tests/cluster/test_revoked_server_under_a_new_name.py`, which fails on 0.2.0.
+
+**Cost.** `pool.pem.revoked` has a new kind of line, which older clients ignore. A member of that lab which moves to the revoked host needs a new invitation.

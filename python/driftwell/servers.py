@@ -44,9 +44,13 @@ class _RefusingRevoked(requests.adapters.HTTPAdapter):
         class Connection(urllib3.connection.HTTPSConnection):
             def connect(self):
                 super().connect()
-                if _is_revoked(self.sock.getpeercert(), Path(f"{ca}.revoked")):
+                certificate = self.sock.getpeercert()
+                if _is_revoked(certificate, self.host, self.port, Path(f"{ca}.revoked")):
                     self.close()
                     raise ssl.SSLError(REVOKED)
+                if certificate and not _lists_host(certificate, self.host):
+                    self.close()
+                    raise ssl.SSLError("its certificate lists no hosts")
 
         super().__init__()
         self._connection = Connection
@@ -56,7 +60,13 @@ class _RefusingRevoked(requests.adapters.HTTPAdapter):
         conn.ConnectionCls = self._connection
 
 
-def _is_revoked(certificate, revocations):
+def _lists_host(certificate, host):
+    """Otherwise TLS has gone by the common name, to which a lab's `--hosts` do not apply if it has no dot."""
+    is_address = ":" in host or host.replace(".", "").isdigit()
+    return ("IP Address" if is_address else "DNS") in dict(certificate.get("subjectAltName", ()))
+
+
+def _is_revoked(certificate, host, port, revocations):
     if not revocations.exists():
         return False
 
@@ -67,7 +77,16 @@ def _is_revoked(certificate, revocations):
     # A lab writes the issuer's name itself, and TLS accepts it in any case and with spaces around it.
     labs = {f"lab {lab.strip().lower()}" for lab in values("issuer", "organizationName")}
     servers = {f"server {name}" for name in values("subject", "commonName")}
-    return any(line.lower() in labs or line in servers for line in listed)
+    host = host.strip("[]").lower()
+    places = host, f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+    deadlines = [int(text) for text in values("issuer", "description") if text.strip().isdigit()]
+
+    def is_about_this_host(line):
+        words = line.lower().split()
+        return (len(words) > 3 and words[0] == "host" and words[1] in places and f"lab {words[2]}" in labs
+                and any(deadline <= int(words[3]) for deadline in deadlines))
+
+    return any(line.lower() in labs or line in servers or is_about_this_host(line) for line in listed)
 
 
 def _is_loopback(url):

@@ -12,6 +12,7 @@
 #include "api/authenticator.h"
 #include "api/force_evidence.h"
 #include "api/metrics.h"
+#include "api/pin_memory.h"
 #include "app/founding.h"
 #include "app/server_folder.h"
 #include "cluster/state/config_check.h"
@@ -130,7 +131,10 @@ class Server {
         net_(loop_, network_, overlay_options()),
         queries_(
             net_, workers_, system_threads(), store_,
-            [this](pb::Command command, auto done) { node_->command(std::move(command), std::move(done)); },
+            [this](pb::Command command, auto done) {
+              pin_memory_.observe(command);
+              node_->command(std::move(command), std::move(done));
+            },
             query_config()) {}
 
   void run(bool has_just_founded) {
@@ -240,6 +244,7 @@ class Server {
     peer_authorizer_.set_clock_error(error);
     signatures_.set_clock_error(error);
     peer_authorizer_.update(*view);
+    if (view->caught_up) pin_memory_.observe(view->config);
     queries_.update(view);
     certificate_renewer_.update(*view);
     references_.update(view);
@@ -270,6 +275,7 @@ class Server {
   std::vector<Route> routes() {
     std::vector<Route> routes = admin_routes(loop_, *node_, store_, queries_);
     routes.push_back({"GET", kMetricsPath, Role::researcher, [this](const HttpRequest&) { return scrape(); }});
+    routes.push_back(pin_memory_.route());
     for (Route& route : access_routes(*node_, credentials_, queries_)) routes.push_back(std::move(route));
     for (Route& route : force_evidence_routes(*node_, store_, owner_log_)) routes.push_back(std::move(route));
     for (Route& route : queries_.routes()) routes.push_back(std::move(route));
@@ -312,6 +318,7 @@ class Server {
 
   // One peer's refusal may come from an old cluster configuration. It counts only if the pool then stays out of reach.
   // A hostile member can cause both, so a server that has caught up also needs the signed record of its revocation.
+  // One that has not caught up needs the word of a peer that has.
   void heed_refusal(const std::string& why) {
     if (why.ends_with(kUnknownForNow) || why.find(kNameInUseAt) != std::string::npos) return;
     // One of the two clocks is wrong, and may yet be set.
@@ -320,7 +327,9 @@ class Server {
       const AccessList& access = credentials_.access();
       const bool is_revoked = access.is_revoked(pb::AccessRecord::SERVER, config_.name) ||
                               access.is_revoked(pb::AccessRecord::LAB, credentials_.identity().lab);
-      if (leaderless() && (is_revoked || !node_->view()->caught_up)) exit(kRefusedStatus, why);
+      // A server that has not caught up may itself have missed the withdrawal of its revocation.
+      const bool is_final = node_->view()->caught_up ? is_revoked : !why.ends_with(kMayBeOutOfDate);
+      if (leaderless() && is_final) exit(kRefusedStatus, why);
     });
   }
 
@@ -360,6 +369,7 @@ class Server {
   Authenticator authenticator_{credentials_.access(), loop_, [this] { return node_->view(); }};
   Metrics metrics_;
   OwnerLog owner_log_;
+  PinMemory pin_memory_{loop_};
   PosixDisk disk_;
   FolderQuota quota_;
   Store store_;

@@ -110,8 +110,10 @@ void issue_token(RemotePool& pool, const Options& options) {
 
 // Puts a revocation, or its withdrawal, in force on `servers` at once, and then on all through the leader. In that
 // order it works with no leader, and a revoked leader is cut off before it could refuse.
+//
+// Revoked servers that are a majority could go on as a pool of their own, so they are told before anything can fail.
 pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRecord::Kind kind, const Options& options,
-                           const std::vector<Member>& servers) {
+                           const std::vector<Member>& servers, const std::vector<Member>& revoked = {}) {
   pb::AccessRecord record;
   record.set_kind(kind);
   record.set_name(options.name);
@@ -122,10 +124,12 @@ pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRec
   if (const auto earlier = editor.access().find(kind, options.name)) record.set_token_sha256(earlier->token_sha256());
   pb::Command::Note note = editor.sign(record);
   const std::vector<std::string> reached = editor.deliver(note, servers);
+  if (revoked.size() >= servers.size()) editor.deliver_to_revoked(note, revoked);
   pool.also_try(reached);
   try {
     editor.commit(note);
   } catch (const Error& error) {
+    editor.deliver_to_revoked(note, revoked);
     throw Error("it is in force on {} of {} servers, which will pass it on, but no leader has confirmed it: {}",
                 reached.size(), servers.size(), error.what());
   }
@@ -170,6 +174,29 @@ void remove_revoked(RemotePool& pool, const std::string& server) {
   }
 }
 
+// Where clients may look for the server. A host that it shares with another is listed with the port of its URL.
+std::set<std::string> hosts_of(const Member& server, const std::vector<Member>& others) {
+  const auto places_of = [](const Member& member) {
+    std::vector<Address> places;
+    try {
+      places.push_back(ServerUrl::parse(member.url()).address);
+      places.push_back({Address::parse(member.address()).host, places.front().port});
+    } catch (const InputError& error) {
+      spdlog::debug("{}: {}", member.name(), error.what());
+    }
+    return places;
+  };
+  std::set<std::string> taken;  // A member chooses its own URL, and may have chosen another's.
+  for (const Member& other : others) {
+    for (const Address& place : places_of(other)) taken.insert({place.host, place.text()});
+  }
+  std::set<std::string> hosts;
+  for (const Address& place : places_of(server)) {
+    if (!taken.contains(place.text())) hosts.insert(taken.contains(place.host) ? place.text() : place.host);
+  }
+  return hosts;
+}
+
 // Revoked servers can never vote again, so they are also taken out of the membership.
 void revoke_servers(RemotePool& pool, const Options& options) {
   const auto kind = options.kind == "lab" ? pb::AccessRecord::LAB : pb::AccessRecord::SERVER;
@@ -204,8 +231,11 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   if (kind == pb::AccessRecord::SERVER) names.insert(options.name);
   for (const Member& member : revoked) names.insert(member.name());
   pool.turn_from(names, editor.members());
+  if (pool.folder() && kind == pb::AccessRecord::SERVER && !revoked.empty()) {
+    pool.folder()->note_revoked_hosts(options.name, revoked.front().lab(), hosts_of(revoked.front(), others));
+  }
 
-  const pb::Command::Note note = announce(pool, editor, kind, options, others);
+  const pb::Command::Note note = announce(pool, editor, kind, options, others, revoked);
   // The first list may have come from a hostile server, and the lab may have enrolled more servers since.
   const pb::ClusterConfig config = pool.config();
   size_t removed = 0;

@@ -7,6 +7,7 @@
 #include "app/server.h"
 #include "cli/admin/access_editor.h"
 #include "cli/admin/departure.h"
+#include "cli/admin/replaced_runs.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "platform/files.h"
@@ -55,6 +56,10 @@ void check_steps_left(const ListedRun& run, std::optional<uint64_t> new_last_ste
 
 void resume(const Options& options) {
   RemotePool pool(options.pool);
+  if (const std::optional<pb::Run> replaced = find_recoverable_run(pool, options.run)) {
+    bring_back(pool, *replaced);
+    spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", replaced->name());
+  }
   const RunList runs = pool.runs();
   const ListedRun& run = runs.to_resume(options.run);
   check_steps_left(run, options.steps);

@@ -3,6 +3,7 @@
 
 #include "api/client.h"
 #include "cli/admin/remote_pool.h"
+#include "cli/admin/replaced_runs.h"
 #include "cli/commands.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
@@ -66,12 +67,14 @@ void list_runs(const Options& options) {
 void delete_run(const Options& options) {
   if (options.name.empty()) throw InputError("name the run to delete");
   RemotePool pool(options.pool);
+  if (const std::optional<pb::Run> replaced = find_recoverable_run(pool, options.name)) {
+    return spdlog::info("{}", delete_for_good(pool, replaced->id()));
+  }
   const ListedRun run = pool.runs().to_discard(options.name);
   spdlog::info("deleting run {}: {}", run.name, describe_contents(run));
-  pb::Command command;
-  command.set_run(run.id);
-  command.set_delete_run(true);
-  spdlog::info("{}", pool.command(command));
+  const std::vector<RunId> superseded = runs_superseded_by(pool, run);
+  spdlog::info("{}", delete_for_good(pool, run.id));
+  for (const RunId older : superseded) spdlog::info("{}", delete_for_good(pool, older));
 }
 
 }  // namespace

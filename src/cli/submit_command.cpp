@@ -4,6 +4,7 @@
 
 #include "cli/admin/branch.h"
 #include "cli/admin/remote_pool.h"
+#include "cli/admin/replaced_runs.h"
 #include "cli/admin/upload.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
@@ -108,15 +109,7 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, const Options& options) {
 
 // A leader fills in the first step of a branch that is copied in place, so the submission says what that must be.
 std::string digest_to_branch_from(RemotePool& pool, const pb::Run& branch) {
-  const std::string target =
-      fmt::format("/v1/runs/{0}/record?from={1}&to={1}", run_id_text(branch.parent()), branch.first_step());
-  try {
-    const Json digests = Json::parse(pool.request("GET", target).body).at("digests");
-    // Version 0.1 did not keep every digest.
-    if (!digests.empty()) return digests.back().at(1).is_null() ? "" : digests.back().at(1).get<std::string>();
-  } catch (const InputError& error) {
-    spdlog::debug("the step has no digest: {}", error.what());
-  }
+  if (const auto digest = recorded_digest(pool, branch.parent(), {branch.first_step()})) return *digest;
   // A parent that has committed nothing has no record, but it shares its own parent's steps.
   const pb::ClusterConfig config = pool.config();
   const pb::Run* parent = find_run(config, branch.parent());
@@ -171,11 +164,14 @@ void submit(const Options& options) {
   if (run.parent() != 0 && !run.has_initial())
     command.mutable_submit()->set_first_digest(digest_to_branch_from(pool, run));
   if (replaced) {
-    spdlog::info("run {} will be replaced: {}", replaced->name, describe_contents(*replaced));
+    spdlog::info("run {} will be replaced: {}. Its ID is {}", replaced->name, describe_contents(*replaced), run_id_text(replaced->id));
     command.set_run(replaced->id);
     command.mutable_submit()->set_replace(true);
+    command.mutable_submit()->set_is_reversible(true);
   }
+  const std::vector<RunId> superseded = replaced ? runs_superseded_by(pool, *replaced) : std::vector<RunId>();
   spdlog::info("{}", send(pool, command));
+  for (const RunId older : superseded) spdlog::info("{}", delete_for_good(pool, older));
 
   const RunList after = pool.runs();
   if (const ListedRun* ahead = after.at_work();

@@ -1,9 +1,13 @@
 """A lab that was invited for certain hosts cannot pose as any other, even to a client that knows nothing of Driftwell."""
 
+import contextlib
+
 import pytest
 
+from driftwell import connect
+from support.agreeable_server import agreeable_server
 from support.consortium import Consortium
-from support.impostor import can_pose_as
+from support.impostor import can_pose_as, impostors_context
 from support.program import driftwell
 
 
@@ -20,6 +24,19 @@ def labs(tmp_path):
 def test_a_certificate_is_valid_only_for_the_labs_hosts(labs, hosts, own, foreign):
     invitation = labs.invite("west", "--hosts", hosts)
     assert [host for host in own + foreign if can_pose_as(labs, invitation, host)] == own
+
+
+def test_a_certificate_that_has_the_host_only_as_its_name_gets_no_token(labs):
+    """OpenSSL applies no constraint to a common name without a dot."""
+    context = impostors_context(labs, labs.invite("west", "--hosts", "west.example"), "localhost", in_common_name=True)
+    labs._hosts["west"] = "127.0.0.1"
+    ca = str(labs.pool / "keys/pool.pem")
+    with agreeable_server(labs, "west", 0, tls=True, context=context) as server:
+        url = f"https://localhost:{server.server_port}"
+        driftwell("status", "--from", url, check=False, env={"DRIFTWELL_TOKEN": labs.token, "DRIFTWELL_CA": ca})
+        with contextlib.suppress(Exception):
+            connect(url, token=labs.token, ca=ca, patience_s=2)
+        assert server.requests == []
 
 
 def test_servers_work_on_their_labs_hosts_and_say_why_not_elsewhere(labs):

@@ -9,7 +9,7 @@ from support.hostile import tls_context
 
 
 @contextlib.contextmanager
-def agreeable_server(labs, name, port, tls):
+def agreeable_server(labs, name, port, tls, context=None):
     """Says that every request has succeeded. `requests` lists their targets."""
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self):
@@ -27,7 +27,8 @@ def agreeable_server(labs, name, port, tls):
     with http.server.ThreadingHTTPServer((labs.host(name), port), Handler) as server:
         server.requests = []
         if tls:
-            server.socket = tls_context(labs, name, ssl.PROTOCOL_TLS_SERVER).wrap_socket(server.socket, server_side=True)
+            server.socket = (context or tls_context(labs, name, ssl.PROTOCOL_TLS_SERVER)).wrap_socket(
+                server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
         try:
             yield server

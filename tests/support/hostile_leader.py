@@ -108,12 +108,13 @@ def enrol(labs, config, name, invitation):
     sign_enrolment(labs, config, member)
 
 
-def show_replacement_as_done(labs):
+def show_replacement_as_done(labs, also=lambda leader, old, new: ()):
+    """`also` may change more, and returns the commits to send."""
     with hostile_leader(labs) as leader:
         old, *_, new = leader.config.runs
         leader.config.deletions[old.id].CopyFrom(new.submission)
-        old.hidden, new.replaces = True, 0
-        leader.commit()
+        old.hidden, old.replaced_by, new.replaces = True, new.id, 0
+        leader.commit(also(leader, old, new))
 
 
 def start_on_an_empty_disk(server):

@@ -9,6 +9,8 @@
 #include "api/admin_routes.h"
 #include "api/client.h"
 #include "cli/admin/access_editor.h"
+#include "cli/admin/ended_pins.h"
+#include "cli/admin/false_commits.h"
 #include "cli/admin/in_parallel.h"
 #include "cluster/state/holds.h"
 #include "cluster/state/runs.h"
@@ -50,6 +52,19 @@ enum class Source { commit, record };
 using Claims = std::map<std::pair<uint64_t, Source>, uint64_t>;
 constexpr uint64_t kNoCommit = 0;
 
+// Of what follows from the world alone. A branch shows its parent's energies for its first step, if it still has them.
+uint64_t checksum_of(const pb::Commit& commit, const pb::Run& run) {
+  pb::Commit measured;
+  *measured.mutable_tally() = commit.tally();
+  if (commit.step() != run.first_step()) {
+    measured.set_kinetic(commit.kinetic());
+    measured.set_potential(commit.potential());
+    *measured.mutable_momentum() = commit.momentum();
+    *measured.mutable_angular_momentum() = commit.angular_momentum();
+  }
+  return checksum(measured.SerializeAsString());
+}
+
 Claims fetch_claims(const HttpClient& client, const pb::ClusterConfig& config, const pb::Run& run) {
   const std::string path = run_path(run_id_text(run.id()));
   Claims claims;
@@ -59,7 +74,7 @@ Claims fetch_claims(const HttpClient& client, const pb::ClusterConfig& config, c
     const auto page =
         parse<pb::HistoryPage>(fetch(client, fmt::format("{}/history?format=protobuf&from={}", path, end)));
     for (const pb::Commit& commit : page.commits()) {
-      claims[{commit.step(), Source::commit}] = checksum(commit.tally().SerializeAsString());
+      claims[{commit.step(), Source::commit}] = checksum_of(commit, run);
       end = std::max(end, commit.step() + 1);
     }
     has_more = page.commits_size() > kFewCommits && claims.size() < kMaxDigestsFromAll;
@@ -207,13 +222,16 @@ void check_aftermath(RemotePool& pool) try {
            editor.access().is_revoked(pb::AccessRecord::SERVER, member.name());
   });
   report(editor, "histories", mend_histories(pool, members, config));
+  end_false_commits(pool);
+  restore_ended_pins(pool, editor.access(), members);
   Findings snapshots;
-  for (const pb::Run& run : config.runs()) {
+  const pb::ClusterConfig mended = pool.config();
+  for (const pb::Run& run : mended.runs()) {
     if (!run.hidden()) check_snapshots(pool, run, snapshots);
   }
   report(editor, "snapshots", snapshots);
 } catch (const std::exception& error) {
-  spdlog::warn("the histories and snapshots could not all be checked, so give this command again: {}", error.what());
+  spdlog::warn("the histories, pins and snapshots could not all be checked, so give this command again: {}", error.what());
 }
 
 }  // namespace driftwell

@@ -1,5 +1,5 @@
 // Looks for harm that a revoked member has left behind, and that the pool cannot mend by itself: a server with a false
-// history, and scheduled snapshots that are missing or spoiled.
+// history, false commits, ended pins, and scheduled snapshots that are missing or spoiled.
 #pragma once
 
 #include "cli/admin/remote_pool.h"

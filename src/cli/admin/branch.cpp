@@ -1,7 +1,10 @@
 #include "cli/admin/branch.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
+#include "cluster/state/runs.h"
 #include "query/records.h"
 #include "store/wire.h"
 
@@ -37,6 +40,16 @@ std::optional<pb::Run> branch_in_place(const pb::Run& source, const PhysicsChoic
     run.set_start_time_step(source.start_time_step());
   }
   return run;
+}
+
+std::optional<std::string> recorded_digest(RemotePool& pool, RunId run, Step step) try {
+  const std::string target = fmt::format("/v1/runs/{0}/record?from={1}&to={1}", run_id_text(run), step.value);
+  const Json digests = Json::parse(pool.request("GET", target).body).at("digests");
+  if (digests.empty()) return std::nullopt;
+  return digests.back().at(1).is_null() ? "" : digests.back().at(1).get<std::string>();
+} catch (const InputError& error) {
+  spdlog::debug("the step has no digest: {}", error.what());
+  return std::nullopt;
 }
 
 }  // namespace driftwell

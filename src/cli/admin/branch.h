@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "cli/admin/remote_pool.h"
 #include "formats/initial_conditions.h"
 #include "proto/pool.pb.h"
 
@@ -15,5 +16,8 @@ pb::Run branch_settings(const pb::Run& parent, Step step);
 // `source` is the run that computed the step. Returns nothing if the chosen physics needs another grid, so that the
 // particles have to be uploaded. Throws InputError for bad choices.
 std::optional<pb::Run> branch_in_place(const pb::Run& source, const PhysicsChoices& choices, const pb::Run& settings);
+
+// The step's digest in the run's record, which is empty if version 0.1 did not keep it. Nothing if it is not committed.
+std::optional<std::string> recorded_digest(RemotePool& pool, RunId run, Step step);
 
 }  // namespace driftwell

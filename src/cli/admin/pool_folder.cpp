@@ -99,7 +99,20 @@ void PoolFolder::note_revocation(const std::string& kind, const std::string& nam
   std::string text = is_revoked ? entry + "\n" : "";
   std::ifstream lines(file);
   for (std::string line; std::getline(lines, line);) {
-    if (line != entry) text += line + "\n";
+    const bool is_its_host = !is_revoked && line.starts_with("host ") && line.ends_with(" " + entry);
+    if (line != entry && !is_its_host) text += line + "\n";
+  }
+  write_secret(file, text);
+}
+
+void PoolFolder::note_revoked_hosts(const std::string& server, const std::string& lab,
+                                    const std::set<std::string>& hosts) const {
+  const std::string file = revocations_beside(authority().certificate_file());
+  std::string text = read_file(file);
+  for (const std::string& host : hosts) {
+    const auto is_blank = [](unsigned char c) { return c <= ' '; };
+    if (std::ranges::any_of(host + lab, is_blank)) continue;  // A member must not write lines of its own.
+    text += fmt::format("host {} {} {} server {}\n", host, lab, std::time(nullptr), server);
   }
   write_secret(file, text);
 }

@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <vector>
 
+#include <set>
+
 #include "platform/files.h"
 #include "platform/trust/authority.h"
 
@@ -33,6 +35,8 @@ class PoolFolder {
   void set_seeds(const std::vector<Seed>& seeds) const;
   // Tells HTTPS clients that trust this folder's certificate. `kind` is "lab" or "server".
   void note_revocation(const std::string& kind, const std::string& name, bool is_revoked) const;
+  // Adds where a revoked server was, since its thief can sign any other name. `note_revocation` withdraws these too.
+  void note_revoked_hosts(const std::string& server, const std::string& lab, const std::set<std::string>& hosts) const;
 
   // `more_seeds` come before the pool's own.
   pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,

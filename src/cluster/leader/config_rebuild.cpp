@@ -123,7 +123,7 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
     for (const auto& joined : old_run.joined_after()) {
       if (!known.contains(joined.first)) run.mutable_joined_after()->erase(joined.first);
     }
-    if (!run.hidden()) continue;
+    if (!run.hidden() || is_recoverable(run)) continue;
     run.clear_state_order();
     run.clear_last_step_order();
   }
@@ -210,6 +210,11 @@ void drop_leaving_members(Config& config) {
   const bool were_ignored = are_bars_ignored(config);
   auto& members = *config.mutable_members();
   const auto is_leaving = [](const pb::MemberEntry& member) { return member.state() == pb::MemberEntry::LEAVING; };
+  for (const pb::MemberEntry& member : members) {
+    const std::string& why = member.barred().empty() ? member.failed_audit() : member.barred();
+    if (!is_leaving(member) || why.empty() || were_ignored) continue;
+    (*config.mutable_notes())[kBarNote + member.server().name()] = why;
+  }
   members.erase(std::remove_if(members.begin(), members.end(), is_leaving), members.end());
   if (were_ignored) return;
   for (pb::MemberEntry& member : members) {
@@ -217,6 +222,19 @@ void drop_leaving_members(Config& config) {
     member.set_failed_audit(member.barred());
     member.clear_barred();
   }
+}
+
+void restore_bar(Config& config, pb::MemberEntry& member) {
+  const auto note = config.mutable_notes()->find(kBarNote + member.server().name());
+  if (note == config.mutable_notes()->end()) return;
+  // A note may hold any bytes, and a text must be UTF-8.
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~'; };
+  const bool is_text = !note->second.empty() && std::ranges::all_of(note->second, is_plain);
+  member.set_barred(is_text ? shortened(note->second) : "it was barred when it was removed");
+  config.mutable_notes()->erase(note);
+  if (!are_bars_ignored(config)) return;
+  member.set_failed_audit(member.barred());
+  member.clear_barred();
 }
 
 bool needs_rebuilding(const Config& config, Signatures& signatures) {

@@ -192,6 +192,21 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
 
 }  // namespace
 
+void restore_holds_of_lineage(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+  const std::map<RunId, Step> ends = ends_of_use(inputs.config);
+  erase_holds(retention, [&](const Hold& hold) { return is_lasting(hold, run.id(), Hold::RECENT); });
+  restore_recent_steps(retention, run, history_of(inputs.histories, run.id()));
+  for (const pb::Run* source : lineage_of(inputs.config, run)) {
+    const Step end_of_use = ends.at(source->id());
+    if (end_of_use <= Step{source->first_step()} || (source != &run && !source->hidden())) continue;
+    restore_first_step(retention, *source);
+    if (source->keep_every() > 0) restore_kept_steps(retention, inputs, *source, end_of_use);
+    for (Hold& hold : *retention.mutable_holds()) {
+      if (hold.run() == source->id()) cut_back(hold, inputs);
+    }
+  }
+}
+
 std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, pb::Floor floor) {
   // The stores may learn of a checkpoint that has just been completed before they get these holds, and let the last go.
   note_checkpoints(floor, inputs.config, inputs.histories, inputs.timing.checkpoint_every);

@@ -5,6 +5,7 @@
 
 #include "cluster/common/audit_signatures.h"
 #include "cluster/common/log_text.h"
+#include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/leader.h"
 #include "cluster/leader/run_list.h"
 
@@ -136,6 +137,10 @@ pb::Reply Leader::pardon_all() {
     if (member.barred().empty() && member.failed_audit().empty()) continue;
     withdrawn += fmt::format("Pardoned {}.\n", member.server().name());
     pardon(member);
+  }
+  auto& notes = *draft.mutable_notes();
+  for (auto note = notes.begin(); note != notes.end();) {
+    note = note->first.starts_with(kBarNote) ? notes.erase(note) : std::next(note);
   }
   for (const pb::Alert& alert : draft.alerts()) withdrawn += fmt::format("Withdrew {}\n", quote_briefly(alert.text()));
   draft.clear_alerts();

@@ -305,6 +305,7 @@ pb::Reply Leader::amend(const pb::Command& command) {
       return write_note(command.note());
     case pb::Command::kPardon:
       if (!find_member(config(), server_id(command.pardon()))) {
+        if (replicator.amend().mutable_notes()->erase(kBarNote + command.pardon()) > 0) return accept();
         return refuse(fmt::format("no server is named {}", command.pardon()));
       }
       pardon(*find_member(replicator.amend(), server_id(command.pardon())));
@@ -329,7 +330,8 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
     return reply;
   }
 
-  if (found->hidden()) return refuse("the run has been deleted");
+  const bool recovers = is_recoverable(*found) && command.has_set_state();
+  if (found->hidden() && !recovers) return refuse("the run has been deleted");
   if (command.set_state() > pb::Run::STOPPED) return refuse("a run can only be resumed, paused or stopped");
   pb::Run& run = *find_run(replicator.amend(), id);
   if (command.has_set_last_step()) {
@@ -337,6 +339,7 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
     *run.mutable_last_step_order() = command.signed_request();
     return accept();
   }
+  if (recovers) recover_run(replicator.amend(), leader_epoch_->storage->inputs(), run);
   // The failed step is still under way.
   leader_epoch_->winding_down |= run.state() == pb::Run::FAILED && id == replicator.opening_run();
   run.set_state(command.set_state());

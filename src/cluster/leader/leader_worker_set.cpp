@@ -43,6 +43,12 @@ const pb::ClusterConfig& Leader::config() const {
 
 std::set<ServerId> Leader::barred_servers() const {
   std::set<ServerId> barred;
+  // A newcomer gets work before it is enrolled.
+  for (const auto& note : config().notes()) {
+    if (!note.first.starts_with(kBarNote)) continue;
+    const ServerId id = server_id(note.first.substr(std::string_view(kBarNote).size()));
+    if (!find_member(config(), id)) barred.insert(id);
+  }
   if (are_bars_ignored(config())) return barred;
   for (const pb::MemberEntry& member : config().members()) {
     if (!member.barred().empty()) barred.insert(id_of(member.server()));

@@ -87,7 +87,9 @@ void LogReplicator::enrol_participant(ServerId server) {
   if (!check_enrolment(draft_, status.server(), status.enrolment(), context_.signatures).empty()) return;
   const bool is_new = !find_member(draft_, server);
   pb::MemberEntry& member = enrol(amend(), status.server(), status.enrolment());
-  if (is_new) member.set_state(pb::MemberEntry::JOINING);
+  if (!is_new) return;
+  member.set_state(pb::MemberEntry::JOINING);
+  restore_bar(draft_, member);
 }
 
 void LogReplicator::record(StoredStep step) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/leader/disk_budget.h"
+#include "cluster/leader/hold_restoration.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
 #include "dynamics/model.h"
@@ -150,7 +151,7 @@ bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const His
 class Leftovers {
  public:
   explicit Leftovers(const pb::ClusterConfig& config) {
-    const std::map<RunId, Step> shared = shared_ends(config);
+    const std::map<RunId, Step> shared = needed_ends(config);
     for (const pb::Run& run : config.runs()) {
       if (!is_deleted(run) || !run.has_suspended_at()) continue;
       const auto end = shared.find(run.id());
@@ -290,6 +291,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   run.set_suspended_at(0);
   run.set_replaces(old ? old->id() : 0);
   run.clear_hidden();
+  run.clear_replaced_by();
   run.clear_replay();
   run.clear_joined_after();
   run.clear_doubt();
@@ -333,10 +335,22 @@ pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunI
   pb::Run* run = find_run(config, id);
   // This also makes void a submission that was refused, which some member may have kept.
   if (!run && !order.authorization().empty()) config.mutable_deletions()->insert({id, order});
+  if (run && is_recoverable(*run)) {
+    (*config.mutable_deletions())[id] = order;
+    run->clear_replaced_by();
+    return accept(fmt::format("The replaced run {} is deleted for good.", run->name()));
+  }
   if (!run || run->hidden()) return accept("The run is deleted.");
   (*config.mutable_deletions())[id] = order;
   hide(config, *run);
   return accept(fmt::format("Run {} is deleted, {}", run->name(), describe_deletion(config, histories, *run)));
+}
+
+void recover_run(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run& run) {
+  config.mutable_deletions()->erase(run.id());
+  run.clear_hidden();
+  run.clear_replaced_by();
+  restore_holds_of_lineage(*config.mutable_retention(), inputs, run);
 }
 
 // The submission stopped the old run. If the operator has set its state since, the old run is still wanted.
@@ -364,12 +378,13 @@ bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histori
          any_hold(config, [&](const Hold& hold) { return leftovers.limit_of(hold).has_value(); });
 }
 
-void sweep_runs(pb::ClusterConfig& config, const Histories& histories) {
+void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsReversible& is_reversible) {
   auto& runs = *config.mutable_runs();
   for (pb::Run& run : runs) {
     if (!has_replaced(config, run, histories)) continue;
     if (pb::Run* old = find_run(config, run.replaces()); old && !old->hidden()) {
       if (run.has_submission()) (*config.mutable_deletions())[old->id()] = run.submission();
+      if (run.has_submission() && is_reversible && is_reversible(run.submission())) old->set_replaced_by(run.id());
       hide(config, *old);
     }
     run.clear_replaces();

@@ -4,8 +4,10 @@
 // Deleting a run and replacing it follow one rule. The run is hidden, which takes its name away. Once it is no longer
 // active, so that no step under way loses its data, `sweep_runs` ends its holds on the steps that no branch shares
 // (`shared_ends`). It stays in the list with its commits and its model for as long as it has a branch that is not
-// deleted.
+// deleted, or is recoverable (`is_recoverable`).
 #pragma once
+
+#include <functional>
 
 #include "cluster/leader/retention_policy.h"
 
@@ -18,6 +20,8 @@ pb::Reply refuse(std::string why);
 pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
 pb::Reply delete_run(pb::ClusterConfig& config, const Histories& histories, RunId run,
                      const pb::Command::SignedRequest& order = {});
+// Lists a recoverable run again. Its kept steps and its newest are then recomputed like lost ones.
+void recover_run(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run& run);
 
 // Tells the operator what becomes of the run that `failed` was to replace. Empty if there is none.
 std::string describe_failed_replacement(const pb::ClusterConfig& config, const pb::Run& failed);
@@ -26,7 +30,8 @@ std::string describe_failed_replacement(const pb::ClusterConfig& config, const p
 bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories);
 // Hides each run whose replacement has advanced (`has_advanced`), unless the operator has set the run's state since
 // that was submitted. Removes what hidden runs no longer need.
-void sweep_runs(pb::ClusterConfig& config, const Histories& histories);
+using IsReversible = std::function<bool(const pb::Command::SignedRequest& submission)>;
+void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsReversible& is_reversible = {});
 
 // The run that the pool should work on, or 0 for none. The active run keeps the pool while it wants steps, unless it is
 // `blocked`. After that the others have their turns in the order of their submission. A replay interrupts them for a

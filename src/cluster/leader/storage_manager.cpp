@@ -83,7 +83,9 @@ void StorageManager::review_holds() {
   if (replicator.opening_run() != 0 && active_run(replicator.config()).id() == 0) return;
   if (const RetentionInputs now = inputs(); has_replays_to_review(now)) review_replays(replicator.amend(), now);
   if (has_runs_to_sweep(replicator.config(), parts_.metadata.histories())) {
-    sweep_runs(replicator.amend(), parts_.metadata.histories());
+    sweep_runs(replicator.amend(), parts_.metadata.histories(), [this](const pb::Command::SignedRequest& submission) {
+      return parts_.context.signatures.read_order(submission).command.submit().is_reversible();
+    });
   }
   RetentionInputs known = inputs();
   known.disks = parts_.disks.take_outlook();

@@ -263,6 +263,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
                             revocations_checksum(news.config()) != revocations_checksum(*state_.config))) {
     forget_finished();
   }
+  withdrawn_.review(state_.histories, *state_.config, news);
   is_amended_ |= news.has_config();
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);
@@ -345,6 +346,7 @@ void MetadataLog::mark_complete() {
 
 void MetadataLog::forget_histories() {
   state_.histories.clear();
+  withdrawn_ = {};
   state_.incomplete = true;
   up_to_date_at_.reset();
   forget_finished();

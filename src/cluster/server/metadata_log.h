@@ -10,6 +10,7 @@
 #include "cluster/common/context.h"
 #include "cluster/election/epoch_limiter.h"
 #include "cluster/server/finished_steps.h"
+#include "cluster/server/withdrawn_commits.h"
 #include "store/journal.h"
 
 namespace driftwell {
@@ -100,6 +101,7 @@ class MetadataLog {
   std::function<void(const std::exception_ptr&)> on_disk_error_;
   State state_;
   FinishedSteps finished_;
+  WithdrawnCommits withdrawn_;
   Journal journal_;  // Used on Queue::metadata.
   pb::MetadataRecord unsaved_;
   bool changed_ = false;

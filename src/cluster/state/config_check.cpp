@@ -173,12 +173,12 @@ class Rules {
     }
     check_order(next);
     check_deletions(next);
+    check_recoverable_runs(next);
   }
 
   // `is_in_use` is false for a replay, and for what is left of a run or a replay that has gone.
   void check_run(const pb::Run& run, bool is_in_use) const {
     from_wire(run.physics());
-    require(run.hidden() || !old_.deletions().contains(run.id()), "the deleted run {:?} is back", run.name());
     require(!run.has_replay() || (!is_in_use && !run.has_submission()), "run {:?} passes for a replay", run.name());
     require(!run.hidden() || run.replaces() == 0, "the hidden run {:?} would replace another", run.name());
     const pb::Run* old = check_unchanged(run);
@@ -339,7 +339,7 @@ class Rules {
 
   // `first` is the run before any of the orders that it now has. `old` may be null.
   void check_later_orders(const pb::Run& run, pb::Run first, const pb::Run* old) const {
-    if (run.hidden()) return;
+    if (run.hidden() && !is_recoverable(run)) return;
     if (run.has_state_order()) {
       const pb::Command command = read_order(run.state_order()).command;
       const bool is_replaced = is_replacement_of(command, run.id());
@@ -377,7 +377,8 @@ class Rules {
     for (const pb::Run& run : next.runs()) {
       if (run.hidden()) continue;
       const ptrdiff_t place = std::ranges::find(old_.runs(), run.id(), &pb::Run::id) - old_.runs().begin();
-      const bool is_new = place == old_.runs_size() || old_.runs(static_cast<int>(place)).hidden();
+      const pb::Run* old = place < old_.runs_size() ? &old_.runs(static_cast<int>(place)) : nullptr;
+      const bool is_new = !old || (old->hidden() && !is_recoverable(*old));
       require(is_new || place >= last_place, "run {:?} is out of order", run.name());
       last_place = is_new ? old_.runs_size() : place;
     }
@@ -400,10 +401,33 @@ class Rules {
     return run->has_last_step_order() && !(known && are_equal(known->last_step_order(), run->last_step_order()));
   }
 
-  void check_deletions(const Config& next) const {
-    for (const auto& old : old_.deletions()) {
-      require(next.deletions().contains(old.first), "it forgets that run {} is deleted", run_id_text(old.first));
+  // The run that an entry of the deletions submits, if it leaves the old one recoverable. Otherwise 0.
+  RunId reversible_replacement(const Request* deletion) const {
+    if (!deletion || deletion->authorization().empty()) return 0;
+    const pb::Command command = signatures_.read_order(*deletion).command;
+    return command.submit().is_reversible() ? command.submit().run().id() : 0;
+  }
+
+  // Nothing that cannot be undone happens to a run on a leader's word, and only the operator undoes a replacement.
+  void check_recoverable_runs(const Config& next) const {
+    for (const auto& [id, deletion] : old_.deletions()) {
+      const Request* now = find_in(next.deletions(), id);
+      const pb::Run* run = find_run(next, id);
+      const bool is_withdrawn = run && !run->hidden() && serial_of(run->state_order()) > serial_of(deletion);
+      require(reversible_replacement(&deletion) != 0 ? now || is_withdrawn : now && reversible_replacement(now) == 0,
+              "it forgets that run {} is deleted", run_id_text(id));
     }
+    for (const auto& [id, deletion] : next.deletions()) {
+      require(reversible_replacement(&deletion) == 0 || find_run(next, id), "no operator has deleted run {} for good",
+              run_id_text(id));
+    }
+    for (const pb::Run& run : next.runs()) {
+      require(run.replaced_by() == reversible_replacement(find_in(next.deletions(), run.id())),
+              "run {:?} does not name the run that has replaced it", run.name());
+    }
+  }
+
+  void check_deletions(const Config& next) const {
     for (const auto& [id, request] : next.deletions()) {
       if (const Request* old = find_in(old_.deletions(), id); old && are_equal(*old, request)) continue;
       const pb::Command command = read_order(request).command;

@@ -89,6 +89,9 @@ std::map<RunId, Step> fixed_ends(const pb::Floor& floor, const pb::ClusterConfig
   for (const auto& [id, end] : ends_of_use(config)) {
     if (floor.runs().contains(id)) fixed[id] = std::min(end, Step{floor.runs().at(id).newest() + 1});
   }
+  for (const pb::Run& run : config.runs()) {
+    if (is_recoverable(run) && fixed.contains(run.id())) fixed[run.id()] = {floor.runs().at(run.id()).newest() + 1};
+  }
   return fixed;
 }
 

@@ -137,6 +137,17 @@ void History::thin(const pb::ClusterConfig& config, RunId run, const std::set<St
   *this = std::move(thinned);
 }
 
+// The factors are for a history that was thinned when it was a little longer.
+bool has_impossible_gap(const std::vector<Step>& committed) {
+  if (committed.empty()) return false;
+  const uint64_t newest = committed.back().value;
+  const uint64_t longest_stride = 2 * std::bit_ceil(newest / kOlderSamples + 1);
+  const auto is_too_wide = [&](Step before, Step after) {
+    return after.value - before.value > (newest - after.value < kRecentSteps / 2 ? 1 : longest_stride);
+  };
+  return std::ranges::adjacent_find(committed, is_too_wide) != committed.end();
+}
+
 const History& history_of(const Histories& histories, RunId run) {
   static const History kEmpty;
   const auto found = histories.find(run);

@@ -42,6 +42,9 @@ class History {
   std::vector<std::shared_ptr<const Chunk>> chunks_;  // None is empty.
 };
 
+// Whether these steps, which rise, lack commits that thinning would have kept. No honest leader skips a step.
+bool has_impossible_gap(const std::vector<Step>& committed);
+
 using Histories = std::map<RunId, History>;
 
 // An empty history if the run has none.

@@ -30,6 +30,17 @@ const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId hold
   return found == config.runs().end() ? nullptr : &*found;
 }
 
+// Other failures, such as that of a replay which takes too long, say nothing about the step.
+bool is_refuted(const pb::ClusterConfig& config, const pb::Run& run, Step newest) {
+  const auto says = [](const pb::Run& failed, std::string_view words) {
+    return failed.state() == pb::Run::FAILED && failed.failure().find(words) != std::string::npos;
+  };
+  const pb::Run* replay = find_restoring_replay(config, run.id(), newest);
+  return says(run, "but was committed with") ||
+         (replay && (says(*replay, "but the run recorded") || says(*replay, "would leave the grid") ||
+                     says(*replay, "is not finite")));
+}
+
 bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step) {
   const pb::Run* replay = find_restoring_replay(config, holder, step);
   return replay != nullptr && replay->replay().stage() != pb::Replay::FAILED;

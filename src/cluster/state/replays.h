@@ -16,6 +16,8 @@ inline bool is_restoring(const pb::Run& run) { return run.replay().restores() !=
 const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId holder, Step step);
 // Whether there is such a replay, and it has not failed.
 bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step);
+// Whether the pool has tried to recompute the run's newest step, and has found that it cannot come out as committed.
+bool is_refuted(const pb::ClusterConfig& config, const pb::Run& run, Step newest);
 // Whether the replay recomputes that step on the grid of the holder's parent, so that it must be rounded anew.
 bool restores_across_grids(const pb::Run& replay, const pb::Run& holder, Step step);
 

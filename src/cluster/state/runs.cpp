@@ -100,8 +100,20 @@ std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config) {
   return ends;
 }
 
-std::map<RunId, Step> ends_of_use(const pb::ClusterConfig& config) {
+std::map<RunId, Step> needed_ends(const pb::ClusterConfig& config) {
   std::map<RunId, Step> ends = shared_ends(config);
+  for (const pb::Run& run : config.runs()) {
+    if (!is_recoverable(run)) continue;
+    for (const pb::Run* source : lineage_of(config, run)) {
+      Step& end = ends[source->id()];
+      if (source->model().empty()) end = std::max(end, Step{source->first_step() + 1});
+    }
+  }
+  return ends;
+}
+
+std::map<RunId, Step> ends_of_use(const pb::ClusterConfig& config) {
+  std::map<RunId, Step> ends = needed_ends(config);
   for (const pb::Run& run : config.runs()) {
     if (!run.hidden()) ends[run.id()] = {UINT64_MAX};
   }

@@ -24,6 +24,10 @@ inline uint32_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U
 
 // A run that is deleted or replaced stays in the list, hidden, for as long as something needs its steps.
 inline bool is_deleted(const pb::Run& run) { return run.hidden() && !run.has_replay(); }
+// Only a leader says that a replacement has computed a step, and it may lie. So the old run keeps what it takes to
+// bring it back: its orders, its commits, and its first step if no model can make that. A later order that sets its
+// state brings it back, and a signed deletion ends it for good.
+inline bool is_recoverable(const pb::Run& run) { return run.hidden() && run.replaced_by() != 0; }
 
 // These return null if there is no such run. Hidden runs have no name.
 const pb::Run* find_run(const pb::ClusterConfig& config, RunId id);
@@ -49,6 +53,8 @@ std::vector<const pb::Run*> lineage_of(const pb::ClusterConfig& config, const pb
 // What the runs that are not deleted need of their ancestors. The map has each ancestor of such a run, through any
 // number of generations, with the first of its steps that no such descendant shares.
 std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config);
+// The same, with the recoverable runs and their ancestors. They need no step but a first one that no model can make.
+std::map<RunId, Step> needed_ends(const pb::ClusterConfig& config);
 // The same, with the runs that are not deleted, whose use has no end.
 std::map<RunId, Step> ends_of_use(const pb::ClusterConfig& config);
 // Whether the pool still answers for this step of the run: the run is not deleted, or a branch shares the step.

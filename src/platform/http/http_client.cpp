@@ -2,12 +2,15 @@
 
 #include <curl/curl.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <cstdlib>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <sstream>
 
 #include "platform/trust/certificates.h"
 
@@ -26,10 +29,23 @@ CURL* new_handle() {
   return handle;
 }
 
+// Otherwise libcurl takes the certificate's common name for the host, and a lab's constraints (`invite --hosts`) do not
+// apply to a common name that has no dot.
+bool lists_hosts(const X509* certificate) {
+  const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)),
+      GENERAL_NAMES_free);
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    const int type = sk_GENERAL_NAME_value(names.get(), i)->type;
+    if (type == GEN_DNS || type == GEN_IPADD) return true;
+  }
+  return false;
+}
+
 // One request and its answer.
 class Transfer {
  public:
-  Transfer(const HttpClientConfig& config, const BodySink& sink) : config_(config), sink_(sink) {
+  Transfer(const HttpClientConfig& config, const Address& server, const BodySink& sink) : config_(config), server_(server), sink_(sink) {
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_PROXY, "");
     set(CURLOPT_PATH_AS_IS, 1L);
@@ -87,7 +103,7 @@ class Transfer {
   }
 
   const char* explain(CURLcode result) const {
-    if (is_refused_) return "its certificate has been revoked";
+    if (refusal_) return refusal_;
     if (result == CURLE_ABORTED_BY_CALLBACK) return "it was silent for too long";
     return error_text_[0] != '\0' ? error_text_ : curl_easy_strerror(result);
   }
@@ -102,13 +118,30 @@ class Transfer {
     return response;
   }
 
-  bool shows_revoked_certificate() const try {
+  const char* objection_to_certificate() const {
+    constexpr const char* kRevoked = "its certificate has been revoked";
     const curl_tlssessioninfo* tls = nullptr;
     curl_easy_getinfo(handle_.get(), CURLINFO_TLS_SSL_PTR, &tls);
-    if (revoked_.empty() || !tls || !tls->internals) return false;
-    if (tls->backend != CURLSSLBACKEND_OPENSSL) return true;  // Its chain cannot be read.
-    const Identity server = identify_server(SSL_get0_verified_chain(static_cast<SSL*>(tls->internals)));
-    return revoked_.contains("lab " + server.lab) || revoked_.contains("server " + server.name);
+    if (!tls || !tls->internals) return nullptr;
+    if (tls->backend != CURLSSLBACKEND_OPENSSL) return revoked_.empty() ? nullptr : kRevoked;  // Its chain is hidden.
+    const auto* const session = static_cast<SSL*>(tls->internals);
+    if (!lists_hosts(SSL_get0_peer_certificate(session))) return "its certificate lists no hosts";
+    return is_revoked(SSL_get0_verified_chain(session)) ? kRevoked : nullptr;
+  }
+
+  bool is_revoked(const STACK_OF(X509) * chain) const try {
+    const Identity shown = identify_server(chain);
+    const auto is_about_this_host = [&](const std::string& line) {
+      std::string kind;
+      std::string host;
+      std::string lab;
+      std::time_t date = 0;
+      std::istringstream(line) >> kind >> host >> lab >> date;
+      return kind == "host" && (boost::iequals(host, server_.host) || boost::iequals(host, server_.text())) &&
+             lab == shown.lab && std::chrono::system_clock::to_time_t(shown.join_by) <= date;
+    };
+    return revoked_.contains("lab " + shown.lab) || revoked_.contains("server " + shown.name) ||
+           std::ranges::any_of(revoked_, is_about_this_host);
   } catch (const DataError&) {
     // A chain that is not a server's comes from one of the system's authorities, as no lab can make one.
     return false;
@@ -117,8 +150,8 @@ class Transfer {
   // libcurl calls this after the handshake, and before it sends the request with its credential.
   static int on_connected(void* context, char*, char*, int, int) {
     Transfer& self = *static_cast<Transfer*>(context);
-    self.is_refused_ = self.shows_revoked_certificate();
-    return self.is_refused_ ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
+    self.refusal_ = self.objection_to_certificate();
+    return self.refusal_ ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
   }
 
   // An exception must not pass through libcurl, so it is kept until the transfer has ended.
@@ -146,9 +179,10 @@ class Transfer {
   }
 
   const HttpClientConfig& config_;
+  const Address& server_;
   const BodySink& sink_;
   std::set<std::string> revoked_;
-  bool is_refused_ = false;
+  const char* refusal_ = nullptr;
   char error_text_[CURL_ERROR_SIZE] = {};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{new_handle(), curl_easy_cleanup};
@@ -197,7 +231,7 @@ HttpClient HttpClient::ignoring_revocations() const {
 
 HttpResponse HttpClient::request(const std::string& method, const std::string& target, ByteView body,
                                  const BodySink& sink) const {
-  Transfer transfer(config_, sink);
+  Transfer transfer(config_, server_.address, sink);
   if (config_.sign) {
     transfer.add_header("Authorization: " + config_.sign(method, target, body));
   } else if (!config_.token.empty()) {

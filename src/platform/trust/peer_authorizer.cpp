@@ -102,6 +102,7 @@ std::string PeerAuthorizer::judge(const Identity& peer) {
   std::string why = objection(peer, member == members_.end() ? nullptr : member->second, *config_, current_);
   if (proven_.size() >= kMaxProven) proven_.clear();  // Open links are judged again within moments.
   if (why.empty()) proven_[id] = peer;
+  if (!why.empty() && !current_ && why != kUnknownForNow) why += kMayBeOutOfDate;
   return why;
 }
 

@@ -16,6 +16,8 @@ namespace driftwell {
 // The refusal of a server that may be out of date. Unlike the others, it is no reason for the peer to give up.
 constexpr std::string_view kUnknownForNow =
     "its invitation has expired, and a server without a leader does not know its key";
+// Ends any other refusal by a server that has no leader. The operator may have let the caller back in since.
+constexpr std::string_view kMayBeOutOfDate = ", as far as is known without a leader";
 
 class PeerAuthorizer {
  public:

@@ -29,3 +29,15 @@ def test_no_token_for_a_revoked_machine(tmp_path):
             with contextlib.suppress(Exception):
                 connect(url, token=labs.token, ca=ca, patience_s=2)
             assert (from_cli, len(server.requests) - from_cli) == (0, 0)
+
+        # The lab gets its machine back, and a new invitation.
+        labs._hosts["w"] = labs.host("x")
+        labs.start("w", labs.invite("x"))
+        labs.wait_for_members(*"abcw")
+        with agreeable_server(labs, "w", 0, tls=True) as server:
+            url = f"https://{labs.host('x')}:{server.server_port}"
+            driftwell("status", "--from", url, check=False, env={"DRIFTWELL_TOKEN": labs.token, "DRIFTWELL_CA": ca})
+            from_cli = len(server.requests)
+            with contextlib.suppress(Exception):
+                connect(url, token=labs.token, ca=ca, patience_s=2)
+            assert 0 < from_cli < len(server.requests)

@@ -1,0 +1,121 @@
+#include "cli/admin/ended_pins.h"
+
+#include <spdlog/spdlog.h>
+
+#include <mutex>
+
+#include "api/pin_memory.h"
+#include "cli/admin/branch.h"
+#include "cli/admin/in_parallel.h"
+#include "cluster/state/replays.h"
+#include "cluster/state/storage_params.h"
+#include "platform/trust/signed_request.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr std::chrono::seconds kTimeForAServer(10);
+constexpr size_t kServersAskedForPins = 16;  // Any one that has been present throughout would do.
+// A pin lasts this much longer than its client has asked.
+constexpr double kSpareSeconds = std::chrono::duration<double>(kLongestWaitForCopies).count();
+
+using Pin = std::tuple<RunId, Step, std::string>;  // With the owner.
+
+Pin pin_of(const Json& entry) { return {entry.at("run"), Step{entry.at("step")}, entry.at("owner")}; }
+
+// A token that was revoked has lost its pins, even if another has its name now.
+bool has_its_token(const AccessList& access, const Json& pin) {
+  if (pin.at("owner") == kPoolSigner) return true;
+  const std::optional<pb::AccessRecord> token = access.find(pb::AccessRecord::TOKEN, pin.at("owner"));
+  const double now_s = static_cast<double>(microseconds_since_1970(std::chrono::system_clock::now())) / 1e6;
+  return token && !token->revoked() && static_cast<double>(token->serial()) / 1e6 <= now_s - pin.at("age_s").get<double>();
+}
+
+// The pins that nobody has released through these members, with the seconds that they should still last.
+std::map<Pin, double> unreleased_pins(const RemotePool& pool, const AccessList& access,
+                                      const std::vector<AccessEditor::Member>& members) {
+  std::mutex mutex;
+  std::map<Pin, uint64_t> released_until_ms;
+  std::map<std::pair<Pin, uint64_t>, double> seen;
+  in_parallel(members.size(), [&](size_t i) {
+    try {
+      const HttpClient client = pool.client(members[i].url()).with_timeout(kTimeForAServer);
+      const std::string target = fmt::format("{}?pins={:d}", kPinsPath, i < kServersAskedForPins);
+      const Json memory = Json::parse(expect_success(client.get(target)).body);
+      const std::lock_guard lock(mutex);
+      for (const Json& release : memory.at("releases")) {
+        uint64_t& until_ms = released_until_ms[pin_of(release)];
+        until_ms = std::max<uint64_t>(until_ms, release.at("asked_ms"));
+      }
+      for (const Json& pin : memory.at("pins")) {
+        if (!has_its_token(access, pin)) continue;
+        double& left_s = seen[{pin_of(pin), pin.at("asked_ms")}];
+        left_s = std::max<double>(left_s, pin.at("left_s"));
+      }
+    } catch (const std::exception& error) {
+      spdlog::warn("{} could not be asked about pins: {}", members[i].name(), error.what());
+    }
+  });
+  std::map<Pin, double> pins;
+  for (const auto& [key, left_s] : seen) {
+    const auto& [pin, asked_ms] = key;
+    if (released_until_ms.contains(pin) && asked_ms <= released_until_ms.at(pin)) continue;
+    pins[pin] = std::max(pins[pin], left_s - kSpareSeconds);
+  }
+  return pins;
+}
+
+bool lasts_for(const pb::ClusterConfig& config, const Pin& pin, double left_s) {
+  const auto& [run, step, owner] = pin;
+  const pb::Run* replay = find_replay(config, run, step);
+  if (replay && replay->replay().waiting().contains(owner)) return true;
+  const auto lasts_in = [&, step = step, owner = owner](RunId holder) {
+    const pb::Hold* hold = find_pin(config.retention(), holder, step, owner);
+    return hold && static_cast<double>(hold->expires_ms()) >= static_cast<double>(config.retention().clock_ms()) + 1e3 * left_s;
+  };
+  return lasts_in(run) || (replay && lasts_in(replay->id()));
+}
+
+void pin_again(RemotePool& pool, const Pin& pin, double left_s) {
+  const auto& [run, step, owner] = pin;
+  pb::Command command;
+  command.set_run(run);
+  pb::Command::ReplayStep& replay = *command.mutable_replay();
+  replay.set_id(ByteReader(random_bytes(sizeof(RunId))).get<RunId>() | 1U);
+  replay.mutable_pin()->set_step(step.value);
+  replay.mutable_pin()->set_owner(owner);
+  replay.mutable_pin()->set_seconds(static_cast<uint32_t>(std::min(left_s + 1, seconds(kLongestPin))));
+  const std::string digest = recorded_digest(pool, run, step).value_or("");
+  constexpr size_t kDigitsOfAHalf = 16;
+  if (digest.size() != 2 * kDigitsOfAHalf) throw InputError("the run's record lacks its digest");
+  *replay.mutable_expected() = to_wire(Tally{.state = {.low = std::stoull(digest.substr(kDigitsOfAHalf), nullptr, 16),
+                                                       .high = std::stoull(digest.substr(0, kDigitsOfAHalf), nullptr, 16)}});
+  pool.command(command);
+}
+
+}  // namespace
+
+void restore_ended_pins(RemotePool& pool, const AccessList& access, const std::vector<AccessEditor::Member>& members) {
+  // Clients go on pinning and releasing meanwhile, so a pin must be missing both before and after the servers are asked.
+  const pb::ClusterConfig before = pool.config();
+  const std::map<Pin, double> pins = unreleased_pins(pool, access, members);
+  const pb::ClusterConfig config = pool.config();
+  size_t restored = 0;
+  for (const auto& [pin, left_s] : pins) {
+    const auto& [id, step, owner] = pin;
+    const pb::Run* run = find_run(config, id);
+    if (left_s <= 0 || !run || !is_in_use(config, *run, step)) continue;
+    if (lasts_for(before, pin, left_s) || lasts_for(config, pin, left_s)) continue;
+    try {
+      pin_again(pool, pin, left_s);
+      ++restored;
+    } catch (const InputError& error) {
+      fmt::print("The pin of {} on step {} of run {} has ended early, and could not be restored: {}\n", owner,
+                 step.value, run->name(), error.what());
+    }
+  }
+  if (restored > 0) fmt::print("Restored {} pins that had ended early.\n", restored);
+}
+
+}  // namespace driftwell

@@ -1,0 +1,132 @@
+#include "cli/admin/false_commits.h"
+
+#include <thread>
+
+#include "api/client.h"
+#include "cli/admin/branch.h"
+#include "cli/admin/replaced_runs.h"
+#include "cluster/state/holds.h"
+#include "cluster/state/replays.h"
+#include "platform/proto_json.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr std::chrono::seconds kTimeToRecompute(30);
+constexpr std::chrono::milliseconds kLookAgainAfter(500);
+
+// The steps whose commits the pool still has, from the run's first on.
+std::vector<Step> committed_steps(RemotePool& pool, const pb::Run& run) {
+  std::vector<Step> steps;
+  for (Step from{run.first_step()};; from = steps.back() + 1) {
+    const std::string target =
+        fmt::format("{}/history?format=protobuf&from={}", run_path(run_id_text(run.id())), from.value);
+    const auto page = parse<pb::HistoryPage>(pool.request("GET", target).body);
+    for (const pb::Commit& commit : page.commits()) steps.push_back({commit.step()});
+    constexpr int kFewCommits = 1000;  // Fewer than a full page, and more than a run commits between two requests.
+    if (page.commits_size() <= kFewCommits) return steps;
+  }
+}
+
+// Bisects, since the true steps come first. The first of `steps` is taken to be readable.
+Step last_readable(RemotePool& pool, RunId run, const std::vector<Step>& steps) {
+  return *std::prev(std::partition_point(steps.begin() + 1, steps.end(),
+                                         [&](Step step) { return can_be_read(pool, run, step); }));
+}
+
+// The stores may have let the true recent steps go, so the lasting ones are searched apart from those.
+Step step_to_go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run,
+                        const std::vector<Step>& committed) {
+  std::set<Step> lasting = lasting_steps(config, run.id(), committed.back());
+  lasting.insert({run.first_step()});
+  const Step sound = last_readable(pool, run.id(), {lasting.begin(), lasting.end()});
+  std::vector<Step> recent;
+  std::ranges::copy_if(committed, std::back_inserter(recent),
+                       [&](Step step) { return step > sound && is_held(config, run.id(), step); });
+  return recent.empty() || !can_be_read(pool, run.id(), recent.front()) ? sound : last_readable(pool, run.id(), recent);
+}
+
+// Its state may be FAILED by now, which no operator has asked for.
+bool is_meant_to_advance(const pb::Run& run) {
+  if (run.state() != pb::Run::FAILED) return run.state() == pb::Run::RUNNING;
+  if (!run.has_state_order()) return true;
+  const auto order = from_json<pb::Command>(run.state_order().body());
+  return order.has_set_state() && order.set_state() == pb::Run::RUNNING;
+}
+
+// The branch takes over the name, which only a replacement can. An interrupted command may have submitted it already.
+void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run, Step step) {
+  const auto is_successor = [&](const pb::Run& other) { return other.replaces() == run.id() && other.parent() == run.id() && other.name() == run.name(); };
+  if (std::ranges::none_of(config.runs(), is_successor)) {
+    pb::Command command;
+    command.set_run(run.id());
+    pb::Command::Submit& submit = *command.mutable_submit();
+    submit.set_replace(true);
+    submit.set_is_reversible(true);
+    pb::Run& branch = *submit.mutable_run() = branch_in_place(run, {}, branch_settings(run, step)).value();
+    *branch.mutable_physics() = run.physics();
+    branch.set_name(run.name());
+    branch.set_state(is_meant_to_advance(run) ? pb::Run::RUNNING : pb::Run::PAUSED);
+    if (run.has_last_step()) branch.set_last_step(std::max(run.last_step(), step.value));
+    submit.set_first_digest(recorded_digest(pool, run.id(), step).value_or(""));
+    pool.command(command);
+  }
+  delete_for_good(pool, run.id());
+}
+
+// Returns the newest step that is left of the run, or nothing if it has no commit or the pool has yet to find out.
+std::optional<Step> review_commits(RemotePool& pool, RunId id, std::chrono::steady_clock::time_point deadline) {
+  for (;; std::this_thread::sleep_for(kLookAgainAfter)) {
+    const pb::ClusterConfig config = pool.config();
+    const pb::Run* run = find_run(config, id);
+    if (!run || run->hidden()) return std::nullopt;
+    const std::vector<Step> committed = committed_steps(pool, *run);
+    if (committed.empty() || committed.back().value == run->first_step()) return Step{run->first_step()};
+    if (can_be_read(pool, id, committed.back())) return committed.back();
+    if (has_impossible_gap(committed) || is_refuted(config, *run, committed.back())) {
+      const Step step = step_to_go_on_from(pool, config, *run, committed);
+      go_on_from(pool, config, *run, step);
+      fmt::print("The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name.\n",
+                 run->name(), committed.back().value, step.value);
+      return step;
+    }
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    fmt::print(
+        "Step {} of run {} cannot be read, so it may be false. If the pool fails to recompute it, give this command "
+        "again.\n",
+        committed.back().value, run->name());
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+void end_false_commits(RemotePool& pool) {
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToRecompute;
+  std::set<RunId> reviewed;
+  // A run that is brought back may have false commits too.
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    const pb::ClusterConfig config = pool.config();
+    for (const pb::Run& run : config.runs()) {
+      if (run.hidden() || !reviewed.insert(run.id()).second) continue;
+      if (review_commits(pool, run.id(), deadline) != Step{run.first_step()}) continue;
+      const pb::ClusterConfig now = pool.config();
+      for (const pb::Run& old : now.runs()) {
+        if (!is_recoverable(old) || old.replaced_by() != run.id()) continue;
+        bring_back(pool, old);
+        has_changed = true;
+        fmt::print("The run {} was deleted although its replacement had computed no step. It is back, and stopped.\n",
+                   old.name());
+      }
+    }
+  }
+  const pb::ClusterConfig config = pool.config();
+  for (const pb::Run& run : config.runs()) {
+    if (!is_recoverable(run)) continue;
+    fmt::print("If you doubt the replacement of run {}, `driftwell resume --run {}` brings it back.\n", run.name(),
+               run_id_text(run.id()));
+  }
+}
+
+}  // namespace driftwell

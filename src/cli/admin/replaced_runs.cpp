@@ -1,0 +1,54 @@
+#include "cli/admin/replaced_runs.h"
+
+#include <thread>
+
+#include "api/client.h"
+#include "cluster/state/runs.h"
+
+namespace driftwell {
+
+bool can_be_read(RemotePool& pool, RunId run, Step step) {
+  constexpr std::chrono::milliseconds kAskAgainAfter(250);
+  const std::string target = fmt::format("{}/steps/{}", run_path(run_id_text(run)), step.value);
+  if (pool.client().get(target).status == 200) return true;
+  // The server may have been between two leaders.
+  std::this_thread::sleep_for(kAskAgainAfter);
+  pool.runs();
+  return pool.client().get(target).status == 200;
+}
+
+std::optional<pb::Run> find_recoverable_run(RemotePool& pool, const std::string& id) {
+  if (id.size() != run_id_text(0).size()) return std::nullopt;
+  const pb::ClusterConfig config = pool.config();
+  for (const pb::Run& run : config.runs()) {
+    if (is_recoverable(run) && run_id_text(run.id()) == id) return run;
+  }
+  return std::nullopt;
+}
+
+void bring_back(RemotePool& pool, const pb::Run& run) {
+  pb::Command command;
+  command.set_run(run.id());
+  command.set_set_state(pb::Run::STOPPED);
+  pool.command(command);
+}
+
+std::string delete_for_good(RemotePool& pool, RunId run) {
+  pb::Command command;
+  command.set_run(run);
+  command.set_delete_run(true);
+  return pool.command(command);
+}
+
+std::vector<RunId> runs_superseded_by(RemotePool& pool, const ListedRun& run) {
+  const pb::ClusterConfig config = pool.config();
+  std::vector<RunId> superseded;
+  for (const pb::Run& other : config.runs()) {
+    if (is_recoverable(other) && other.replaced_by() == run.id) superseded.push_back(other.id());
+  }
+  const pb::Run* listed = find_run(config, run.id);
+  if (superseded.empty() || !listed || run.step <= listed->first_step()) return {};
+  return can_be_read(pool, run.id, {*run.step}) ? superseded : std::vector<RunId>();
+}
+
+}  // namespace driftwell

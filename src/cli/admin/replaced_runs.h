@@ -1,0 +1,23 @@
+// The operator's part in the fate of a replaced run, which stays recoverable (cluster/state/runs.h) until an operator
+// deletes it for good or brings it back.
+#pragma once
+
+#include "cli/admin/remote_pool.h"
+
+namespace driftwell {
+
+// Whether the pool can serve the whole step now.
+bool can_be_read(RemotePool& pool, RunId run, Step step);
+
+// The recoverable run with this ID, if there is one. Its name is not enough, since that may have passed to another run.
+std::optional<pb::Run> find_recoverable_run(RemotePool& pool, const std::string& id);
+// Lists it again, as stopped.
+void bring_back(RemotePool& pool, const pb::Run& run);
+// Returns what the leader says.
+std::string delete_for_good(RemotePool& pool, RunId run);
+
+// An operator who discards a run has seen it in the place of the one that it replaced. These are the recoverable runs
+// that may therefore go with it. There are none if no step of its own can be read.
+std::vector<RunId> runs_superseded_by(RemotePool& pool, const ListedRun& run);
+
+}  // namespace driftwell
