@@ -182,6 +182,7 @@ void Member::tick() {
     metadata_.tick(was_paused);
     store_worker_.tick();
     watch_progress(was_paused ? Duration{} : interval);
+    auditor_.tick(leader());
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
     report_dead_voters();
@@ -465,9 +466,9 @@ void Member::take_audit(const net::Path& path, pb::Audit audit) {
     if (leader_) leader_->take(path, std::move(audit));
     return;
   }
-  if (leader() == 0) return;
+  if (audit.stage() == pb::Audit::APPEAL && leader() == 0) return;
   require_sender(path.origin == (audit.stage() == pb::Audit::FIRST ? audit.subject() : leader()));
-  auditor_.check(std::move(audit), leader());
+  auditor_.check(std::move(audit));
 }
 
 void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
@@ -657,7 +658,6 @@ bool Member::cast_vote(const pb::Poll::Question& question, const Polls::Asking& 
       break;
   }
   if (question.kind() == pb::Poll::PREPARE) {
-    promise_.vouched |= asking.vouched;
     promise_.last_asked = context_.now();
     finder_.promised_to(origin);
     blocked_reason_ = {};
@@ -703,7 +703,6 @@ void Member::promise(const pb::Poll::Question& question) {
 // ---- What the session and the disk report ----
 
 void Member::accepted() {
-  log_is_current_ |= promise_.vouched;
   // The view must have the new commits' numbers before this server acknowledges them. LatestRegister relies on that.
   if (publisher_.has_new_commits()) publish();
   std::vector<EtcdCluster> seats = seats_of(*metadata_.config(), context_.self, context_.incarnation);
@@ -718,6 +717,7 @@ void Member::committed(const pb::Append& append) {
   metadata_.note_date(append.date());
   metadata_.mark_committed();
   progress_watch_.rejoined();
+  auditor_.committed();
   publisher_.take_commit(append.number(), {append.history_end()});
   const pb::ClusterConfig& config = *metadata_.config();
   const RunId active = active_run(config).id();

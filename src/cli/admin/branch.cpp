@@ -5,6 +5,7 @@
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
 #include "cluster/state/runs.h"
+#include "query/answers/snapshots.h"
 #include "query/records.h"
 #include "store/wire.h"
 
@@ -24,6 +25,7 @@ pb::Run branch_settings(const pb::Run& parent, Step step) {
   settings.clear_submission();
   settings.clear_state_order();
   settings.clear_last_step_order();
+  forget_earlier_snapshot_periods(settings);
   return settings;
 }
 

@@ -260,6 +260,11 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
     context_.event("server refused");
     return turn_away(from, node_status.incarnation(), why);
   }
+  // A restarted process has not caught up, so this is one that the participant has replaced.
+  if (in_epoch() && participant(from) && participant(from)->incarnation() != node_status.incarnation() &&
+      node_status.caught_up()) {
+    return context_.event("replaced process ignored");
+  }
   if (!join_request.asked_to_leave()) cancel_unwanted_drain(from);
   if (const auto gone = dismissed_.find(from); gone != dismissed_.end()) {
     if (gone->second.incarnation == node_status.incarnation()) return dismiss(from, gone->second);  // It has not heard.
@@ -396,6 +401,10 @@ void Leader::note_newcomers() {
 
 // A departing server stays in the epoch until others have copies of all that it stores.
 void Leader::review_departures() {
+  for (auto next = departing_.begin(); next != departing_.end();) {
+    const auto& [id, departure] = *next++;
+    if (const std::string why = why_spent(departure.order); !why.empty()) refuse_departure(id, why);
+  }
   StorageManager& storage = *leader_epoch_->storage;
   std::map<ServerId, StorageManager::Leaving> leaving;
   for (auto& [id, departure] : departing_) {
