@@ -26,7 +26,8 @@ void PinMemory::observe(const std::shared_ptr<const pb::ClusterConfig>& config) 
   const uint64_t clock_ms = config->retention().clock_ms();
   for (const pb::Hold& hold : config->retention().holds()) {
     if (!is_clients_pin(hold) || hold.expires_ms() <= clock_ms) continue;
-    const uint64_t left_ms = std::min<uint64_t>(hold.expires_ms() - clock_ms, kLongestTerm / std::chrono::milliseconds(1));
+    const uint64_t left_ms =
+        std::min<uint64_t>(hold.expires_ms() - clock_ms, kLongestTerm / std::chrono::milliseconds(1));
     add(pins_, {first_run_of(*config, hold.run()), hold.first(), hold.owner(), hold.asked_ms()},
         std::chrono::milliseconds(left_ms));
   }
@@ -44,7 +45,8 @@ void PinMemory::add(Terms& terms, const Key& key, Duration left) {
   const Instant now = clock_.now();
   if (now >= next_sweep_) {
     next_sweep_ = now + kSweepEvery;
-    for (Terms* each : {&pins_, &releases_}) std::erase_if(*each, [&](auto& entry) { return entry.second.until < now; });
+    for (Terms* each : {&pins_, &releases_})
+      std::erase_if(*each, [&](auto& entry) { return entry.second.until < now; });
   }
   if (terms.size() >= kMaxEntries || std::get<std::string>(key).size() > kMaxOwnerBytes) return;
   const auto [entry, is_new] = terms.try_emplace(key, Term{now, now + left});

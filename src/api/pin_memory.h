@@ -14,8 +14,8 @@
 
 namespace driftwell {
 
-// GET `releases`, and with `?pins=1` also `pins`. An entry has `run`, `step`, `owner`, `asked_ms`, `age_s` and `left_s`.
-// The run is the one that first computed the step.
+// GET `releases`, and with `?pins=1` also `pins`. An entry has `run`, `step`, `owner`, `asked_ms`, `age_s` and
+// `left_s`. The run is the one that first computed the step.
 constexpr const char* kPinsPath = "/v1/admin/pins";
 
 class PinMemory {

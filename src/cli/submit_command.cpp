@@ -164,7 +164,8 @@ void submit(const Options& options) {
   if (run.parent() != 0 && !run.has_initial())
     command.mutable_submit()->set_first_digest(digest_to_branch_from(pool, run));
   if (replaced) {
-    spdlog::info("run {} will be replaced: {}. Its ID is {}", replaced->name, describe_contents(*replaced), run_id_text(replaced->id));
+    spdlog::info("run {} will be replaced: {}. Its ID is {}", replaced->name, describe_contents(*replaced),
+                 run_id_text(replaced->id));
     command.set_run(replaced->id);
     command.mutable_submit()->set_replace(true);
     command.mutable_submit()->set_is_reversible(true);

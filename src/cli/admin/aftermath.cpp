@@ -231,7 +231,8 @@ void check_aftermath(RemotePool& pool) try {
   }
   report(editor, "snapshots", snapshots);
 } catch (const std::exception& error) {
-  spdlog::warn("the histories, pins and snapshots could not all be checked, so give this command again: {}", error.what());
+  spdlog::warn("the histories, pins and snapshots could not all be checked, so give this command again: {}",
+               error.what());
 }
 
 }  // namespace driftwell

@@ -29,7 +29,8 @@ bool has_its_token(const AccessList& access, const Json& pin) {
   if (pin.at("owner") == kPoolSigner) return true;
   const std::optional<pb::AccessRecord> token = access.find(pb::AccessRecord::TOKEN, pin.at("owner"));
   const double now_s = static_cast<double>(microseconds_since_1970(std::chrono::system_clock::now())) / 1e6;
-  return token && !token->revoked() && static_cast<double>(token->serial()) / 1e6 <= now_s - pin.at("age_s").get<double>();
+  return token && !token->revoked() &&
+         static_cast<double>(token->serial()) / 1e6 <= now_s - pin.at("age_s").get<double>();
 }
 
 // The pins that nobody has released through these members, with the seconds that they should still last.
@@ -72,7 +73,8 @@ bool lasts_for(const pb::ClusterConfig& config, const Pin& pin, double left_s) {
   if (replay && replay->replay().waiting().contains(owner)) return true;
   const auto lasts_in = [&, step = step, owner = owner](RunId holder) {
     const pb::Hold* hold = find_pin(config.retention(), holder, step, owner);
-    return hold && static_cast<double>(hold->expires_ms()) >= static_cast<double>(config.retention().clock_ms()) + 1e3 * left_s;
+    return hold &&
+           static_cast<double>(hold->expires_ms()) >= static_cast<double>(config.retention().clock_ms()) + 1e3 * left_s;
   };
   return lasts_in(run) || (replay && lasts_in(replay->id()));
 }
@@ -89,15 +91,17 @@ void pin_again(RemotePool& pool, const Pin& pin, double left_s) {
   const std::string digest = recorded_digest(pool, run, step).value_or("");
   constexpr size_t kDigitsOfAHalf = 16;
   if (digest.size() != 2 * kDigitsOfAHalf) throw InputError("the run's record lacks its digest");
-  *replay.mutable_expected() = to_wire(Tally{.state = {.low = std::stoull(digest.substr(kDigitsOfAHalf), nullptr, 16),
-                                                       .high = std::stoull(digest.substr(0, kDigitsOfAHalf), nullptr, 16)}});
+  *replay.mutable_expected() =
+      to_wire(Tally{.state = {.low = std::stoull(digest.substr(kDigitsOfAHalf), nullptr, 16),
+                              .high = std::stoull(digest.substr(0, kDigitsOfAHalf), nullptr, 16)}});
   pool.command(command);
 }
 
 }  // namespace
 
 void restore_ended_pins(RemotePool& pool, const AccessList& access, const std::vector<AccessEditor::Member>& members) {
-  // Clients go on pinning and releasing meanwhile, so a pin must be missing both before and after the servers are asked.
+  // Clients go on pinning and releasing meanwhile, so a pin must be missing both before and after the servers are
+  // asked.
   const pb::ClusterConfig before = pool.config();
   const std::map<Pin, double> pins = unreleased_pins(pool, access, members);
   const pb::ClusterConfig config = pool.config();

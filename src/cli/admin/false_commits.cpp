@@ -31,8 +31,8 @@ std::vector<Step> committed_steps(RemotePool& pool, const pb::Run& run) {
 
 // Bisects, since the true steps come first. The first of `steps` is taken to be readable.
 Step last_readable(RemotePool& pool, RunId run, const std::vector<Step>& steps) {
-  return *std::prev(std::partition_point(steps.begin() + 1, steps.end(),
-                                         [&](Step step) { return can_be_read(pool, run, step); }));
+  return *std::prev(
+      std::partition_point(steps.begin() + 1, steps.end(), [&](Step step) { return can_be_read(pool, run, step); }));
 }
 
 // The stores may have let the true recent steps go, so the lasting ones are searched apart from those.
@@ -57,7 +57,9 @@ bool is_meant_to_advance(const pb::Run& run) {
 
 // The branch takes over the name, which only a replacement can. An interrupted command may have submitted it already.
 void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run, Step step) {
-  const auto is_successor = [&](const pb::Run& other) { return other.replaces() == run.id() && other.parent() == run.id() && other.name() == run.name(); };
+  const auto is_successor = [&](const pb::Run& other) {
+    return other.replaces() == run.id() && other.parent() == run.id() && other.name() == run.name();
+  };
   if (std::ranges::none_of(config.runs(), is_successor)) {
     pb::Command command;
     command.set_run(run.id());
@@ -87,8 +89,9 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, std::chrono::stea
     if (has_impossible_gap(committed) || is_refuted(config, *run, committed.back())) {
       const Step step = step_to_go_on_from(pool, config, *run, committed);
       go_on_from(pool, config, *run, step);
-      fmt::print("The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name.\n",
-                 run->name(), committed.back().value, step.value);
+      fmt::print(
+          "The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name.\n",
+          run->name(), committed.back().value, step.value);
       return step;
     }
     if (std::chrono::steady_clock::now() < deadline) continue;

@@ -77,7 +77,8 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
   AccessList access(authority.signer().certificate);
   access.add_notes(config);
   add_saved_records(folder, access);
-  for (const pb::Command::Note& note : access.missing_from(config)) (*config.mutable_notes())[note.key()] = note.value();
+  for (const pb::Command::Note& note : access.missing_from(config))
+    (*config.mutable_notes())[note.key()] = note.value();
   fs::remove_all(folder.credentials());
   std::vector<Seed> seeds;
   std::set<std::string> labs;

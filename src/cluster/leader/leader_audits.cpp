@@ -5,8 +5,8 @@
 
 #include "cluster/common/audit_signatures.h"
 #include "cluster/common/log_text.h"
-#include "cluster/leader/config_rebuild.h"
 #include "cluster/health/params.h"
+#include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/leader.h"
 #include "cluster/leader/run_list.h"
 

@@ -45,7 +45,8 @@ bool lists_hosts(const X509* certificate) {
 // One request and its answer.
 class Transfer {
  public:
-  Transfer(const HttpClientConfig& config, const Address& server, const BodySink& sink) : config_(config), server_(server), sink_(sink) {
+  Transfer(const HttpClientConfig& config, const Address& server, const BodySink& sink)
+      : config_(config), server_(server), sink_(sink) {
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_PROXY, "");
     set(CURLOPT_PATH_AS_IS, 1L);
