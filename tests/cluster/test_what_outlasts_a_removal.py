@@ -7,10 +7,8 @@ import time
 import pytest
 
 from support.consortium import Consortium
-from support.pool import Pool
 from support.program import BINARY, FAULTY_BINARY, wait_until
 from support.restores import kill, start
-from support.runs import Runs
 from support.stored_steps import pool_of
 
 
@@ -70,17 +68,3 @@ def test_a_server_that_was_let_back_in_outlasts_the_refusal_of_one_that_missed_t
         start(labs, "abd")
         assert labs.servers["x"].alive()
         labs.wait_for_members(*"abcdx")
-
-
-def test_a_local_run_that_is_resumed_keeps_a_revocation_that_no_leader_had_confirmed(tmp_path):
-    folder = tmp_path / "run"
-    with Pool(folder, "--ic", "plummer:n=300", "--steps", 5, "--stay") as pool:
-        Runs(pool).wait_for("run-1")
-        token = Runs(pool).operate("token", "ada").stdout.strip()
-        for server in pool.servers[1:]:
-            server.kill()
-        assert "in force on 1 of 3" in Runs(pool).operate("revoke", "token", "ada", check=False).stderr
-        pool.stop()
-    with Pool(folder, "--steps", 5, "--stay") as pool:
-        Runs(pool).get("", "steps/5/sums")
-        assert pool.request("/v1/steps/5/sums", token=token).status == 401

@@ -56,17 +56,20 @@ void withdraw_revocation(const RunFolder& folder, const AccessList& access, pb::
   spdlog::warn("{} was revoked, and takes part again with new credentials", name);
 }
 
-// A revocation is in force on the servers that it has reached, even if no leader has put it in the configuration.
-void add_saved_records(const RunFolder& folder, AccessList& access) {
-  for (const fs::path& server : entries_named(folder.credentials(), "server-[0-9]+")) {
-    const fs::path file = Credentials::access_file(server);
-    if (!fs::exists(file)) continue;
+// A revocation may be in force on some servers, though no leader has stored it yet.
+void keep_revocations(const RunFolder& folder, const Authority& authority, pb::ClusterConfig& config) {
+  AccessList known(authority.signer().certificate);
+  known.add_notes(config);
+  for (const fs::path& dir : entries_named(folder.credentials(), ".*")) {
+    if (!fs::exists(Credentials::access_file(dir))) continue;
     try {
-      const auto saved = parse<pb::SavedAccess>(read_file(file));
-      for (const Bytes& record : saved.records()) access.add(record);
-    } catch (const DataError& error) {
-      spdlog::warn("{} is damaged: {}", file.string(), error.what());
+      known.restore(parse<pb::SavedAccess>(read_file(Credentials::access_file(dir))));
+    } catch (const Error& error) {
+      spdlog::warn("{} is damaged: {}", Credentials::access_file(dir).string(), error.what());
     }
+  }
+  for (const pb::Command::Note& note : known.missing_from(config)) {
+    if (known.verify(note.value()).revoked()) (*config.mutable_notes())[note.key()] = note.value();
   }
 }
 
@@ -74,11 +77,7 @@ void add_saved_records(const RunFolder& folder, AccessList& access) {
 void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& members, pb::ClusterConfig& config) {
   const Authority authority(folder.keys());
   config.set_pool(authority.pool());
-  AccessList access(authority.signer().certificate);
-  access.add_notes(config);
-  add_saved_records(folder, access);
-  for (const pb::Command::Note& note : access.missing_from(config))
-    (*config.mutable_notes())[note.key()] = note.value();
+  keep_revocations(folder, authority, config);
   fs::remove_all(folder.credentials());
   std::vector<Seed> seeds;
   std::set<std::string> labs;
@@ -89,6 +88,8 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
   for (const std::string& lab : labs) {
     write_invitation(folder.invitation(lab), authority.invite(lab, kInvitationLifetime, seeds));
   }
+  AccessList access(authority.signer().certificate);
+  access.add_notes(config);
   for (const std::string& lab : labs) withdraw_revocation(folder, access, pb::AccessRecord::LAB, lab, config);
   for (const pb::Server& member : members) {
     withdraw_revocation(folder, access, pb::AccessRecord::SERVER, member.name(), config);
@@ -117,7 +118,6 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
     if (is_replacement_withdrawn(config, run)) run.clear_replaces();  // The order that shows it is about to go.
   }
   for (pb::Run& run : *config.mutable_runs()) {
-    run.clear_replaced_by();  // The operator has all of the servers here, so no stranger's word is in doubt.
     run.clear_submission();
     run.clear_state_order();
     run.clear_last_step_order();

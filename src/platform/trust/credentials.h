@@ -68,6 +68,8 @@ class Credentials {
   std::filesystem::path access_file() const { return access_file(folder_); }
   std::filesystem::path references_file() const { return folder_ / "references"; }
   std::string make_chain() const;
+  // It takes effect from memory, so a full disk lets no certificate expire.
+  std::string use_new_chain();
   void load_access();
 
   std::filesystem::path folder_;
@@ -86,6 +88,7 @@ class Credentials {
 
   mutable std::mutex mutex_;
   pb::References references_;
+  std::string chain_;
   std::shared_ptr<SSL_CTX> link_;
   mutable std::shared_ptr<SSL_CTX> https_;  // Made when first needed.
 };
