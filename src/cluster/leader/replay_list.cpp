@@ -5,6 +5,7 @@
 
 #include "cluster/leader/disk_budget.h"
 #include "cluster/leader/run_list.h"
+#include "cluster/state/pin_requests.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
 #include "store/wire.h"
@@ -129,7 +130,8 @@ bool has_lost_its_start(const RetentionInputs& inputs, const pb::Run& run) {
   for (const Hold& hold : inputs.config.retention().holds()) {
     if (hold.branch() == run.id()) return is_unreadable(inputs, hold.run(), {hold.first()});
   }
-  return run.model().empty() && is_unreadable(inputs, run.id(), {run.first_step()}) &&
+  const Step first{run.first_step()};
+  return run.model().empty() && (!is_held(inputs.config, run.id(), first) || is_unreadable(inputs, run.id(), first)) &&
          is_unreadable(inputs, run.id(), newest_or_first(run, history_of(inputs.histories, run.id())));
 }
 
@@ -211,10 +213,23 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
     Hold& pin = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), {run.last_step()}, copies_of(run));
     pin.set_owner(owner);
     if (owner.empty()) pin.set_charged_to(replay.owed_to());
-    if (!owner.empty()) pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
     pin.set_expires_ms(expiry_after(std::chrono::seconds(seconds), inputs));
+    if (owner.empty()) continue;
+    pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
+    // The pin keeps the number that its request got. It is promised at once, and an inventory still checks its copies.
+    pin.set_asked_ms(replay_asked_ms(replay, owner));
+    pin.set_copies_seen_ms(pin.asked_ms());
   }
   replay.clear_waiting();
+  replay.clear_asked_ms_of();
+}
+
+// It must fit in the least room that `submit` leaves, so it keeps no copy of the step from which it starts. If it loses
+// its newest step, it begins again.
+void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to) {
+  replay.mutable_replay()->set_owed_to(owed_to);
+  erase_holds(*config.mutable_retention(),
+              [&](const Hold& hold) { return hold.run() == replay.id() && hold.reason() == Hold::INITIAL; });
 }
 
 // The step stays on the list until the holder has two copies of it, or until the replay's own copy is of no use.
@@ -246,11 +261,29 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   end_replay(amend(), *find_run(amend(), run.id()));
   if (!route) return;
   if (replay.restores() != 0) return begin_restoring(amend(), inputs, *route, replay.restores());
-  Replay& state = *begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
+  pb::Run& successor = begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms));
+  if (!replay.owed_to().empty()) make_replay_of_owed_step(amend(), successor, replay.owed_to());
+  Replay& state = *successor.mutable_replay();
   *state.mutable_expected() = replay.expected();
   state.set_asked_ms(replay.asked_ms());
-  state.set_owed_to(replay.owed_to());
+  *state.mutable_asked_ms_of() = replay.asked_ms_of();
   state.mutable_waiting()->swap(*replay.mutable_waiting());
+}
+
+pb::Reply wait_for_replay(pb::Retention& retention, const RetentionInputs& inputs, Replay& replay,
+                          const pb::Command::Pin& pin) {
+  if (!pin.owner().empty()) {
+    const PinRequest request{replay.run(), {pin.step()}, pin.owner()};
+    const bool is_again =
+        replay.waiting().contains(pin.owner()) || was_pinned_before(retention.pin_requests(), request);
+    note_pin_request(*retention.mutable_pin_requests(), request, is_again);
+    (*replay.mutable_asked_ms_of())[pin.owner()] = inputs.clock_ms;
+  }
+  uint32_t& seconds = (*replay.mutable_waiting())[pin.owner()];
+  seconds = std::max(seconds, pin.seconds());
+  pb::Reply reply = accept();
+  reply.set_pin_number(inputs.clock_ms);
+  return reply;
 }
 
 // For a step that `holder` holds. The pin makes it a lasting step, which stays while it is restored.
@@ -295,13 +328,16 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
   pb::Reply reply = reply_to_pin(*config.mutable_retention(), known, holder, pin);
   if (reply.outcome() == pb::Reply::REFUSED && !is_pools_own) return reply;
   if (route) begin_restoring(config, known, *route, holder.id());
-  return earlier || route || is_pools_own ? accept() : reply;  // Nobody waits here for the copies of a lost step.
+  if (is_pools_own) return accept();
+  reply.set_pin_number(reply.pin_asked_ms());
+  if (earlier || route) reply.clear_pin_asked_ms();  // Nobody waits here for the copies of a lost step.
+  return reply;
 }
 
-// Whether the disks can take a replay's first step, and its newest with a short log, beside all that they hold now.
+// Whether the disks can take a replay's newest step with a short log, beside all that they hold now.
 bool has_room_to_recompute(const RetentionInputs& inputs, double step_bytes) {
   const double free = (kFullShare - inputs.disks.used_share) * static_cast<double>(inputs.disks.usable_bytes);
-  return !inputs.disks.crowded && (1 + kMinStepsOfRoomToAdvance) * step_bytes <= free;
+  return kStepsOfRoomToRecompute * step_bytes <= free;
 }
 
 // Where visitors have no room left, owed steps are recomputed one after another, and share the room of one. But a step
@@ -316,6 +352,18 @@ double count_replays_ahead(const RetentionInputs& inputs, const ReplayRoute& rou
     if (replay.stage() == Replay::COMPUTING) return !is_short || seconds_left(other, inputs.histories) <= short_s;
     return inputs.clock_ms < replay.stage_began_ms() + in_milliseconds(kRecomputedStepStays);
   }));
+}
+
+// Whether the step is wanted for a pin that would be granted. That ranks above visitors, and does not queue with them.
+bool is_for_a_pin(const RetentionInputs& inputs, const DiskBudget& budget, RunId run, const pb::Command::Pin& pin) {
+  if (pin.owner().empty() || !check_one_more_pin(inputs.config.retention(), inputs.config, pin.owner()).empty()) {
+    return false;
+  }
+  const auto is_under_way = [](const pb::Run& other) {
+    return !other.replay().owed_to().empty() && other.replay().stage() == Replay::COMPUTING;
+  };
+  const auto replays = static_cast<double>(std::ranges::count_if(inputs.config.runs(), is_under_way));
+  return budget.taken(Rank::pinned) + (replays + 1) * budget.step_bytes(run) <= budget.room(Rank::pinned, run);
 }
 
 // The sender repeats this for as long as its client waits, and each time the step stays owed for longer.
@@ -340,14 +388,15 @@ pb::Reply recompute_owed_step(pb::ClusterConfig& config, const RetentionInputs& 
   if (!has_room_to_recompute(inputs, step_bytes)) return refuse("the pool's disks have no room to recompute it");
   const double others = count_replays_ahead(inputs, *route);
   const double needed = budget.taken(Rank::served) + (others + 1) * (1 + kMinStepsOfRoomToAdvance) * step_bytes;
-  if ((others > 0 && needed > budget.room_for_visitors(run.id())) ||
-      std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2) {
+  const bool must_queue = others > 0 && needed > budget.room_for_visitors(run.id()) &&
+                          !is_for_a_pin(inputs, budget, run.id(), request.pin());
+  if (must_queue || std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2) {
     return refuse("other steps are recomputed first");
   }
-  Replay& replay = *begin_replay(config, inputs, *route, unused_run_id(config, inputs.clock_ms)).mutable_replay();
-  *replay.mutable_expected() = request.expected();
-  (*replay.mutable_waiting())[""] = kRecomputedStepStays.count();
-  replay.set_owed_to(request.pin().charged_to());
+  pb::Run& replay = begin_replay(config, inputs, *route, unused_run_id(config, inputs.clock_ms));
+  make_replay_of_owed_step(config, replay, request.pin().charged_to());
+  *replay.mutable_replay()->mutable_expected() = request.expected();
+  (*replay.mutable_replay()->mutable_waiting())[""] = kRecomputedStepStays.count();
   return accept();
 }
 
@@ -357,7 +406,7 @@ bool is_finished_and_needed(const RetentionInputs& inputs, const pb::Run& run) {
   const Replay& replay = run.replay();
   const pb::Commit* reached = history_of(inputs.histories, run.id()).find({run.last_step()});
   const bool is_finished = replay.stage() == Replay::FINISHED && run.has_suspended_at() && run.has_last_step() &&
-                           reached != nullptr && replay.waiting().empty();
+                           reached != nullptr && replay.waiting().empty() && replay.asked_ms_of().empty();
   if (!is_finished || std::cmp_greater(replay.lost_steps_size(), kMaxStepsRestoredTogether)) return false;
   if (is_restoring(run)) return true;
 
@@ -458,11 +507,8 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   }
   if (earlier && earlier->replay().stage() == Replay::COMPUTING) {
     Replay& replay = *find_run(config, earlier->id())->mutable_replay();
-    auto& waiting = *replay.mutable_waiting();
-    if (waiting.size() >= kMaxWaitingForAReplay) return refuse("too many wait for that step already");
-    waiting[pin.owner()] = std::max(waiting[pin.owner()], pin.seconds());
-    if (!is_pools_own) replay.set_asked_ms(inputs.clock_ms);
-    return accept();
+    if (replay.waiting().size() >= kMaxWaitingForAReplay) return refuse("too many wait for that step already");
+    return wait_for_replay(*config.mutable_retention(), inputs, replay, pin);
   }
   if (find_run(config, request.id())) return accept();
 
@@ -477,9 +523,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   const RunId id = is_pools_own ? unused_run_id(config, inputs.clock_ms) : request.id();
   Replay& replay = *begin_replay(config, inputs, *route, id).mutable_replay();
   *replay.mutable_expected() = request.expected();
-  (*replay.mutable_waiting())[pin.owner()] = pin.seconds();
-  replay.set_asked_ms(inputs.clock_ms);
-  return accept();
+  return wait_for_replay(*config.mutable_retention(), inputs, replay, pin);
 }
 
 bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin) {
@@ -488,7 +532,9 @@ bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin)
 
 void stop_waiting_for_replay(pb::ClusterConfig& config, const pb::Command& unpin) {
   for (pb::Run& run : *config.mutable_runs()) {
-    if (is_meant_by(run, unpin)) run.mutable_replay()->mutable_waiting()->erase(unpin.unpin().owner());
+    if (!is_meant_by(run, unpin)) continue;
+    run.mutable_replay()->mutable_waiting()->erase(unpin.unpin().owner());
+    run.mutable_replay()->mutable_asked_ms_of()->erase(unpin.unpin().owner());
   }
 }
 
