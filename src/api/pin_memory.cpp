@@ -49,9 +49,7 @@ void PinMemory::add(Terms& terms, const Key& key, Duration left) {
       std::erase_if(*each, [&](auto& entry) { return entry.second.until < now; });
   }
   if (terms.size() >= kMaxEntries || std::get<std::string>(key).size() > kMaxOwnerBytes) return;
-  const auto [entry, is_new] = terms.try_emplace(key, Term{now, now + left});
-  // The pin of a replay has no time of asking, so a later one of the same step has the same key.
-  if (!is_new && std::get<3>(key) == 0 && entry->second.until < now) entry->second = {now, now + left};
+  terms.try_emplace(key, Term{now, now + left});
 }
 
 Route PinMemory::route() {

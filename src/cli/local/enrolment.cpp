@@ -118,6 +118,7 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
     if (is_replacement_withdrawn(config, run)) run.clear_replaces();  // The order that shows it is about to go.
   }
   for (pb::Run& run : *config.mutable_runs()) {
+    run.clear_replaced_by();  // Resuming the folder confirms its replacements.
     run.clear_submission();
     run.clear_state_order();
     run.clear_last_step_order();
