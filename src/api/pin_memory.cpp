@@ -59,7 +59,7 @@ Route PinMemory::route() {
             const bool lists_pins = Parameters(request).whole("pins", 0, 1) == 1U;
             const auto list = [this](const Terms& shared) {
               std::unique_lock lock(mutex_);
-              const Terms terms = shared;
+              const std::vector<std::pair<Key, Term>> terms(shared.begin(), shared.end());
               lock.unlock();
               const Instant now = clock_.now();
               Json entries = Json::array();
