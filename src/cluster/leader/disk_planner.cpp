@@ -8,8 +8,6 @@
 namespace driftwell {
 namespace {
 
-constexpr uint64_t kMostUsableBytes = uint64_t{1} << 60;
-
 bool lacks_headroom(const pb::DiskReport* report) {
   if (!report) return false;
   const double limit = kFullShare * static_cast<double>(report->usable_bytes());
@@ -94,26 +92,6 @@ double DiskPlanner::excess_bytes(const std::map<ServerId, std::string>& machines
 
 void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t members, Instant now) {
   review_speeds(machines);
-  review_room(machines, members, now);
-  const auto has_reported = [&](const auto& entry) { return reports_.contains(entry.first); };
-  review_best(std::cmp_greater_equal(std::ranges::count_if(machines, has_reported), members), now);
-}
-
-void DiskPlanner::review_best(bool has_all_reports, Instant now) {
-  if (!period_ends_ || now >= *period_ends_) {
-    // A new leader does not know what the disks held before, nor how large the absent ones are.
-    best_of_last_period_ = period_ends_ ? best_of_period_ : Best{kMostUsableBytes, 0};
-    best_of_period_ = {};
-    period_ends_ = now + 2 * notice_;
-  }
-  if (has_all_reports && !std::exchange(has_had_all_reports_, true)) best_of_last_period_.usable_bytes = 0;
-  best_of_period_.usable_bytes = std::max(best_of_period_.usable_bytes, outlook_.usable_bytes);
-  best_of_period_.used_share = std::min(best_of_period_.used_share, outlook_.used_share);
-  outlook_.most_usable_bytes = std::max(best_of_period_.usable_bytes, best_of_last_period_.usable_bytes);
-  outlook_.least_used_share = std::min(best_of_period_.used_share, best_of_last_period_.used_share);
-}
-
-void DiskPlanner::review_room(const std::map<ServerId, std::string>& machines, size_t members, Instant now) {
   const auto are_many = [&](size_t servers) { return 3 * servers > machines.size(); };
   // A server that was full rests until it is no longer crowded, unless the run cannot do without it.
   std::set<ServerId> was_full = std::exchange(full_, {});
@@ -161,7 +139,8 @@ void DiskPlanner::review_room(const std::map<ServerId, std::string>& machines, s
   // The disks of absent members, and those that have not been reported yet, are probably like the others.
   const double scale =
       static_cast<double>(std::max(members, machines.size())) / static_cast<double>(std::max<size_t>(reported, 1));
-  outlook_.usable_bytes = static_cast<uint64_t>(std::min<double>(usable_bytes * scale, kMostUsableBytes));
+  outlook_.usable_bytes = static_cast<uint64_t>(std::min(usable_bytes * scale, 1e18));
+  outlook_.servers = static_cast<uint32_t>(reported);
   std::ranges::sort(shares, std::greater());
   outlook_.used_share = shares.empty() ? 0 : shares[shares.size() / 3];
   // One odd disk in a large pool must not cost all readers their steps.

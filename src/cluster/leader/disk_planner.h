@@ -26,10 +26,7 @@ struct DiskOutlook {
   double fullest_share = 0;   // Of the fullest few, apart from full ones and those that other programs have filled.
   // While the run waits: what must be freed, evenly on all disks, before two machines get new steps again.
   double excess_bytes = 0;
-  // The best that the first two figures have been lately: for as long as a reader's step stays, or a server restarts.
-  // A kept step cannot be brought back by waiting, so it is given up only for a lack of room that has lasted that long.
-  uint64_t most_usable_bytes = 0;
-  double least_used_share = 1;
+  uint32_t servers = 0;  // On whose reports all this rests.
 };
 
 class DiskPlanner {
@@ -59,13 +56,6 @@ class DiskPlanner {
   bool has_shrunk(ServerId server) const;
 
  private:
-  struct Best {
-    uint64_t usable_bytes = 0;
-    double used_share = 1;
-  };
-
-  void review_room(const std::map<ServerId, std::string>& machines, size_t members, Instant now);
-  void review_best(bool has_all_reports, Instant now);
   bool refuses_writes(ServerId server) const;
   double excess_bytes(const std::map<ServerId, std::string>& machines) const;
   void review_speeds(const std::map<ServerId, std::string>& machines);
@@ -79,10 +69,6 @@ class DiskPlanner {
   Instant next_stuck_{};
   uint64_t usable_when_stuck_ = 0;
   Instant last_stuck_{};
-  std::optional<Instant> period_ends_;
-  Best best_of_period_;
-  Best best_of_last_period_;
-  bool has_had_all_reports_ = false;
   DiskOutlook outlook_;
 };
 

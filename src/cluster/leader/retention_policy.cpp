@@ -204,14 +204,28 @@ void drop_kept_steps_for_room(pb::Retention& retention, const RetentionInputs& i
   retention = std::move(draft);
 }
 
+// The disks of a part of the pool may be smaller or fuller than the rest. So while servers are away, the room that was
+// found with them still counts, for as long as a run would wait for room before it gave up a kept step.
+Hold::Allowance next_allowance(Hold::Allowance last, uint64_t steps_that_fit, const RetentionInputs& inputs) {
+  if (inputs.disks.servers < last.servers()) {
+    if (!last.has_fewer_since_ms()) last.set_fewer_since_ms(inputs.clock_ms);
+    if (inputs.clock_ms < last.fewer_since_ms() + 2 * milliseconds_in(inputs.timing.retention)) return last;
+  }
+  Hold::Allowance allowance;
+  allowance.set_steps(steps_that_fit);
+  allowance.set_servers(inputs.disks.servers);
+  return allowance;
+}
+
 // An old step goes only to make room for a new one, so disks that something else fills for a while cost few steps.
-// It never goes for room that a lower rank takes, nor for room that has been lacking only for a moment.
+// It never goes for room that a lower rank takes.
 void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                        const DiskBudget& budget) {
   const History& history = history_of(inputs.histories, run.id());
   const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::KEPT);
   if (holds.empty() || history.empty()) return;
-  const Step reviewed_end{std::ranges::max(holds, {}, &Hold::reviewed_end)->reviewed_end()};
+  const Hold& last_reviewed = *std::ranges::max(holds, {}, &Hold::reviewed_end);
+  const Step reviewed_end{last_reviewed.reviewed_end()};
   const Step end = std::min(std::max(end_of_stored_steps(inputs, run), reviewed_end), history.end());
   const size_t kept = count_kept_steps(retention, run.id(), end);
   const size_t reviewed = count_kept_steps(retention, run.id(), reviewed_end);
@@ -222,17 +236,18 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
     passing += (1 + kMinStepsOfRoomToAdvance) * budget.step_bytes(other.replay().run());
   }
   const double passing_share = passing / std::max(static_cast<double>(disks.usable_bytes), 1.0);
-  const bool is_crowded = std::min(disks.used_share, disks.least_used_share) - passing_share > kCrowdedShare;
-  RetentionInputs at_best = inputs;
-  at_best.disks.usable_bytes = std::max(disks.usable_bytes, disks.most_usable_bytes);
-  size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, at_best, run, history.newest().tally().count());
-  allowed = std::max({allowed, reviewed, size_t{1}});
+  const bool is_crowded = disks.used_share - passing_share > kCrowdedShare;
+  size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
+  const Hold::Allowance allowance = next_allowance(last_reviewed.allowance(), allowed, inputs);
+  allowed = std::max<size_t>({allowed, allowance.steps(), reviewed, 1});
 
   for (int i = 0; i < kMaxDropsAtOnce && count_kept_steps(retention, run.id(), end) > allowed; ++i) {
     drop_one_kept_step(retention, inputs, run, end);
   }
   for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) {
-    if (kept > reviewed) hold->set_reviewed_end(end.value);
+    if (kept <= reviewed) break;
+    hold->set_reviewed_end(end.value);
+    *hold->mutable_allowance() = allowance;
   }
 }
 

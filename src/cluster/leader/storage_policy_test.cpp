@@ -400,19 +400,30 @@ TEST_F(KeptStepsAndAbsentServersTest, CrowdedDisksCostAKeptStepOnlyIfTheyStaySo)
   planner.emplace(45s);  // A new leader.
   run_for(60, 4, 84);
   EXPECT_FALSE(is_thinned());
-  run_for(180, 4, 84);
+  run_for(40, 4, 84);
   EXPECT_TRUE(is_thinned());
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, ANewLeaderKeepsNoMoreThanTheLastOneHadRoomFor) {
+  start(1, 0);
+  run_for(400, 7, 50);
+  const size_t at_the_limit = kept().size();
+  for (int leader = 0; leader < 3; ++leader) {
+    planner.emplace(45s);
+    run_for(60, 6, 50);
+  }
+  EXPECT_EQ(kept().size(), at_the_limit);
 }
 
 TEST_F(KeptStepsAndAbsentServersTest, LargeDisksThatAreAwayCostAKeptStepOnlyIfTheyStayAway) {
   sizes = {20, 20, 20, 20, 500, 500, 500};
   start(2, 0);
   run_for(300, 7, 5);
-  run_for(60, 4, 5);
+  run_for(40, 4, 5);
   planner.emplace(45s);
-  run_for(60, 4, 5);
+  run_for(40, 4, 5);
   EXPECT_FALSE(is_thinned());
-  run_for(180, 4, 5);
+  run_for(40, 4, 5);
   EXPECT_TRUE(is_thinned());
 }
 
