@@ -7,6 +7,8 @@ import threading
 import time
 import types
 
+import pytest
+
 from support.consortium import PEER_PORT
 from support.hostile import mint_credentials, pb, read_greeting, send_greeting, tls_context
 from support.stored_steps import pool_of
@@ -36,16 +38,17 @@ def listening(host, context, **fields):
         listener.close()
 
 
-def test_a_hostile_member_makes_no_server_exit(tmp_path):
+@pytest.mark.parametrize("has_their_invitations", [False, True])
+def test_a_hostile_member_makes_no_server_exit(tmp_path, has_their_invitations):
     with pool_of(tmp_path, "abcx") as labs, contextlib.ExitStack() as listeners:
         labs.operate("submit", "--ic", "plummer:n=300,seed=1")
         labs.advance()
         thief = types.SimpleNamespace(folder=tmp_path / "thief")
         thief.folder.mkdir()
         for name in "abc":
-            mint_credentials(thief, name, tmp_path / "x.invitation")  # The hostile lab's own key signs these.
+            mint_credentials(thief, name, tmp_path / f"{name if has_their_invitations else 'x'}.invitation")
             listeners.enter_context(listening(labs.host(f"fake-{name}"), tls_context(thief, name, ssl.PROTOCOL_TLS_SERVER),
-                                              name=lambda caller: caller))
+                                              name=lambda caller: caller, last_epoch=lambda _: 2**62))
         labs.servers.pop("x").kill()
         listeners.enter_context(listening(
             labs.host("x"), tls_context(labs, "x", ssl.PROTOCOL_TLS_SERVER), name=lambda _: "x",
