@@ -146,6 +146,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`--particles-per-file` replaced files that were not named](bug-split-output-replaced-other-files.md)
 - [A `trust-disks` that was signed with a fast clock outranked later ones](bug-trust-disks-from-the-future.md)
 - [A barred server got work again when sound servers left](bug-barred-server-works-again.md)
+- [A barred server that was removed came back unbarred](bug-removal-lifts-a-bar.md)
+- [A branch did not notice that it had lost a snapshot](bug-branch-inherits-the-start-of-a-period.md)
 - [A built-in model ran in place of a file of the same name](bug-model-hid-a-file.md)
 - [A command for the copy of a run's folder reached the original](bug-command-for-a-copy.md)
 - [A copy with an unreadable sector counted as sound](bug-unreadable-sector.md)
@@ -154,13 +156,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A disk that had hung before was waited for eight times as long](bug-disk-hangs-again.md)
 - [A disk whose reads hung stopped the pool without end](bug-hung-reads.md)
 - [A download could mix files of two writings of one snapshot](bug-download-mixed-two-writings.md)
-- [A false first step and an invented replay outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
+- [A drain and a removal together could lose old digests](bug-drain-took-the-digests.md)
+- [A failed audit could be forgotten](bug-dispute-is-dropped.md)
 - [A faulty server's steps in a branch were not put in doubt](bug-branch-not-in-doubt.md)
 - [A few tokens took a server far beyond its `--memory`](bug-tokens-exceed-memory.md)
+- [A folder of another pool replaced a stopped run](bug-resume-takes-a-foreign-folder.md)
 - [A folder outgrew `--disk 300MB`](bug-folder-outgrows-its-limit.md)
 - [A folder with many kept steps took minutes to resume](bug-slow-resume.md)
 - [A group of particles that the header did not count was dropped](bug-uncounted-particles-dropped.md)
 - [A hostile member could make every other server exit](bug-false-namesake.md)
+- [A hung server and its restored copy could fork the pool](bug-restored-copy-forks-the-pool.md)
 - [A key that a revoked lab had vouched for kept the lead](bug-vouching-outlasts-a-revocation.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
@@ -174,7 +179,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A lost step that a client was reading waited behind all other lost steps](bug-read-step-waits-behind-others.md)
 - [A machine that woke from a suspend took its old view for a fresh one](bug-suspend-kept-an-old-view-fresh.md)
 - [A majority on empty disks took the pool back in silence](bug-empty-majority-goes-back.md)
-- [A member could delete a run with an old replacement](bug-member-deletes-a-run.md)
+- [A member could delete a run with a replacement](bug-member-deletes-a-run.md)
 - [A member could make a peer hold 2 GiB on each lane of each link](bug-unfinished-packets-take-memory.md)
 - [A nearly full disk stopped checkpoints, and the history grew without bound](bug-no-checkpoints-on-full-disks.md)
 - [A new period of snapshots was applied to the past](bug-new-snapshot-period-rewrote-the-past.md)
@@ -184,18 +189,23 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A point mass set velocities or kicks to zero](bug-point-mass-froze-particles.md)
 - [A power cut could lose digests](bug-digests-not-synced.md)
 - [A prepare round waited for the very lab whose links had ended the epoch](bug-prepare-round-through-a-lossy-lab.md)
-- [A release that a proxy holds up can still end a newer pin](bug-release-held-up-by-the-network.md)
+- [A release that a proxy held up could end a newer pin](bug-release-held-up-by-the-network.md)
 - [A removed server came back by itself](bug-removed-server-returns.md)
 - [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
 - [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)
+- [A resume forgot a revocation that was in force](bug-resume-forgets-a-revocation.md)
+- [A resume from one stale folder dropped a run in silence](bug-resume-from-a-stale-minority.md)
+- [A resume on fewer servers deleted folders that it could not read](bug-unread-surplus-folder-deleted.md)
 - [A resume on fewer servers deleted the only copies of old digests](bug-digests-lost-with-surplus-folders.md)
 - [A resumed `cp -al` copy overwrote the original's receipts of snapshots](bug-linked-copy-spoiled-receipts.md)
 - [A revocation dropped kept steps of an earlier schedule](bug-revocation-drops-kept-steps.md)
 - [A revocation ended confirmed pins in a pool that had very many](bug-too-many-pins.md)
 - [A revocation made a server with an old membership lead a pool of its own](bug-revocation-forks-the-pool.md)
+- [A revoked majority went on as a pool of its own](bug-revoked-majority-goes-on.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [A revoked server came back under a new name with its old references](bug-references-under-a-new-name.md)
-- [A revoked server gets tokens again under a new name (open)](bug-revoked-server-renames-itself.md)
+- [A revoked server got tokens again under a new name](bug-revoked-server-renames-itself.md)
+- [A rightful member exited on the word of a server that was out of date](bug-outdated-refusal-ends-a-server.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [A run stood still while other lost steps were restored before its own](bug-awaited-restoration-has-no-turn.md)
 - [A run that `driftwell run` had resumed was deleted by its replacement](bug-resumed-run-was-replaced.md)
@@ -203,8 +213,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A run that began under a wrong date could not be resumed](bug-run-begun-under-a-wrong-date.md)
 - [A run was accepted that took twice the owners' `--memory`](bug-run-exceeds-memory.md)
 - [A run's folder did not resume after a revocation](bug-revoked-folder-never-resumes.md)
+- [A server could not start on a full disk](bug-no-start-on-a-full-disk.md)
 - [A server over its `--disk` could not vote after a long run](bug-lowered-disk-limit-stops-pool.md)
 - [A server that had missed some enrolments could not come back](bug-server-that-missed-enrolments.md)
+- [A server that knew steps which `trust-disks` had given up was never taken back](bug-given-up-steps-keep-a-server-out.md)
 - [A server that refused the pool's configuration won an election](bug-promise-without-its-commits.md)
 - [A server that started under a wrong date stayed out](bug-start-under-a-wrong-date.md)
 - [A server that was absent at `trust-disks` undid what came after it](bug-trust-disks-undone.md)
@@ -220,22 +232,29 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stranger's idle connections used up a server's open files](bug-strangers-use-up-files.md)
 - [A stranger's unfinished TLS greetings took 465 MB](bug-greetings-take-memory.md)
 - [A table that was half written in one block is read with zeros (open)](bug-half-written-table.md)
+- [A write-protected snapshot could not be downloaded](bug-write-protected-snapshot.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seed-blocks-a-restart.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seeds-block-a-restart.md)
 - [An expired invitation could still enrol a server](bug-expired-invitation-enrols.md)
 - [An HDF5 input could read the operator's other files](bug-input-read-other-files.md)
 - [An honest server stayed on probation after an attack](bug-probation-never-ends.md)
+- [An old `remove` sent away a server that had joined again](bug-stale-removal.md)
+- [An old snapshot file with a damaged header was served while other servers were down](bug-old-header-with-no-witness.md)
 - [An order that was signed with a fast clock could not be undone](bug-order-from-the-future.md)
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](bug-uploads-and-branches-on-another-grid.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
+- [`centres` and `bound` missed a heavy body among light ones](bug-samples-miss-heavy-bodies.md)
 - [Damage to a snapshot of an older version went unnoticed](bug-old-snapshots-are-taken-on-trust.md)
 - [Dead servers hid what the pool waited for](bug-dead-servers-hid-the-reason.md)
 - [Dispersions were wrong for light or very cold particles](bug-dispersions-of-light-particles.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [During a removal, new epochs voided all inventories](bug-epochs-void-inventories.md)
+- [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
-- [Forces that all but cancel miss their accuracy (open)](bug-forces-that-all-but-vanish.md)
+- [Forces that all but cancel missed their accuracy](bug-forces-that-all-but-vanish.md)
 - [Forces that cancel missed their accuracy](bug-forces-that-cancel.md)
+- [Forked Python workers got each other's answers](bug-forked-workers-share-a-connection.md)
+- [`frame` in Python could mix two steps](bug-frame-of-two-steps.md)
 - [Frequent restarts kept old steps on the disks](bug-restarts-keep-recent-steps.md)
 - [Going on from a series of snapshots overwrote that series](bug-series-overwrote-snapshots.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](bug-gravity-rounded-away.md)
@@ -245,6 +264,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Kept steps were dropped even if that could not help](bug-kept-steps-dropped-in-vain.md)
 - [`latest` lagged by 30 s after a replay's turn](bug-latest-lags-after-a-replay.md)
 - [`latest` lagged by a minute on small disks](bug-latest-lags-on-small-disks.md)
+- [`leave --dir` could signal an unrelated process](bug-leave-signals-a-stranger.md)
 - [Lists of IDs timed out in a run that began from a sample](bug-ids-of-a-sample-crowded-the-table.md)
 - [Moving a pool to new servers lost old digests](bug-removal-took-the-digests.md)
 - [`nearest` and long lists of IDs took servers beyond `--memory`](bug-wide-queries-exceed-memory.md)
@@ -270,9 +290,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Point masses on one point got a wrong potential after a restart with a smaller softening](bug-kept-grid-hid-a-heap.md)
 - [Potentials were 0 if one type had a tiny softening](bug-potentials-with-a-tiny-softening.md)
 - [Python chose its run from a stale status](bug-python-trusted-a-stale-status.md)
+- [Python lost a pinned step during one long call](bug-python-pin-runs-out.md)
 - [Python lost a pinned step while one lab hung](bug-pin-expired-while-a-lab-hung.md)
 - [Python raised `StepGone` for a step that was being restored](bug-python-gave-up-on-a-restored-step.md)
 - [Python took an answer that was cut within its header for a whole, empty one](bug-python-took-a-cut-header.md)
+- [Python took bytes for a list of numbers](bug-python-bytes-as-numbers.md)
+- [Python's download gave up when one server died](bug-python-download-needs-one-server.md)
+- [Python's replays used up the token's pins](bug-python-replays-use-up-the-pins.md)
 - [`record` wrote the record of a deleted run](bug-record-of-a-deleted-run.md)
 - [`remove` succeeded although the server was still a member](bug-removal-confirmed-too-early.md)
 - [Removing all seeds at once cut the operator off](bug-all-seeds-removed-at-once.md)
@@ -280,6 +304,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Repeating `run` after skipped snapshots gave status 0](bug-repeated-run-hid-skipped-snapshots.md)
 - [Replays, restorations and pauses took turns so that a run stood still](bug-turns-starve-a-run.md)
 - [Restored founders formed a second pool](bug-restored-founders-fork.md)
+- [`resume --steps` succeeded, and the run went beyond that step](bug-last-step-overshot.md)
 - [Resuming a copy made of links changed the original](bug-linked-copy-changed-the-original.md)
 - [Resuming an incomplete copy of a run's folder emptied the original](bug-copy-emptied-the-original.md)
 - [`revoke token` did not wait for every server that could still serve the token](bug-revocation-did-not-wait.md)
@@ -288,8 +313,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`run` ended with status 0 and no word when its snapshots were skipped](bug-run-hid-skipped-snapshots.md)
 - [`run`, `doctor` and `server` deleted the owner's files](bug-owners-files-deleted.md)
 - [Samples were far too large in a run that began from a sample](bug-samples-of-a-sample.md)
+- [Servers that were away for seconds cost kept steps](bug-absent-servers-cost-kept-steps.md)
 - [Short restorations held back a long one](bug-long-restoration-starves.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
+- [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
+- [Starting a stopped pool to call off a replacement carried it out](bug-stay-set-off-a-replacement.md)
 - [Strangers and revoked labs could reach etcd](bug-strangers-reach-etcd.md)
 - [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
 - [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
@@ -302,7 +330,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The pool went on committing forces that it knew to be wrong](bug-known-wrong-forces-go-on.md)
 - [The referee checked only the newest of the steps that were shown together](bug-adopted-steps-not-checked.md)
 - [The removal of the leader began again under its successor](bug-removal-of-the-leader-begins-again.md)
-- [The restored server can exit in place of the old one that wakes (open)](bug-wrong-namesake-exits.md)
+- [The restored server could exit in place of the old one that woke](bug-wrong-namesake-exits.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
 - [Tracks from a kept step got a 404](bug-tracks-denied-a-kept-step.md)
@@ -318,5 +346,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`verify` refused the true input of a branch that changed the grid at step 0](bug-verify-refused-the-true-input.md)
 - [`verify` refused the true input of a record that begins later](bug-verify-needed-the-first-digest.md)
 - [Very far outliers got no kick](bug-far-outliers-get-no-kick.md)
+- [Visitors could keep a pin out for minutes](bug-visitors-keep-pins-out.md)
 - [While any server was down, a lost file of a snapshot was not noticed](bug-silent-server-excused-a-lost-file.md)
 - [With many kept steps, the inventory stalled repair and the status was false](bug-inventory-of-many-steps.md)
+- [yt could not open a file with gas in other units than GADGET's](bug-yt-needs-a-density.md)
