@@ -85,6 +85,24 @@ def test_heavy_bodies_among_light_ones(bodies, type, light, step_zero):
     assert set(half) <= set(arrays(pool, "particles", sample=0.5)["ids"]), "the favour stays within the selection"
 
 
+def test_a_dense_body_with_little_of_the_mass(step_zero):
+    rng = np.random.default_rng(1)
+    body = Snapshot.of([[0.5, 0, 0]], 0, 0.003)
+    pool = step_zero(Workload(body + Snapshot.of(rng.normal(size=(400_000, 3)), 0, 1 / 400_000), 0.02))
+    assert arrays(pool, "centres", count=1)["centres"][0] == pytest.approx([0.5, 0, 0], abs=0.01)
+
+
+def test_a_sample_that_has_just_its_share_of_the_heavy_bodies(step_zero):
+    """Half of all particles are sampled. Of eight binaries, some have one star among them."""
+    rng = np.random.default_rng(1)
+    dust = Snapshot.of(rng.normal(size=(60_000, 3)), 0.1 * rng.normal(size=(60_000, 3)), 1e-12)
+    stars = Snapshot.of([[0.5, 0, 0], [-0.5, 0, 0]] * 8, 0, 1 / Workload.G, 1)
+    pool = step_zero(Workload(stars + dust, 0.02))
+    for first in range(1, 17, 2):
+        ids = [first, first + 1, *range(17 + 3000 * first, 4017 + 3000 * first)]
+        assert {first, first + 1} <= set(arrays(pool, "bound", count=2001, members="true", ids=ids)["ids"])
+
+
 @pytest.mark.parametrize("softening", [0.06, 0.2])
 def test_the_nucleus_of_a_galaxy(softening, step_zero):
     pool = step_zero(f"galaxy:n=3e5,star_fraction=0.8,seed=8,softening={softening},x=5")

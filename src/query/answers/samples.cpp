@@ -11,9 +11,6 @@ namespace {
 constexpr double kMinOfAType = 100;
 constexpr double kMinShareOfAType = 0.05;
 
-// A sample by ID alone serves if it is off by less than this share of the selected mass, which is about its own noise.
-constexpr double kTolerableMisjudgement = 0.01;
-
 // Each particle stands for those that the sample left out in its place, and each type gets its whole mass.
 void give_masses(Particles& sample, const pb::Selection& selection, const std::array<double, kTypes>& shares,
                  std::vector<double> type_masses) {
@@ -69,14 +66,22 @@ bool favour_heavy_if_misjudged(pb::Selection& selection, const Cells& types, con
     ++sampled_count[sample.type[i]];
     sampled_mass[sample.type[i]] += sample.mass[i];
   }
+  std::array<double, kTypes> scatter{};
+  for (size_t i = 0; i < sample.size(); ++i) {
+    const double excess = sample.mass[i] - sampled_mass[sample.type[i]] / sampled_count[sample.type[i]];
+    scatter[sample.type[i]] += excess * excess;
+  }
   double count = 0, mass = 0, misjudged = 0;
   for (size_t type = 0; type < kTypes; ++type) {
     const auto of_type = static_cast<double>(types.count(type));
     count += of_type;
     mass += types.mass(type);
-    misjudged += std::abs(sampled_mass[type] * of_type / std::max(sampled_count[type], 1.0) - types.mass(type));
+    const double stands_for = of_type / std::max(sampled_count[type], 1.0);
+    misjudged += std::abs(sampled_mass[type] * stands_for - types.mass(type));
+    // The total may be right by luck, as with one star of a binary in a sample of a half. This is its standard error.
+    misjudged += std::sqrt(scatter[type] * stands_for * std::max(stands_for - 1, 0.0));
   }
-  if (!(mass > 0) || misjudged <= kTolerableMisjudgement * mass) return false;
+  if (!(mass > 0) || misjudged * static_cast<double>(sample.size()) < mass) return false;
   selection.mutable_favour()->set_mean_mass(mass / count);
   selection.mutable_favour()->set_greatest_share(selection.has_sample() ? selection.sample() : 1);
   return true;

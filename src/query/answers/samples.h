@@ -13,8 +13,9 @@ void thin(pb::Selection& selection, double share);
 // The count and the mass of each type in a selection.
 Cells count_types(StepReader& reader, const pb::Selection& selection);
 
-// A sample by ID alone may miss the few bodies that hold much of the mass. If this one misjudges the masses of `types`,
-// this changes the selection so that `thin` keeps heavy particles more often, and returns true. That costs a full scan.
+// A sample by ID alone may miss the few bodies that hold much of the mass. If this one misjudges the masses of `types`
+// by more than one of its particles stands for, this changes the selection so that `thin` keeps heavy particles more
+// often, and returns true. That costs a full scan.
 bool favour_heavy_if_misjudged(pb::Selection& selection, const Cells& types, const Particles& sample);
 
 // The chance that `thin` with this share keeps a selected particle of this mass.
