@@ -278,7 +278,6 @@ void run(const Options& options) {
   ic.reset();
   announce(folder, pool, shape, proxy, options.print_link);
   try {
-    note_start(folder);
     serve(options, folder, pool, started, proxy);
     note_stop(folder);
   } catch (const StartError&) {

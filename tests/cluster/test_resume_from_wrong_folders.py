@@ -51,9 +51,34 @@ def test_one_folder_of_three_resumes_only_if_it_is_up_to_date(crashed, tmp_path)
     if resumed.returncode == 0:
         assert "second" in driftwell("runs", "--pool", folder).stdout
     else:
-        assert "last-config to accept the loss" in resumed.stderr
-        (folder / "last-config").unlink()
+        assert "accept-loss" in resumed.stderr
+        (folder / "accept-loss").touch()
         run(folder, *flags)
+        assert not (folder / "accept-loss").exists()
+
+
+@pytest.mark.parametrize("went_on, restored", [(True, ["server-2"]), (False, ["server-1", "server-2", "server-3"])], ids=["copy", "backup"])
+def test_folders_of_a_copy_or_a_backup_drop_no_run(went_on, restored, tmp_path):
+    folder, copy = tmp_path / "run", tmp_path / "copy"
+    run(folder, "--ic", IC, "--steps", 4)
+    shutil.copytree(folder, copy)
+    with Pool(folder, "--stay") as pool:
+        Runs(pool).operate("submit", "--name", "second", "--ic", IC, "--steps", 5)
+        Runs(pool).wait_for("second")
+        pool.stop()
+    for steps in (6, 8, 10) if went_on else ():
+        run(copy, "--steps", steps)
+    for name in restored:
+        shutil.move(folder / "servers" / name, tmp_path / name)
+        shutil.copytree(copy / "servers" / name, folder / "servers" / name)
+
+    refused = run(folder, "--run", "run-1", "--steps", 12, check=False)
+    assert refused.returncode == 1 and f"the folders of {', '.join(restored)} are from" in refused.stderr
+    for name in restored:
+        shutil.rmtree(folder / "servers" / name)
+        shutil.move(tmp_path / name, folder / "servers" / name)
+    run(folder, "--run", "run-1", "--steps", 12)
+    assert "second" in driftwell("runs", "--pool", folder).stdout
 
 
 def test_a_revocation_that_only_one_server_knew_outlasts_a_resume(tmp_path):

@@ -141,6 +141,7 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
 void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Server>& members,
            MetadataRecord& metadata_record) {
   pb::ClusterConfig& config = metadata_record.config;
+  const pb::ClusterConfig earlier = config;
   issue_credentials(folder, members, config);
   metadata_record.promised = std::max(metadata_record.promised, Epoch{config.epoch()}) + kNextEpoch;
   config.set_epoch(metadata_record.promised.value);
@@ -155,8 +156,11 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
     driftwell::enrol(config, member, sign_enrolment(read_invitation(folder.invitation(member.lab())), member));
   }
   sign_as_operator(Authority(folder.keys()).signer(), config);
+  note_enrolment(folder, config, earlier);
   for (const pb::Server& member : members)
     write_metadata_record(pool.open(folder.server_dir(member.name())).disk, metadata_record);
+  note_enrolment(folder, config, config);
+  fs::remove(folder.accept_loss_file());
 }
 
 bool is_whole(const StoppedPool& pool, const MetadataRecord& metadata_record, RunId run, Step step) {
@@ -274,6 +278,7 @@ MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server
     if (!run.hidden()) pool.check_not_rolled_back(metadata_record, run);
     if (run.id() == resumed) check_resumable(pool, metadata_record, run);
   }
+  pool.check_not_outdated(metadata_record);
 
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
   const bool are_all_whole = gather_needed_steps(pool, metadata_record, recipients);

@@ -28,8 +28,10 @@ class RunFolder {
   const Path& root() const { return root_; }
   Path token_file() const { return root_ / "token"; }
   Path steps_file() const { return root_ / "steps.jsonl"; }
-  // The version of the newest cluster configuration as of a tidy stop, and no number otherwise.
+  // Marks the last enrolment of the servers. After a tidy stop it also has the version of the newest configuration.
   Path last_config_file() const { return root_ / "last-config"; }
+  // The operator makes this, to have the next resume go on with whatever folders there are.
+  Path accept_loss_file() const { return root_ / "accept-loss"; }
   Path snapshots() const { return root_ / "snapshots"; }
   Path keys() const { return root_ / "keys"; }
   Path credentials() const { return keys() / "servers"; }

@@ -20,6 +20,20 @@ std::optional<uint64_t> newest_step(const History& history) {
   return history.empty() ? std::nullopt : std::optional(history.newest().step());
 }
 
+// Each start of `run` enrols the servers by an order of its own, which no copy of the folder gives again.
+uint64_t mark_of(const pb::ClusterConfig& config) { return checksum(config.reenrolment().SerializeAsString()); }
+
+std::optional<pb::ClusterConfig> config_in(Disk& disk) try {
+  std::optional<MetadataRecord> record = read_metadata_record(disk);
+  if (!record || record->config.members().empty()) return std::nullopt;
+  return std::move(record->config);
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+// A majority has stored whatever was confirmed, so any half of the members knows it. Fewer may all have been down.
+bool knows_all(size_t present, size_t members) { return 2 * present >= members; }
+
 }  // namespace
 
 ServerFolder::ServerFolder(const std::filesystem::path& dir, Store::Options options)
@@ -52,14 +66,12 @@ bool StoppedPool::can_read(const std::filesystem::path& dir) const try {
 
 MetadataRecord StoppedPool::metadata_record() const {
   std::vector<MetadataRecord> all;
-  std::set<std::string> present;
   std::map<uint64_t, std::vector<std::string>> names_by_pool;
   for (const auto& folder : folders_) {
     try {
       std::optional<MetadataRecord> metadata_record = read_metadata_record(folder->disk);
       if (!metadata_record) continue;
       if (!metadata_record->config.members().empty()) {
-        present.insert(folder->dir.filename());
         names_by_pool[metadata_record->config.pool()].push_back(folder->dir.filename());
       }
       all.push_back(std::move(*metadata_record));
@@ -79,7 +91,7 @@ MetadataRecord StoppedPool::metadata_record() const {
   }
   if (best.config.runs().empty() && best.config.runs_submitted() == 0)
     throw DataError("no server's folder in {} knows of a run", run_.root().string());
-  check_not_outdated(best.config, present);
+  if (const auto doubt = options_.read_only ? doubt_about(best.config) : std::nullopt) spdlog::warn("{}", *doubt);
   for (const MetadataRecord& one : all) {
     for (const pb::Run& run : best.config.runs()) {
       History history = history_of(one.histories, run.id());
@@ -90,19 +102,40 @@ MetadataRecord StoppedPool::metadata_record() const {
   return best;
 }
 
-// A majority has stored whatever was confirmed, so any half of the members knows it. Fewer may all have been down.
-void StoppedPool::check_not_outdated(const pb::ClusterConfig& config, const std::set<std::string>& present) const {
+std::optional<std::string> StoppedPool::doubt_about(const pb::ClusterConfig& config) const {
+  // Removing the log of steps is the other way to accept a loss.
+  if (std::filesystem::exists(run_.accept_loss_file()) || !std::filesystem::exists(run_.steps_file())) return {};
+  std::ifstream file(run_.last_config_file());
+  if (uint64_t last = 0, earlier = 0;
+      file >> last >> earlier && mark_of(config) != last && mark_of(config) != earlier) {
+    std::vector<std::string> names;
+    for (const auto& folder : folders_) {
+      if (const auto own = config_in(folder->disk); own && mark_of(*own) == mark_of(config))
+        names.push_back(folder->dir.filename());
+    }
+    return fmt::format("the folders of {} are from an older backup, or from a copy of this run that went on apart",
+                       fmt::join(names, ", "));
+  }
+  if (ConfigVersion last; file >> last.first >> last.second) {
+    if (last <= config_version(config)) return {};
+    return "the servers' folders are older than they were at the last stop, and may lack runs or pins";
+  }
   std::vector<std::string> absent;
   for (const pb::MemberEntry& member : config.members()) {
-    if (!present.contains(member.server().name())) absent.push_back(member.server().name());
+    const auto folder = std::ranges::find(folders_, run_.server_dir(member.server().name()), &ServerFolder::dir);
+    const auto own = folder == folders_.end() ? std::nullopt : config_in((*folder)->disk);
+    if (!own) absent.push_back(member.server().name());
   }
-  std::ifstream file(run_.last_config_file());
-  if (!file || 2 * absent.size() <= static_cast<size_t>(config.members_size())) return;
-  if (ConfigVersion last; file >> last.first >> last.second && last <= config_version(config)) return;
-  const std::string doubt = fmt::format("the folders of {} are missing or empty, and the others may lack runs or pins",
-                                        fmt::join(absent, ", "));
-  if (options_.read_only) return spdlog::warn("{}", doubt);
-  throw DataError("{}. Restore them, or remove {} to accept the loss", doubt, run_.last_config_file().string());
+  if (knows_all(config.members_size() - absent.size(), config.members_size())) return {};
+  return fmt::format("the folders of {} are missing or empty, and the others may lack runs or pins",
+                     fmt::join(absent, ", "));
+}
+
+void StoppedPool::check_not_outdated(const MetadataRecord& metadata_record) const {
+  if (const std::optional<std::string> doubt = doubt_about(metadata_record.config)) {
+    throw DataError("{}. Put the right folders in place, or make an empty file {} to go on with these", *doubt,
+                    run_.accept_loss_file().string());
+  }
 }
 
 void StoppedPool::check_not_rolled_back(const MetadataRecord& metadata_record, const pb::Run& run) const {
@@ -169,17 +202,24 @@ std::string StoppedPool::describe_loss(const pb::ClusterConfig& config, RunId ru
   return text;
 }
 
-void note_start(const RunFolder& run) { write_secret(run.last_config_file(), "unknown\n"); }
+void note_enrolment(const RunFolder& run, const pb::ClusterConfig& config, const pb::ClusterConfig& earlier) {
+  write_secret(run.last_config_file(), fmt::format("{} {}\n", mark_of(config), mark_of(earlier)));
+}
 
 void note_stop(const RunFolder& run) try {
-  ConfigVersion last;
-  for (const LocalServer& server : run.read_servers()) {
-    if (!std::filesystem::is_directory(store_folder(server.dir)) || folder_is_locked(server.dir)) return;
+  const std::vector<LocalServer> servers = run.read_servers();
+  std::vector<pb::ClusterConfig> configs;
+  for (const LocalServer& server : servers) {
+    if (folder_is_locked(server.dir)) return;
+    if (!std::filesystem::is_directory(store_folder(server.dir))) continue;
     PosixDisk disk(store_folder(server.dir));
-    const std::optional<MetadataRecord> record = read_metadata_record(disk);
-    if (record) last = std::max(last, config_version(record->config));
+    if (std::optional<pb::ClusterConfig> config = config_in(disk)) configs.push_back(std::move(*config));
   }
-  write_secret(run.last_config_file(), fmt::format("{} {}\n", last.first, last.second));
+  if (configs.empty() || !knows_all(configs.size(), servers.size())) return;
+  const pb::ClusterConfig& last =
+      *std::ranges::max_element(configs, {}, [](const auto& one) { return config_version(one); });
+  write_secret(run.last_config_file(), fmt::format("{0} {0} {1} {2}\n", mark_of(last), config_version(last).first,
+                                                   config_version(last).second));
 } catch (const std::runtime_error& error) {
   spdlog::debug("the last configuration stays unknown: {}", error.what());
 }

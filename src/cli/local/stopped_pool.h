@@ -3,7 +3,6 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "cli/local/run_folder.h"
@@ -40,8 +39,10 @@ class StoppedPool {
   ServerFolder& open(const std::filesystem::path& dir);
 
   // The latest cluster configuration, the highest promise and the longest history of any folder. Throws DataError if
-  // none has any, if they are of several pools, or if those that are missing may know more.
+  // none has any, or if they are of several pools.
   MetadataRecord metadata_record() const;
+  // Throws DataError unless the record is known to have the configuration with which this run's folder last stopped.
+  void check_not_outdated(const MetadataRecord& metadata_record) const;
   // Throws DataError if the run's own log shows a later commit than the record does.
   void check_not_rolled_back(const MetadataRecord& metadata_record, const pb::Run& run) const;
 
@@ -53,15 +54,16 @@ class StoppedPool {
   std::string describe_loss(const pb::ClusterConfig& config, RunId run, Step step, uint64_t count) const;
 
  private:
-  void check_not_outdated(const pb::ClusterConfig& config, const std::set<std::string>& present) const;
+  std::optional<std::string> doubt_about(const pb::ClusterConfig& config) const;
 
   RunFolder run_;
   Store::Options options_;
   std::vector<std::unique_ptr<ServerFolder>> folders_;
 };
 
-// Keep `RunFolder::last_config_file` true. Call the first before any server starts, and the second once all have ended.
-void note_start(const RunFolder& run);
+// Keep `RunFolder::last_config_file` true. The first says that the folders now have one of these two enrolments. Call
+// the second once all servers have ended.
+void note_enrolment(const RunFolder& run, const pb::ClusterConfig& config, const pb::ClusterConfig& earlier);
 void note_stop(const RunFolder& run);
 
 // The run with this name or ID, or the default run if it is empty. Throws InputError if there is none.
