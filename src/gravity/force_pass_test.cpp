@@ -125,6 +125,32 @@ TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWherePullsCancel) {
   }
 }
 
+TEST(ForcePass, FetchesLittleForAForceThatSymmetryMakesZero) {
+  World world(9);
+  world.halo(400'000, 1, 300);
+  for (size_t i = 0, count = world.particles.size(); i < count; ++i) {
+    Particle opposite = world.particles.get(i);
+    for (int64_t& x : opposite.position) x = 2 * Grid::kPositionCentre - x;
+    opposite.id = ~opposite.id;
+    world.particles.push_back(opposite);
+  }
+  const Particles& particles = world.add({0, 0, 0}, 1e-3).particles;
+  const auto bytes_sent = [&](uint32_t version) {
+    Physics physics = plain_physics();
+    physics.version = version;
+    SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, 6, 6, 9));
+    simulated_pass.run(shuffled(9));
+    EXPECT_TRUE(same_bits(simulated_pass.forces(), compute_forces(physics, particles)));
+    size_t bytes = 0;
+    for (const SimulatedPass::Server& server : simulated_pass.servers()) {
+      bytes += server.cell_message_bytes;
+      EXPECT_TRUE(audit(physics, server.pass->audit_sample(1, 1)));
+    }
+    return bytes;
+  };
+  EXPECT_LT(bytes_sent(7), bytes_sent(6) + 4 * particles.size());
+}
+
 // If this fails, a step gives other bits than it did. Then make the change a new physics version, or find the
 // compiler's mistake. Never edit an answer.
 TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {

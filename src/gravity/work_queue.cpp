@@ -76,8 +76,9 @@ void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
   for (Job& job : result.spawned) add(std::move(job));
   for (StalledJob& stalled : result.stalled) {
     // A first miss is a near miss. Each further one shows the prediction to be more wrong.
-    for (const Cell* cell : stalled.missing) remote.want(*cell, 2 * (task.stalls + 1));
-    stalled_.push_back({std::move(stalled.job), task.bucket, task.stalls + 1, std::move(stalled.missing)});
+    const auto stalls = stalled.is_refining ? 1 : task.stalls + 1;
+    for (const Cell* cell : stalled.missing) remote.want(*cell, 2 * stalls);
+    stalled_.push_back({std::move(stalled.job), task.bucket, stalls, std::move(stalled.missing)});
   }
 }
 

@@ -1,5 +1,7 @@
 #include "gravity/walk/walk.h"
 
+#include <climits>
+
 #include "gravity/simd.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -29,6 +31,9 @@ double cost_of_pairs(const Rules& rules, const Cell& leaf) {
 // this share of the sum of the pulls, where the rounding of each pull to a float matters more.
 constexpr float kRefinement = 0x1p-5F;
 constexpr float kFinestShareOfPulls = 0x1p-32F;
+// A force that symmetry makes zero never settles, and one server would fetch the whole run for it. So a walk may meet
+// only so many cells: about 32,000 at the default accuracy. Like those of any walk, they grow as 1 / sqrt(accuracy).
+constexpr float kCellsAtAccuracyOne = 1024;
 
 double length_at(const LeafForces& forces, int i) {
   const double x = forces[0][i], y = forces[1][i], z = forces[2][i];
@@ -128,7 +133,7 @@ class Walker {
     if (parent_state.pulls > walk_.rules.most_cancellation * typical_field(target, forces)) [[unlikely]] {
       Job job = job_for(target, parent_state);
       cost += refine(target, parent_state.pulls, forces);
-      if (!missing_.empty()) return result_.stalled.push_back({std::move(job), std::exchange(missing_, {})});
+      if (!missing_.empty()) return result_.stalled.push_back({std::move(job), std::exchange(missing_, {}), true});
     }
     result_.cost += cost;
     for (int i = 0; i < target.count; ++i) {
@@ -138,8 +143,9 @@ class Walker {
   }
 
   // Takes the first `end` sources of the queue down to those that act on the leaf. Returns the new end.
-  HWY_INLINE int choose_sources(const LeafTarget& leaf, const Cell& target, int end) {
-    for (int begin = 0; begin < end;) {
+  // Gives up once that is over `most`.
+  HWY_INLINE int choose_sources(const LeafTarget& leaf, const Cell& target, int end, int most = INT_MAX) {
+    for (int begin = 0; begin < end && end <= most;) {
       walk_.rules.mixed ? leaf.judge<true>(sources_, begin, end) : leaf.judge<false>(sources_, begin, end);
       begin = end;
       end = open(target, end);
@@ -160,6 +166,7 @@ class Walker {
   HWY_NOINLINE double refine(const Cell& target, float pulls, LeafForces& forces) {
     Rules rules = walk_.rules;
     rules.precise = true;
+    const auto most_cells = static_cast<int>(kCellsAtAccuracyOne / std::sqrt(rules.accuracy));
     double cost = 0;
     for (float tolerance = INFINITY; tolerance > kFinestShareOfPulls * pulls;) {
       const float allowed = std::max(rules.accuracy * typical_field(target, forces), kFinestShareOfPulls * pulls);
@@ -171,7 +178,11 @@ class Walker {
       sources_.cell[0] = &walk_.root;
       sources_.locate(0, 1, target.centre);
       LeafTarget leaf(rules, target, tolerance);
-      const int end = choose_sources(leaf, target, 1);
+      const int end = choose_sources(leaf, target, 1, most_cells);
+      if (end > most_cells) {  // The missing cells could only add to them, so every server gives up alike.
+        missing_.clear();
+        return cost + kTestCost * end;
+      }
       if (walk_.observer != nullptr) report_opened_leaves();
       leaf.pick_pairs(sources_, missing_);
       const LeafForces before = forces;

@@ -28,6 +28,7 @@ struct Job {
 struct StalledJob {
   Job job;
   std::vector<const Cell*> missing;
+  bool is_refining = false;  // A leaf's own walk of the whole tree wants them, which nothing tries to predict.
 };
 
 struct JobResult {
