@@ -2,10 +2,21 @@
 
 **Found by.** An independent tester's check of the promises, in the campaign with seed 306.
 
-**How it shows.** After two disks are lost twice in a row, while runs come and go and clients ask for replays, 57 kept and pinned steps were still unreadable after 120 s. They answer 503, and an alert names them. No answer was wrong.
+**How it shows.** After two disks are lost twice in a row, about four fifths of a run's kept steps are lost. Some are still unreadable after the campaign's limit of 120 s. They answer 503, and an alert names them. No answer was wrong.
 
-**The cause.** It is only partly known. Several replays compute the same stretch side by side, a replay stores its steps only at its end, and it does not start again from a nearer step that has come back meanwhile.
+**The cause.** What remains is the amount of work. The run has made 1,000 to 1,500 steps by then, and each lost step must be computed from its neighbour, 16 steps away. That is 900 to 1,200 steps, at the pool's pace of about 11 a second
+on four cores. Faster cores do not help, since the run has then made more steps. So the restoration needs nearly all of the 120 s for itself, while the campaign's other runs and its clients' replays also want the pool.
 
-**What was tried.** Three causes were mended: [a read step waited behind others](bug-read-step-waits-behind-others.md), [short replays starved a long one](bug-long-restoration-starves.md), and [a waiting run had no priority](bug-awaited-restoration-has-no-turn.md). The campaign ran once after all three, on four cores, and failed at the same fault.
+**What was tried.** Every waste that we found is mended: [stretches were computed several times](bug-overlapping-restorations.md), [a read step waited behind others](bug-read-step-waits-behind-others.md),
+[short replays starved a long one](bug-long-restoration-starves.md), and [a waiting run had no priority](bug-awaited-restoration-has-no-turn.md). Each row below is one run of `operations.py all --substeps 3 --seed 306`, on a shared machine.
+
+| Turns of the restoring replays | The run's time for each second of theirs | Further clients | Result |
+|---|---|---|---|
+| 1 s | 0.5 s | Yes | 34 steps were left at the limit |
+| 15 s | 0.1 s | No | All were back 129 s after the second loss, which just passed. The rest of the campaign was not run |
+| Short, as now but 0.2 s longer | 0.1 s | No | About 20 were left, on crowded cores with a pace of 6 steps a second |
+
+Long turns were not kept, because they [break the bound on gaps](bug-long-turns-of-restoring-replays.md). The campaign's `--balance scrambled` slows every step on purpose, and replays inherit it. We did not try exempting them, as that would only ease the test.
+A real fix lets several replays compute side by side, on different servers. That is a change of the protocol, and it has not been begun.
 
 **The test.** `tests/known_issues/test_many_lost_steps.py`, which is expected to fail. It is long, and so runs only on request.

@@ -207,6 +207,73 @@ class Stage : Actors {
     await("remove the server", has_gone);
   }
 
+  // Two disks take most of the kept steps with them, and clients pin a few of those, one after another. No stretch may
+  // be computed twice, each step must come back when it has been reached, and the run must never pause for long.
+  void restore_many_steps() {
+    for (int i = 0; i < 4; ++i) advance(run_, 40);
+    const uint64_t span = run_.end();
+    await("have its copies", [&] { return faults.empty_disks_if_covered(holders_of_a_slice(span / 16 * 8)); });
+    await("miss its steps", [&] { return has_alert("is lost"); });
+    advance(run_, 2 * kStepsInFlight);
+    const uint64_t shown = run_.end();
+
+    std::map<RunId, uint64_t> computed;
+    const auto are_all_back = [&] {
+      for (const Host& host : world.hosts) {
+        if (!host.up()) continue;
+        for (const pb::Run& run : host.view()->config->runs()) {
+          const uint64_t end = std::max(history_of(host.view()->histories, run.id()).end().value, run.first_step() + 1);
+          if (is_restoring(run)) computed[run.id()] = std::max(computed[run.id()], end - run.first_step() - 1);
+        }
+      }
+      return !has_alert("is lost");
+    };
+    for (const uint64_t eighths : {4, 2, 6, 3, 5}) {
+      admin.pin(run_, span * eighths / 64 * 8, 1000s);
+      world.timeline.run(2s, are_all_back);
+    }
+    await("restore its steps", are_all_back);
+
+    uint64_t total = 0;
+    for (const auto& entry : computed) total += entry.second;
+    require(total <= span * 5 / 4, "{} steps are recomputed in a run of {}", total, span);
+    std::vector<Duration> gaps;
+    for (uint64_t step = shown; step < run_.end(); ++step)
+      gaps.push_back(run_.first_shown[step] - run_.first_shown[step - 1]);
+    const Duration step_time = (run_.first_shown[span - 1] - run_.first_shown[span - 101]) / 100;
+    for (const Duration gap : gaps) {
+      require(gap <= 2 * step_time + 2s, "the run pauses for {:.2f} s, and a step takes {:.2f} s", seconds(gap),
+              seconds(step_time));
+    }
+  }
+
+  // A worker dies just as a restoring replay has its turn. The run must get the pool back before the replay goes on.
+  void crash_during_a_short_turn() {
+    for (int i = 0; i < 3; ++i) advance(run_, 40);
+    await("have its copies", [&] { return faults.empty_disks_if_covered(holders_of_a_slice(run_.end() / 16 * 8)); });
+    const auto is_restoring_now = [&] { return is_restoring(active_run(referee.config())); };
+    require(world.timeline.run(150s, is_restoring_now), "the pool does not restore its steps");
+    const RunId replay = active_run(referee.config()).id();
+    const uint64_t epoch = referee.config().epoch();
+    world.timeline.run(10s, [&] { return referee.config().epoch() != epoch; });
+    Host& leading = leader();
+    followers(1).front()->crash();
+    world.timeline.run(20s, [&] { return !is_restoring_now(); });
+    const History& history = history_of(leading.view()->histories, replay);
+    require(history.empty() || history.newest().epoch() >> kEpochRandomBits <= (epoch >> kEpochRandomBits) + 1,
+            "a replay goes on after a fault while the run waits");
+  }
+
+  // Kept steps are recomputed on the way to the newest, on disks so full that repair drops spare copies. The next step
+  // of the recomputation may need any of those.
+  void recompute_on_tight_disks() {
+    constexpr double kTightButNotCrowded = 0.65;
+    for (int i = 0; i < 2; ++i) advance(run_, 20);
+    faults.fill_all_disks_to(kTightButNotCrowded);
+    for (Host* host : followers(4)) host->crash();
+    advance(run_, 2 * kStepsInFlight);
+  }
+
   // A drained server exits, and could then be removed without ever being asked for its digests.
   void drain_before_digests_are_fetched() {
     advance(run_, 12);
@@ -928,6 +995,19 @@ void keep_every_step(Scenario& scenario) {
   scenario.job_time = 30ms;
 }
 
+void scramble_every_step(Scenario& scenario) {
+  keep_every_step(scenario);
+  scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::scrambled));
+  scenario.job_time = 100ms;
+}
+
+void scramble_kept_steps(Scenario& scenario) {
+  scenario.job.run.set_keep_every(8);
+  scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::scrambled));
+  scenario.job_time = 30ms;
+  scenario.steady_clocks = true;
+}
+
 // For situations that time the gaps between steps.
 void keep_true_time(Scenario& scenario) {
   scenario.job_time = 30ms;
@@ -1004,6 +1084,9 @@ const std::map<std::string, Situation>& situations() {
       {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
       {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
       {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
+      {"many-steps-restored", {&Stage::restore_many_steps, scramble_kept_steps}},
+      {"fault-in-a-short-turn", {&Stage::crash_during_a_short_turn, scramble_kept_steps}},
+      {"recomputing-on-tight-disks", {&Stage::recompute_on_tight_disks, scramble_every_step}},
       {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
       {"promise-at-the-ceiling", {&Stage::promise_at_the_ceiling}},
       {"two-digests", {&Stage::return_with_another_digest}},

@@ -6,6 +6,7 @@
 #include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/cold_starts.h"
+#include "cluster/state/replays.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -84,6 +85,10 @@ void Leader::open(Campaign::Outcome won) {
   leader_epoch->cold_start = won.cold_start;
   leader_epoch->trust = won.trust;
   leader_epoch->participants = choose_worker_set(std::move(won.present), leader_epoch->recovery_point);
+  // A fault ends a short turn, or the run would wait for the two one after the other, however long the replay needs.
+  leader_epoch->cuts_turn_short = !std::exchange(is_reopening_planned_, false) && leader_epoch->recovery_point.steps &&
+                                  is_short_turn(config(), parts_.metadata.histories());
+  if (leader_epoch->cuts_turn_short) leader_epoch->recovery_point = {};
   adopt_finished_steps(leader_epoch->recovery_point, active_run(config()), parts_.metadata.history(),
                        parts_.metadata.finished_steps(), leader_epoch->participants);
   for (auto& entry : leader_epoch->participants) entry.second.clear_slices();
@@ -160,10 +165,16 @@ void Leader::announce(Planned planned) {
   for (const auto& entry : leader_epoch.participants) note_missing_changes(entry.second);
   note_newcomers();
   if (recovery_point.steps) {
+    // A run that keeps the pool for an inventory (`review_runs`) goes on meanwhile, one step at a time.
+    const auto is_beyond_its_turn = [this](Step step) {
+      const bool keeps_the_pool = !active_run(config()).has_replay() && !leader_epoch_->storage->has_taken_inventory();
+      return !(keeps_the_pool && step <= parts_.metadata.history().end()) &&
+             is_beyond_the_turn(config(), parts_.metadata.histories(), step, parts_.metadata.clock_ms());
+    };
     leader_epoch.coordinator = std::make_unique<StepCoordinator>(
         StepCoordinator::Parts{context_, parts_.metadata, session, *leader_epoch.replicator, *leader_epoch.committer,
                                leader_epoch.participants, planner_,
-                               [this](const Plan& current) { return next_worker_set(current); }},
+                               [this](const Plan& current) { return next_worker_set(current); }, is_beyond_its_turn},
         start, std::move(planned), recovery_point.adopted);
   }
   // This may suspend the epoch's run, so it comes after the coordinator has read that run's physics.
@@ -359,9 +370,11 @@ void Leader::review_epoch() {
   StepCoordinator* coordinator = leader_epoch.coordinator.get();
   if (stage_ != Stage::running || !leader_epoch.replicator->committed_plan()) return;
   if (leader_epoch.replicator->idle() && active_run(config()).id() != leader_epoch.replicator->opening_run()) {
+    is_reopening_planned_ = true;
     return reopen("there is a new run");
   }
   review_runs();
+  if (!in_epoch()) return;
   const auto has_room_again = [&](const auto& entry) {
     return entry.second.disk().refuses_writes() && !disks_.full_servers().contains(entry.first);
   };
@@ -407,10 +420,19 @@ void Leader::review_runs() {
   const bool is_recomputing = coordinator && coordinator->replaying() && coordinator->wants_more_steps();
   if (is_recomputing && wants_steps(active, parts_.metadata.history())) return;
   const Duration waited = context_.now() - leader_epoch_->opened;
-  const bool blocked =
-      !coordinator && !leader_epoch_->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;
+  const bool has_waited =
+      !leader_epoch_->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;
+  const bool blocked = !coordinator && (has_waited || is_short_turn(config(), parts_.metadata.histories()));
   const RunId next = choose_run(config(), parts_.metadata.histories(), blocked, parts_.metadata.clock_ms());
+  if (next == active.id() && leader_epoch_->cuts_turn_short) {
+    is_reopening_planned_ = true;
+    return reopen("no run waits for the replay any more");
+  }
   if (next == active.id()) return;
+  // A change of run gives up the inventory. Repair must go on however short the turns are, and however slow the links.
+  const pb::Run* successor = find_run(config(), next);
+  const bool is_interrupted = successor && is_restoring(*successor) && !active.hidden() && stepping();
+  if (is_interrupted && !leader_epoch_->storage->has_taken_inventory()) return;
   // The steps under way are committed first, unless they never can be.
   leader_epoch_->winding_down |= coordinator && coordinator->wants_more_steps();
   if (!replicator.idle() || (coordinator && !coordinator->quiet() && !coordinator->failing())) return;
@@ -450,6 +472,7 @@ bool Leader::cannot_commit() {
 
 void Leader::overflow(ServerId server, uint64_t count) {
   context_.event("step given up for lack of memory");
+  is_reopening_planned_ = true;  // The planner learns from this, and would forget it during another run's turn.
   context_.executor.submit(
       Queue::plan, [planner = planner_] { planner->surprised(); }, [] {});
   const pb::NodeStatus* node_status = participant(server);

@@ -76,7 +76,8 @@ class Leader {
     Instant opened{};
     bool winding_down = false;  // A new epoch follows once the steps under way are committed.
     bool welcoming = false;
-    bool held_up = false;  // By a straggler, which is why it ends.
+    bool cuts_turn_short = false;  // It computes nothing, and only hands the pool from a replay back to a run.
+    bool held_up = false;          // By a straggler, which is why it ends.
     Lifetime lifetime;
   };
   struct Departure {
@@ -206,6 +207,7 @@ class Leader {
   std::map<ServerId, Departure> dismissed_;
   std::optional<Instant> lacking_since_;
   Duration stall_limit_;
+  bool is_reopening_planned_ = false;  // The last epoch did not end for a fault.
 
   Instant statuses_since_{};
   int statuses_ = 0;

@@ -1,6 +1,7 @@
 #include "cluster/leader/lost_steps.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "cluster/leader/alert_text.h"
 #include "cluster/state/replays.h"
@@ -92,34 +93,119 @@ bool is_awaited(const RetentionInputs& inputs, const pb::Run& run, Step step) {
   });
 }
 
-// Begins one replay for those of the run's lost steps that pass the test, unless `most` are under way.
-template <class Test>
-void restore_some(const Amend& amend, const RetentionInputs& inputs, const RunLoss& loss, int most, Test is_due) {
-  if (!may_begin_restoring(inputs.config, most) || is_recovering(inputs, *loss.run)) return;
-  std::set<Step> due;
-  for (const auto& entry : loss.steps) {
-    if (!find_restoring_replay(inputs.config, loss.run->id(), entry.first) && is_due(entry.first))
-      due.insert(entry.first);
-  }
-  if (const auto route = route_to_lost_steps(inputs, *loss.run, due, Sources::lasting)) {
-    begin_restoring(amend(), inputs, *route, loss.run->id());
-  }
-}
+// Shares the lost steps out among restoring replays, so that no stretch of a run is computed twice. Each step belongs
+// to the replay that will reach it first, and a new replay begins only where none is ahead of it.
+class Restorer {
+ public:
+  Restorer(const Amend& amend, const RetentionInputs& inputs, std::set<RunStep> in_demand)
+      : amend_(amend), inputs_(inputs), config_(inputs.config), in_demand_(std::move(in_demand)) {}
 
-// A replay stores its steps only when it has reached the last, and it may have begun before anything waited for this
-// one. The step then gets a replay of its own, if that is done sooner.
-void restore_apart(const Amend& amend, const RetentionInputs& inputs, const pb::Run& holder, Step step) {
-  const pb::Run* replay = find_restoring_replay(inputs.config, holder.id(), step);
-  if (!replay || replay->replay().stage() != pb::Replay::COMPUTING || replay->replay().lost_steps_size() == 1) return;
-  if (!may_begin_restoring(inputs.config, kMaxRestoringReplays) || is_recovering(inputs, holder)) return;
-  const std::optional<ReplayRoute> route = route_to_lost_steps(inputs, holder, {step}, Sources::lasting);
-  const uint64_t left = steps_left(*replay, inputs.histories);
-  if (!route || route->length() >= left) return;
-  const double saved_share = 1 - static_cast<double>(route->length()) / static_cast<double>(left);
-  if (saved_share * seconds_left(*replay, inputs.histories) < seconds(kTimeToBeginAReplay)) return;
-  forget_lost_step(amend(), replay->id(), step);
-  begin_restoring(amend(), inputs, *route, holder.id());
-}
+  // `due`: the steps of the run that are to be restored now.
+  void add(const pb::Run& holder, const std::set<Step>& due) {
+    if (due.empty() || is_recovering(inputs_, holder)) return;
+    const Work& work = work_.emplace_back(Work{holder, due, {inputs_, holder, Sources::lasting}});
+    for (const pb::Run& run : config_.runs()) {
+      if (run.replay().restores() == holder.id()) take_along(work, run);
+    }
+    for (const Step step : due) {
+      const bool is_for_a_run = is_awaited(inputs_, holder, step);
+      if (is_for_a_run) in_demand_.emplace(holder.id(), step);
+      const int places = is_for_a_run                               ? kMaxRestoringReplays
+                         : in_demand_.contains({holder.id(), step}) ? kMaxRestoringReplaysForClients
+                                                                    : kMaxUnawaitedRestoringReplays;
+      if (auto route = work.routes.to(step)) candidates_.push_back({places, std::move(*route), &work});
+    }
+  }
+
+  // The most urgent steps come first, and among those the nearest.
+  void begin_replays() {
+    std::ranges::stable_sort(candidates_, {},
+                             [](const Candidate& c) { return std::pair(-c.places, c.route.length()); });
+    for (const auto& [places, route, work] : candidates_) {
+      // Each replay stores a step or two of its own.
+      if (!may_begin_restoring(config_, inputs_.disks.tight ? places / 2 : places)) return;
+      const RunId holder = work->holder.id();
+      const Step step = route.steps.front();
+      const pb::Run* other = find_restoring_replay(config_, holder, step);
+      if (other && !(in_demand_.contains({holder, step}) && is_much_sooner(route, *other))) continue;
+      if (is_behind_another(route, holder)) continue;
+      if (other) forget_lost_step(amend_(), other->id(), step);
+      begin_restoring(amend_(), inputs_, route, holder);
+      take_along(*work, *find_restoring_replay(config_, holder, step));
+    }
+  }
+
+ private:
+  struct Work {
+    const pb::Run& holder;
+    std::set<Step> due;
+    LostStepRoutes routes;
+  };
+  struct Candidate {
+    int places;  // It begins only while fewer replays are under way.
+    ReplayRoute route;
+    const Work* work;
+  };
+
+  bool is_much_sooner(const ReplayRoute& route, const pb::Run& other) const {
+    const uint64_t steps = steps_to_reach(other, inputs_.histories, route.steps.front());
+    return other.replay().stage() == pb::Replay::COMPUTING && route.length() < steps &&
+           seconds_for_steps(other, inputs_.histories, steps - route.length()) >= seconds(kTimeToBeginAReplay);
+  }
+
+  // Whether a replay will restore a step on the route no later than the route would pass it.
+  bool is_behind_another(const ReplayRoute& route, RunId holder) const {
+    const Step to = route.steps.front();
+    return std::ranges::any_of(config_.runs(), [&](const pb::Run& other) {
+      const pb::Replay& replay = other.replay();
+      if (replay.restores() != holder || holder != route.run->id() || replay.stage() == pb::Replay::FAILED)
+        return false;
+      return std::ranges::any_of(replay.lost_steps(), [&](uint64_t number) {
+        const Step step{number};
+        return std::min(route.from, to) < step && step < std::max(route.from, to) &&
+               steps_to_reach(other, inputs_.histories, step) <= steps_between(route.from, step);
+      });
+    });
+  }
+
+  // Gives the replay the lost steps that lie ahead of it, as far as that is the shortest way to them.
+  void take_along(const Work& work, const pb::Run& run) const {
+    const Histories& histories = inputs_.histories;
+    const pb::Replay& replay = run.replay();
+    const RunId holder = work.holder.id();
+    if (replay.run() != holder || replay.stage() != pb::Replay::COMPUTING || replay.lost_steps().empty()) return;
+    const Step from{replay.from_step()};
+    std::vector<Step> ahead(work.due.upper_bound(from), work.due.end());
+    if (run.physics().dt() != work.holder.physics().dt() || Step{*replay.lost_steps().rbegin()} < from) {
+      ahead.assign(std::make_reverse_iterator(work.due.lower_bound(from)), work.due.rend());
+    }
+    const auto is_in_demand = [&](Step step) { return in_demand_.contains({holder, step}); };
+    const auto end_of_demand = std::find_if(ahead.rbegin(), ahead.rend(), is_in_demand).base();
+
+    for (auto next = ahead.begin(); next != ahead.end(); ++next) {
+      if (std::cmp_greater_equal(replay.lost_steps_size(), work.routes.most_steps())) return;
+      const uint64_t steps = steps_to_reach(run, histories, *next);
+      const pb::Run* other = steps == 0 ? &run : find_restoring_replay(config_, holder, *next);
+      if (other == &run) continue;
+      const bool is_free = !other || (other->replay().stage() == pb::Replay::COMPUTING &&
+                                      steps < steps_to_reach(*other, histories, *next));
+      if (step_in_replay(run, *next).value > run.last_step()) {
+        const bool is_near = next < end_of_demand || work.routes.is_within_a_stretch(steps);
+        if (!is_free || !is_near || !work.routes.is_worth_going_on({*replay.lost_steps().rbegin()}, *next)) return;
+      }
+      if (!is_free) continue;
+      if (other) forget_lost_step(amend_(), other->id(), *next);
+      add_lost_step(amend_(), histories, run.id(), *next);
+    }
+  }
+
+  const Amend& amend_;
+  const RetentionInputs& inputs_;
+  const pb::ClusterConfig& config_;
+  std::set<RunStep> in_demand_;
+  std::deque<Work> work_;
+  std::vector<Candidate> candidates_;
+};
 
 // Why the step will not come back unless a disk does, or nothing.
 std::string why_hopeless(const pb::ClusterConfig& config, const RunLoss& loss, Step step) {
@@ -191,27 +277,17 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
   const uint64_t since_ms = before.has_since_ms() ? before.since_ms() : inputs.clock_ms;
   const std::chrono::milliseconds waited(inputs.clock_ms - std::min(inputs.clock_ms, since_ms));
   const bool has_waited = waited >= kWaitsBeforeRestoring * inputs.timing.wait_for_holders;
-  const auto is_due = [&](const RunLoss& loss, Step step) { return has_waited || is_certain(loss, step); };
   if (!inputs.disks.full) {
+    Restorer restorer(amend, inputs, steps_in_demand(config, inputs.histories, *inputs.unreadable));
     for (const RunLoss& loss : losses) {
+      std::set<Step> due;
       for (const auto& entry : loss.steps) {
-        if (is_awaited(inputs, *loss.run, entry.first)) restore_apart(amend, inputs, *loss.run, entry.first);
+        const Step step = entry.first;
+        if (has_waited || is_certain(loss, step) || is_awaited(inputs, *loss.run, step)) due.insert(step);
       }
-      restore_some(amend, inputs, loss, kMaxRestoringReplays,
-                   [&](Step step) { return is_awaited(inputs, *loss.run, step); });
+      restorer.add(*loss.run, due);
     }
-    for (const RunLoss& loss : losses) {
-      const auto is_read = [&](Step step) {
-        return is_wanted_by_a_client(config, *loss.run, step) && is_due(loss, step);
-      };
-      restore_some(amend, inputs, loss, kMaxRestoringReplaysForClients, is_read);
-    }
-    for (const RunLoss& loss : losses) {
-      // One at a time for each run, so that the next can start from what this one restores.
-      const auto is_its = [&](const pb::Run& other) { return other.replay().restores() == loss.run->id(); };
-      if (std::ranges::any_of(config.runs(), is_its)) continue;
-      restore_some(amend, inputs, loss, kMaxUnawaitedRestoringReplays, [&](Step step) { return is_due(loss, step); });
-    }
+    restorer.begin_replays();
   }
 
   report.losses.set_are_certain(true);

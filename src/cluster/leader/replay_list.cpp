@@ -63,6 +63,10 @@ RunId unused_run_id(const pb::ClusterConfig& config, uint64_t clock_ms) {
   return id;
 }
 
+uint64_t time_allowed_ms(const pb::Run& replay, const Histories& histories, uint64_t steps) {
+  return kReplayTimeOverEstimate * static_cast<uint64_t>(1000 * seconds_for_steps(replay, histories, steps));
+}
+
 pb::Run& begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route, RunId id) {
   const pb::Run& run = *route.run;
   const Step last = route.steps.back();
@@ -82,8 +86,7 @@ pb::Run& begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, 
   state.set_run(run.id());
   state.set_from_step(route.from.value);
   state.set_stage_began_ms(inputs.clock_ms);
-  const auto estimate_ms = static_cast<uint64_t>(1000 * seconds_left(replay, inputs.histories));
-  state.set_allowed_ms(in_milliseconds(kReplaySlack) + kReplayTimeOverEstimate * estimate_ms);
+  state.set_allowed_ms(in_milliseconds(kReplaySlack) + time_allowed_ms(replay, inputs.histories, route.length()));
 
   if (const pb::Run* source = route.stored_in) {
     *replay.mutable_initial() = history_of(inputs.histories, source->id()).find(route.from)->tally();
@@ -186,12 +189,8 @@ void check_digest(pb::ClusterConfig& config, const Histories& histories, pb::Run
 
 void check_digests(pb::ClusterConfig& config, const Histories& histories, pb::Run& run) {
   if (!is_restoring(run)) return check_digest(config, histories, run, {run.last_step()}, run.replay().expected());
-  const pb::Run& holder = *find_run(config, run.replay().restores());
   for (const uint64_t step : run.replay().lost_steps()) {
-    // A step without a tally is no longer held, and will not be stored.
-    const pb::Tally* expected = restores_across_grids(run, holder, {step})
-                                    ? &holder.parent_tally()
-                                    : tally_of(holder, history_of(histories, holder.id()), {step});
+    const pb::Tally* expected = expected_tally(config, histories, run, {step});
     if (expected && run.state() != pb::Run::FAILED) check_digest(config, histories, run, {step}, *expected);
   }
 }
@@ -238,7 +237,9 @@ bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step
   const RunId holder = run.replay().restores();
   if (!is_held(inputs.config, holder, step)) return false;
   const auto found = copies.find({holder, step});
-  if (run.replay().stage() != Replay::FINISHED) return found == copies.end();
+  const bool has_it =
+      run.replay().stage() == Replay::FINISHED || has_recomputed(inputs.config, inputs.histories, run, step);
+  if (!has_it) return found == copies.end();
   return (found == copies.end() || found->second < 2) && !is_unreadable(inputs, run.id(), step_in_replay(run, step));
 }
 
@@ -246,7 +247,12 @@ bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step
 void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::Run& run) {
   const pb::ClusterConfig& config = inputs.config;
   const bool is_lost = has_lost_its_start(inputs, run);
-  if (!is_lost && std::chrono::duration<double>(seconds_left(run, inputs.histories)) < kWaitForSource) return;
+  // A replay that has lost its newest step would redo all of its steps in one turn, even those that it has restored.
+  const Step newest = newest_or_first(run, history_of(inputs.histories, run.id()));
+  const bool is_set_back = newest.value > run.first_step() && !is_asked_for(run) &&
+                           (run.has_suspended_at() ? is_unreadable(inputs, run.id(), newest)
+                                                   : inputs.recovery_step.value_or(newest) < newest);
+  if (!is_lost && !is_set_back && !is_worth_starting_again(run, inputs.histories, 0)) return;
   Replay replay = run.replay();  // A copy, which outlasts the replay.
   std::set<Step> lost;
   for (const uint64_t step : replay.lost_steps()) lost.insert({step});
@@ -255,8 +261,8 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
                         : route_to(inputs, *find_run(config, replay.run()), {run.last_step()}, Sources::lasting);
   // The steps of a restoring replay that the new one does not take along are left to the next.
   const bool is_much_nearer =
-      route && route->steps.size() >= lost.size() && 2 * route->length() < steps_left(run, inputs.histories);
-  if (is_lost ? !route && !is_restoring(run) : !is_much_nearer) return;
+      route && route->steps.size() >= lost.size() && is_worth_starting_again(run, inputs.histories, route->length());
+  if (is_lost ? !route && !is_restoring(run) : !is_much_nearer && !(is_set_back && route)) return;
 
   end_replay(amend(), *find_run(amend(), run.id()));
   if (!route) return;
@@ -468,17 +474,26 @@ bool may_begin_restoring(const pb::ClusterConfig& config, int most) {
 void begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route, RunId holder) {
   pb::Run& replay = begin_replay(config, inputs, route, unused_run_id(config, inputs.clock_ms));
   replay.mutable_replay()->set_restores(holder);
-  for (const Step step : route.steps) {
-    replay.mutable_replay()->add_lost_steps(step.value);
-    *config.mutable_retention()->add_holds() =
-        hold_on_step(Hold::RESTORING, replay.id(), step_in_replay(replay, step), copies_of(replay));
-  }
+  for (const Step step : route.steps) add_lost_step(config, inputs.histories, replay.id(), step);
+}
+
+void add_lost_step(pb::ClusterConfig& config, const Histories& histories, RunId id, Step step) {
+  pb::Run& run = *find_run(config, id);
+  Replay& replay = *run.mutable_replay();
+  const Step number = step_in_replay(run, step);
+  replay.add_lost_steps(step.value);
+  std::ranges::sort(*replay.mutable_lost_steps(), {}, [&](uint64_t lost) { return step_in_replay(run, {lost}); });
+  *config.mutable_retention()->add_holds() = hold_on_step(Hold::RESTORING, id, number, copies_of(run));
+  if (number.value <= run.last_step()) return;
+  replay.set_allowed_ms(replay.allowed_ms() + time_allowed_ms(run, histories, number.value - run.last_step()));
+  run.set_last_step(number.value);
 }
 
 void forget_lost_step(pb::ClusterConfig& config, RunId id, Step step) {
   pb::Run& run = *find_run(config, id);
   auto& steps = *run.mutable_replay()->mutable_lost_steps();
   steps.erase(std::ranges::find(steps, step.value));
+  if (!steps.empty()) run.set_last_step(step_in_replay(run, {*steps.rbegin()}).value);
   erase_holds(*config.mutable_retention(), [&](const Hold& hold) {
     return hold.run() == id && hold.reason() == Hold::RESTORING && Step{hold.first()} == step_in_replay(run, step);
   });

@@ -464,6 +464,92 @@ TEST_F(ReplayListTest, AResumedRunDoesNotWaitForAWholeStretchOfLostSteps) {
   EXPECT_EQ(find_restoring_replay(config, kFirst, {9950})->replay().from_step(), 9949);
 }
 
+// Pools of the tests below have kept every tenth step up to 400, and lost all but the first and the last of those.
+class ManyLostStepsTest : public ReplayListTest {
+ protected:
+  ManyLostStepsTest() {
+    for (uint64_t step = 10; step <= 400; step += 10) keep({step});
+    for (uint64_t step = 10; step < 400; step += 10) unreadable->insert({kFirst, {step}});
+  }
+
+  // Each second has an inventory, which finds the steps that have been recomputed. Returns the run's longest pause.
+  int restore_for(int seconds) {
+    int pause = 0;
+    int longest = 0;
+    for (int i = 0; i < seconds; ++i) {
+      std::map<RunStep, size_t> copies;
+      std::erase_if(*unreadable, [&](const RunStep& lost) {
+        const pb::Run* replay = find_restoring_replay(config, lost.first, lost.second);
+        return replay && has_recomputed(config, histories, *replay, lost.second) && (copies[lost] = 2) > 0;
+      });
+      take_inventory(copies);
+      const int before = steps[kSecond];
+      pass_seconds(1);
+      longest = std::max(longest, pause = steps[kSecond] > before ? 0 : pause + 1);
+    }
+    return longest;
+  }
+
+  void read(uint64_t step) {
+    (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {step}, 2)).set_charged_to("ada");
+    config.mutable_retention()->mutable_holds()->rbegin()->set_expires_ms(clock_ms + 3'600'000);
+  }
+
+  int steps_of_replays() {
+    int sum = 0;
+    for (const auto& [run, count] : steps) sum += run == kSecond ? 0 : count - 1;  // The first is only a copy.
+    return sum;
+  }
+};
+
+TEST_F(ManyLostStepsTest, NoStretchIsComputedTwiceWhicheverStepsClientsRead) {
+  for (const uint64_t step : {200, 110, 330, 60, 250, 160}) {
+    read(step);
+    restore_for(20);
+  }
+  restore_for(560);
+  EXPECT_THAT(*unreadable, testing::IsEmpty());
+  EXPECT_LE(steps_of_replays(), 400);
+}
+
+TEST_F(ManyLostStepsTest, AStepThatAClientReadsComesFromTheNearerEndAndFirst) {
+  restore_for(5);
+  read(350);
+  for (int i = 0; i < 90 && unreadable->contains({kFirst, {350}}); ++i) restore_for(1);
+  EXPECT_FALSE(unreadable->contains({kFirst, {350}}));
+  EXPECT_LE(steps_of_replays(), 60);
+}
+
+TEST_F(ManyLostStepsTest, TheRunNeverPausesForMoreThanTwoSeconds) { EXPECT_LE(restore_for(300), 2); }
+
+TEST_F(ManyLostStepsTest, AClientsReplayWaitsForTheLostStepsOnItsWay) {
+  restore_for(5);
+  ASSERT_EQ(ask(155).outcome(), pb::Reply::DONE);
+  int seconds = 0;
+  for (; !is_ready(155) && seconds < 300; ++seconds) restore_for(1);
+  EXPECT_TRUE(is_ready(155));
+  EXPECT_FALSE(unreadable->contains({kFirst, {140}}));
+  EXPECT_LE(steps_of_replays(), 200);
+}
+
+TEST_F(ManyLostStepsTest, NoStepWithAnotherDigestIsStoredOnTheWay) {
+  wrong_bits = 1;
+  restore_for(100);
+  EXPECT_EQ(unreadable->size(), 39);
+}
+
+TEST_F(ReplayListTest, ShortReplaysCannotHoldBackALongerOne) {
+  ask(9960);
+  for (uint64_t second = 0; second < 600 && !is_ready(9960); ++second) {
+    ask(5, fmt::format("client {}", second));
+    pass_seconds(1);
+    for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
+      if (hold.reason() == pb::Hold::PIN && hold.first() < 10) hold.set_expires_ms(clock_ms);
+    }
+  }
+  EXPECT_TRUE(is_ready(9960));
+}
+
 TEST_F(ReplayListTest, AStepWithAnotherDigestIsNotRestored) {
   keep({6});
   unreadable->insert({kFirst, {6}});

@@ -7,9 +7,6 @@
 namespace driftwell {
 namespace {
 
-// The steps from which a replay can start, each with the run that stores it, or with null if the model makes it.
-using StoredSteps = std::map<Step, const pb::Run*>;
-
 StoredSteps find_sources(const RetentionInputs& inputs, const pb::Run& run, Sources sources) {
   const pb::ClusterConfig& config = inputs.config;
   StoredSteps found;
@@ -55,39 +52,19 @@ const pb::Run* origin_of_first_step(const pb::ClusterConfig& config, const pb::R
   return origin.first_step() <= run.first_step() ? &origin : nullptr;
 }
 
-// A step is stored twice over while it is restored, so a replay takes along only as many as the disks have room for.
+// A step is stored twice over until its run has it again, so the restoring replays share the room that is left.
 size_t most_steps_to_restore(const RetentionInputs& inputs, const History& history) {
-  if (history.empty() || inputs.disks.tight || inputs.disks.fullest_share > kTightShare) return 1;
+  if (history.empty()) return 1;
   const uint64_t step_bytes = 2 * kPackedBytesPerParticle * (history.newest().tally().count() + 1);
-  const auto room = static_cast<uint64_t>(kRestoringShare * static_cast<double>(inputs.disks.usable_bytes));
-  return std::clamp<uint64_t>(room / step_bytes, 1, kMaxStepsRestoredTogether);
+  const double free_share = std::max(0.0, kFullShare - std::max(inputs.disks.used_share, inputs.disks.fullest_share));
+  const auto room = static_cast<uint64_t>(free_share * static_cast<double>(inputs.disks.usable_bytes));
+  return std::clamp<uint64_t>(room / kMaxRestoringReplays / step_bytes, 1, kMaxStepsRestoredTogether);
 }
 
-std::optional<ReplayRoute> route_within(const RetentionInputs& inputs, const pb::Run& run, const std::set<Step>& lost,
-                                        Sources kind) {
-  const StoredSteps sources = find_sources(inputs, run, kind);
+std::optional<ReplayRoute> route_from(const StoredSteps& sources, const pb::Run* run, Step step) {
   if (sources.empty()) return std::nullopt;
-  const Step first = std::ranges::min(lost, {}, [&](Step step) { return steps_from_nearest(sources, step); });
-  const auto source = nearest(sources, first);
-  ReplayRoute route{&run, source->first, source->second, {first}};
-
-  std::vector<Step> beyond(lost.upper_bound(first), lost.end());
-  if (route.from > first) beyond.assign(std::make_reverse_iterator(lost.find(first)), lost.rend());
-  const History& history = history_of(inputs.histories, run.id());
-  const double step_s = history.typical_step_s();
-  const auto time_for = [&](uint64_t steps) {
-    return std::chrono::duration<double>(static_cast<double>(steps) * step_s);
-  };
-  const size_t most = most_steps_to_restore(inputs, history);
-  for (const Step next : beyond) {
-    const bool is_too_long =
-        route.steps.size() >= most || time_for(steps_between(first, next)) > kLongestRestoringStretch;
-    const bool has_shorter_way = time_for(steps_between(route.steps.back(), next)) >
-                                 time_for(steps_from_nearest(sources, next)) + kTimeToBeginAReplay;
-    if (is_too_long || has_shorter_way) break;
-    route.steps.push_back(next);
-  }
-  return route;
+  const auto source = nearest(sources, step);
+  return ReplayRoute{run, source->first, source->second, {step}};
 }
 
 }  // namespace
@@ -100,22 +77,62 @@ std::optional<ReplayRoute> route_to(const RetentionInputs& inputs, const pb::Run
   StoredSteps sources = find_sources(inputs, run, kind);
   // Clients read the step from the replay under its own number, and a replay that goes backward counts up to that.
   sources.erase(sources.upper_bound(step + step.value), sources.end());
-  if (sources.empty()) return std::nullopt;
-  const auto source = nearest(sources, step);
-  return ReplayRoute{&run, source->first, source->second, {step}};
+  return route_from(sources, &run, step);
+}
+
+LostStepRoutes::LostStepRoutes(const RetentionInputs& inputs, const pb::Run& holder, Sources kind)
+    : inputs_(inputs),
+      holder_(holder),
+      kind_(kind),
+      run_(holder.has_replay() ? find_run(inputs.config, holder.replay().run()) : &holder) {
+  if (!run_) return;
+  const History& history = history_of(inputs.histories, run_->id());
+  sources_ = find_sources(inputs, *run_, kind);
+  step_s_ = history.typical_step_s();
+  most_steps_ = most_steps_to_restore(inputs, history);
+}
+
+std::optional<ReplayRoute> LostStepRoutes::to(Step step) const {
+  std::optional<ReplayRoute> own = route_from(sources_, run_, step);
+  const bool is_first = run_ && step.value == holder_.first_step();
+  const pb::Run* origin = is_first ? origin_of_first_step(inputs_.config, holder_) : nullptr;
+  if (!origin) return own;
+  std::optional<ReplayRoute> inherited = route_from(find_sources(inputs_, *origin, kind_), origin, step);
+  return inherited && (!own || inherited->length() < own->length()) ? inherited : own;
+}
+
+// Several replays begin side by side, so each costs only a part of the time that its beginning takes.
+bool LostStepRoutes::is_worth_going_on(Step last, Step next) const {
+  if (sources_.empty()) return true;
+  const uint64_t steps = steps_between(last, next);
+  const uint64_t needless = steps - std::min(steps, steps_from_nearest(sources_, next));
+  return static_cast<double>(needless) * step_s_ <= seconds(kTimeToBeginAReplay) / kMaxUnawaitedRestoringReplays;
+}
+
+bool LostStepRoutes::is_within_a_stretch(uint64_t steps) const {
+  return static_cast<double>(steps) * step_s_ <= seconds(kLongestRestoringStretch);
 }
 
 std::optional<ReplayRoute> route_to_lost_steps(const RetentionInputs& inputs, const pb::Run& holder,
                                                const std::set<Step>& lost, Sources sources) {
-  const pb::Run* run = holder.has_replay() ? find_run(inputs.config, holder.replay().run()) : &holder;
-  if (!run || lost.empty()) return std::nullopt;
-  std::optional<ReplayRoute> own = route_within(inputs, *run, lost, sources);
-  const Step first{holder.first_step()};
-  const pb::Run* origin = lost.contains(first) ? origin_of_first_step(inputs.config, holder) : nullptr;
-  std::optional<ReplayRoute> inherited = origin ? route_within(inputs, *origin, {first}, sources) : std::nullopt;
-  const bool is_inherited_shorter =
-      inherited && (!own || inherited->length() < steps_between(own->from, own->steps.front()));
-  return is_inherited_shorter ? inherited : own;
+  const LostStepRoutes routes(inputs, holder, sources);
+  std::optional<ReplayRoute> route;
+  for (const Step step : lost) {
+    std::optional<ReplayRoute> other = routes.to(step);
+    if (other && (!route || other->length() < route->length())) route = std::move(other);
+  }
+  if (!route || route->run != &holder) return route;
+
+  const Step first = route->steps.front();
+  std::vector<Step> beyond(lost.upper_bound(first), lost.end());
+  if (route->from > first) beyond.assign(std::make_reverse_iterator(lost.find(first)), lost.rend());
+  for (const Step next : beyond) {
+    const bool fits =
+        route->steps.size() < routes.most_steps() && routes.is_within_a_stretch(steps_between(first, next));
+    if (!fits || !routes.is_worth_going_on(route->steps.back(), next)) break;
+    route->steps.push_back(next);
+  }
+  return route;
 }
 
 bool can_be_recomputed(const RetentionInputs& inputs, const pb::Run& run) {

@@ -22,6 +22,33 @@ enum class Sources {
   any,      // Also the recent and the briefly pinned ones, which may be lost without anyone knowing.
 };
 
+// The steps from which a replay can start, each with the run that stores it, or with null if the model makes it.
+using StoredSteps = std::map<Step, const pb::Run*>;
+
+// The ways to the steps that `holder` has lost. It may also be a finished replay. `inputs` must outlive this.
+class LostStepRoutes {
+ public:
+  LostStepRoutes(const RetentionInputs& inputs, const pb::Run& holder, Sources kind);
+
+  // The shortest way to that step alone.
+  std::optional<ReplayRoute> to(Step step) const;
+  // Whether a replay that has reached `last` should go on to `next`, and not leave that to one with a nearer start.
+  bool is_worth_going_on(Step last, Step next) const;
+  // Whether a replay may plan that many steps ahead for steps that nobody is waiting for.
+  bool is_within_a_stretch(uint64_t steps) const;
+  // How many steps a replay may have on its list at a time.
+  size_t most_steps() const { return most_steps_; }
+
+ private:
+  const RetentionInputs& inputs_;
+  const pb::Run& holder_;
+  const Sources kind_;
+  const pb::Run* run_;  // The one that first computed the steps, or null if it has gone.
+  StoredSteps sources_;
+  double step_s_ = 0;
+  size_t most_steps_ = 1;
+};
+
 // The shortest way to a step that a client has asked for.
 std::optional<ReplayRoute> route_to(const RetentionInputs& inputs, const pb::Run& run, Step step, Sources sources);
 

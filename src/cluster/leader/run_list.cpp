@@ -207,36 +207,92 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
   return next != queue.end() ? *next : queue.empty() ? 0 : queue.front();
 }
 
-// Whether the replay restores the newest step of a run that would otherwise go on.
+// Whether the replay has yet to reach the newest step of a run that would otherwise go on.
 bool holds_up_a_run(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& replay) {
   const pb::Run* holder = is_restoring(replay) ? find_run(config, replay.replay().restores()) : nullptr;
   if (!holder) return false;
   const History& history = history_of(histories, holder->id());
-  return wants_steps(*holder, history) &&
-         std::ranges::count(replay.replay().lost_steps(), newest_or_first(*holder, history).value) > 0;
+  const Step newest = newest_or_first(*holder, history);
+  return wants_steps(*holder, history) && std::ranges::count(replay.replay().lost_steps(), newest.value) > 0 &&
+         !has_reached(replay, histories, newest);
+}
+
+bool can_restore(const pb::ClusterConfig& config, const Histories& histories) {
+  return std::ranges::any_of(config.runs(),
+                             [&](const pb::Run& run) { return is_restoring(run) && can_work(config, histories, run); });
+}
+
+std::set<std::pair<RunId, Step>> steps_being_restored(const pb::ClusterConfig& config) {
+  std::set<std::pair<RunId, Step>> steps;
+  for (const pb::Run& run : config.runs()) {
+    if (run.replay().stage() == pb::Replay::FAILED) continue;
+    for (const uint64_t step : run.replay().lost_steps()) steps.emplace(run.replay().restores(), Step{step});
+  }
+  return steps;
+}
+
+// A replay does not compute a stretch that is being restored anyway. It starts again from the restored step.
+bool waits_for_a_better_start(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run,
+                              const std::set<std::pair<RunId, Step>>& being_restored) {
+  const std::optional<Step> start = better_start(run, histories, being_restored);
+  const pb::Run* restoring = start ? find_restoring_replay(config, run.replay().run(), *start) : nullptr;
+  return restoring &&
+         steps_to_reach(*restoring, histories, *start) <= steps_between({run.replay().from_step()}, *start);
 }
 
 // The one that can finish soonest, or 0. One that holds up a run comes first, and a blocked one last. Those that
 // restore lost steps and those of clients have the turns alternately, since either kind could otherwise hold back the
-// other for ever. For the same reason, the time that a restoring replay still needs is measured against its age
-// ("highest response ratio next").
+// other for ever. For the same reason, the time that a replay still needs is measured against its age
+// ("highest response ratio next"). Steps that are in demand are restored before the others.
 RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories, RunId blocked, uint64_t clock_ms) {
-  std::optional<std::tuple<bool, bool, bool, double, uint64_t, RunId>> best;
+  const auto being_restored = steps_being_restored(config);
+  const auto in_demand = steps_in_demand(config, histories, being_restored);
+  std::optional<std::tuple<bool, bool, bool, bool, double, uint64_t, RunId>> best;
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || !can_work(config, histories, run)) continue;
+    if (waits_for_a_better_start(config, histories, run, being_restored)) continue;
+    const auto& lost = run.replay().lost_steps();
+    const auto wanted = std::ranges::find_if(lost, [&](uint64_t step) {
+      return in_demand.contains({run.replay().restores(), {step}}) && !has_reached(run, histories, {step});
+    });
+    const uint64_t steps =
+        wanted != lost.end() ? steps_to_reach(run, histories, {*wanted}) : steps_left(run, histories);
     const bool has_had_its_turn = is_restoring(run) == config.turn().last_replay_restored();
-    const uint64_t waited_ms = is_restoring(run) ? clock_ms - std::min(clock_ms, run.replay().stage_began_ms()) : 0;
-    const double need = seconds_left(run, histories) / static_cast<double>(waited_ms + 1);
-    const std::tuple rank(run.id() == blocked, has_had_its_turn, !holds_up_a_run(config, histories, run), need,
-                          steps_left(run, histories), run.id());
+    const uint64_t waited_ms = clock_ms - std::min(clock_ms, run.replay().stage_began_ms());
+    const double need = seconds_for_steps(run, histories, steps) / static_cast<double>(waited_ms + 1);
+    const std::tuple rank(run.id() == blocked, has_had_its_turn, !holds_up_a_run(config, histories, run),
+                          wanted == lost.end(), need, steps, run.id());
     if (!best || rank < *best) best = rank;
   }
-  return best ? std::get<5>(*best) : 0;
+  return best ? std::get<6>(*best) : 0;
 }
 
 uint64_t age_ms(const pb::Turn& turn, uint64_t clock_ms) { return clock_ms - std::min(clock_ms, turn.began_ms()); }
 
 constexpr uint64_t kLongestReplayTurnMs = std::chrono::milliseconds(kLongestReplayTurn).count();
+
+// How long a short turn may be, if it begins now. The run's own turn shows what it takes to change back to the run.
+// That counts twice, since it varies.
+uint64_t short_turn_ms(const pb::ClusterConfig& config, const Histories& histories, uint64_t clock_ms) {
+  const History& history = history_of(histories, active_run(config).id());
+  const uint64_t steps = history.end().value - std::min(history.end().value, config.turn().history_end());
+  const double step_s = seconds_a_step(history);
+  const pb::Commit* first = history.find({config.turn().history_end()});
+  const double change_s =
+      std::max({0.0, first ? first->interval_s() - step_s : 0,
+                static_cast<double>(age_ms(config.turn(), clock_ms)) / 1000 - static_cast<double>(steps) * step_s});
+  return static_cast<uint64_t>(1000 * std::max(0.0, seconds(kPauseForAShortTurn) - 2 * change_s));
+}
+
+// A replay that nobody has asked for must not make a gap that looks like a fault. But while a client's long replay
+// makes such gaps anyway, lost steps get long turns too, or they would have only a small share of the time.
+bool has_short_turns(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  if (!is_restoring(run)) return run.has_replay() && !is_asked_for(run);
+  return std::ranges::none_of(config.runs(), [&](const pb::Run& other) {
+    return is_asked_for(other) && other.replay().stage() == pb::Replay::COMPUTING &&
+           seconds_left(other, histories) > seconds(kTimeToBeginAReplay);
+  });
+}
 
 }  // namespace
 
@@ -401,6 +457,24 @@ void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsR
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_unneeded), runs.end());
 }
 
+bool is_short_turn(const pb::ClusterConfig& config, const Histories& histories) {
+  return has_short_turns(config, histories, active_run(config)) &&
+         choose_ordinary_run(config, histories, 0, false) != 0;
+}
+
+// Steps are planned ahead, so what counts is when the step would begin.
+bool is_beyond_the_turn(const pb::ClusterConfig& config, const Histories& histories, Step step, uint64_t clock_ms) {
+  const pb::Run& active = active_run(config);
+  const History& history = history_of(histories, active.id());
+  const Step next = newest_or_first(active, history) + 1;
+  if (step.value <= config.turn().history_end() || step < next) return false;
+  if (active.has_replay() ? !is_short_turn(config, histories) : !can_restore(config, histories)) return false;
+  const double step_s = active.has_replay() ? seconds_for_steps(active, histories, 1) : seconds_a_step(history);
+  const double begins_s = static_cast<double>(age_ms(config.turn(), clock_ms)) / 1000 +
+                          step_s * static_cast<double>(step.value - next.value);
+  return 1000 * begins_s > static_cast<double>(config.turn().owed_ms());
+}
+
 RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, uint64_t clock_ms) {
   const pb::Run& active = active_run(config);
   const pb::Turn& turn = config.turn();
@@ -417,13 +491,13 @@ RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bo
   const bool is_overtaken = ordinary != 0 && (turn.is_spare_time() || ordinary != turn.interrupted());
   // Lost steps keep most of their share while clients' replays have turns between theirs.
   const bool delays_restoring = replay != 0 && !is_restoring(active) && is_restoring(*find_run(config, replay));
-  // Nobody has asked for the replay of an owed step, so it must not make a gap that looks like a fault.
-  constexpr uint64_t kTurnForAnOwedStepMs = 1000;
-  const uint64_t whole_turn_ms =
-      active.replay().owed_to().empty() ? kLongestReplayTurnMs / (delays_restoring ? 3 : 1) : kTurnForAnOwedStepMs;
-  const uint64_t replays_length_ms = is_overtaken ? 0 : whole_turn_ms;
+  // In spare time, too, the pool's own replays let the most urgent one have the pool soon.
+  const bool is_brief = ordinary == 0 && !is_asked_for(active);
+  const uint64_t replays_length_ms = is_overtaken ? 0 : kLongestReplayTurnMs / (delays_restoring || is_brief ? 3 : 1);
   const uint64_t length_ms = active.has_replay() ? replays_length_ms : turn.owed_ms();
-  if (can_go_on && (!has_stepped || age_ms(turn, clock_ms) < length_ms)) return active.id();
+  const bool is_over = age_ms(turn, clock_ms) >= length_ms ||
+                       is_beyond_the_turn(config, histories, history_of(histories, active.id()).end(), clock_ms);
+  if (can_go_on && (!has_stepped || !is_over)) return active.id();
   if (ordinary == 0 || replay == 0) return ordinary != 0 ? ordinary : replay;
   const bool replay_had_the_pool = active.has_replay() || turn.interrupted() != 0;
   return replay_had_the_pool ? ordinary : replay;
@@ -438,12 +512,15 @@ void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId i
   turn.set_last_replay_restored(config.turn().last_replay_restored());
   if (next && next->has_replay()) {
     turn.set_last_replay_restored(is_restoring(*next));
+    turn.set_owed_ms(short_turn_ms(config, histories, clock_ms));
     turn.set_is_spare_time(choose_ordinary_run(config, histories, 0, false) == 0);
     turn.set_interrupted(last.hidden() ? config.turn().interrupted() : last.id());
   } else if (last.has_replay() || config.turn().interrupted() != 0) {
     // The limit is for a replay that had the pool to itself, because no other run had work.
     const uint64_t taken_ms = std::min(age_ms(config.turn(), clock_ms), 2 * kLongestReplayTurnMs);
-    turn.set_owed_ms(static_cast<uint64_t>(run_time_per_time_of(last) * static_cast<double>(taken_ms)));
+    // Lost steps outrank the run, so what clients' replays take does not come out of their share alone.
+    const double ratio = can_restore(config, histories) ? kRunTimePerRestoringTime : run_time_per_time_of(last);
+    turn.set_owed_ms(static_cast<uint64_t>(ratio * static_cast<double>(taken_ms)));
   }
   *config.mutable_turn() = turn;
 

@@ -37,6 +37,10 @@ void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsR
 // `blocked`. After that the others have their turns in the order of their submission. A replay interrupts them for a
 // short turn, and the interrupted run is then owed a longer one before the next replay.
 RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, uint64_t clock_ms);
+// Whether the active run is a replay that nobody has asked for, and must let a waiting run go on within two seconds.
+bool is_short_turn(const pb::ClusterConfig& config, const Histories& histories);
+// Whether the active run must leave this step to its next turn: in a short turn, or between those of restoring replays.
+bool is_beyond_the_turn(const pb::ClusterConfig& config, const Histories& histories, Step step, uint64_t clock_ms);
 // No step of the active run may be under way.
 void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId run, uint64_t clock_ms);
 

@@ -73,6 +73,7 @@ void StepCoordinator::proceed() {
   if (planning_ || held_ || !wants_more_steps() || next > observed_ + 2) return;
   if (next > (committed ? committed->step : start_.step) + kRunAheadSteps) return;
   if (latest_.wants_preview && previews_.empty()) return;
+  if (parts_.is_beyond_the_turn(next)) return;
 
   planning_ = true;
   const auto planned = std::make_shared<Planned>();

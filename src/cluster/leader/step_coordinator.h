@@ -22,6 +22,7 @@ class StepCoordinator {
     std::shared_ptr<Planner> planner;
     // The servers for the plan after `current`.
     std::function<WorkerSet(const Plan& current)> worker_set;
+    std::function<bool(Step)> is_beyond_the_turn;  // The step must wait until another run has had the pool.
   };
   // The opening plan has been announced. `adopted` is RecoveryPoint::adopted.
   StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted);

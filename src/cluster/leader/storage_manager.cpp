@@ -6,6 +6,7 @@
 #include "cluster/leader/campaign.h"
 #include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
+#include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
 #include "store/wire.h"
 
@@ -57,6 +58,7 @@ StorageManager::StorageManager(Parts parts, Epoch epoch, std::optional<Step> sta
     : parts_(parts),
       epoch_(epoch),
       start_(start),
+      unreadable_(std::make_shared<const std::set<RunStep>>(parts.ledger.summary().unreadable)),
       next_inventory_(parts.context.now() + parts.context.options.timing.suspicion) {
   parts_.ledger.begin_sweep();  // A server that finds a damaged copy ends the epoch.
 }
@@ -129,8 +131,7 @@ void StorageManager::tick(bool stepping) {
     // Recent steps are not repaired, so one that has just been pinned may be short of copies already.
     if (is_clients_pin(hold)) return awaits_confirmation(hold) && hold.asked_ms() >= inventory_began_ms_;
     if (hold.reason() == Hold::RESTORING) {
-      const pb::Run* replay = find_run(replicator.config(), hold.run());
-      return replay != nullptr && replay->replay().stage() == pb::Replay::FINISHED;
+      return !has_taken_inventory_ || Step{hold.first()} < parts_.metadata.history(hold.run()).end();
     }
     const bool is_stored = !parts_.metadata.history(hold.run()).empty();
     return hold.reason() == Hold::BRANCH || (is_checkpoint(hold) && !hold.complete() && is_stored);
@@ -220,6 +221,7 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
   std::map<RunStep, WantedStep> wanted;
   std::map<RunId, Step> oldest_recent;
   for (const pb::Run& run : config.runs()) oldest_recent[run.id()] = oldest_recent_step(config, run.id());
+  const Step first_in_use = inputs().recovery_step.value_or(Step{UINT64_MAX});
   const auto want = [&](const pb::Run& run, Step step, const Hold& hold, uint32_t copies) {
     const pb::Commit* commit = parts_.metadata.history(run.id()).find(step);
     const pb::Run* first_of = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : &run;
@@ -236,10 +238,10 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
     entry.needs_checked_copies |= is_checkpoint(hold) && !hold.complete();
     entry.is_awaited |= entry.needs_checked_copies || awaits_confirmation(hold) || hold.reason() == Hold::BRANCH ||
                         hold.reason() == Hold::RESTORING;
-    // The epoch's first plan counts on every copy of the step from which it starts.
-    const bool is_start = run.id() == parts_.replicator.opening_run() && step == start_;
+    // The epoch's plans count on every copy of the step from which it starts, and of those that it is recomputing.
+    const bool is_in_use = run.id() == parts_.replicator.opening_run() && (step == start_ || step >= first_in_use);
     const bool is_irreplaceable = step.value == run.first_step() && run.model().empty();  // No store would drop it.
-    entry.may_drop_spares = step < oldest_recent.at(run.id()) && !is_start && !is_irreplaceable && entry.copies > 1;
+    entry.may_drop_spares = step < oldest_recent.at(run.id()) && !is_in_use && !is_irreplaceable && entry.copies > 1;
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
   };
 
@@ -272,7 +274,7 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
       const Step step{number};
       want(*holder, step, hold_on_step(Hold::RESTORING, holder->id(), step, 0), copies_of(*holder));
       const auto result = wanted.find({replay.id(), step_in_replay(replay, step)});
-      const bool is_checked = replay.replay().stage() == pb::Replay::FINISHED;
+      const bool is_checked = has_recomputed(config, parts_.metadata.histories(), replay, step);
       if (is_checked && result != wanted.end()) result->second.branches.push_back({holder->id(), step});
     }
   }
@@ -496,6 +498,7 @@ void StorageManager::act_on_losses() {
   if (report.losses.has_since_ms()) {
     next_inventory_ = std::min(next_inventory_, parts_.context.now() + kRestsWhileRestoring * rest());
   }
+  has_taken_inventory_ = true;
   inventory_.reset();
 }
 

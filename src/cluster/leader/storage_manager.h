@@ -36,6 +36,8 @@ class StorageManager {
   void review_holds();
   // `stepping`: the active run's newest step gets its copies from the step itself, and needs no repair.
   void tick(bool stepping);
+  // Whether an inventory has been acted on in this epoch.
+  bool has_taken_inventory() const { return has_taken_inventory_; }
 
   // A server that leaves. Its copies no longer count, so repair replaces them.
   struct Leaving {
@@ -87,6 +89,7 @@ class StorageManager {
   const std::optional<Step> start_;
   bool stepping_ = true;
   bool has_noted_absent_servers_ = false;
+  bool has_taken_inventory_ = false;
   std::shared_ptr<const std::set<RunStep>> unreadable_;
   uint64_t inventory_began_ms_ = 0;  // Of the newest, by the pool's clock.
   std::map<ServerId, LeavingServer> leaving_;

@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "cluster/state/holds.h"
+#include "cluster/state/storage_params.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
 constexpr uint64_t kPaceSteps = 31;
+
+}  // namespace
 
 // The median of the last few, since one step may have waited through a fault or through another run's turn.
 double seconds_a_step(const History& history) {
@@ -21,7 +25,10 @@ double seconds_a_step(const History& history) {
   return intervals.empty() ? 0 : intervals[(intervals.size() - 1) / 2];
 }
 
-}  // namespace
+bool is_asked_for(const pb::Run& run) {
+  const pb::Replay& replay = run.replay();
+  return replay.owed_to().empty() && replay.waiting().size() > replay.waiting().count("");
+}
 
 const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId holder, Step step) {
   const auto found = std::ranges::find_if(config.runs(), [&](const pb::Run& other) {
@@ -49,6 +56,30 @@ bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step)
 bool restores_across_grids(const pb::Run& replay, const pb::Run& holder, Step step) {
   return holder.has_parent_tally() && step.value == holder.first_step() && replay.replay().restores() == holder.id() &&
          replay.replay().run() != holder.id();
+}
+
+uint64_t steps_to_reach(const pb::Run& replay, const Histories& histories, Step step) {
+  const Step target = step_in_replay(replay, step);
+  return target.value - std::min(target, newest_or_first(replay, history_of(histories, replay.id()))).value;
+}
+
+bool has_reached(const pb::Run& replay, const Histories& histories, Step step) {
+  return step_in_replay(replay, step) < history_of(histories, replay.id()).end();
+}
+
+const pb::Tally* expected_tally(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& replay,
+                                Step step) {
+  const pb::Run* holder = find_run(config, replay.replay().restores());
+  if (!holder) return nullptr;
+  if (restores_across_grids(replay, *holder, step)) return &holder->parent_tally();
+  return tally_of(*holder, history_of(histories, holder->id()), step);
+}
+
+bool has_recomputed(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& replay, Step step) {
+  const pb::Commit* reached = history_of(histories, replay.id()).find(step_in_replay(replay, step));
+  const pb::Tally* expected = reached ? expected_tally(config, histories, replay, step) : nullptr;
+  return expected && replay.replay().stage() != pb::Replay::FAILED &&
+         from_wire(reached->tally()).state == from_wire(*expected).state;
 }
 
 const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step) {
@@ -92,10 +123,47 @@ uint64_t steps_left(const pb::Run& replay, const Histories& histories) {
 }
 
 double seconds_left(const pb::Run& replay, const Histories& histories) {
-  const uint64_t left = steps_left(replay, histories);
-  const bool has_own_pace = steps_to_replay(replay) - left >= kPaceSteps;
+  return seconds_for_steps(replay, histories, steps_left(replay, histories));
+}
+
+double seconds_for_steps(const pb::Run& replay, const Histories& histories, uint64_t steps) {
+  const bool has_own_pace = steps_to_replay(replay) - steps_left(replay, histories) >= kPaceSteps;
   const History& history = history_of(histories, has_own_pace ? replay.id() : replay.replay().run());
-  return static_cast<double>(left) * seconds_a_step(history);
+  return static_cast<double>(steps) * seconds_a_step(history);
+}
+
+bool is_worth_starting_again(const pb::Run& replay, const Histories& histories, uint64_t length) {
+  const uint64_t left = steps_left(replay, histories);
+  return 2 * length < left &&
+         std::chrono::duration<double>(seconds_for_steps(replay, histories, left - length)) >= kTimeToBeginAReplay;
+}
+
+std::optional<Step> better_start(const pb::Run& replay, const Histories& histories,
+                                 const std::set<std::pair<RunId, Step>>& lost) {
+  if (!replay.has_replay() || is_restoring(replay) || replay.replay().stage() != pb::Replay::COMPUTING) return {};
+  const RunId run = replay.replay().run();
+  const Step from{replay.replay().from_step()};
+  const Step to{replay.last_step()};
+  const auto first = lost.lower_bound({run, std::min(from, to)});
+  const auto end = lost.upper_bound({run, std::max(from, to)});
+  if (first == end) return {};
+  const Step last = (from < to ? std::prev(end) : first)->second;
+  return is_worth_starting_again(replay, histories, steps_between(last, to)) ? std::optional(last) : std::nullopt;
+}
+
+std::set<std::pair<RunId, Step>> steps_in_demand(const pb::ClusterConfig& config, const Histories& histories,
+                                                 const std::set<std::pair<RunId, Step>>& lost) {
+  std::set<std::pair<RunId, Step>> wanted;
+  if (lost.empty()) return wanted;
+  for (const pb::Hold& hold : config.retention().holds()) {
+    const std::pair step(hold.run(), Step{hold.first()});
+    const bool is_a_wish = hold.reason() == pb::Hold::PIN || hold.reason() == pb::Hold::BRANCH;
+    if (is_a_wish && lost.contains(step)) wanted.insert(step);
+  }
+  for (const pb::Run& run : config.runs()) {
+    if (const auto step = better_start(run, histories, lost)) wanted.emplace(run.replay().run(), *step);
+  }
+  return wanted;
 }
 
 double run_time_per_time_of(const pb::Run& replay) {

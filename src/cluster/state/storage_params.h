@@ -104,8 +104,11 @@ constexpr int kMaxReplays = 64;
 constexpr int kMaxReplaysOfAnOwner = kMaxPinsOfAnOwner;
 constexpr int kMaxAwaitedReplaysOfAnOwner = 4;
 constexpr size_t kMaxWaitingForAReplay = 256;
-// The longest that a replay keeps another run waiting. A change of runs costs about as much as a few steps.
+// The longest that a client's replay keeps another run waiting. A change of runs costs about as much as a few steps.
 constexpr std::chrono::seconds kLongestReplayTurn(15);
+// A replay that the pool has begun by itself pauses the run for two steps and this long, which includes the changes of
+// run. It leaves a margin to the two steps and 2 s that a worker's fault may cost.
+constexpr std::chrono::milliseconds kPauseForAShortTurn(1500);
 // A replay is given up if it has no readable step to start from after this long,
 constexpr std::chrono::seconds kWaitForSource(60);
 // or if it has taken this many times its estimate, and this long on top.
@@ -122,14 +125,14 @@ constexpr std::chrono::seconds kRecomputedStepStays(5);
 // Absent servers get this many times Timing::wait_for_holders to return, which is three minutes: enough for a reboot.
 constexpr int kWaitsBeforeRestoring = 9;
 // Steps for which nothing waits leave room for those for which something does.
-constexpr int kMaxRestoringReplays = 8;
-constexpr int kMaxUnawaitedRestoringReplays = 2;
+constexpr int kMaxRestoringReplays = 16;
+// Each spends a part of its life waiting for inventories, so it takes a few to make use of every turn.
+constexpr int kMaxUnawaitedRestoringReplays = 4;
 // Steps that clients are reading may begin beside those, but leave as many places to runs and branches that wait.
 constexpr int kMaxRestoringReplaysForClients = kMaxRestoringReplays - kMaxUnawaitedRestoringReplays;
-// One replay restores up to this many steps, within this much computing, in up to this share of the pool's disks.
+// A replay has up to this many steps on its list at a time, within this much computing.
 constexpr size_t kMaxStepsRestoredTogether = 64;
 constexpr std::chrono::seconds kLongestRestoringStretch(60);
-constexpr double kRestoringShare = 0.04;
 // About what the inventories and the changes of run cost, which another replay would need.
 constexpr std::chrono::seconds kTimeToBeginAReplay(3);
 

@@ -23,9 +23,9 @@ Json progress_json(const PoolView& view, Step step) {
             {"estimated_s", 0},   {"failure", ""}};
   if (!replay) return json;
 
-  json.update({{"from_step", replay->replay().from_step()},
-               {"steps", steps_to_replay(*replay)},
-               {"steps_done", steps_to_replay(*replay) - steps_left(*replay, view.histories)}});
+  const uint64_t steps = steps_between({replay->replay().from_step()}, step);
+  const uint64_t left = steps_to_reach(*replay, view.histories, step);
+  json.update({{"from_step", replay->replay().from_step()}, {"steps", steps}, {"steps_done", steps - left}});
   if (replay->replay().stage() == pb::Replay::FINISHED && !is_restoring(*replay)) return json;
   if (replay->replay().stage() == pb::Replay::FAILED) {
     json.update({{"stage", "failed"}, {"failure", replay->failure()}});
@@ -35,7 +35,7 @@ Json progress_json(const PoolView& view, Step step) {
     return !run.has_replay() && wants_steps(run, history_of(view.histories, run.id()));
   });
   const double seconds =
-      seconds_left(*replay, view.histories) * (shares_the_pool ? 1 + run_time_per_time_of(*replay) : 1);
+      seconds_for_steps(*replay, view.histories, left) * (shares_the_pool ? 1 + run_time_per_time_of(*replay) : 1);
   json.update({{"stage", "computing"}, {"estimated_s", std::ceil(seconds)}});
   return json;
 }
