@@ -187,6 +187,7 @@ void Member::tick() {
     if (leader_) leader_->tick(was_paused);
     report_dead_voters();
     report_slow_link();
+    report_block();
     call_roll();
     seek_leader();
   }
@@ -245,10 +246,25 @@ void Member::report_dead_voters() {
 void Member::report_slow_link() {
   const bool is_due = congestion_watch_.observe(context_.net.overlay.is_congested(), context_.now(),
                                                 step_pace_.usual().value_or(Duration{}), context_.suspicion_timeout);
-  if (!is_due || !in_open_epoch()) return;
+  const bool is_busy = congestion_watch_.was_lately_congested(context_.now()) && context_.now() >= next_link_report_;
+  if (!(is_due || is_busy) || !in_open_epoch()) return;
+  next_link_report_ = context_.now() + context_.suspicion_timeout / 2;
   pb::Datagram datagram;
   datagram.mutable_delays()->set_epoch(session_->epoch().value);
-  datagram.mutable_delays()->set_own_link_is_slow(true);
+  datagram.mutable_delays()->set_own_link_is_slow(is_due);
+  datagram.mutable_delays()->set_own_link_is_busy(!is_due);
+  context_.notify(session_->leader(), datagram);
+}
+
+// Only the leader knows whether the steps wait for this server alone, and whether the others can do without it.
+void Member::report_block() {
+  const Duration blocked = progress_watch_.longest_block();
+  if (blocked < health::times(health::kReportDelayAfter, context_.suspicion_timeout)) return;
+  if (!in_open_epoch() || context_.now() < next_block_report_) return;
+  next_block_report_ = context_.now() + health::times(health::kReportBlockEvery, context_.suspicion_timeout);
+  pb::Datagram datagram;
+  datagram.mutable_delays()->set_epoch(session_->epoch().value);
+  datagram.mutable_delays()->set_blocked_ms(static_cast<uint32_t>(blocked / std::chrono::milliseconds(1)));
   context_.notify(session_->leader(), datagram);
 }
 
@@ -341,6 +357,12 @@ void Member::take_datagram(const net::Path& path, pb::Datagram datagram) {
     case pb::Datagram::kDelays:
       if (leader_) leader_->take(path, datagram.delays());
       return;
+    case pb::Datagram::kBacklogPiece:
+      return take_backlog_piece(from, std::move(*datagram.mutable_backlog_piece()));
+    case pb::Datagram::kGiveUp:
+      if (!in_open_epoch() || session_->leader() != from || session_->epoch() != Epoch{datagram.give_up()}) return;
+      progress_watch_.call_overdue(context_.suspicion_timeout);
+      return watch_progress({});
     case pb::Datagram::kClose:
       if (!in_open_epoch() || session_->epoch() != Epoch{datagram.close()}) return;
       session_->close_if_parent(from);
@@ -399,6 +421,7 @@ void Member::take_redirect(const net::Path& path, const pb::Redirect& redirect) 
   if (from == named && redirect.suspicion_timeout_ms() != 0 && role_ == Role::follower) {
     context_.set_suspicion_timeout_ms(redirect.suspicion_timeout_ms());
   }
+  if (from == named && redirect.lacks_many_commits()) fetch_backlog(from);
   if (redirect.on_probation()) {
     context_.net.overlay.test_links_for(health::kProbationTimeouts * context_.suspicion_timeout);
   }
@@ -413,6 +436,27 @@ void Member::take_redirect(const net::Path& path, const pb::Redirect& redirect) 
   const bool is_current = config_version(redirect.config()) >= config_version(*metadata_.config());
   const bool is_from_leader = from == named && find_member(*metadata_.config(), from);
   if (!disk_.is_fit() && redirect.has_config() && is_current && is_from_leader) make_room(from, redirect.config());
+}
+
+// Join requests go out all the time, so only one at a time may ask for a piece.
+void Member::fetch_backlog(ServerId leader) {
+  if (role_ != Role::follower) return;
+  if (backlog_.source() != leader) {
+    // The former source may count on the pieces that this server has stated in its promise.
+    if (session_ && session_->leader() == backlog_.source()) session_->close();
+    backlog_.reset(leader);
+  } else if (context_.now() < piece_awaited_until_) {
+    return;
+  }
+  piece_awaited_until_ = context_.now() + health::kBacklogPieceTimeouts * context_.suspicion_timeout;
+  finder_.ask_leader(true);
+}
+
+void Member::take_backlog_piece(ServerId from, pb::BacklogPiece piece) {
+  if (in_open_epoch() || from != backlog_.source() || !backlog_.add(std::move(piece))) return;
+  context_.event("commits fetched in a piece");
+  piece_awaited_until_ = {};
+  fetch_backlog(from);
 }
 
 void Member::make_room(ServerId from, const pb::ClusterConfig& config) {
@@ -485,6 +529,7 @@ void Member::fetch_histories_anew() {
   if (session_) session_->close();
   log_is_current_ = false;
   metadata_.forget_histories();
+  backlog_.reset();
   ask_to_join();
 }
 
@@ -685,6 +730,7 @@ void Member::defer_to_candidate(const pb::Poll::Question& question, bool vouched
 void Member::promise(const pb::Poll::Question& question) {
   const ServerId leader = question.origin().server();
   if (leader != context_.self) become_follower();
+  if (backlog_.source() != leader) backlog_.reset();
   former_leader_.reset();  // It refers to the session that is about to go.
   Session::Handlers handlers{[this] { accepted(); }, [this](const pb::Append& append) { committed(append); },
                              [this](pb::Report report) {
@@ -693,9 +739,9 @@ void Member::promise(const pb::Poll::Question& question) {
                              [this](const std::exception_ptr& failure) { disk_failed(failure); },
                              [this] { refused(); }};
   metadata_.promise({question.epoch()});
-  session_ =
-      std::make_unique<Session>(Session::Parts{context_, metadata_, store_worker_, local_domain_, auditor_, step_pace_},
-                                Epoch{question.epoch()}, leader, std::move(handlers));
+  session_ = std::make_unique<Session>(
+      Session::Parts{context_, metadata_, backlog_, store_worker_, local_domain_, auditor_, step_pace_},
+      Epoch{question.epoch()}, leader, std::move(handlers));
   promise_ = {.leader = question.origin()};
   context_.set_suspicion_timeout_ms(question.suspicion_timeout_ms());
 }
@@ -790,7 +836,7 @@ pb::NodeStatus Member::node_status() const {
   status.set_date(context_.options.date());
   status.mutable_known_answers()->insert(known_answers().begin(), known_answers().end());
   status.set_promised(metadata_.promised().value);
-  *status.mutable_history_ends() = metadata_.history_ends();
+  *status.mutable_history_ends() = backlog_.history_ends();
   *status.mutable_disk() = store_worker_.disk_report();
   status.set_informed(metadata_.informed());
   status.set_caught_up(log_is_current_);
@@ -828,6 +874,7 @@ pb::JoinRequest Member::join_request() const {
   *request.mutable_node_status()->mutable_enrolment() = enrolment();
   request.set_orphaned(!session_ || session_->closed());
   request.set_asked_to_leave(asked_to_leave_);
+  request.set_link_was_slow(congestion_watch_.was_lately_congested(context_.now()));
   request.set_member_keys_checksum(checksum_of(keys_of(*metadata_.config())));
   return request;
 }

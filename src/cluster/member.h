@@ -66,6 +66,7 @@ class Member {
   void ask_to_join();
   void report_dead_voters();
   void report_slow_link();
+  void report_block();
   void call_roll();
 
   // Messages.
@@ -77,6 +78,8 @@ class Member {
   void take_join_request(const net::Path& path, const pb::JoinRequest& request);
   void take_roll_call(ServerId from, const pb::NodeStatus& caller);
   void take_redirect(const net::Path& path, const pb::Redirect& redirect);
+  void fetch_backlog(ServerId leader);
+  void take_backlog_piece(ServerId from, pb::BacklogPiece piece);
   void take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer);
   void make_room(ServerId from, const pb::ClusterConfig& config);
   void take_decommission(const pb::Decommission& order);
@@ -120,6 +123,7 @@ class Member {
 
   Context context_;
   MetadataLog metadata_;
+  CommitBacklog backlog_{metadata_};
   StoreWorker store_worker_;
   DiskFitness disk_{context_, store_worker_};
   ProgressWatch progress_watch_{context_, metadata_};
@@ -151,6 +155,9 @@ class Member {
   bool log_is_current_ = context_.options.has_just_founded;
   std::optional<Trust> trust_;
   std::optional<pb::NodeStatus> forgotten_;  // The last server that has shown this one's membership to be old.
+  Instant piece_awaited_until_{};
+  Instant next_block_report_{};
+  Instant next_link_report_{};
   Instant next_roll_call_{};
   size_t roll_calls_ = 0;
   bool asked_to_leave_ = false;

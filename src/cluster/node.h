@@ -67,6 +67,9 @@ struct NodeOptions {
   double reach_margin = kReachMargin;
   // The balancer counts each particle this many times. That lets a simulation of a large pool do with few particles.
   uint64_t particle_weight = 1;
+  // A server that lacks more commits than this fetches them in pieces of this size before it joins. That is 50 to 200
+  // kB.
+  uint64_t commits_in_a_piece = 256;
   // Run by the leader on a server that wants to take part: why it is refused, or nothing. May be unset.
   std::function<std::string(const pb::Server&, const pb::ClusterConfig&)> admit;
   // Whether a member has signed that this server was enrolled, whatever the configuration says. May be unset.

@@ -36,6 +36,7 @@ foreach(situation IN ITEMS disturbed-dispute ended-before-given-up-steps old-dis
                            restored-membership trusted-at-once trusted-empty-disk)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..20 --jobs 1)
 endforeach()
+add_test(NAME simulator_far-behind COMMAND driftwell_sim --staged far-behind --seeds 1..6 --jobs 1)
 add_test(NAME simulator_slow_servers COMMAND driftwell_day --servers 60 --slow-from-start --old-scheduler --healthy 30
                                              --slowdown 0 --day 0 --most-false-epochs 0)
 add_test(NAME simulator_hostile COMMAND driftwell_sim --seeds 1..200 --jobs 1 --hostile)

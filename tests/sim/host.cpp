@@ -106,6 +106,7 @@ NodeOptions Host::config() {
     config.authorize = authorize;
     config.is_signed = std::mem_fn(&pb::Command::has_signed_request);
   }
+  if (world_.scenario.job.run.id() / 2 % 3 == 0) config.commits_in_a_piece = 8;  // Simulated histories are short.
   config.reach_margin = world_.scenario.reach_margin;
   config.particle_weight = world_.scenario.particle_weight;
   if (world_.on_plan) config.on_plan = std::bind_front(world_.on_plan, std::ref(*this));

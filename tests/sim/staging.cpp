@@ -358,7 +358,7 @@ class Stage : Actors {
     Host& host = queue == Queue::plan || chance.happens(0.3) ? leader() : holder_of_a_live_slice();
     const bool spins = queue != Queue::background && chance.happens(0.25);
     host.set_hang(queue, spins ? Runtime::Hang::spinning : Runtime::Hang::blocked);
-    require_left_out(host, "thread", spins ? 130s : 15s);
+    require_left_out(host, "thread", spins ? 130s : queue == Queue::background ? 15s : promised_gap(host));
     const uint64_t shown = referee.shown();
     advance(run_, 40);
     require(referee.longest_gap(shown) < 10s, "a server that still hangs holds up the pool again");
@@ -371,8 +371,9 @@ class Stage : Actors {
     Host& host = holder_of_a_live_slice();
     for (const Duration length : {15s, 20s, 25s}) {
       const Instant end = world.timeline.now() + length;
+      const Duration gap = promised_gap(host);
       for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::blocked);
-      require_left_out(host, "thread", 15s);
+      require_left_out(host, "thread", gap);
       world.timeline.run(std::max(end - world.timeline.now(), Duration{}));
       for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::none);
       await("take the server back", [&] { return leader().view()->plan->parents.contains(host.id); });
@@ -641,6 +642,33 @@ class Stage : Actors {
     }
   }
 
+  // A server that is new, was emptied or has long been away lacks many commits, and its link is slow. No append may
+  // carry them all, since the whole pool waits for each append.
+  void return_far_behind() {
+    constexpr int kMostCommits = 520;
+    Chance& chance = world.timeline.chance;
+    advance(run_, 3);
+    const bool is_new = chance.happens(0.3);
+    Host& host = is_new ? world.hosts.back() : *followers(1).front();
+    host.crash();
+    while (run_.end() < kMostCommits + 60) advance(run_, 20);
+    if (!is_new && chance.happens(0.5)) faults.empty_disks_if_covered({&host});
+    world.fabric.background_is_slow_until = world.timeline.now() + 10s;
+    const auto earlier_tap = std::exchange(world.fabric.tap, [](ServerId, ServerId, Lane, Packet& packet) {
+      const auto frame = parse<pb::Frame>(packet.head);
+      if (!packet.body || !frame.has_channel() || !frame.channel().head().empty()) return;
+      const int commits = parse<pb::Message>(*packet.body).append().commits_size();
+      require(commits <= kMostCommits, "one append carries {} commits", commits);
+    });
+    host.wanted = true;
+    host.start();
+    if (chance.happens(0.3)) leader().restart();  // It then returns to an election.
+    await("take the server in", [&] { return host.view()->caught_up; });
+    world.fabric.tap = earlier_tap;
+    const History history = history_of(host.view()->histories, run_.id());
+    require(history.since({}).size() == history.end().value, "{} lacks some commits", host.name());
+  }
+
   // A sample shows wrong forces, and one mishap befalls the audit. The server must be barred all the same.
   void disturb_a_dispute() {
     enum class Mishap { lost_message, epoch_ends, leader_dies, receiver_dies, other_run };
@@ -845,6 +873,12 @@ class Stage : Actors {
 
   Host& holder_of_a_live_slice() { return *holders_of_a_slice(run_.end() - 1).front(); }
 
+  // Two steps and 2 s for a worker, and two steps and 5 s for the leader or a voter.
+  Duration promised_gap(const Host& host) const {
+    const bool is_voting = is_voter(referee.config().etcd_cluster(), host.id);
+    return 2 * referee.longest_gap(referee.shown() - 4) + (is_voting ? 5s : 2s);
+  }
+
   // The leader's status must come to name the server with these words, and the run must not stand still for longer.
   void require_left_out(const Host& host, std::string_view words, Duration longest_gap) {
     const uint64_t shown = referee.shown();
@@ -859,7 +893,7 @@ class Stage : Actors {
       return *is_named;
     });
     advance(run_, 2 * kStepsInFlight);
-    require(referee.longest_gap(shown) < longest_gap, "{} holds up the pool for {:.0f} s", host.name(),
+    require(referee.longest_gap(shown) < longest_gap, "{} holds up the pool for {:.1f} s", host.name(),
             seconds(referee.longest_gap(shown)));
   }
 
@@ -964,6 +998,13 @@ void set_up_labs(Scenario& scenario, size_t members, size_t spares) {
   *run.mutable_physics() = to_wire(physics);
 }
 
+void make_short_steps(Scenario& scenario) {
+  set_up_labs(scenario, 4, 1);
+  keep_only_recent_steps(scenario);
+  scenario.timing.retention = 3s;
+  scenario.job_time = 10ms;
+}
+
 void found_one_by_one(Scenario& scenario) {
   set_up_labs(scenario, 5, 0);
   scenario.founding = Scenario::Founding::one_by_one;
@@ -983,6 +1024,7 @@ const std::map<std::string, Situation>& situations() {
       {"trusted-at-once", {&Stage::trust_disks_at_once, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"ended-before-given-up-steps",
        {&Stage::end_run_before_given_up_steps, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
+      {"far-behind", {&Stage::return_far_behind, make_short_steps}},
       {"disturbed-dispute", {&Stage::disturb_a_dispute}},
       {"removal-after-a-return", {&Stage::repeat_removal_after_a_return}},
       {"holders-left-out", {&Stage::leave_out_holders}},

@@ -286,9 +286,10 @@ void Session::take_append(ServerId from, pb::Append append) {
     return;
   }
   const pb::ClusterConfig* config = append.has_config() ? &append.config() : nullptr;
-  if (!accept("an append", from, parts_.metadata.doubt_about(config, append.commits()))) return;
   pb::Message message;
   *message.mutable_append() = append;
+  parts_.backlog.put_before(*append.mutable_commits());
+  if (!accept("an append", from, parts_.metadata.doubt_about(config, append.commits()))) return;
   epoch_context_.links.send(layout->children, Lane::step, message);
 
   // Everything before this step is stored, so its plans are done with.

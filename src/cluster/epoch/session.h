@@ -10,6 +10,7 @@
 #include "cluster/epoch/relay.h"
 #include "cluster/epoch/worker.h"
 #include "cluster/health/step_pace.h"
+#include "cluster/server/commit_backlog.h"
 #include "cluster/server/metadata_log.h"
 
 namespace driftwell {
@@ -26,6 +27,7 @@ class Session {
   struct Parts {
     Context& context;
     MetadataLog& metadata;
+    CommitBacklog& backlog;
     StoreWorker& store_worker;
     LocalDomain& local_domain;
     Auditor& auditor;

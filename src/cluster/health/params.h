@@ -58,6 +58,8 @@ constexpr double kClearShare = 0.6;
 constexpr double kMinShareBeyondOneMachine = 0.25;
 // Nobody is relieved on a guess, or for mere delays, if more than one part in so many would then be left out.
 constexpr size_t kRelievedUpToOneIn = 3;
+// Once whole slices have proved slow on every link, their delays are excused until none has been slow for this long.
+constexpr Duration kSlowFillsRemembered = 7min;
 // The lead must not be passed round and round an overloaded pool. From the third transfer in quick succession on, the
 // new leader keeps it for this long, and twice as long after each further one.
 constexpr Duration kMinTermAfterTransfers = 15s;
@@ -74,6 +76,10 @@ constexpr int kLongestJobUnits = 128;
 constexpr int kMarginOverDelays = 8;
 // A raised limit is kept for this many times the usual one.
 constexpr int kRaisedLimitLasts = 16;
+// In suspicion timeouts. The leader has a server give up much sooner, after one timeout, if the steps wait for that one
+// alone. It allows itself longer, since an election costs more than a new epoch.
+constexpr double kReportBlockEvery = 1.0 / 10;
+constexpr int kLeaderBlockedTimeouts = 3;
 // How long a stored step may wait for etcd. That gives three etcd clusters in turn their time to form.
 constexpr int kLongestCommitTimeouts = 20;
 
@@ -83,6 +89,9 @@ constexpr int kLongestCommitTimeouts = 20;
 // longer. One that only has to send a step's records in a hurry stays well below that.
 constexpr double kCongestedShare = 0.8;
 constexpr int kCongestionRemembered = 2;
+// From this share on a link is busy. Nobody is spared while many are, and a busy server that is relieved for its delays
+// before it can be judged slow returns spared.
+constexpr double kBusyShare = 0.4;
 // Only work shows whether the link is still slow, and each try slows the pool for a few steps. So the time doubles.
 constexpr Duration kFirstSpare = 1min;
 constexpr Duration kLongestSpare = 32min;
@@ -96,6 +105,8 @@ constexpr int kAppealTimeouts = 10;
 
 // ---- Coming back ----
 
+// In suspicion timeouts: how long a server waits for a piece of the commits that it lacks, before it asks again.
+constexpr int kBacklogPieceTimeouts = 6;
 // From its second strike on, a party rests for 2^strikes times Timing::suspicion, up to this many.
 constexpr int kLongestRestUnits = 32;
 // Each new try may hold up the whole pool. So the rest is longer by its own length for each so many servers that the

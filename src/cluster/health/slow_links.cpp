@@ -13,6 +13,7 @@ bool CongestionWatch::observe(bool is_congested, Instant now, Duration usual_ste
   const Duration elapsed = std::min(now - std::exchange(observed_, now), report_every);
   const Duration memory = health::kCongestionRemembered * std::max(usual_step, suspicion_timeout);
   congested_share_ += ((is_congested ? 1 : 0) - congested_share_) * seconds(elapsed) / seconds(memory);
+  if (congested_share_ >= health::kBusyShare) lately_until_ = now + health::kEvidenceLasts * suspicion_timeout;
   if (congested_share_ < health::kCongestedShare || now < next_report_) return false;
   next_report_ = now + report_every;
   return true;
@@ -23,15 +24,31 @@ bool SlowLinks::take_report(ServerId server, size_t pool_size, Instant now, Dura
   if (now >= entry.reported_until) entry.reported_since = now;
   entry.reported_until = now + suspicion_timeout;
   // It waits for the reports of others. If many have slow links, they share one, and sparing some would not help.
-  if (now < entry.spared_until || now - entry.reported_since < suspicion_timeout) return false;
+  return now - entry.reported_since >= suspicion_timeout && spare(server, pool_size, now);
+}
+
+void SlowLinks::take_busy_report(ServerId server, Instant now, Duration suspicion_timeout) {
+  entries_[server].busy_until = now + 2 * suspicion_timeout;
+}
+
+bool SlowLinks::spare(ServerId server, size_t pool_size, Instant now) {
+  Entry& entry = entries_[server];
+  if (now < entry.spared_until) return false;
   const size_t slow = std::ranges::count_if(entries_, [&](const auto& other) {
-    return now < std::max(other.second.reported_until, other.second.spared_until);
+    return other.first == server ||
+           now < std::max({other.second.reported_until, other.second.busy_until, other.second.spared_until});
   });
   if (health::kRelievedUpToOneIn * slow > pool_size) return false;
   const bool is_relapse = now < entry.spared_until + entry.spared_for;
   entry.spared_for = is_relapse ? std::min(2 * entry.spared_for, health::kLongestSpare) : health::kFirstSpare;
   entry.spared_until = now + entry.spared_for;
   return true;
+}
+
+bool SlowLinks::are_many_slow(size_t pool_size, Instant now) const {
+  const size_t slow =
+      std::ranges::count_if(entries_, [&](const auto& entry) { return now < entry.second.reported_until; });
+  return slow > 1 && health::kRelievedUpToOneIn * slow > pool_size;
 }
 
 std::set<ServerId> SlowLinks::spared(Instant now) const {

@@ -15,11 +15,13 @@ class CongestionWatch {
  public:
   // Call this at every tick. Returns whether the leader is to be told now that the server's link is slow.
   bool observe(bool is_congested, Instant now, Duration usual_step, Duration suspicion_timeout);
+  bool was_lately_congested(Instant now) const { return now < lately_until_; }
 
  private:
   double congested_share_ = 0;  // Of the last few steps.
   Instant observed_{};
   Instant next_report_{};
+  Instant lately_until_{};
 };
 
 // On the leader.
@@ -27,12 +29,19 @@ class SlowLinks {
  public:
   // Returns whether the server is spared because of this report.
   bool take_report(ServerId server, size_t pool_size, Instant now, Duration suspicion_timeout);
+  // A slow link is spared only if few others are busy.
+  void take_busy_report(ServerId server, Instant now, Duration suspicion_timeout);
+  // Like `take_report`, for a server that was relieved before it could report.
+  bool spare(ServerId server, size_t pool_size, Instant now);
+  // Whether so many have slow links that sparing or relieving some would not help.
+  bool are_many_slow(size_t pool_size, Instant now) const;
   std::set<ServerId> spared(Instant now) const;
 
  private:
   struct Entry {
     Instant reported_since{};
     Instant reported_until{};
+    Instant busy_until{};
     Instant spared_until{};
     Duration spared_for{};
   };

@@ -17,6 +17,8 @@ class StepPace {
   std::optional<Duration> usual() const { return usual_; }
   // Whether the step under way, or one of the last two, has taken much longer than usual.
   bool is_late(Instant now) const;
+  // By how much the step under way has passed the usual time. It is not positive while that is unknown.
+  Duration overdue(Instant now) const { return usual_ ? now - last_commit_ - *usual_ : Duration{}; }
 
  private:
   Step end_;

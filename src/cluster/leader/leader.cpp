@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/common/log_text.h"
+#include "cluster/health/params.h"
 #include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/cold_starts.h"
@@ -32,7 +33,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
   open(std::move(won));
 }
 
-// Leaves out the relieved and the departing, as far as the rest can do as much without them.
+// Leaves out the relieved, the departing and those far behind, as far as the rest can do as much without them.
 Participants Leader::choose_worker_set(Participants present, RecoveryPoint& recovery_point) {
   const Duration waited = context_.now() - lacking_since_.value_or(context_.now());
   const auto recovery_point_for = [&](const Participants& participants) {
@@ -44,8 +45,9 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
   };
   recovery_point = recovery_point_for(present);
   for (const ServerId id : ids_of(present)) {
-    const bool unwanted = id != context_.self && (!health_.eligibility().may_work(id) ||
-                                                  (departing_.contains(id) && departing_.at(id).copied));
+    const bool unwanted = id != context_.self &&
+                          (!health_.eligibility().may_work(id) || lacks_commits(present.at(id), kPiecesInAnAppend) ||
+                           (departing_.contains(id) && departing_.at(id).copied));
     if (!unwanted || !can_spare(present, id)) continue;
     auto spared = present.extract(id);
     RecoveryPoint without = recovery_point_for(present);
@@ -257,6 +259,8 @@ void Leader::take(const net::Path& path, const pb::FailureReport& failure_report
 void Leader::take(const net::Path& path, pb::Delays delays) {
   const ServerId from = path.origin;
   if (!in_epoch() || Epoch{delays.epoch()} != epoch_ || !participant(from)) return;
+  if (delays.blocked_ms() > 0) return review_block(from, std::chrono::milliseconds(delays.blocked_ms()));
+  if (delays.own_link_is_busy()) return slow_links_.take_busy_report(from, context_.now(), context_.suspicion_timeout);
   if (delays.own_link_is_slow()) {
     if (!slow_links_.take_report(from, leader_epoch_->participants.size(), context_.now(), context_.suspicion_timeout))
       return;
@@ -275,8 +279,47 @@ void Leader::take(const net::Path& path, pb::Delays delays) {
   }
 }
 
+// A server whose work is blocked is waited for as long as a silent one. If many are blocked, or the others cannot do
+// without it, leaving it out would not help, and only its own far longer limit applies (server/progress_watch.h).
+void Leader::review_block(ServerId server, Duration blocked) {
+  const Instant now = context_.now();
+  const Duration timeout = context_.suspicion_timeout;
+  const Participants& participants = leader_epoch_->participants;
+  last_blocked_[server] = now;
+  std::erase_if(last_blocked_, [&](const auto& entry) {
+    return now - entry.second > health::kEvidenceLasts * timeout || !participant(entry.first);
+  });
+  const Duration limit = server == context_.self ? health::kLeaderBlockedTimeouts * timeout : timeout;
+  if (stage_ != Stage::running || !steps_under_way() || std::min(blocked, parts_.step_pace.overdue(now)) < limit)
+    return;
+  if (last_blocked_.size() > std::max<size_t>(1, participants.size() / health::kRelievedUpToOneIn)) return;
+  // Until a step of this epoch is stored, the server may have the only copy of a slice.
+  const std::optional<Version>& committed = leader_epoch_->replicator->committed_version();
+  if (!committed || !can_spare(participants, server)) return;
+  std::set<ServerId> without = draining_among(participants);
+  without.insert(server);
+  if (!lack_of_memory(leader_epoch_->recovery_point.particles, participants, without).empty()) return;
+  context_.event("blocked server told to give up");
+  pb::Datagram datagram;
+  datagram.set_give_up(epoch_.value);
+  context_.notify(server, datagram);
+}
+
 void Leader::review_health() {
-  const auto can_spare = [this](const std::set<ServerId>& servers) {
+  const Instant now = context_.now();
+  if (leader_epoch_->replicator->committed_version()) has_relieved_in_vain_ = false;
+  // A relief sends whole slices to new holders. If that holds up the pool as well, whole slices are slow on any link,
+  // and each further relief would only begin them anew. Their delays are then held against nobody.
+  const bool is_filling = stepping() && leader_epoch_->coordinator->is_filling();
+  const bool is_excused = is_filling && now < fills_are_slow_until_;
+  if (is_excused &&
+      parts_.step_pace.overdue(now) > health::times(health::kDelayWorthARecovery, context_.suspicion_timeout))
+    fills_are_slow_until_ = now + health::kSlowFillsRemembered;
+  const auto can_spare = [&](const std::set<ServerId>& servers) {
+    if (has_relieved_in_vain_ || slow_links_.are_many_slow(leader_epoch_->participants.size(), now)) {
+      if (is_filling) fills_are_slow_until_ = now + health::kSlowFillsRemembered;
+      return false;
+    }
     // Those who were relieved before and are here all the same were needed for their slices. Until a step has been
     // committed without that need, a new epoch would only take them again.
     const auto was_needed = [&](ServerId id) { return participant(id) && !health_.eligibility().may_work(id); };
@@ -286,7 +329,8 @@ void Leader::review_health() {
            (has_advanced || std::none_of(servers.begin(), servers.end(), was_needed));
   };
   const bool is_late = parts_.step_pace.is_late(context_.now());
-  if (const auto verdict = health_.tick(is_late, stepping() ? can_spare : HealthMonitor::CanSpare())) {
+  if (const auto verdict = health_.tick(is_late, stepping() && !is_excused ? can_spare : HealthMonitor::CanSpare())) {
+    has_relieved_in_vain_ = true;
     reopen(verdict->why, verdict->suspected);
   }
 }

@@ -50,6 +50,8 @@ class Leader {
   // In units of the suspicion timeout. A new leader waits as long, so that the run advances even if all voters are
   // slow.
   static constexpr int kCpuProbeRest = 4;
+  // A server may join when it lacks at most one piece of commits. The run goes on until it has been taken in.
+  static constexpr uint64_t kPiecesInAnAppend = 2;
 
   enum class Stage {
     preparing,  // A prepare round for the next epoch is under way.
@@ -110,6 +112,7 @@ class Leader {
   bool yield_if_slow(const Participants& participants, Epoch epoch);
   void prepare_next_epoch();
   void review_health();
+  void review_block(ServerId server, Duration blocked);
   void resign(Campaign::Outcome lost, bool retires);
   void committed();
   void review_epoch();
@@ -130,6 +133,7 @@ class Leader {
   bool lacks_memory() const;
   bool shunned(ServerId server) const;
   bool may_join(ServerId server) const;
+  bool lacks_commits(const pb::NodeStatus& node_status, uint64_t pieces) const;
   void review_own_speed();
   bool could_not_commit(ServerId server) const;
   bool is_leaving(const pb::NodeStatus& node_status) const;
@@ -192,6 +196,9 @@ class Leader {
   Instant next_disk_review_{};
   HealthMonitor health_;
   SlowLinks slow_links_;
+  bool has_relieved_in_vain_ = false;  // No step has been stored since the last relief for delays.
+  Instant fills_are_slow_until_{};
+  std::map<ServerId, Instant> last_blocked_;  // When each server last said that its work was blocked.
   Instant next_cpu_probe_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<LeaderEpoch> leader_epoch_;

@@ -142,6 +142,10 @@ bool Leader::may_join(ServerId server) const {
          !leader_epoch_->recovery_point.blocked_reason.why.empty() && !leader_epoch_->answered.contains(server);
 }
 
+bool Leader::lacks_commits(const pb::NodeStatus& node_status, uint64_t pieces) const {
+  return count_lacking(parts_.metadata, node_status.history_ends()) > pieces * context_.options.commits_in_a_piece;
+}
+
 // Null unless the epoch depends on this server.
 const pb::NodeStatus* Leader::participant(ServerId server) const {
   if (const auto found = leader_epoch_->participants.find(server); found != leader_epoch_->participants.end())
@@ -275,6 +279,16 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   datagram.mutable_redirect()->set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
   const Eligibility::Entry* obstacle = health_.eligibility().obstacle(from);
   datagram.mutable_redirect()->set_on_probation(obstacle && obstacle->state == Eligibility::State::probation);
+  // Otherwise its full share would drive it out again, before its link could be judged.
+  if (obstacle && join_request.link_was_slow()) slow_links_.spare(from, config().members().size(), context_.now());
+  const bool is_far_behind = node_status.unfit().empty() && lacks_commits(node_status, 1);
+  datagram.mutable_redirect()->set_lacks_many_commits(is_far_behind);
+  if (is_far_behind && join_request.wants_commits()) {
+    pb::Datagram piece;
+    *piece.mutable_backlog_piece() =
+        next_piece(parts_.metadata.histories(), node_status.history_ends(), context_.options.commits_in_a_piece);
+    context_.notify(from, piece, Lane::background);
+  }
   if (!node_status.unfit().empty() && stage_ == Stage::running && leader_epoch_->replicator->idle()) {
     pb::ClusterConfig& committed = *datagram.mutable_redirect()->mutable_config() = *parts_.metadata.config();
     committed.clear_members();
@@ -296,7 +310,7 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
     if (restarted || promised > epoch_ || (promised == epoch_ && join_request.orphaned())) {
       reopen(fmt::format("{} has dropped out, says {}", node_status.server().name(), describe(config(), path)));
     }
-  } else if (may_join(from)) {
+  } else if (may_join(from) && !is_far_behind) {
     pending_joins_.insert(from);
   }
 }
@@ -377,6 +391,7 @@ void Leader::take_in(const std::set<ServerId>& asked, const pb::Answers& answers
     leader_epoch.winding_down = true;
   }
   for (auto& [id, node_status] : willing_servers(context_, config(), answers)) {
+    if (lacks_commits(node_status, kPiecesInAnAppend)) continue;
     if (!asked.contains(id) || !leader_epoch.seen.insert(id).second) continue;
     spdlog::info("{} joins the running epoch", node_status.server().name());
     context_.event("server joined without a pause");

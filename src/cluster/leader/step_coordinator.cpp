@@ -9,6 +9,19 @@
 #include "store/wire.h"
 
 namespace driftwell {
+namespace {
+
+bool has_new_holder(const Plan& before, const Plan& after) {
+  if (&before == &after) return false;
+  std::map<SliceId, const SlicePlan*> old;
+  for (const SlicePlan& slice : before.slices) old[slice.id] = &slice;
+  return std::ranges::any_of(after.slices, [&](const SlicePlan& slice) {
+    const auto is_new = [&](ServerId server) { return old.contains(slice.id) && !holds(*old.at(slice.id), server); };
+    return is_new(slice.owner) || std::ranges::any_of(slice.backups, is_new);
+  });
+}
+
+}  // namespace
 
 StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted)
     : parts_(std::move(parts)),
@@ -91,6 +104,7 @@ void StepCoordinator::announce(Planned planned) {
   planning_ = false;
   if (quiet()) last_progress_ = parts_.context.now();
   planned_ = planned_ + 1;
+  if (has_new_holder(*latest_.plan, *planned.plan)) last_fill_ = planned_;
   pb::Message message;
   pb::StepPlan& step_plan = *message.mutable_step_plan() = std::move(planned.step_plan);
   step_plan.set_step(planned_.value);

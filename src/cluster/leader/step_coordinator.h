@@ -42,6 +42,8 @@ class StepCoordinator {
   bool wants_more_steps() const;
   // Every step that was begun is committed.
   bool quiet() const;
+  // Whether a step that is not stored yet gives some slice a new holder, to which it is sent whole. An opening may.
+  bool is_filling() const { return checked_ <= last_fill_; }
   // The run has failed, so the step under way will never be committed.
   bool failing() const { return active_run(parts_.replicator.config()).state() == pb::Run::FAILED; }
   // It is computing steps that had been committed before.
@@ -68,6 +70,7 @@ class StepCoordinator {
   const Physics physics_;
   Planned latest_;
   Step planned_;
+  Step last_fill_ = planned_;
   bool planning_ = false;
   bool held_ = false;
   bool waiting_for_room_ = false;

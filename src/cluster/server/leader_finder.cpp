@@ -12,17 +12,18 @@ LeaderFinder::LeaderFinder(Context& context, const MetadataLog& metadata, std::f
       join_request_(std::move(join_request)),
       enquiries_(context.random() % election::kMaxEnquired) {}
 
-void LeaderFinder::send(ServerId to, net::SendOptions how) {
+void LeaderFinder::send(ServerId to, net::SendOptions how, bool wants_commits) {
   if (to == 0 || to == context_.self) return;
   pb::Datagram datagram;
   *datagram.mutable_join_request() = join_request_();
+  datagram.mutable_join_request()->set_wants_commits(wants_commits);
   context_.notify(to, datagram, Lane::control, how);
 }
 
-void LeaderFinder::ask_leader() {
+void LeaderFinder::ask_leader(bool wants_commits) {
   const net::PeerHealth& health = context_.net.overlay.health();
   const bool needs_sponsor = sponsor_ != 0 && (!health.is_warm(leader_hint_) || health.is_suspect(leader_hint_));
-  send(leader_hint_, {.awaits_answer = !needs_sponsor, .first_hop = needs_sponsor ? sponsor_ : 0});
+  send(leader_hint_, {.awaits_answer = !needs_sponsor, .first_hop = needs_sponsor ? sponsor_ : 0}, wants_commits);
 }
 
 void LeaderFinder::ask(Duration alone, Duration enquiry_pause) {

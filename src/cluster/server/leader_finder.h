@@ -20,6 +20,8 @@ class LeaderFinder {
   // Asks the last known leader, and now and then others, who may know better. `alone` is the time without a leader.
   // Having asked others, it leaves them alone for `enquiry_pause`.
   void ask(Duration alone, Duration enquiry_pause);
+  // One join request to the leader alone, which may ask for the next piece of the backlog.
+  void ask_leader(bool wants_commits = false);
   void postpone_requests(Duration delay);
   void postpone_enquiries(Duration delay) { next_enquiry_ = context_.now() + delay; }
 
@@ -31,8 +33,7 @@ class LeaderFinder {
   void joined() { sponsor_ = 0; }
 
  private:
-  void send(ServerId to, net::SendOptions how);
-  void ask_leader();
+  void send(ServerId to, net::SendOptions how, bool wants_commits = false);
   std::vector<const pb::Server*> whom_to_ask(Duration alone);
 
   Context& context_;

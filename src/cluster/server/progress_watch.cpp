@@ -34,6 +34,20 @@ void ProgressWatch::tick(Duration elapsed) {
   }
 }
 
+Duration ProgressWatch::longest_block() const {
+  Duration longest = disk_.length;
+  for (const WatchedQueue& watched : queues_) {
+    if (watched.is_urgent) longest = std::max(longest, watched.blocked.length);
+  }
+  return longest;
+}
+
+void ProgressWatch::call_overdue(Duration blocked) {
+  disk_.is_overdue |= disk_.length >= blocked;
+  for (WatchedQueue& watched : queues_)
+    watched.blocked.is_overdue |= watched.is_urgent && watched.blocked.length >= blocked;
+}
+
 void ProgressWatch::watch(WatchedQueue& watched, Duration elapsed) {
   const QueueActivity activity = context_.executor.activity(watched.queue);
   const bool has_worked = std::exchange(watched.effort, activity.effort) != activity.effort;

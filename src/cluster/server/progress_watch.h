@@ -24,6 +24,11 @@ class ProgressWatch {
   // An append has been committed with this server, so it now knows what the pool did in its absence.
   void rejoined();
 
+  // How long the disk, or a job for which the steps wait, has been blocked.
+  Duration longest_block() const;
+  // The leader will wait no longer. Whatever of those has been blocked for so long is overdue from now until it ends.
+  void call_overdue(Duration blocked);
+
   // What is overdue at this moment, in words that follow "because", or nothing.
   const std::string& why_stuck() const { return why_stuck_; }
 

@@ -111,13 +111,16 @@ void ConnectionPool::watch_queues() {
   const Duration long_queue = clock_.now() < sending_bulk_until_ ? 25ms : 50ms;
   size_t in_use = 0;
   size_t queued = 0;
+  bool is_held_back = false;  // By the owner's limit, of which the kernel sees nothing.
   for (const auto& [id, peer] : peers_) {
+    is_held_back |=
+        config_.bytes_per_second > 0 && allowance_bytes_ <= 0 && peer.link && !peer.outbox.empty(Lane::store);
     if (!peer.link || clock_.now() - peer.link->last_packet > kInUseFor) continue;
     const std::optional<Duration> delay = queueing_delay(peer.link->descriptor(), kInUseFor);
     in_use += delay ? 1 : 0;
     queued += delay > long_queue ? 1 : 0;
   }
-  counters_.is_congested = queued >= 2 && 2 * queued > in_use;
+  counters_.is_congested = is_held_back || (queued >= 2 && 2 * queued > in_use);
 }
 
 ConnectionPool::Peer& ConnectionPool::peer_of(ServerId id) {

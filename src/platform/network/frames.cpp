@@ -80,8 +80,9 @@ bool Outbox::push(Lane lane, Packet packet, Instant now) {
   return true;
 }
 
-bool Outbox::empty() const {
-  return std::all_of(lanes_.begin(), lanes_.end(), [](const Line& line) { return line.packets.empty(); });
+bool Outbox::empty(Lane last) const {
+  const auto end = lanes_.begin() + static_cast<int>(last) + 1;
+  return std::all_of(lanes_.begin(), end, [](const Line& line) { return line.packets.empty(); });
 }
 
 Frame Outbox::next_frame(Lane last) {

@@ -43,7 +43,8 @@ class Outbox {
  public:
   // Returns false, and drops the packet, if it is too large or too much is waiting on its lane.
   bool push(Lane lane, Packet packet, Instant now);
-  bool empty() const;
+  // Of the lanes up to `last`.
+  bool empty(Lane last = Lane::background) const;
 
   // Takes at most kFrameBytes, from no lane after `last`. Large bodies are not copied.
   Frame next_frame(Lane last = Lane::background);
