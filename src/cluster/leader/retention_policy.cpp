@@ -5,6 +5,7 @@
 
 #include "cluster/leader/disk_budget.h"
 #include "cluster/state/config_size.h"
+#include "cluster/state/pin_requests.h"
 #include "cluster/state/storage_params.h"
 #include "cluster/view.h"
 
@@ -204,7 +205,7 @@ void drop_kept_steps_for_room(pb::Retention& retention, const RetentionInputs& i
 }
 
 // An old step goes only to make room for a new one, so disks that something else fills for a while cost few steps.
-// It never goes for room that a lower rank takes.
+// It never goes for room that a lower rank takes, nor for room that has been lacking only for a moment.
 void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                        const DiskBudget& budget) {
   const History& history = history_of(inputs.histories, run.id());
@@ -221,8 +222,10 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
     passing += (1 + kMinStepsOfRoomToAdvance) * budget.step_bytes(other.replay().run());
   }
   const double passing_share = passing / std::max(static_cast<double>(disks.usable_bytes), 1.0);
-  const bool is_crowded = disks.used_share - passing_share > kCrowdedShare;
-  size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
+  const bool is_crowded = std::min(disks.used_share, disks.least_used_share) - passing_share > kCrowdedShare;
+  RetentionInputs at_best = inputs;
+  at_best.disks.usable_bytes = std::max(disks.usable_bytes, disks.most_usable_bytes);
+  size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, at_best, run, history.newest().tally().count());
   allowed = std::max({allowed, reviewed, size_t{1}});
 
   for (int i = 0; i < kMaxDropsAtOnce && count_kept_steps(retention, run.id(), end) > allowed; ++i) {
@@ -331,6 +334,12 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   if (pin.owner().empty()) {
     hold->set_charged_to(pin.charged_to());
   } else {
+    // A client that asks again because its pin has not been confirmed yet still asks for the same pin.
+    const PinRequest request{run.has_replay() ? run.replay().run() : run.id(), step, pin.owner()};
+    const bool is_again = is_new ? was_pinned_before(draft.pin_requests(), request)
+                                 : is_promised(inputs.config, history_of(inputs.histories, run.id()), run, *hold) ||
+                                       was_pinned_again(draft.pin_requests(), request);
+    note_pin_request(*draft.mutable_pin_requests(), request, is_again);
     hold->set_notice_ms(milliseconds_in(inputs.timing.retention));
     hold->set_asked_ms(inputs.clock_ms);
     term += kLongestWaitForCopies;  // The client counts from the confirmation.
@@ -391,6 +400,7 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     if (hold.reason() == Hold::INITIAL) hold.set_notice_ms(milliseconds_in(inputs.timing.retention));
   }
   if (retention.for_refused_run().expires_ms() <= inputs.clock_ms) retention.clear_for_refused_run();
+  if (retention.has_pin_requests()) forget_old_pin_requests(*retention.mutable_pin_requests(), inputs.clock_ms);
   retention.clear_lacks_recent_steps();
   review_owed_steps(retention, inputs);
   const DiskBudget budget(retention, inputs);

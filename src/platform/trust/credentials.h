@@ -29,6 +29,7 @@ class Credentials {
   static std::filesystem::path invitation_file(const std::filesystem::path& folder) {
     return folder / "invitation.json";
   }
+  static std::filesystem::path access_file(const std::filesystem::path& folder) { return folder / "access"; }
   static bool exist(const std::filesystem::path& folder) { return std::filesystem::exists(invitation_file(folder)); }
 
   const pb::Invitation& invitation() const { return invitation_; }
@@ -64,9 +65,11 @@ class Credentials {
   void add_reference(const pb::Reference& reference);
 
  private:
-  std::filesystem::path access_file() const { return folder_ / "access"; }
+  std::filesystem::path access_file() const { return access_file(folder_); }
   std::filesystem::path references_file() const { return folder_ / "references"; }
   std::string make_chain() const;
+  // It takes effect from memory, so a full disk lets no certificate expire.
+  std::string use_new_chain();
   void load_access();
 
   std::filesystem::path folder_;
@@ -85,6 +88,7 @@ class Credentials {
 
   mutable std::mutex mutex_;
   pb::References references_;
+  std::string chain_;
   std::shared_ptr<SSL_CTX> link_;
   mutable std::shared_ptr<SSL_CTX> https_;  // Made when first needed.
 };
