@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 
 from support.consortium import ETCD_PORTS
 from support.hangs import status_from, stopped_thread
@@ -13,6 +14,7 @@ from support.program import wait_until
 from support.stored_steps import pool_of, status_of
 
 IC = "merger:n=20000,seed=1"
+TIMED_STEPS = 20
 
 # While the file $HANG_FLAG exists, no read of a file of the store returns.
 HANGING_READS = r"""
@@ -54,6 +56,27 @@ def test_a_server_with_a_hung_thread_is_left_out_until_the_thread_wakes(tmp_path
             with stopped_thread(labs.servers[name], thread):
                 require_progress_and_a_reason(labs, name, "thread has been blocked")
             wait_until(lambda name=name: labs.states().get(name) == "working", f"{name} to work again")
+
+
+def test_a_workers_hung_thread_costs_at_most_two_steps_and_two_seconds(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", "--ic", IC)
+        labs.advance()
+        began = time.monotonic()
+        labs.advance(TIMED_STEPS)
+        step_s = (time.monotonic() - began) / TIMED_STEPS
+        status = status_of(labs)
+        worker = next(server["name"] for server in status["servers"] if not server["voter"])
+        first_seen = {}
+
+        def has_advanced():
+            first_seen.setdefault(status_from(labs, status["leader"]).get("step", 0), time.monotonic())
+            return len(first_seen) > TIMED_STEPS
+
+        with stopped_thread(labs.servers[worker], "compute"):
+            wait_until(has_advanced, "the run to go on", 45)
+        times = sorted(first_seen.values())
+        assert max(later - earlier for earlier, later in zip(times, times[1:])) <= 2 * step_s + 2
 
 
 def test_a_server_whose_reads_hang_is_left_out_until_they_return(tmp_path):

@@ -161,13 +161,12 @@ class Links:
         chance = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
         self._replace_rules("cuts", pairs, f"{chance} drop")
 
-    def slow_down(self, pairs, mbit):
+    def slow_down(self, pairs, mbit, queue=("burst", "128k", "latency", "100ms")):
         """Sends the packets of these pairs through one queue of that rate. Cuts come and go independently."""
         shell("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb")  # It only sorts the packets.
         shell("tc", "class", "add", "dev", "lo", "parent", "1:", "classid", "1:1", "htb", "rate", "10gbit",
               "quantum", 60000)
-        shell("tc", "qdisc", "add", "dev", "lo", "parent", "1:1", "tbf", "rate", f"{mbit}mbit", "burst", "128k",
-              "latency", "100ms")
+        shell("tc", "qdisc", "add", "dev", "lo", "parent", "1:1", "tbf", "rate", f"{mbit}mbit", *queue)
         self._replace_rules("slow", pairs, "meta priority set 1:1")
 
     def speed_up(self):

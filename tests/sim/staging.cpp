@@ -3,6 +3,7 @@
 #include "balance/balancer.h"
 #include "cluster/common/audit_signatures.h"
 #include "cluster/election/params.h"
+#include "cluster/health/suspicion_timeout.h"
 #include "cluster/leader/etcd_committer.h"
 #include "cluster/state/replays.h"
 #include "dynamics/model.h"
@@ -363,6 +364,26 @@ class Stage : Actors {
     advance(run_, 40);
     require(referee.longest_gap(shown) < 10s, "a server that still hangs holds up the pool again");
     host.set_hang(queue, Runtime::Hang::none);
+  }
+
+  // The next three show known issues (tests/known_issues/test_long_gaps.py).
+  void spin_for_good() {
+    require_promised_gap([](Host& host) { host.set_hang(Queue::compute, Runtime::Hang::spinning); }, 2s);
+  }
+
+  void pause_a_worker() {
+    require_promised_gap([](Host& host) { host.pause(); }, 2s);
+  }
+
+  void cut_links_inside_a_lab() {
+    const auto cut = [&](Host& host) {
+      HostSet lab;
+      for (const Host& other : world.hosts) {
+        if (other.server.lab() == host.server.lab()) lab.insert(other.id);
+      }
+      world.fabric.cut({lab, lab});
+    };
+    require_promised_gap(cut, 5s);
   }
 
   // A disk hangs for ever longer. Each hang must cost the pool as little as the first.
@@ -879,6 +900,25 @@ class Stage : Actors {
     return 2 * referee.longest_gap(referee.shown() - 4) + (is_voting ? 5s : 2s);
   }
 
+  // The fault befalls a server that has slices and no seat in etcd, and lasts while the run makes 40 steps.
+  void require_promised_gap(const std::function<void(Host&)>& strike, Duration allowance) {
+    advance(run_, 10);
+    const std::shared_ptr<const Plan> plan = leader().view()->plan;
+    const auto is_worker = [&](const Host& host) {
+      return std::ranges::count(plan->slices, host.id, &SlicePlan::owner) > 0 &&
+             !is_voter(referee.config().etcd_cluster(), host.id);
+    };
+    const auto host = std::ranges::find_if(world.hosts, is_worker);
+    if (host == world.hosts.end()) return;
+    const Duration bound = 2 * referee.longest_gap(referee.shown() - 4) + allowance;
+    const uint64_t shown = referee.shown();
+    strike(*host);
+    advance(run_, 40);
+    require(referee.longest_gap(shown) < bound, "a gap of {:.1f} s passes its bound of {:.1f} s",
+            seconds(referee.longest_gap(shown)), seconds(bound));
+    host->set_hang(Queue::compute, Runtime::Hang::none);
+  }
+
   // The leader's status must come to name the server with these words, and the run must not stand still for longer.
   void require_left_out(const Host& host, std::string_view words, Duration longest_gap) {
     const uint64_t shown = referee.shown();
@@ -969,6 +1009,11 @@ void keep_true_time(Scenario& scenario) {
   scenario.timing.retention = 8s;
 }
 
+void wait_as_a_large_pool(Scenario& scenario) {
+  keep_true_time(scenario);
+  scenario.timing.suspicion = least_suspicion_timeout(scenario.timing.suspicion, 600);
+}
+
 void upload_one_step(Scenario& scenario) {
   pb::Run& run = scenario.job.run;
   run.clear_model();
@@ -1040,6 +1085,9 @@ const std::map<std::string, Situation>& situations() {
       {"removal-before-digests", {&Stage::remove_before_digests_are_fetched, keep_only_recent_steps}},
       {"forced-removal", {&Stage::force_removal_during_recomputation, keep_no_checkpoint}},
       {"hung-queue", {&Stage::hang_for_good, keep_true_time}},
+      {"spinning-thread", {&Stage::spin_for_good, keep_true_time}},
+      {"hang-in-a-large-pool", {&Stage::pause_a_worker, wait_as_a_large_pool}},
+      {"dead-links-inside-a-lab", {&Stage::cut_links_inside_a_lab, keep_true_time}},
       {"hangs-again", {&Stage::hang_again_and_again, keep_true_time}},
       {"long-writes", {&Stage::block_all_writes_for_long}},
       {"leader-without-etcd", {&Stage::break_leaders_etcd, keep_true_time}},

@@ -22,6 +22,8 @@ class SlowLinksTest : public testing::Test {
       for (ServerId server = 1; server <= kServers; ++server) {
         if (watches[server].observe(server <= slow && is_sending, now, step, kTimeout)) {
           links.take_report(server, kServers, now, kTimeout);
+        } else if (server > slow && are_others_busy) {
+          links.take_busy_report(server, now, kTimeout);
         }
       }
     }
@@ -30,6 +32,7 @@ class SlowLinksTest : public testing::Test {
   Instant now = Instant{} + 1h;
   std::map<ServerId, CongestionWatch> watches;
   SlowLinks links;
+  bool are_others_busy = false;
 };
 
 TEST_F(SlowLinksTest, AServerIsSparedAndThenTriedAgainAfterEverLongerTimes) {
@@ -53,6 +56,12 @@ TEST_F(SlowLinksTest, ALinkThatIsFullForHalfOfEachLongStepIsFastEnough) {
 
 TEST_F(SlowLinksTest, NobodyIsSparedIfManyShareOneSlowLink) {
   run(30s, 3);
+  EXPECT_THAT(links.spared(now), IsEmpty());
+}
+
+TEST_F(SlowLinksTest, NorIfTheOtherLinksAreAlmostAsFull) {
+  are_others_busy = true;
+  run(30s, 1);
   EXPECT_THAT(links.spared(now), IsEmpty());
 }
 
