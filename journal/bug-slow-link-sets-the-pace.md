@@ -14,4 +14,6 @@ With the slow link they made 83, where an earlier trial without the fix had fall
 
 **The cost.** A new field in the reports of delays, and one system call for each busy link in each tenth of a second. The pool is slow for about 10 s before the server is spared, and again at each later try.
 
-**Its limit.** A link whose queue holds less than 25 ms is not noticed. TCP's delayed acknowledgements took up to 20 ms on busy links that were sound, so the limit cannot be much lower.
+**A short queue.** At first a link whose queue held less than 25 ms was not noticed, and that limit cannot be much lower, since TCP's delayed acknowledgements took up to 20 ms on sound links. But a short queue that is full drops packets.
+So a connection also counts as full for 2 s after the kernel has had to send a packet again. With a queue of 12 ms the pool had made 94 steps in two minutes, and never spared the server. It now does so after 9 s.
+`test_so_does_one_whose_link_has_a_short_queue_and_drops_packets` shows it, and fails without this. A server whose links lose packets for any other reason is spared in the same way.

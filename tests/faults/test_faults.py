@@ -56,3 +56,7 @@ def test_promises_hold(name, tmp_path):
 
 def test_a_server_with_a_slow_link_gets_no_slices(tmp_path):
     subprocess.run([sys.executable, HERE / "slow_link.py", tmp_path / "record"], check=True)
+
+
+def test_so_does_one_whose_link_has_a_short_queue_and_drops_packets(tmp_path):
+    subprocess.run([sys.executable, HERE / "slow_link.py", tmp_path / "record", "--short-queue"], check=True)

@@ -102,6 +102,7 @@ void ConnectionPool::tick() {
 // A queue toward a single peer may be at that peer's end.
 void ConnectionPool::watch_queues() {
   constexpr Duration kInUseFor = 3 * kTick;
+  constexpr Duration kLossRemembered = 2s;  // A step's bursts overflow the queue, and TCP then pauses.
   constexpr uint64_t kBulkBytesInATick = 16 << 10;
   const uint64_t sent = counters_.bytes_sent;
   if (sent - std::exchange(bytes_sent_by_last_tick_, sent) > kBulkBytesInATick) {
@@ -117,8 +118,12 @@ void ConnectionPool::watch_queues() {
         config_.bytes_per_second > 0 && allowance_bytes_ <= 0 && peer.link && !peer.outbox.empty(Lane::store);
     if (!peer.link || clock_.now() - peer.link->last_packet > kInUseFor) continue;
     const std::optional<Duration> delay = queueing_delay(peer.link->descriptor(), kInUseFor);
-    in_use += delay ? 1 : 0;
-    queued += delay > long_queue ? 1 : 0;
+    const uint32_t resent = retransmissions(peer.link->descriptor());
+    if (std::exchange(peer.link->retransmissions, resent) != resent)
+      peer.link->lossy_until = clock_.now() + kLossRemembered;
+    const bool drops_packets = clock_.now() < peer.link->lossy_until;
+    in_use += delay || drops_packets ? 1 : 0;
+    queued += delay > long_queue || drops_packets ? 1 : 0;
   }
   counters_.is_congested = is_held_back || (queued >= 2 && 2 * queued > in_use);
 }

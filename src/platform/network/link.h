@@ -68,6 +68,8 @@ class Link : public std::enable_shared_from_this<Link> {
   std::string address;               // The one that the peer advertises.
   std::optional<Identity> identity;  // Set while the peer is welcome.
   Instant last_packet{};
+  uint32_t retransmissions = 0;
+  Instant lossy_until{};
   Instant roused{};  // When a packet was last sent after a long quiet.
 
  private:

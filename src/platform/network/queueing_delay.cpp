@@ -14,4 +14,10 @@ std::optional<Duration> queueing_delay(int socket, Duration within) {
   return std::chrono::microseconds(info.tcpi_rtt) - std::chrono::microseconds(info.tcpi_min_rtt);
 }
 
+uint32_t retransmissions(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info.tcpi_total_retrans : 0;
+}
+
 }  // namespace driftwell

@@ -11,4 +11,7 @@ namespace driftwell {
 // By how much the present round trip exceeds the shortest. Empty unless something was acknowledged `within` this time.
 std::optional<Duration> queueing_delay(int socket, Duration within);
 
+// How many packets the connection has had to send again. A short queue that is full shows no delay, but drops packets.
+uint32_t retransmissions(int socket);
+
 }  // namespace driftwell
