@@ -20,4 +20,4 @@ branch of the same name and settings, from the newest step that can be read. Tak
 commits fail on 0.2.0.
 
 **Cost.** A machine that was suspended, so that its monotonic clock stood still, waits a second for every 10,000 steps that it has missed. A mended run has a new ID, comes last in the list, and computes again
-whatever true steps were no longer stored. If the recomputation takes longer than 30 s, `revoke` says so, and must be given again once that has failed. Until then the status shows the step, with an alert that it is lost.
+whatever true steps were no longer stored. If the recomputation takes longer than 30 s, `revoke` says so, and must be given again once that has failed. It then acts on that failure before it has the step tried anew. Until then the status shows the step, with an alert that it is lost.

@@ -9,6 +9,7 @@
 #include "cli/admin/access_editor.h"
 #include "cli/admin/aftermath.h"
 #include "cli/admin/departure.h"
+#include "cli/admin/false_commits.h"
 #include "cli/commands.h"
 #include "cluster/common/quorum.h"
 #include "cluster/health/params.h"
@@ -235,6 +236,11 @@ void revoke_servers(RemotePool& pool, const Options& options) {
     pool.folder()->note_revoked_hosts(options.name, revoked.front().lab(), hosts_of(revoked.front(), others));
   }
 
+  try {
+    if (revoked.empty() && editor.access().is_revoked(kind, options.name)) end_refuted_commits(pool);
+  } catch (const Error& error) {
+    spdlog::debug("the runs could not be checked yet: {}", error.what());
+  }
   const pb::Command::Note note = announce(pool, editor, kind, options, others, revoked);
   // The first list may have come from a hostile server, and the lab may have enrolled more servers since.
   const pb::ClusterConfig config = pool.config();

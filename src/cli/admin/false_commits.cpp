@@ -16,6 +16,8 @@ namespace {
 constexpr std::chrono::seconds kTimeToRecompute(30);
 constexpr std::chrono::milliseconds kLookAgainAfter(500);
 
+using Deadline = std::optional<std::chrono::steady_clock::time_point>;
+
 // The steps whose commits the pool still has, from the run's first on.
 std::vector<Step> committed_steps(RemotePool& pool, const pb::Run& run) {
   std::vector<Step> steps;
@@ -78,7 +80,7 @@ void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run
 }
 
 // Returns the newest step that is left of the run, or nothing if it has no commit or the pool has yet to find out.
-std::optional<Step> review_commits(RemotePool& pool, RunId id, std::chrono::steady_clock::time_point deadline) {
+std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline) {
   for (;; std::this_thread::sleep_for(kLookAgainAfter)) {
     const pb::ClusterConfig config = pool.config();
     const pb::Run* run = find_run(config, id);
@@ -94,7 +96,8 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, std::chrono::stea
           run->name(), committed.back().value, step.value);
       return step;
     }
-    if (std::chrono::steady_clock::now() < deadline) continue;
+    if (!deadline) return std::nullopt;
+    if (std::chrono::steady_clock::now() < *deadline) continue;
     fmt::print(
         "Step {} of run {} cannot be read, so it may be false. If the pool fails to recompute it, give this command "
         "again.\n",
@@ -103,10 +106,7 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, std::chrono::stea
   }
 }
 
-}  // namespace
-
-void end_false_commits(RemotePool& pool) {
-  const auto deadline = std::chrono::steady_clock::now() + kTimeToRecompute;
+void review_runs(RemotePool& pool, Deadline deadline) {
   std::set<RunId> reviewed;
   // A run that is brought back may have false commits too.
   for (bool has_changed = true; std::exchange(has_changed, false);) {
@@ -124,6 +124,14 @@ void end_false_commits(RemotePool& pool) {
       }
     }
   }
+}
+
+}  // namespace
+
+void end_refuted_commits(RemotePool& pool) { review_runs(pool, std::nullopt); }
+
+void end_false_commits(RemotePool& pool) {
+  review_runs(pool, std::chrono::steady_clock::now() + kTimeToRecompute);
   const pb::ClusterConfig config = pool.config();
   for (const pb::Run& run : config.runs()) {
     if (!is_recoverable(run)) continue;

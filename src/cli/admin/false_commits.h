@@ -10,7 +10,10 @@
 namespace driftwell {
 
 // Also brings back each run whose replacement turns out to have computed no step. Prints what it has done, and which
-// runs the pool is still recomputing.
+// runs the pool is still recomputing after a short wait.
 void end_false_commits(RemotePool& pool);
+// The same without waiting. A revocation has every failed step tried again, which may take longer than that wait. So a
+// command that repeats one first acts on what the pool has found since.
+void end_refuted_commits(RemotePool& pool);
 
 }  // namespace driftwell

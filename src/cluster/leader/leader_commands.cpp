@@ -248,7 +248,9 @@ pb::Reply Leader::write_note(const pb::Command::Note& note) {
   }
   const std::optional<pb::AccessRecord> record = context_.signatures.read_note(note.key(), note.value());
   const bool is_revocation = record && record->revoked();  // Filling the configuration must not prevent one.
-  if (!is_revocation && config().ByteSizeLong() + note.ByteSizeLong() > kMaxConfigBytes) {
+  size_t bytes = config().ByteSizeLong() + note.ByteSizeLong();
+  for (const auto& deletion : config().deletions()) bytes -= deletion.second.ByteSizeLong();  // Nobody can remove them.
+  if (!is_revocation && bytes > kMaxConfigBytes) {
     return refuse("the cluster configuration is full");
   }
   (*replicator.amend().mutable_notes())[note.key()] = note.value();
@@ -349,7 +351,10 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
     *run.mutable_last_step_order() = command.signed_request();
     return accept();
   }
-  if (recovers) recover_run(replicator.amend(), leader_epoch_->storage->inputs(), run);
+  if (recovers) {
+    recover_run(replicator.amend(), leader_epoch_->storage->inputs(), run);
+    leader_epoch_->storage->take_inventory_soon();
+  }
   // The failed step is still under way.
   leader_epoch_->winding_down |= run.state() == pb::Run::FAILED && id == replicator.opening_run();
   run.set_state(command.set_state());

@@ -36,6 +36,8 @@ class StorageManager {
   void review_holds();
   // `stepping`: the active run's newest step gets its copies from the step itself, and needs no repair.
   void tick(bool stepping);
+  // Steps are held again that may be gone by now.
+  void take_inventory_soon() { next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest()); }
 
   // A server that leaves. Its copies no longer count, so repair replaces them.
   struct Leaving {

@@ -60,6 +60,7 @@ class ConfigCheckTest : public testing::Test {
     pb::Command command;
     command.set_run(replaces);
     command.mutable_submit()->set_replace(replaces != 0);
+    command.mutable_submit()->set_is_reversible(are_replacements_reversible_);
     pb::Run& submitted = *command.mutable_submit()->mutable_run();
     submitted.set_id(id);
     *submitted.mutable_physics() = to_wire(Physics{.softening = {1, 1, 1, 1, 1, 1}, .dt = 0.1, .G = 1});
@@ -109,7 +110,47 @@ class ConfigCheckTest : public testing::Test {
   const AccessList access_{pool_.authority.signer().certificate};
   PoolSignatures signatures_{north_, access_};
   Config config_;
+  bool are_replacements_reversible_ = false;
 };
+
+TEST_F(ConfigCheckTest, OnlyTheOperatorEndsAReplacedRunOrBringsItBack) {
+  are_replacements_reversible_ = true;
+  const pb::Command::SignedRequest replacement = submit(config_, kSecond, /*replaces=*/kFirst).submission();
+  find_run(config_, kFirst)->set_state(pb::Run::STOPPED);
+  *find_run(config_, kFirst)->mutable_state_order() = replacement;
+  const Config before = config_;
+  const auto hide = [&](Config& config) {
+    (*config.mutable_deletions())[kFirst] = replacement;
+    find_run(config, kFirst)->set_hidden(true);
+    find_run(config, kFirst)->set_replaced_by(kSecond);
+  };
+  const auto drop = [](Config& config) { config.mutable_runs()->DeleteSubrange(0, 1); };
+  const auto show = [](Config& config) {
+    config.mutable_deletions()->erase(kFirst);
+    find_run(config, kFirst)->clear_hidden();
+    find_run(config, kFirst)->clear_replaced_by();
+  };
+  hide(config_);
+  EXPECT_EQ(check(before, config_), "");
+  EXPECT_NE(check_change(drop), "");
+  EXPECT_NE(check_change(show), "");
+  EXPECT_NE(check_change([](Config& next) { find_run(next, kFirst)->clear_replaced_by(); }), "");
+  EXPECT_NE(check_change([](Config& next) { find_run(next, kFirst)->set_last_step(1); }), "");
+
+  Config back = config_;
+  show(back);
+  set_state(back, pb::Run::STOPPED);
+  Config gone = config_;
+  drop(gone);
+  (*gone.mutable_deletions())[kFirst] = deletion_of(kFirst);
+  for (const Config& earlier : {Config(), before, config_}) {
+    EXPECT_EQ(check(earlier, back), "");
+    EXPECT_EQ(check(earlier, gone), "");
+  }
+  EXPECT_NE(check(back, config_), "");
+  EXPECT_NE(check(gone, config_), "");
+  EXPECT_NE(check(gone, back), "");
+}
 
 TEST_F(ConfigCheckTest, EveryHonestConfigurationFollowsFromEveryEarlierOne) {
   std::vector<Config> revisions{Config()};
