@@ -53,10 +53,12 @@ void PinMemory::add(Terms& terms, const Key& key, Duration left) {
 }
 
 Route PinMemory::route() {
-  return {"GET", kPinsPath, Role::key_holder, [this](const HttpRequest& request) {
+  return {"GET", kPinsPath, Role::administrator, [this](const HttpRequest& request) {
+            Parameters parameters(request);
             // Off by default, since every server has much the same list. Turn it on for a few of them. The gain was not
             // measured. See journal/bug-false-steps-outlast-a-revocation.md.
-            const bool lists_pins = Parameters(request).whole("pins", 0, 1) == 1U;
+            const bool lists_pins = parameters.whole("pins", 0, 1) == 1U;
+            parameters.finish();
             const auto list = [this](const Terms& shared) {
               std::unique_lock lock(mutex_);
               const std::vector<std::pair<Key, Term>> terms(shared.begin(), shared.end());
