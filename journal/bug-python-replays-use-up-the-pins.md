@@ -7,7 +7,9 @@
 
 **Cause.** Each replay pins its step for 60 s, and the package never released one.
 
-**Fix.** It keeps the pins of its last eight replays, and releases older ones by their numbers. A step that is needed again is replayed
-again.
+**Fix.** It releases the pin by its number once the query is answered. A first fix kept the last eight, and another tester showed that eight
+forked workers then still used up the pins.
 
-**Test.** `test_only_the_last_few_replays_stay_pinned` in `tests/python/test_client.py`.
+**Test.** `test_a_replay_is_released_once_its_query_is_answered` in `tests/python/test_client.py`.
+
+**Cost.** A replayed step stays for 45 s in place of 60 s, and is replayed again if it is needed later. `pin` keeps it for longer.

@@ -1,6 +1,5 @@
 """HTTP to a pool: any server can answer, so a request goes on until one has answered it whole."""
 
-import collections
 import ipaddress
 import json
 import os
@@ -160,7 +159,6 @@ class Servers:
         self._has_answered = False
         self._lock = ForkSafeLock()
         self._thread = threading.local()
-        self.replay_pins = collections.deque()  # (routes, step, number) of the finished replays, oldest first.
 
     @property
     def url(self):

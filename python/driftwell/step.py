@@ -23,7 +23,6 @@ from .units import AXES, NUMBER
 PIN_S = 60
 RENEW_EVERY_S = 15
 REPLAY_POLL_S = 0.25
-REPLAYS_KEPT = 8
 
 
 def id_list(ids):
@@ -235,6 +234,8 @@ class Step:
             ended.set()
 
     def _replay(self):
+        """Returns the number of the replay's pin."""
+
         def report(method, **parameters):
             file = io.BytesIO()
             self._servers.fetch(file, f"steps/{self.step}/replay", parameters, method)
@@ -250,17 +251,13 @@ class Step:
                 bar.update(progress["steps_done"] - bar.n)
         if progress["stage"] == "failed":
             raise StepGone(f"the replay of step {self.step} failed: {progress['failure']}")
-        if pin is not None:
-            self._release_older_replays(pin)
+        return pin
 
-    def _release_older_replays(self, pin):
-        """A token may pin only 32 steps, and each replay pins one. A step that is needed after all is replayed again."""
-        pins = self._servers.pool.replay_pins
-        pins.append((self._servers, self.step, pin))
-        with contextlib.suppress(IndexError, DriftwellError):  # Other threads take from the queue too.
-            while len(pins) > REPLAYS_KEPT:
-                routes, step, number = pins.popleft()
-                routes.fetch(io.BytesIO(), f"steps/{step}/pin", {"pin": number}, "DELETE")
+    def _release(self, pin):
+        """A token may pin only 32 steps, and each replay pins one. The step stays for a while after it is released."""
+        if pin is not None and not self._is_pinned:
+            with contextlib.suppress(DriftwellError):
+                self._servers.fetch(io.BytesIO(), f"steps/{self.step}/pin", {"pin": pin}, "DELETE")
 
     def _renew_pin(self):
         return self._json("/pin", "POST", seconds=PIN_S)["step"]
@@ -291,8 +288,11 @@ class Step:
         except (StepGone, BeingRecomputed):
             if not self._may_replay:
                 raise
-            self._replay()
-            headers = ask(self.step)
+            pin = self._replay()
+            try:
+                headers = ask(self.step)
+            finally:
+                self._release(pin)
         if int(headers["Driftwell-Step"]) < highest:
             try:
                 headers = ask(highest)

@@ -213,7 +213,7 @@ def test_a_step_whose_pin_ran_out_is_recomputed():
     assert asked[2].startswith("/v1/steps/5/replay")
 
 
-def test_only_the_last_few_replays_stay_pinned():
+def test_a_replay_is_released_once_its_query_is_answered():
     asked = []
 
     def respond(target):
@@ -225,7 +225,7 @@ def test_only_the_last_few_replays_stay_pinned():
 
     with stand_in(respond) as url:
         run = driftwell.connect(url, "token", progress=False)
-        for number in range(step.REPLAYS_KEPT + 2):
+        for number in range(2):
             run.at(number).record()
     assert [target for target in asked if "/pin" in target] == ["/v1/steps/0/pin?pin=100", "/v1/steps/1/pin?pin=101"]
 

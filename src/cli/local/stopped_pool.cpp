@@ -103,8 +103,13 @@ MetadataRecord StoppedPool::metadata_record() const {
 }
 
 std::optional<std::string> StoppedPool::doubt_about(const pb::ClusterConfig& config) const {
-  // Removing the log of steps is the other way to accept a loss.
-  if (std::filesystem::exists(run_.accept_loss_file()) || !std::filesystem::exists(run_.steps_file())) return {};
+  if (std::filesystem::exists(run_.accept_loss_file())) return {};
+  // Removing the log of steps accepts a loss too, but not that of a folder which knows better.
+  const auto differs = [&](const auto& folder) {
+    const auto own = config_in(folder->disk);
+    return own && mark_of(*own) != mark_of(config);
+  };
+  if (!std::filesystem::exists(run_.steps_file()) && std::ranges::none_of(folders_, differs)) return {};
   std::ifstream file(run_.last_config_file());
   if (uint64_t last = 0, earlier = 0;
       file >> last >> earlier && mark_of(config) != last && mark_of(config) != earlier) {
