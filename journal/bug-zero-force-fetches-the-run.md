@@ -8,7 +8,11 @@
 **Cause.** The force on the black hole is zero, so its relative change never became small, and its leaf refined its walk until it had opened
 every leaf of the run.
 
-**Fix.** A leaf's own walk may meet about 32,000 cells at the default accuracy, and more at a finer one. Beyond that it keeps its last
-result. The cells that it lacks are fetched two levels at a time. The peak is now 176 MB.
+**Fix.** A leaf's own walk may meet about 32,000 cells, and more at an accuracy finer than the default. A walk that would meet more is tried
+again more coarsely, and is then the last. The cells that it lacks are fetched two levels at a time. A first fix allowed fewer cells at a
+coarse accuracy and did not try again, and the tester showed that it spoiled the forces inside an evenly spaced shell.
 
-**Test.** `FetchesLittleForAForceThatSymmetryMakesZero` in `src/gravity/force_pass_test.cpp`, which failed before the fix.
+**Test.** `FetchesLittleForAForceThatSymmetryMakesZero` in `src/gravity/force_pass_test.cpp`, which failed before the fix, and
+`test_a_coarse_accuracy_inside_an_evenly_spaced_shell`.
+
+**Cost.** Where the pulls of a very large run cancel almost exactly, the bound on memory comes before the accuracy. That is a known issue.

@@ -26,3 +26,11 @@ def test_light_particles_inside_a_shell(mass, accuracy, evolve):
 def test_particles_on_a_line(evolve):
     rng = np.random.default_rng(5)
     assert_meets(3e-4, dataclasses.replace(workloads.line(rng, 250_000), cancels=False), rng, evolve)
+
+
+def test_a_coarse_accuracy_inside_an_evenly_spaced_shell(evolve):
+    rng = np.random.default_rng(5)
+    workload = workloads.tracers_in_an_even_shell(rng, 150_000)
+    workload.snapshot.mass[:2000] = 3e-5 / 2000
+    snapshot = evolve(workload, 0, "--forces", "--accuracy", 1e-2).snapshot()
+    assert np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:100])[0]) <= 1e-2

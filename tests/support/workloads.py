@@ -72,6 +72,15 @@ def hotspot(rng, n):
     return Workload(merger(rng, n - n // 20).snapshot + blob(rng, n // 20, 0.002, 0.05, [5, 40, 8]))
 
 
+def tracers_in_an_even_shell(rng, n):
+    """The pulls of the shell's n particles cancel far better than those of random ones. The tracers have type 2."""
+    rank = np.arange(n) + 0.5
+    height, angle = 1 - 2 * rank / n, np.pi * (1 + 5**0.5) * rank
+    width = np.sqrt(1 - height**2)
+    shell = Snapshot.of(20 * np.column_stack([width * np.cos(angle), width * np.sin(angle), height]))
+    return Workload(Snapshot.of(on_spheres(rng, 10 * np.cbrt(rng.random(2000))), 0, 0, 2) + shell, 0.1, 1e-5)
+
+
 ORDINARY = {make.__name__: make for make in (merger, plummer, collapse, hotspot)}
 AWKWARD = {}
 

@@ -32,8 +32,10 @@ double cost_of_pairs(const Rules& rules, const Cell& leaf) {
 constexpr float kRefinement = 0x1p-5F;
 constexpr float kFinestShareOfPulls = 0x1p-32F;
 // A force that symmetry makes zero never settles, and one server would fetch the whole run for it. So a walk may meet
-// only so many cells: about 32,000 at the default accuracy. Like those of any walk, they grow as 1 / sqrt(accuracy).
-constexpr float kCellsAtAccuracyOne = 1024;
+// only so many cells. Like those of any walk, they grow as 1 / sqrt(accuracy) for an accuracy finer than the usual one.
+constexpr float kMostCells = 0x1p15F;
+constexpr float kUsualAccuracy = 1e-3F;
+constexpr float kCoarsening = 4;
 
 double length_at(const LeafForces& forces, int i) {
   const double x = forces[0][i], y = forces[1][i], z = forces[2][i];
@@ -166,32 +168,46 @@ class Walker {
   HWY_NOINLINE double refine(const Cell& target, float pulls, LeafForces& forces) {
     Rules rules = walk_.rules;
     rules.precise = true;
-    const auto most_cells = static_cast<int>(kCellsAtAccuracyOne / std::sqrt(rules.accuracy));
+    const auto most_cells = static_cast<int>(kMostCells * std::sqrt(std::max(kUsualAccuracy / rules.accuracy, 1.F)));
     double cost = 0;
-    for (float tolerance = INFINITY; tolerance > kFinestShareOfPulls * pulls;) {
+    for (float reached = pulls; reached > kFinestShareOfPulls * pulls;) {
       const float allowed = std::max(rules.accuracy * typical_field(target, forces), kFinestShareOfPulls * pulls);
-      tolerance = kRefinement * std::min(tolerance, allowed);
-      if (rules.plummer) rules.clearance = walk_.rules.clearance * std::sqrt(rules.accuracy * pulls / allowed);
-
-      sources_.clear_lists();
-      sources_.reserve(1);
-      sources_.cell[0] = &walk_.root;
-      sources_.locate(0, 1, target.centre);
-      LeafTarget leaf(rules, target, tolerance);
-      const int end = choose_sources(leaf, target, 1, most_cells);
-      if (end > most_cells) {  // The missing cells could only add to them, so every server gives up alike.
-        missing_.clear();
-        return cost + kTestCost * end;
-      }
-      if (walk_.observer != nullptr) report_opened_leaves();
-      leaf.pick_pairs(sources_, missing_);
+      const float wanted = kRefinement * std::min(reached, allowed);
       const LeafForces before = forces;
-      if (missing_.empty()) leaf.sum_in_doubles(sources_, forces);
-      cost += end_leaf(target, end);
+      // A walk that would meet too many cells is tried again more coarsely, and is then the last.
+      float tolerance = wanted;
+      for (; tolerance < reached; tolerance *= kCoarsening) {
+        if (rules.plummer)
+          rules.clearance = walk_.rules.clearance * std::sqrt(rules.accuracy * kRefinement * pulls / tolerance);
+        if (walk_alone(rules, target, tolerance, most_cells, forces, cost)) break;
+      }
       const bool only_pairs = sources_.far_list.size + sources_.near_list.size == 0;
-      if (!missing_.empty() || only_pairs || mean_change(target, before, forces) <= rules.accuracy) break;
+      if (!missing_.empty() || tolerance != wanted || only_pairs) break;
+      if (mean_change(target, before, forces) <= rules.accuracy) break;
+      reached = tolerance;
     }
     return cost;
+  }
+
+  // Sets the accelerations, unless a cell is missing. Returns false if the walk would meet too many cells.
+  bool walk_alone(const Rules& rules, const Cell& target, float tolerance, int most_cells, LeafForces& forces,
+                  double& cost) {
+    sources_.clear_lists();
+    sources_.reserve(1);
+    sources_.cell[0] = &walk_.root;
+    sources_.locate(0, 1, target.centre);
+    LeafTarget leaf(rules, target, tolerance);
+    const int end = choose_sources(leaf, target, 1, most_cells);
+    if (end > most_cells) {  // The missing cells could only add to them, so every server gives up alike.
+      missing_.clear();
+      cost += kTestCost * end;
+      return false;
+    }
+    if (walk_.observer != nullptr) report_opened_leaves();
+    leaf.pick_pairs(sources_, missing_);
+    if (missing_.empty()) leaf.sum_in_doubles(sources_, forces);
+    cost += end_leaf(target, end);
+    return true;
   }
 
   HWY_INLINE int open(const Cell& target, int end) {
