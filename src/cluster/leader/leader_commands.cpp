@@ -248,7 +248,9 @@ pb::Reply Leader::write_note(const pb::Command::Note& note) {
   }
   const std::optional<pb::AccessRecord> record = context_.signatures.read_note(note.key(), note.value());
   const bool is_revocation = record && record->revoked();  // Filling the configuration must not prevent one.
-  if (!is_revocation && config().ByteSizeLong() + note.ByteSizeLong() > kMaxConfigBytes) {
+  size_t bytes = config().ByteSizeLong() + note.ByteSizeLong();
+  for (const auto& deletion : config().deletions()) bytes -= deletion.second.ByteSizeLong();  // Nobody can remove them.
+  if (!is_revocation && bytes > kMaxConfigBytes) {
     return refuse("the cluster configuration is full");
   }
   (*replicator.amend().mutable_notes())[note.key()] = note.value();
@@ -305,6 +307,7 @@ pb::Reply Leader::amend(const pb::Command& command) {
       return write_note(command.note());
     case pb::Command::kPardon:
       if (!find_member(config(), server_id(command.pardon()))) {
+        if (replicator.amend().mutable_notes()->erase(kBarNote + command.pardon()) > 0) return accept();
         return refuse(fmt::format("no server is named {}", command.pardon()));
       }
       pardon(*find_member(replicator.amend(), server_id(command.pardon())));
@@ -329,7 +332,8 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
     return reply;
   }
 
-  if (found->hidden()) return refuse("the run has been deleted");
+  const bool recovers = is_recoverable(*found) && command.has_set_state();
+  if (found->hidden() && !recovers) return refuse("the run has been deleted");
   if (command.set_state() > pb::Run::STOPPED) return refuse("a run can only be resumed, paused or stopped");
   // Steps that are under way will be committed, so the run could not stop before them. One more may be in planning.
   if (command.has_set_last_step() && (!found->has_last_step() || command.set_last_step() < found->last_step())) {
@@ -346,6 +350,10 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
     run.set_last_step(command.set_last_step());
     *run.mutable_last_step_order() = command.signed_request();
     return accept();
+  }
+  if (recovers) {
+    recover_run(replicator.amend(), leader_epoch_->storage->inputs(), run);
+    leader_epoch_->storage->take_inventory_soon();
   }
   // The failed step is still under way.
   leader_epoch_->winding_down |= run.state() == pb::Run::FAILED && id == replicator.opening_run();

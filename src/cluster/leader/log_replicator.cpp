@@ -89,6 +89,7 @@ void LogReplicator::enrol_participant(ServerId server) {
   pb::MemberEntry& member = enrol(amend(), status.server(), status.enrolment());
   if (!is_new) return;
   member.set_state(pb::MemberEntry::JOINING);
+  restore_bar(draft_, member);
   member.set_taken_in_epoch(draft_.epoch());
 }
 
