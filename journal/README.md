@@ -166,6 +166,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A group of particles that the header did not count was dropped](bug-uncounted-particles-dropped.md)
 - [A hostile member could make every other server exit](bug-false-namesake.md)
 - [A hung server and its restored copy could fork the pool](bug-restored-copy-forks-the-pool.md)
+- [A hung thread or disk stopped the run for 7 s](bug-blocked-server-costs-seven-seconds.md)
 - [A key that a revoked lab had vouched for kept the lead](bug-vouching-outlasts-a-revocation.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
@@ -194,7 +195,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
 - [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)
 - [A resume forgot a revocation that was in force](bug-resume-forgets-a-revocation.md)
-- [A resume from one stale folder dropped a run in silence](bug-resume-from-a-stale-minority.md)
+- [A resume from the wrong folders dropped a run in silence](bug-resume-from-a-stale-minority.md)
 - [A resume on fewer servers deleted folders that it could not read](bug-unread-surplus-folder-deleted.md)
 - [A resume on fewer servers deleted the only copies of old digests](bug-digests-lost-with-surplus-folders.md)
 - [A resumed `cp -al` copy overwrote the original's receipts of snapshots](bug-linked-copy-spoiled-receipts.md)
@@ -217,11 +218,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server over its `--disk` could not vote after a long run](bug-lowered-disk-limit-stops-pool.md)
 - [A server that had missed some enrolments could not come back](bug-server-that-missed-enrolments.md)
 - [A server that knew steps which `trust-disks` had given up was never taken back](bug-given-up-steps-keep-a-server-out.md)
+- [A server that lacked many commits never caught up over a slow link](bug-many-commits-in-one-append.md)
 - [A server that refused the pool's configuration won an election](bug-promise-without-its-commits.md)
 - [A server that started under a wrong date stayed out](bug-start-under-a-wrong-date.md)
 - [A server that was absent at `trust-disks` undid what came after it](bug-trust-disks-undone.md)
 - [A server that was cut off called a valid token wrong](bug-valid-token-called-wrong.md)
 - [A server that was cut off went on serving a revoked token](bug-revoked-token-on-a-cut-off-server.md)
+- [A server with a low `--bandwidth` was thrown out for good](bug-low-bandwidth-keeps-a-server-out.md)
 - [A slow removal made the leader refuse all commands](bug-removals-crowd-out-commands.md)
 - [A snapshot that lost all of its files was not written again](bug-snapshot-lost-whole.md)
 - [A sound lab was left out for another lab's slow uplink](bug-sound-lab-is-blamed.md)
@@ -275,6 +278,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [On a full disk `record` destroyed the earlier record, and lost output gave status 0](bug-output-lost-on-a-full-disk.md)
 - [One client's hang-up cut another's download](bug-shared-download-was-cut.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
+- [One force of zero made a server fetch the whole run](bug-zero-force-fetches-the-run.md)
 - [One forged promise made the leaders depose themselves in turn](bug-promise-at-the-ceiling.md)
 - [One full disk cost the whole pool its room for readers](bug-one-disk-ends-the-recent-steps.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](bug-histogram-overflows-memory.md)
@@ -321,6 +325,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Strangers and revoked labs could reach etcd](bug-strangers-reach-etcd.md)
 - [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
 - [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
+- [The cluster configuration grows with each deleted run (open)](bug-deletions-fill-the-configuration.md)
 - [The end of a track went backward](bug-tracks-went-backward.md)
 - [The fault harness passed campaigns in which servers crashed](bug-harness-missed-crashes.md)
 - [The guide's formula for a step's time left out the substeps](bug-time-of-a-step-with-substeps.md)
@@ -347,6 +352,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`verify` refused the true input of a record that begins later](bug-verify-needed-the-first-digest.md)
 - [Very far outliers got no kick](bug-far-outliers-get-no-kick.md)
 - [Visitors could keep a pin out for minutes](bug-visitors-keep-pins-out.md)
+- [Where all links were slow, the leader threw out sound servers in turn](bug-sound-servers-relieved-in-turn.md)
 - [While any server was down, a lost file of a snapshot was not noticed](bug-silent-server-excused-a-lost-file.md)
 - [With many kept steps, the inventory stalled repair and the status was false](bug-inventory-of-many-steps.md)
 - [yt could not open a file with gas in other units than GADGET's](bug-yt-needs-a-density.md)

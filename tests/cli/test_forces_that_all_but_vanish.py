@@ -31,6 +31,6 @@ def test_particles_on_a_line(evolve):
 def test_a_coarse_accuracy_inside_an_evenly_spaced_shell(evolve):
     rng = np.random.default_rng(5)
     workload = workloads.tracers_in_an_even_shell(rng, 150_000)
-    workload.snapshot.mass[:2000] = 3e-5 / 2000
+    workload.snapshot.mass[:2000] = 7.5e-5  # A millionth of the shell in all, which stands out from the rounding.
     snapshot = evolve(workload, 0, "--forces", "--accuracy", 1e-2).snapshot()
     assert np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:100])[0]) <= 1e-2
