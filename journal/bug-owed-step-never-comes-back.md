@@ -10,7 +10,12 @@ The force check gave 410 if the next step was owed, and 400 if its own step had 
 **The fix.** Such a replay now stores only its newest step, and begins again if that is lost. `submit` counts the room for it. `submit --branch` has the step recomputed, and then sends its order again.
 A track reads its owed steps one by one, and the server remembers them for the client's next attempt. The force check and a pin wait like any other query, and forces are summed with the original run's physics, even if the replay went backward.
 
-**The tests.** `tests/cluster/test_owed_steps.py`, whose tests all fail on 0.2.0, and `ReplayListTest.TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsLost`.
+The first fix counted only half a step for it, and judged the room by one report of the disks. An independent tester showed that the replay and the run then both waited for room, for up to two minutes.
+Now a replay begins beside an advancing run only if the plan has two steps of room for it. Beside the largest accepted run on three disks of 44 MB, steps then came back within 5 to 49 s, and the run went on.
 
-**What it cost.** A new run needs room for half a step more, so the largest that `submit` accepts is 9 to 14% smaller. The tracks' pieces take an eighth of the memory for remembered answers.
+A reader of `latest` could stall such a run too, also in 0.2.0, since `latest` always got room for two steps. It now gets only room that is there, and is otherwise the newest step.
+
+**The tests.** `tests/cluster/test_owed_steps.py`, `RetentionPolicyTest.ReadersGetNoRoomThatTheRunNeedsToAdvance` and `ReplayListTest.TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsLost`.
+
+**What it cost.** A new run needs room for two steps more, so the largest that `submit` accepts is 30 to 40% smaller than in 0.2.0. A run of up to 96 steps needs half a step more. The tracks' pieces take an eighth of the memory for remembered answers.
 A track whose pieces would not fit in half of that still gets a 429, which says to ask for fewer steps.

@@ -11,6 +11,7 @@ So does the Python package. The page releases none.
 
 Old clients send no number, and their releases must go on working. So the pool remembers which steps each token has pinned more than once (`src/cluster/state/pin_requests.h`), and a release without a number ends only a token's first pin on a step.
 Otherwise the answer is 202, with the pin's number, and the pin stays until its time is over. A client that asks again because its pin was not confirmed yet has still pinned only once.
+Steps of the same number count together in all runs: an independent tester showed that the path of a late release may mean a newer run.
 
 **The tests.** `tests/cluster/test_late_releases.py`, whose tests all fail on 0.2.0, and `RetentionPolicyTest.ATokenThatPinsAStepAgainIsRemembered`.
 

@@ -239,3 +239,8 @@ The ordinary test of that name covers only a hang of 13 s.
 An independent review found the change to `AdmissionTest` justified: half a step is one copy, and every limit moved by exactly that. The new test of tracks was stricter about the answer, but had an easier workload:
 a third of the particles, fewer steps and a paused run. So the review added `test_a_track_through_several_owed_steps_is_answered_while_the_run_advances`, which has the old workload and requires the answer.
 It also compared the five tests that left `tests/known_issues` with their successors, which have the same workloads and assertions.
+
+## Room for `latest` beside a replay
+
+`submit` now counts two steps for the replay of an owed step, and `latest` leaves it room. So `LatestKeepsItsPaceWithRoomForTwoSteps` has disks of 10 steps in place of 8, which `submit` would refuse, and
+`LatestKeepsItsPaceOnDisksWithRoomForElevenSteps` has 14 in place of 13. The run in `ARunThatPinsWouldStallIsRefusedAndThePinsRunOut` is 11 times the first in place of 14, or it would not fit even without the pins. Their assertions are the same.

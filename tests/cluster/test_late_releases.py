@@ -66,3 +66,16 @@ def test_a_release_ends_the_pin_that_it_names_and_no_other(tmp_path, route, step
         driftwell("query", "unpin", "--step", step, "--from", labs.servers["a"].url,
                   env={"DRIFTWELL_TOKEN": labs.token})
         assert insist("DELETE", "pin?pin=0")[0] == 200
+
+
+def test_a_late_release_ends_no_pin_of_a_run_that_has_become_the_default(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        def insist(method):
+            url = labs.servers["a"].url + "/v1/steps/2/pin"
+            return wait_until(lambda: (now := ask(url, labs.token, None, 30, method).status) != 503 and now, method, 30)
+
+        for name, status_of_the_release in ("old", 200), ("new", 202):
+            labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 4, "--keep-every", 2, "--name", name)
+            wait_for_step(labs, 4, name)
+            wait_until(lambda: get_json(labs, "/v1/status")["run"]["name"] == name, "the run to be the default")
+            assert (insist("POST"), insist("DELETE")) == (200, status_of_the_release)

@@ -46,6 +46,13 @@ double least_log_bytes(const pb::Run& run, uint64_t particles) {
   return (kMinStepsOfRoomToAdvance - 1) * bytes_of(particles, copies_of(run));
 }
 
+// What a run needs beyond the room to advance, so that a step that it has shown can be recomputed. A replay advances
+// like any run. But if the run ends before its first log is full, the replay can wait for that, and use the log's room.
+double bytes_to_recompute(const pb::Run& run, double step_bytes) {
+  const bool ends_soon = run.has_last_step() && run.last_step() <= run.first_step() + kChangesInALog;
+  return step_bytes * (ends_soon ? 2 * kStepsOfRoomToRecompute - kMinStepsOfRoomToAdvance : kMinStepsOfRoomToAdvance);
+}
+
 bool is_replay(const pb::ClusterConfig& config, RunId id) {
   const pb::Run* run = find_run(config, id);
   return run != nullptr && run->has_replay();
@@ -179,8 +186,7 @@ RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& i
 
   const double step = bytes_of(particles, copies_of(run));
   room.needed += step + least_log_bytes(run, particles);
-  // A step that is shown may have to be recomputed beside the newest. The run's steps then wait, and need no room.
-  room.needed += (2 * kStepsOfRoomToRecompute - kMinStepsOfRoomToAdvance) * step;
+  room.needed += bytes_to_recompute(run, step);
   room.left += std::min(others.least_logs, least_log_bytes(run, particles));
   if (is_long(run, inputs.timing)) room.needed += bytes_of_a_checkpoint(run, particles);
   if (run.keep_every() > 0) {
@@ -220,10 +226,23 @@ double DiskBudget::step_bytes(Rank rank, RunId id) const {
   return particles * kIndexedBytesPerParticle + (copies - 1) * on_a_backup;
 }
 
+// How full the disks are swings with the logs. So beside a run that advances, the plan must have the room as well.
+bool DiskBudget::has_room_to_recompute(RunId id) const {
+  const DiskOutlook& disks = inputs_.disks;
+  const double free = (kFullShare - disks.used_share) * static_cast<double>(disks.usable_bytes);
+  if (disks.crowded || free < kStepsOfRoomToRecompute * step_bytes(id)) return false;
+  const auto advances = [&](const pb::Run& run) {
+    return !run.has_replay() && wants_steps(run, history_of(inputs_.histories, run.id()));
+  };
+  return std::ranges::none_of(inputs_.config.runs(), advances) ||
+         for_served_steps_.utmost_room - taken_by_pins_ >= kMinStepsOfRoomToAdvance * step_bytes(id);
+}
+
+// It leaves the room in which owed steps are recomputed.
 double DiskBudget::least_for_latest(RunId run) const {
   const double step = step_bytes(Rank::served, run);
-  const double room = for_served_steps_.utmost_room - taken_by_pins_;
-  return std::clamp(room, kStepsForLatestToMove * step, kMinStepsForLatest * step);
+  const double room = for_served_steps_.utmost_room - taken_by_pins_ - kStepsOfRoomToRecompute * step_bytes(run);
+  return room < kStepsForLatestToMove * step ? 0 : std::min(room, kMinStepsForLatest * step);
 }
 
 double DiskBudget::reserved_for_latest(RunId id) const {

@@ -62,7 +62,10 @@ class DiskBudget {
   // Whether every kept step that is thinned out can stay for Timing::retention more, with the same effect.
   bool has_room_for_notice(RunId run) const;
 
-  // The room for served steps that `latest` gets however full the disks are, and whatever visitors have taken.
+  // Whether the replay of one of the run's owed steps fits, without making any run wait for room.
+  bool has_room_to_recompute(RunId run) const;
+
+  // The room for served steps that `latest` gets whatever visitors have taken. It is 0 if too few of its steps fit.
   double least_for_latest(RunId run) const;
   // The part of the room for served steps that visitors do not get, since the coming latest steps will need it.
   double reserved_for_latest(RunId run) const;

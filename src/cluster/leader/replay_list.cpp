@@ -273,7 +273,7 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
 pb::Reply wait_for_replay(pb::Retention& retention, const RetentionInputs& inputs, Replay& replay,
                           const pb::Command::Pin& pin) {
   if (!pin.owner().empty()) {
-    const PinRequest request{replay.run(), {pin.step()}, pin.owner()};
+    const PinRequest request{{pin.step()}, pin.owner()};
     const bool is_again =
         replay.waiting().contains(pin.owner()) || was_pinned_before(retention.pin_requests(), request);
     note_pin_request(*retention.mutable_pin_requests(), request, is_again);
@@ -334,12 +334,6 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
   return reply;
 }
 
-// Whether the disks can take a replay's newest step with a short log, beside all that they hold now.
-bool has_room_to_recompute(const RetentionInputs& inputs, double step_bytes) {
-  const double free = (kFullShare - inputs.disks.used_share) * static_cast<double>(inputs.disks.usable_bytes);
-  return kStepsOfRoomToRecompute * step_bytes <= free;
-}
-
 // Where visitors have no room left, owed steps are recomputed one after another, and share the room of one. But a step
 // that takes only seconds to compute does not wait for a long replay.
 double count_replays_ahead(const RetentionInputs& inputs, const ReplayRoute& route) {
@@ -385,7 +379,7 @@ pb::Reply recompute_owed_step(pb::ClusterConfig& config, const RetentionInputs& 
 
   const DiskBudget budget(config.retention(), inputs);
   const double step_bytes = budget.step_bytes(run.id());
-  if (!has_room_to_recompute(inputs, step_bytes)) return refuse("the pool's disks have no room to recompute it");
+  if (!budget.has_room_to_recompute(run.id())) return refuse("the pool's disks have no room to recompute it");
   const double others = count_replays_ahead(inputs, *route);
   const double needed = budget.taken(Rank::served) + (others + 1) * (1 + kMinStepsOfRoomToAdvance) * step_bytes;
   const bool must_queue = others > 0 && needed > budget.room_for_visitors(run.id()) &&

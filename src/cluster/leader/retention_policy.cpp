@@ -339,6 +339,10 @@ bool give_up_step_of_latest(pb::Retention& retention, const Hold& next) {
 // For a step that has been committed, and a time within the limit. Returns why it cannot be held, or nothing.
 std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                       const pb::Command::Pin& pin) {
+  // The step at which a run waits for room takes none now, but it would as soon as the run went on.
+  if (pin.may_be_owed() && inputs.disks.full && wants_steps(run, history_of(inputs.histories, run.id()))) {
+    return "the run waits for room";
+  }
   const Step step{pin.step()};
   pb::Retention draft = retention;
   auto* hold = const_cast<Hold*>(find_pin(draft, run.id(), step, pin.owner()));
@@ -350,7 +354,7 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
     hold->set_charged_to(pin.charged_to());
   } else {
     // A client that asks again because its pin has not been confirmed yet still asks for the same pin.
-    const PinRequest request{run.has_replay() ? run.replay().run() : run.id(), step, pin.owner()};
+    const PinRequest request{step, pin.owner()};
     const bool is_again = is_new ? was_pinned_before(draft.pin_requests(), request)
                                  : is_promised(inputs.config, history_of(inputs.histories, run.id()), run, *hold) ||
                                        was_pinned_again(draft.pin_requests(), request);

@@ -82,7 +82,7 @@ TEST_F(RetentionPolicyTest, ATokenThatPinsAStepAgainIsRemembered) {
   start(10, 1000);
   commit_up_to(20);
   const auto is_again = [&](uint64_t step, const char* owner) {
-    return was_pinned_again(config.retention().pin_requests(), {kRun, {step}, owner});
+    return was_pinned_again(config.retention().pin_requests(), {{step}, owner});
   };
   ASSERT_TRUE(pin(10, "ada") && pin(10, "ada") && pin(10, "grace") && pin(20, "ada"));
   EXPECT_FALSE(is_again(10, "ada"));  // The first request had not been confirmed.
@@ -243,7 +243,7 @@ TEST_F(RetentionPolicyTest, AStepThatWasNamedIsNeverRefusedAndTakesNoRoomThatIsN
 
 TEST_F(RetentionPolicyTest, LatestKeepsItsPaceWithRoomForTwoSteps) {
   start(0, 0);
-  set_room_for_steps(8);
+  set_room_for_steps(10);
   for (uint64_t now = 12; now <= 300; now += 12) {
     commit_up_to(now);
     ASSERT_TRUE(name(now, "") && find_pin(config.retention(), kRun, {now}, ""));
@@ -252,6 +252,23 @@ TEST_F(RetentionPolicyTest, LatestKeepsItsPaceWithRoomForTwoSteps) {
     EXPECT_FALSE(is_held(config, kRun, {now - 24}));
     EXPECT_TRUE(is_promised(now - 24) && is_promised(now - 48));
   }
+}
+
+TEST_F(RetentionPolicyTest, ReadersGetNoRoomThatTheRunNeedsToAdvance) {
+  start(0, 0);
+  set_room_for_steps(7);
+  disks.tight = true;
+  commit_up_to(50);
+  EXPECT_TRUE(name(50, "") && is_owed(config.retention(), kRun, {50}));
+  EXPECT_EQ(find_pin(config.retention(), kRun, {50}, ""), nullptr);
+
+  const auto can_recompute = [&] {
+    const RetentionInputs given = inputs();
+    return DiskBudget(config.retention(), given).has_room_to_recompute(kRun);
+  };
+  EXPECT_FALSE(can_recompute());
+  config.mutable_runs(0)->set_state(pb::Run::PAUSED);
+  EXPECT_TRUE(can_recompute());
 }
 
 TEST_F(RetentionPolicyTest, FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn) {
@@ -460,7 +477,7 @@ TEST_F(RetentionPolicyTest, ARunThatPinsWouldStallIsRefusedAndThePinsRunOut) {
   for (uint64_t step = 1; step <= 20; ++step) ASSERT_TRUE(pin(step, "ada"));
   pb::Run large;
   large.set_id(kRun + 1);
-  const auto admit = [&] { return admit_run(*config.mutable_retention(), inputs(), large, 14 * kParticles); };
+  const auto admit = [&] { return admit_run(*config.mutable_retention(), inputs(), large, 11 * kParticles); };
   EXPECT_THAT(admit(), testing::HasSubstr("end within 62 min"));
   review_holds(*config.mutable_retention(), inputs());
   for (uint64_t step = 1; step <= 20; ++step) EXPECT_FALSE(pin(step, "ada"));
@@ -495,7 +512,9 @@ TEST_F(AdmissionTest, ALongRunNeedsRoomForThreeCopiesOfItsFirstStepAndOfACheckpo
   set_room_for_copies(10.5);
   EXPECT_TRUE(admits(from_a_file(1, 10)));
   EXPECT_FALSE(admits(from_a_file(1, std::nullopt)));
-  set_room_for_copies(11.5);
+  set_room_for_copies(13.5);
+  EXPECT_FALSE(admits(from_a_file(1, std::nullopt)));
+  set_room_for_copies(14.5);
   EXPECT_TRUE(admits(from_a_file(1, std::nullopt)));
 }
 
@@ -558,7 +577,7 @@ TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinThei
 
 TEST_F(RetentionPolicyTest, LatestKeepsItsPaceOnDisksWithRoomForElevenSteps) {
   start(0, 0);
-  set_room_for_steps(13);
+  set_room_for_steps(14);
   for (uint64_t now = 11; now <= 900; now += 11 + now % 2) {
     commit_up_to(now);
     ASSERT_TRUE(ask(now, kShortestPinForLatest.count(), "", "")) << "`latest` could not move on to step " << now;

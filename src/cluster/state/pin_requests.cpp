@@ -10,8 +10,7 @@ namespace driftwell {
 namespace {
 
 uint32_t key_of(const PinRequest& request, bool is_again) {
-  return static_cast<uint32_t>(
-      checksum(fmt::format("{} {} {} {}", request.run, request.step.value, is_again, request.owner)));
+  return static_cast<uint32_t>(checksum(fmt::format("{} {} {}", request.step.value, is_again, request.owner)));
 }
 
 // A full list may have missed any request.

@@ -11,9 +11,8 @@ namespace driftwell {
 // A list of requests has at most this many entries for each period.
 constexpr int kMaxPinRequests = 8192;
 
-// `run` is the run that first computed the step, and never a replay.
+// The run is no part of it, since a path may mean another run by the time that a release arrives.
 struct PinRequest {
-  RunId run = 0;
   Step step;
   std::string owner;
 };

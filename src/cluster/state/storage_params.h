@@ -16,8 +16,9 @@ constexpr double kIndexedBytesPerParticle = 34;
 constexpr double kChangeBytesPerParticle = 3.5;
 
 // ---- Room, as a number of whole steps. journal/ranks-on-disk.md has the trials. ----
-// An advancing run's newest step is a base and a log of up to 96 changes.
-constexpr double kStepsOfRoomToAdvance = 1 + 96 * kChangeBytesPerParticle / kPackedBytesPerParticle;
+// An advancing run's newest step is a base and a log of up to this many changes.
+constexpr uint64_t kChangesInALog = 96;
+constexpr double kStepsOfRoomToAdvance = 1 + kChangesInALog * kChangeBytesPerParticle / kPackedBytesPerParticle;
 // A store that is short of space keeps the newest step within one and a half bases. The rest is for the steps under
 // way, and for the slice that is being compacted.
 constexpr double kMinStepsOfRoomToAdvance = 2;
@@ -34,7 +35,7 @@ constexpr double kStepsForLatest = 8;
 // and the 35 s that are then owed. So `latest` keeps its pace with this many, which it gets if the run can do without.
 constexpr std::chrono::seconds kShortestPinForLatest(51);
 constexpr double kMinStepsForLatest = 5;
-// It always gets the room for the present step and the next. Its earlier steps are then only owed.
+// It needs room for the present step and the next. Without that it is the newest step, and all its steps are only owed.
 constexpr double kStepsForLatestToMove = 2;
 
 // ---- Shares of a server's usable disk space. ----

@@ -356,7 +356,7 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
     if (!named && !is_surely_before(newest, arrived, before) && !is_surely_before(newest, arrived, view)) {
       throw HttpError(503, "the pin was not released: the step may have been pinned again since this request arrived");
     }
-    const PinRequest asked{runs.front(), step, request.caller.name};
+    const PinRequest asked{step, request.caller.name};
     if (named ? *named != newest : was_pinned_again(view.config->retention().pin_requests(), asked)) {
       const std::string note = fmt::format(
           "the pin stays until its time is over, since this release may have been meant for an earlier one; to end "
