@@ -14,7 +14,7 @@ replay with the record, and gives 409 if they differ.
 has it drop its commits and digests, and the leader sends them again. Until then the server proves nothing in an election, like one with an empty disk.
 
 **Energies.** A leader could take a commit back and send it again with other energies. A server now remembers the commits that it is told to take back, and one that returns with its old digest returns
-as it was. `revoke` also compares the servers' energies, and mends a server that the majority contradicts.
+as it was. A revocation ends that memory, and an independent tester found that a leader could feign one by padding an old record, so only the signed bytes count. `revoke` also compares the servers' energies, and mends a server that the majority contradicts.
 
 **Pins.** Every server remembers the pins that it has seen, and the releases that its own clients have asked for. `revoke` collects both lists from the servers that are not revoked. It pins again each step whose pin has
 ended without such a release, and has it replayed if it is gone. A true release that went through the revoked member is undone too, but that member could as well have swallowed it.

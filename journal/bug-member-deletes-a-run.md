@@ -16,7 +16,8 @@ if no model can make that. Every server refuses a configuration that drops those
 
 - `revoke` brings the run back if its replacement has no step beyond its first, or has only [false ones](bug-far-commit-hides-kept-steps.md).
 - A first step that is stored but spoiled looks true, so `revoke` also lists the other recoverable runs. `driftwell resume --run ID` brings one back.
-- The run goes for good with `driftwell delete ID`, or when the operator deletes or replaces its replacement, provided that a computed step of that can be read.
+- The run goes for good with `driftwell delete ID`, or when the operator deletes or replaces its replacement, provided that a computed step of that can be read. `submit --replace` does that first: an independent tester
+  found that a second replacement was otherwise refused for the room that the first had left taken.
 
 **Test.** `tests/cluster/test_harm_ends_with_a_revocation.py`, whose four cases about replacements fail on 0.2.0. Also `test_runs_outlast_a_hostile_leader.py` and `ConfigCheckTest`.
 

@@ -234,6 +234,8 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   pool.turn_from(names, editor.members());
   if (pool.folder() && kind == pb::AccessRecord::SERVER && !revoked.empty()) {
     pool.folder()->note_revoked_hosts(options.name, revoked.front().lab(), hosts_of(revoked.front(), others));
+  } else if (kind == pb::AccessRecord::SERVER && !editor.access().is_revoked(kind, options.name)) {
+    spdlog::warn("clients cannot be told where {} was, so they must stop using its URL", options.name);
   }
 
   try {

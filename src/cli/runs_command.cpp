@@ -62,6 +62,11 @@ void list_runs(const Options& options) {
         }
       });
   options.json ? fmt::print("{}\n", list.dump()) : print_runs(list.at("runs"));
+  if (options.json) return;
+  for (const Json& run : list.value("recoverable", Json::array())) {
+    fmt::print("The replaced run {} can still be brought back. `driftwell delete {}` frees what is left of it.\n",
+               run.at("name").get<std::string>(), run.at("id").get<std::string>());
+  }
 }
 
 void delete_run(const Options& options) {

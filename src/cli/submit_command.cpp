@@ -179,6 +179,10 @@ void submit(const Options& options) {
   const bool replaces = options.replace && !(runs.all().empty() && options.other_run.empty());
   const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;
   check_name_is_free(runs, options, replaced);
+  if (replaced) {
+    // First, since the new run may need their room.
+    for (const RunId older : runs_superseded_by(pool, *replaced)) spdlog::info("{}", delete_for_good(pool, older));
+  }
 
   pb::Command command;
   pb::Run& run = *command.mutable_submit()->mutable_run();
@@ -193,9 +197,7 @@ void submit(const Options& options) {
     command.mutable_submit()->set_replace(true);
     command.mutable_submit()->set_is_reversible(true);
   }
-  const std::vector<RunId> superseded = replaced ? runs_superseded_by(pool, *replaced) : std::vector<RunId>();
   spdlog::info("{}", send(pool, command));
-  for (const RunId older : superseded) spdlog::info("{}", delete_for_good(pool, older));
 
   const RunList after = pool.runs();
   if (const ListedRun* ahead = after.at_work();

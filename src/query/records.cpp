@@ -172,7 +172,11 @@ Json run_list_json(const pb::ClusterConfig& config, const Histories& histories) 
     }
     runs.push_back(std::move(json));
   }
-  return {{"runs", std::move(runs)}};
+  Json list{{"runs", std::move(runs)}};
+  for (const pb::Run& run : config.runs()) {
+    if (is_recoverable(run)) list["recoverable"].push_back({{"id", run_id_text(run.id())}, {"name", run.name()}});
+  }
+  return list;
 }
 
 }  // namespace driftwell

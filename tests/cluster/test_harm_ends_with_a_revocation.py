@@ -4,8 +4,8 @@ import time
 
 import pytest
 
-from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, pool_with_hostile_lab, require_whole_pool
-from support.hostile_leader import hostile_leader, show_replacement_as_done
+from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, links_to, pool_with_hostile_lab, require_whole_pool
+from support.hostile_leader import HostileLeader, hostile_leader, show_replacement_as_done
 from support.pool import ask
 from support.program import driftwell, evolve_digests, wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
@@ -111,11 +111,18 @@ def by_way_of_another_digest(leader):
     leader.take_over()
 
 
-@pytest.mark.parametrize("make_way", [by_taking_it_back, by_way_of_another_digest])
+def by_feigning_a_revocation(leader):
+    leader.take_back(LAST)
+    key = next(key for key in leader.config.notes if key.startswith("revoked/"))
+    leader.config.notes[key] += b"\xf8\x07\x01"  # An unknown field, which the signature does not cover.
+
+
+@pytest.mark.parametrize("make_way", [by_taking_it_back, by_feigning_a_revocation, by_way_of_another_digest])
 def test_the_energies_of_a_committed_step_cannot_be_rewritten(labs, make_way):
     def energy():
         return get_json(labs, f"/v1/history?from={LAST}")["commits"][0]["kinetic"]
 
+    labs.operate("revoke", "lab", "another")
     finish(labs)
     before = energy()
     with hostile_leader(labs) as leader:
@@ -171,3 +178,19 @@ def test_a_paused_run_loses_its_false_commits_and_stays_paused(tmp_path):
         revoke(labs)
         run = wait_until(lambda: (run := runs_of(labs)["run-1"])["step"] and run, "the branch to begin")
         assert (run["state"], run["step"]) == ("paused", leader.end - 1)
+
+
+def test_false_commits_end_even_if_the_disks_have_no_room_for_a_second_run(tmp_path):
+    with pool_of(tmp_path, "abc" + HOSTILE, "--disk", "20MB") as labs:
+        labs.servers.pop(HOSTILE).kill()
+        labs.operate("submit", "--ic", "plummer:n=60000", "--accuracy", 0.01, "--steps", 10**6)
+        labs.advance(1)
+        labs.operate("pause")
+        assert "disk space" in labs.operate("submit", "--branch", 0, "--name", "other", check=False).stderr
+        with links_to(labs, "abc", handlers={}) as links:
+            leader = HostileLeader(links)
+            time.sleep(1)
+            leader.commit([leader.false_commit(leader.end + 500)], history_end=leader.end + 501)
+        assert "had false commits" in labs.operate("revoke", "lab", HOSTILE).stdout
+        labs.operate("resume", "--run", "run-1", "--steps", 10**6)
+        wait_until(lambda: leader.end < (runs_of(labs)["run-1"]["step"] or 0) < leader.end + 500, "the run to go on")

@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from support.program import wait_until
+from support.program import driftwell, wait_until
 from support.runs import Runs
 from support.stored_steps import (exported_digest, get_json, pool_of, scheduled_steps, status_of, survives_loss_of_any,
                                   wait_for_step)
@@ -143,6 +143,18 @@ def test_a_replacement_that_asks_for_no_step_waits_until_it_has_computed_one(fin
     assert "It stays for now" in submitted.stderr and "Run old will be deleted" in runs.operate("runs").stdout
     runs.operate("resume", "--run", "new", "--steps", 6)
     wait_until(lambda: list(runs.listed()) == ["new"], "the old run to go")
+
+
+def test_replacements_in_a_row_need_the_room_of_two_runs(tmp_path):
+    file = tmp_path / "ic.hdf5"
+    driftwell("evolve", "--ic", "plummer:n=60000", "--steps", 0, "--out", file)
+    with pool_of(tmp_path, "abc", "--disk", "20MB") as labs:
+        for name in "first", "second", "third":
+            labs.operate("submit", "--ic", file, "--name", name, "--replace", "--steps", 2, "--accuracy", 0.01,
+                         "--scratch", tmp_path)
+            wait_until(lambda: [(run["name"], run["step"]) for run in get_json(labs, "/v1/runs")["runs"]] == [(name, 2)],
+                       "the replacement")
+        assert "The replaced run second can still be brought back" in labs.operate("runs").stdout
 
 
 def test_no_run_can_be_named_like_an_id(finished):

@@ -57,8 +57,15 @@ bool is_meant_to_advance(const pb::Run& run) {
   return order.has_set_state() && order.set_state() == pb::Run::RUNNING;
 }
 
+// The last step before the first gap in the commits from `from` on, or `from` if they have none.
+Step end_before_gap(const std::vector<Step>& committed, Step from) {
+  const auto gap = std::adjacent_find(std::ranges::lower_bound(committed, from), committed.end(),
+                                      [](Step before, Step after) { return after != before + 1; });
+  return gap == committed.end() ? from : *gap;
+}
+
 // The branch takes over the name, which only a replacement can. An interrupted command may have submitted it already.
-void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run, Step step) {
+void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run, Step step, Step true_end) {
   const auto is_successor = [&](const pb::Run& other) {
     return other.replaces() == run.id() && other.parent() == run.id() && other.name() == run.name();
   };
@@ -73,6 +80,11 @@ void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run
     branch.set_name(run.name());
     branch.set_state(is_meant_to_advance(run) ? pb::Run::RUNNING : pb::Run::PAUSED);
     if (run.has_last_step()) branch.set_last_step(std::max(run.last_step(), step.value));
+    if (!is_meant_to_advance(run) && true_end > step) {
+      branch.set_state(pb::Run::RUNNING);
+      branch.set_last_step(true_end.value);
+      fmt::print("The run {} computes its steps up to {} again, and ends there.\n", run.name(), true_end.value);
+    }
     submit.set_first_digest(recorded_digest(pool, run.id(), step).value_or(""));
     pool.command(command);
   }
@@ -90,9 +102,17 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
     if (can_be_read(pool, id, committed.back())) return committed.back();
     if (has_impossible_gap(committed) || is_refuted(config, *run, committed.back())) {
       const Step step = step_to_go_on_from(pool, config, *run, committed);
-      go_on_from(pool, config, *run, step);
+      try {
+        go_on_from(pool, config, *run, step, end_before_gap(committed, step));
+      } catch (const InputError& error) {
+        fmt::print(
+            "The run {} has false commits after step {}, and its branch was refused, so give this command again: {}\n",
+            run->name(), step.value, error.what());
+        return std::nullopt;
+      }
       fmt::print(
-          "The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name.\n",
+          "The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name. Pins "
+          "on later steps have ended. It is now the last in the list, and so becomes the default run.\n",
           run->name(), committed.back().value, step.value);
       return step;
     }

@@ -555,10 +555,16 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
   if (inputs.disks.usable_bytes == 0) return "";  // No disk has been reported yet.
   const RoomForRun room = room_for_run(retention, inputs, run, particles);
   if (room.needed > room.left) {
+    const auto& runs = inputs.config.runs();
+    const auto replaced =
+        std::ranges::find_if(runs, [](auto& old) { return is_recoverable(old) && old.model().empty(); });
     return fmt::format(
         "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "
-        "--disk, or delete a run",
-        std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6));
+        "--disk, or delete a run{}",
+        std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6),
+        replaced == runs.end() ? ""
+                               : fmt::format(". `driftwell delete {}` frees what is left of the replaced run {}",
+                                             run_id_text(replaced->id()), replaced->name()));
   }
   const double pinned = DiskBudget(retention, inputs).taken(Rank::pinned);
   const double spare = room.left - room.needed - room.kept - pinned;

@@ -124,6 +124,12 @@ uint64_t particles_of(const pb::Run& run) {
   return run.model().empty() ? run.initial().count() : Model::parse(run.model())->count();
 }
 
+bool has_false_commits(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  std::vector<Step> committed;
+  for (const pb::Commit* commit : history_of(histories, run.id()).since({})) committed.push_back({commit->step()});
+  return !committed.empty() && (has_impossible_gap(committed) || is_refuted(config, run, committed.back()));
+}
+
 void add_doubt(pb::Run& run, Step first, Step last) {
   if (run.has_doubt()) first = std::min(first, Step{run.doubt().first_step()});
   run.mutable_doubt()->set_first_step(first.value);
@@ -278,9 +284,14 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   const auto is_taken = [&](const std::string& name) {
     return std::ranges::any_of(runs, [&](const pb::Run* other) { return other->name() == name && other != old; });
   };
-  if (is_taken(run.name())) return refuse(fmt::format("the pool has a run named {} already", run.name()));
+  // `revoke` deletes such a run at once, so the branch needs neither a name nor room of its own.
+  const bool takes_over = old && run.parent() == old->id() && run.name() == old->name() &&
+                          has_false_commits(config, inputs.histories, *old);
+  if (!takes_over && is_taken(run.name()))
+    return refuse(fmt::format("the pool has a run named {} already", run.name()));
   pb::Retention& retention = *config.mutable_retention();
-  if (std::string why = admit_run(retention, inputs, run, particles_of(run)); !why.empty()) return refuse(why);
+  if (std::string why = takes_over ? "" : admit_run(retention, inputs, run, particles_of(run)); !why.empty())
+    return refuse(why);
   retention.clear_for_refused_run();
   config.set_runs_submitted(config.runs_submitted() + 1);
   for (uint64_t number = config.runs_submitted(); run.name().empty(); ++number) {

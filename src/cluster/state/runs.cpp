@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "proto/trust.pb.h"
 
 namespace driftwell {
 namespace {
@@ -43,7 +44,11 @@ const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::stri
 uint64_t revocations_checksum(const pb::ClusterConfig& config) {
   uint64_t sum = 0;
   for (const auto& note : config.notes()) {
-    if (note.first.starts_with("revoked/")) sum += checksum(note.first + note.second);
+    if (!note.first.starts_with("revoked/")) continue;
+    // Only the part that is signed, since a leader can change the other bytes of a note that stays valid.
+    pb::SignedRecord signed_record;
+    const bool is_signed = signed_record.ParseFromString(note.second) && !signed_record.record().empty();
+    sum += checksum(note.first + (is_signed ? signed_record.record() : note.second));
   }
   return sum;
 }
