@@ -18,11 +18,13 @@ branch of the same name and settings, from the newest step that can be read. Tak
 
 The branch needs no room or name beside the old run. An independent tester found that it was refused on full disks, and while another run had the name.
 
-**What is left.** The same tester found that pins on the steps after the branch's first end, although those steps may be true, and that the mended run becomes the default run. `revoke` says both. A paused run whose false commits
-follow no gap stays at its newest stored step until it is resumed. `tests/known_issues/test_what_a_mended_run_loses.py` shows the first two.
+The same tester found that a paused run lost true steps that were no longer stored, and their pins. The branch now computes them again, and `revoke` moves the pins to it.
+
+**What is left.** The mended run comes last in the list, and so becomes the default run, as `revoke` says. `tests/known_issues/test_place_of_a_mended_run.py` shows that. And if a replay has refuted the newest step of a
+stopped run whose history has no gap, it does not say which steps before that were true. The run then stands at its newest stored step, and computes the others again only when it is resumed.
 
 **Test.** `tests/cluster/test_runs_outlast_a_hostile_leader.py`, `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on`, and `tests/cluster/test_harm_ends_with_a_revocation.py`, whose three cases about
 commits fail on 0.2.0.
 
 **Cost.** A machine that was suspended, so that its monotonic clock stood still, waits a second for every 10,000 steps that it has missed. A mended run has a new ID, comes last in the list, and computes again
-whatever true steps were no longer stored. A paused run whose true steps lie before a gap computes them again, and gets the last of them as its last step. If the recomputation takes longer than 30 s, `revoke` says so, and must be given again once that has failed. It then acts on that failure before it has the step tried anew. Until then the status shows the step, with an alert that it is lost.
+whatever true steps were no longer stored. A paused run that computes true steps again gets the last of them as its last step. If the recomputation takes longer than 30 s, `revoke` says so, and must be given again once that has failed. It then acts on that failure before it has the step tried anew. Until then the status shows the step, with an alert that it is lost.

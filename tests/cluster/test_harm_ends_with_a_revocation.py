@@ -194,3 +194,21 @@ def test_false_commits_end_even_if_the_disks_have_no_room_for_a_second_run(tmp_p
         assert "had false commits" in labs.operate("revoke", "lab", HOSTILE).stdout
         labs.operate("resume", "--run", "run-1", "--steps", 10**6)
         wait_until(lambda: leader.end < (runs_of(labs)["run-1"]["step"] or 0) < leader.end + 500, "the run to go on")
+
+
+@pytest.mark.parametrize("ahead", [0, 500])
+def test_a_paused_run_gets_its_true_steps_and_their_pins_back(tmp_path, ahead):
+    def is_pinned():
+        return any(entry["pinned"] and entry["step"] == step for entry in get_json(labs, "/v1/steps")["kept"])
+
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        labs.operate("pause")
+        step = status_of(labs)["step"]
+        wait_until(lambda: labs.request("a", f"/v1/steps/{step}/pin?seconds=3600", b"").status == 200, "a pin")
+        with hostile_leader(labs) as leader:
+            time.sleep(1)
+            leader.config.retention.ClearField("holds")
+            leader.commit([leader.false_commit(leader.end + ahead)], history_end=leader.end + ahead + 1)
+        assert "had false commits" in revoke(labs)
+        wait_until(is_pinned, "the pin")
+        assert read_digest(labs, "run-1", step) == evolve_digests(IC, step)[step]

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <mutex>
+#include <thread>
 
 #include "api/pin_memory.h"
 #include "cli/admin/branch.h"
@@ -16,13 +17,26 @@ namespace driftwell {
 namespace {
 
 constexpr std::chrono::seconds kTimeForAServer(10);
+constexpr std::chrono::seconds kTimeToReachAStep(30);
 constexpr size_t kServersAskedForPins = 16;  // Any one that has been present throughout would do.
 // A pin lasts this much longer than its client has asked.
 constexpr double kSpareSeconds = std::chrono::duration<double>(kLongestWaitForCopies).count();
 
 using Pin = std::tuple<RunId, Step, std::string>;  // With the owner.
 
-Pin pin_of(const Json& entry) { return {entry.at("run"), Step{entry.at("step")}, entry.at("owner")}; }
+// A run that had false commits goes on as a branch (false_commits.h), which computes the same later steps.
+Pin pin_of(const Json& entry, const pb::ClusterConfig& config) {
+  RunId id = entry.at("run");
+  const Step step{entry.at("step")};
+  for (const pb::Run& branch : config.runs()) {
+    const pb::Run* run = branch.parent() == id ? find_run(config, id) : nullptr;
+    if (run && run->hidden() && branch.name() == run->name() && branch.first_step() <= step.value &&
+        branch.physics().SerializeAsString() == run->physics().SerializeAsString()) {
+      id = branch.id();
+    }
+  }
+  return {id, step, entry.at("owner")};
+}
 
 // A token that was revoked has lost its pins, even if another has its name now.
 bool has_its_token(const AccessList& access, const Json& pin) {
@@ -34,7 +48,7 @@ bool has_its_token(const AccessList& access, const Json& pin) {
 }
 
 // The pins that nobody has released through these members, with the seconds that they should still last.
-std::map<Pin, double> unreleased_pins(const RemotePool& pool, const AccessList& access,
+std::map<Pin, double> unreleased_pins(const RemotePool& pool, const pb::ClusterConfig& config, const AccessList& access,
                                       const std::vector<AccessEditor::Member>& members) {
   std::mutex mutex;
   std::map<Pin, uint64_t> released_until_ms;
@@ -46,12 +60,12 @@ std::map<Pin, double> unreleased_pins(const RemotePool& pool, const AccessList& 
       const Json memory = Json::parse(expect_success(client.get(target)).body);
       const std::lock_guard lock(mutex);
       for (const Json& release : memory.at("releases")) {
-        uint64_t& until_ms = released_until_ms[pin_of(release)];
+        uint64_t& until_ms = released_until_ms[pin_of(release, config)];
         until_ms = std::max<uint64_t>(until_ms, release.at("asked_ms"));
       }
       for (const Json& pin : memory.at("pins")) {
         if (!has_its_token(access, pin)) continue;
-        double& left_s = seen[{pin_of(pin), pin.at("asked_ms")}];
+        double& left_s = seen[{pin_of(pin, config), pin.at("asked_ms")}];
         left_s = std::max<double>(left_s, pin.at("left_s"));
       }
     } catch (const std::exception& error) {
@@ -79,8 +93,14 @@ bool lasts_for(const pb::ClusterConfig& config, const Pin& pin, double left_s) {
   return lasts_in(run) || (replay && lasts_in(replay->id()));
 }
 
-void pin_again(RemotePool& pool, const Pin& pin, double left_s) {
+void pin_again(RemotePool& pool, const Pin& pin, double left_s, std::chrono::steady_clock::time_point deadline) {
   const auto& [run, step, owner] = pin;
+  while (!recorded_digest(pool, run, step)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      throw InputError("give this command again when the run has computed that step");
+    }
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
   pb::Command command;
   command.set_run(run);
   pb::Command::ReplayStep& replay = *command.mutable_replay();
@@ -103,8 +123,9 @@ void restore_ended_pins(RemotePool& pool, const AccessList& access, const std::v
   // Clients go on pinning and releasing meanwhile, so a pin must be missing both before and after the servers are
   // asked.
   const pb::ClusterConfig before = pool.config();
-  const std::map<Pin, double> pins = unreleased_pins(pool, access, members);
+  const std::map<Pin, double> pins = unreleased_pins(pool, before, access, members);
   const pb::ClusterConfig config = pool.config();
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToReachAStep;
   size_t restored = 0;
   for (const auto& [pin, left_s] : pins) {
     const auto& [id, step, owner] = pin;
@@ -112,7 +133,7 @@ void restore_ended_pins(RemotePool& pool, const AccessList& access, const std::v
     if (left_s <= 0 || !run || !is_in_use(config, *run, step)) continue;
     if (lasts_for(before, pin, left_s) || lasts_for(config, pin, left_s)) continue;
     try {
-      pin_again(pool, pin, left_s);
+      pin_again(pool, pin, left_s, deadline);
       ++restored;
     } catch (const InputError& error) {
       fmt::print("The pin of {} on step {} of run {} has ended early, and could not be restored: {}\n", owner,

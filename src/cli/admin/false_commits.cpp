@@ -1,5 +1,6 @@
 #include "cli/admin/false_commits.h"
 
+#include <sstream>
 #include <thread>
 
 #include "api/client.h"
@@ -57,11 +58,15 @@ bool is_meant_to_advance(const pb::Run& run) {
   return order.has_set_state() && order.set_state() == pb::Run::RUNNING;
 }
 
-// The last step before the first gap in the commits from `from` on, or `from` if they have none.
-Step end_before_gap(const std::vector<Step>& committed, Step from) {
+// How far the commits from `from` on may be true: up to the first gap, or else to the one that the run has refuted.
+Step end_of_true_steps(const pb::Run& run, const std::vector<Step>& committed, Step from) {
   const auto gap = std::adjacent_find(std::ranges::lower_bound(committed, from), committed.end(),
                                       [](Step before, Step after) { return after != before + 1; });
-  return gap == committed.end() ? from : *gap;
+  if (gap != committed.end()) return *gap;
+  std::string word;
+  uint64_t refuted = 0;  // The failure begins with "steps FIRST to LAST are lost".
+  std::istringstream(run.failure()) >> word >> refuted;
+  return word == "steps" && refuted > from.value ? Step{refuted - 1} : from;
 }
 
 // The branch takes over the name, which only a replacement can. An interrupted command may have submitted it already.
@@ -103,7 +108,7 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
     if (has_impossible_gap(committed) || is_refuted(config, *run, committed.back())) {
       const Step step = step_to_go_on_from(pool, config, *run, committed);
       try {
-        go_on_from(pool, config, *run, step, end_before_gap(committed, step));
+        go_on_from(pool, config, *run, step, end_of_true_steps(*run, committed, step));
       } catch (const InputError& error) {
         fmt::print(
             "The run {} has false commits after step {}, and its branch was refused, so give this command again: {}\n",
@@ -111,8 +116,8 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
         return std::nullopt;
       }
       fmt::print(
-          "The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name. Pins "
-          "on later steps have ended. It is now the last in the list, and so becomes the default run.\n",
+          "The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name. It is "
+          "now the last in the list, and so becomes the default run.\n",
           run->name(), committed.back().value, step.value);
       return step;
     }

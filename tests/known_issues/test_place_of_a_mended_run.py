@@ -8,7 +8,7 @@ from support.program import wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
 
-def test_a_mended_run_keeps_its_pins_and_its_place(tmp_path):
+def test_a_mended_run_keeps_its_place(tmp_path):
     with pool_of(tmp_path, HONEST + HOSTILE) as labs:
         labs.servers.pop(HOSTILE).kill()
         labs.operate("submit", "--ic", IC, "--name", "old")
@@ -17,7 +17,6 @@ def test_a_mended_run_keeps_its_pins_and_its_place(tmp_path):
         labs.operate("submit", "--ic", IC, "--name", "main", "--steps", 1)
         wait_for_step(labs, 1, "main")
         step = get_json(labs, "/v1/runs/old/status")["step"]
-        wait_until(lambda: labs.request("a", f"/v1/runs/old/steps/{step}/pin?seconds=3600", b"").status == 200, "a pin")
         with hostile_leader(labs) as leader:
             time.sleep(1)
             leader.config.retention.ClearField("holds")
@@ -25,5 +24,4 @@ def test_a_mended_run_keeps_its_pins_and_its_place(tmp_path):
             leader.commit([leader.false_commit(step + 500)])
         labs.operate("revoke", "lab", HOSTILE)
         wait_until(lambda: get_json(labs, "/v1/runs/old/status")["step"] == step, "the true steps", 30)
-        pinned = [entry["step"] for entry in get_json(labs, "/v1/runs/old/steps")["kept"] if entry["pinned"]]
-        assert (status_of(labs)["run"]["name"], pinned) == ("main", [step])
+        assert status_of(labs)["run"]["name"] == "main"
