@@ -11,4 +11,5 @@ append that tells it of that order, and logs which they were. The alert about it
 
 **The test.** The simulator's `ended-before-given-up-steps`. Without the fix, all of its first 20 seeds failed.
 
-**The cost.** A server that returns to a running pool no longer brings given-up commits into the next election. If the run goes on, it computes those steps again, with the same bits.
+**The cost.** A server that joins an advancing run drops its given-up commits, and the run computes those steps again, with the same bits. One that returns in an election, as to a paused or stopped run, still brings them back
+if they are not refused. They were once shown to clients, so the run then goes forward to them.

@@ -5,6 +5,10 @@ target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(simulator PUBLIC driftwell_query)
 add_executable(driftwell_sim main.cpp)
 target_link_libraries(driftwell_sim PRIVATE simulator)
+# Over a quarter of a long seed's time goes to the C library's allocator. The sanitizers bring their own.
+if(TARGET TBB::tbbmalloc_proxy AND NOT CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize)
+  target_link_libraries(driftwell_sim PRIVATE TBB::tbbmalloc_proxy)
+endif()
 
 # The same simulator with a model in place of the force calculation, for timing large pools.
 file(GLOB day_sources CONFIGURE_DEPENDS day/*.cpp)
@@ -28,7 +32,8 @@ endforeach()
 foreach(situation IN ITEMS drain-during-removals epochs-during-a-removal forced-removal hangs-again hangs-in-a-storm
                            hung-queue leader-without-etcd long-writes many-kept-steps-lost pause-while-recomputing
                            probation-with-a-long-timeout promise-at-the-ceiling
-                           removal-after-a-return drain-before-digests removal-before-digests removed-leader repeated-removal
+                           removal-after-a-return drain-before-digests removal-before-digests removed-leader
+                           removed-leader-and-follower repeated-removal
                            two-digests)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()

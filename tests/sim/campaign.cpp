@@ -71,6 +71,7 @@ size_t run_campaign(const Campaign& campaign, const Options& options) {
   std::map<pid_t, Child> running;
   Counts times, seeds;
   size_t failures = 0;
+  std::pair<int64_t, uint64_t> costliest;  // Seconds of CPU, and the seed.
   uint64_t next = campaign.first_seed;
   const auto more = [&] { return next <= campaign.last_seed && failures < campaign.most_failures; };
   while (more() || !running.empty()) {
@@ -83,7 +84,9 @@ size_t run_campaign(const Campaign& campaign, const Options& options) {
       running[pid] = child;
     }
     int status = 0;
-    const Child child = running.extract(wait(&status)).mapped();
+    rusage usage{};
+    const Child child = running.extract(wait3(&status, 0, &usage)).mapped();
+    costliest = std::max(costliest, {usage.ru_utime.tv_sec + usage.ru_stime.tv_sec, child.seed});
     const Outcome outcome = collect(child, status);
     if (!outcome.violation.empty()) fmt::print("seed {} FAILED: {}\n", child.seed, outcome.violation);
     if (child.seed % kSeedsBetweenReports == 0) fmt::print("at seed {}, {} have failed\n", child.seed, failures);
@@ -95,6 +98,7 @@ size_t run_campaign(const Campaign& campaign, const Options& options) {
   }
   fmt::print("{:>10} {:>8}  path\n", "times", "seeds");
   for (const auto& [event, count] : times) fmt::print("{:10} {:8}  {}\n", count, seeds[event], event);
+  fmt::print("Seed {} took the most CPU time: {} s\n", costliest.second, costliest.first);
   fmt::print("{} seeds, {} failed\n", next - campaign.first_seed, failures);
   return failures;
 }

@@ -159,6 +159,22 @@ class Stage : Actors {
             "the removal of the leader begins again under its successor");
   }
 
+  // The leader's successor would know nothing of the other removal, and give that server new steps to wait for.
+  void remove_leader_and_follower() {
+    advance(run_, 12);
+    const std::vector<Host*> leavers{&leader(), followers(1).front()};
+    for (Host* host : leavers) admin.remove(*host);
+    const Instant began = world.timeline.now();
+    await("remove both", [&] {
+      for (Host* host : leavers) {
+        if (referee.is_member(*host)) admin.ask(removal_of(*host));
+      }
+      return std::ranges::none_of(leavers, [&](const Host* host) { return referee.is_member(*host); });
+    });
+    require(world.timeline.now() - began < 2 * world.scenario.timing.retention,
+            "a removal begins again under the leader's successor");
+  }
+
   // The order for a slow removal is repeated far more often than the leader has places for commands.
   void repeat_slow_removal() {
     advance(run_, 12);
@@ -1079,6 +1095,13 @@ const std::map<std::string, Situation>& situations() {
       {"drain-during-removals",
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
       {"removed-leader", {&Stage::remove_leader, scramble_recent_steps}},
+      {"removed-leader-and-follower",
+       {&Stage::remove_leader_and_follower,
+        [](Scenario& scenario) {
+          keep_true_time(scenario);
+          scramble_recent_steps(scenario);
+          scenario.slow_repair = false;
+        }}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"epochs-during-a-removal", {&Stage::open_epochs_during_removal, keep_only_recent_steps}},
       {"drain-before-digests", {&Stage::drain_before_digests_are_fetched, keep_only_recent_steps}},

@@ -452,7 +452,13 @@ void Leader::dismiss_departed() {
   const Plan* plan = leader_epoch.replicator->committed_plan();
   // Its copies are not needed once a step has been stored without it.
   if (!in_epoch() || !plan || (leader_epoch.coordinator && !leader_epoch.replicator->committed_version())) return;
-  if (departing_.contains(context_.self) && departing_.at(context_.self).copied) return hand_over();
+  if (const auto own = departing_.find(context_.self); own != departing_.end() && own->second.copied) {
+    // A successor would give slices to the others who are being removed, and their wait would begin again.
+    const auto is_removal = [](const auto& entry) { return entry.second.for_good; };
+    const bool goes_last =
+        own->second.for_good && !own->second.force && std::ranges::count_if(departing_, is_removal) > 1;
+    if (!goes_last) return hand_over();
+  }
 
   std::erase_if(departing_, [&](const auto& entry) {
     const ServerId id = entry.first;
