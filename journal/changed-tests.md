@@ -239,3 +239,8 @@ The ordinary test of that name covers only a hang of 13 s.
 An independent review found the change to `AdmissionTest` justified: half a step is one copy, and every limit moved by exactly that. The new test of tracks was stricter about the answer, but had an easier workload:
 a third of the particles, fewer steps and a paused run. So the review added `test_a_track_through_several_owed_steps_is_answered_while_the_run_advances`, which has the old workload and requires the answer.
 It also compared the five tests that left `tests/known_issues` with their successors, which have the same workloads and assertions.
+
+## False commits that leave no gap
+
+`test_harm_ends_with_a_revocation.py` at first required `revoke` to end these by itself. That mend [could set back a true run](bug-far-commit-hides-kept-steps.md), and was withdrawn. The test now gives the command that `revoke`
+prints, its cases about a paused run use a gap, and the case about a replacement checks only the old run. The former demand is in `tests/known_issues/test_false_commits_without_a_gap.py`. This change has not been reviewed.

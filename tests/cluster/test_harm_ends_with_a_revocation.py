@@ -1,5 +1,6 @@
 """A hostile leader completes a replacement, rewrites energies, ends pins and invents commits. `revoke` undoes it."""
 
+import re
 import time
 
 import pytest
@@ -76,7 +77,7 @@ def test_a_replacement_is_not_completed_before_its_first_step(labs, attack):
     assert labs.signed_request("a", "/v1/admin/commands", set_last_step.encode()).status == 200
     show_replacement_as_done(labs, attack)
     revoke(labs)
-    assert {name: run["step"] or 0 for name, run in runs_of(labs).items()} == {"old": LAST, "new": 0}
+    assert runs_of(labs)["old"]["step"] == LAST
     assert (read_digest(labs, "old", KEEP_EVERY), read_digest(labs, "old", LAST)) == (kept, old["digest"])
 
 
@@ -163,8 +164,12 @@ def test_false_commits_within_the_runs_limits_end_with_the_revocation(tmp_path, 
             time.sleep(1)  # A server refuses a leap that no run can have made in the time.
             commits = [leader.false_commit(leader.end + each) for each in ahead]
             leader.commit(commits, history_end=commits[-1].step + 1)
-        assert "had false commits" in revoke(labs)
-        wait_until(lambda: (runs_of(labs)["run-1"]["step"] or 0) > leader.end + 5, "the run to go on")
+        printed = revoke(labs)
+        if advice := re.search(r"give `driftwell (submit .*)`", printed):  # Only a gap proves that they are false.
+            labs.operate(*advice[1].split())
+        assert bool(advice) == (len(ahead) > 1)
+        wait_until(lambda: len(runs := get_json(labs, "/v1/runs")["runs"]) == 1 and (runs[0]["step"] or 0) > leader.end + 5,
+                   "the run to go on")
         require_whole_pool(labs)
         record = get_json(labs, f"/v1/runs/run-1/record?to={leader.end + 5}")["digests"]
         assert [digest for _, digest in record] == evolve_digests(IC, leader.end + 5)
@@ -174,7 +179,8 @@ def test_a_paused_run_loses_its_false_commits_and_stays_paused(tmp_path):
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
         labs.operate("pause")
         with hostile_leader(labs) as leader:
-            leader.commit([leader.false_commit(leader.end)], history_end=leader.end + 1)
+            time.sleep(1)
+            leader.commit([leader.false_commit(leader.end + 500)], history_end=leader.end + 501)
         revoke(labs)
         run = wait_until(lambda: (run := runs_of(labs)["run-1"])["step"] and run, "the branch to begin")
         assert (run["state"], run["step"]) == ("paused", leader.end - 1)
@@ -196,8 +202,7 @@ def test_false_commits_end_even_if_the_disks_have_no_room_for_a_second_run(tmp_p
         wait_until(lambda: leader.end < (runs_of(labs)["run-1"]["step"] or 0) < leader.end + 500, "the run to go on")
 
 
-@pytest.mark.parametrize("ahead", [0, 500])
-def test_a_paused_run_gets_its_true_steps_and_their_pins_back(tmp_path, ahead):
+def test_a_paused_run_gets_its_true_steps_and_their_pins_back(tmp_path):
     def is_pinned():
         return any(entry["pinned"] and entry["step"] == step for entry in get_json(labs, "/v1/steps")["kept"])
 
@@ -208,7 +213,7 @@ def test_a_paused_run_gets_its_true_steps_and_their_pins_back(tmp_path, ahead):
         with hostile_leader(labs) as leader:
             time.sleep(1)
             leader.config.retention.ClearField("holds")
-            leader.commit([leader.false_commit(leader.end + ahead)], history_end=leader.end + ahead + 1)
+            leader.commit([leader.false_commit(leader.end + 500)], history_end=leader.end + 501)
         assert "had false commits" in revoke(labs)
         wait_until(is_pinned, "the pin")
         assert read_digest(labs, "run-1", step) == evolve_digests(IC, step)[step]

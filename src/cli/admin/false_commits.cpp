@@ -1,6 +1,5 @@
 #include "cli/admin/false_commits.h"
 
-#include <sstream>
 #include <thread>
 
 #include "api/client.h"
@@ -58,15 +57,11 @@ bool is_meant_to_advance(const pb::Run& run) {
   return order.has_set_state() && order.set_state() == pb::Run::RUNNING;
 }
 
-// How far the commits from `from` on may be true: up to the first gap, or else to the one that the run has refuted.
-Step end_of_true_steps(const pb::Run& run, const std::vector<Step>& committed, Step from) {
+// How far the commits from `from` on may be true: up to the first gap.
+Step end_of_true_steps(const std::vector<Step>& committed, Step from) {
   const auto gap = std::adjacent_find(std::ranges::lower_bound(committed, from), committed.end(),
                                       [](Step before, Step after) { return after != before + 1; });
-  if (gap != committed.end()) return *gap;
-  std::string word;
-  uint64_t refuted = 0;  // The failure begins with "steps FIRST to LAST are lost".
-  std::istringstream(run.failure()) >> word >> refuted;
-  return word == "steps" && refuted > from.value ? Step{refuted - 1} : from;
+  return gap == committed.end() ? from : *gap;
 }
 
 // The branch takes over the name, which only a replacement can. An interrupted command may have submitted it already.
@@ -105,10 +100,19 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
     const std::vector<Step> committed = committed_steps(pool, *run);
     if (committed.empty() || committed.back().value == run->first_step()) return Step{run->first_step()};
     if (can_be_read(pool, id, committed.back())) return committed.back();
-    if (has_impossible_gap(committed) || is_refuted(config, *run, committed.back())) {
+    const bool is_proven = has_impossible_gap(committed);
+    if (is_proven || is_refuted(config, *run, committed.back())) {
       const Step step = step_to_go_on_from(pool, config, *run, committed);
+      if (!is_proven) {
+        fmt::print(
+            "Step {0} of run {1} cannot be recomputed as it was committed. Either its commits are false, or a server "
+            "computes wrongly now. If they are false, give `driftwell submit --run {2} --branch {3} --replace --name "
+            "{1}`.\n",
+            committed.back().value, run->name(), run_id_text(id), step.value);
+        return step;
+      }
       try {
-        go_on_from(pool, config, *run, step, end_of_true_steps(*run, committed, step));
+        go_on_from(pool, config, *run, step, end_of_true_steps(committed, step));
       } catch (const InputError& error) {
         fmt::print(
             "The run {} has false commits after step {}, and its branch was refused, so give this command again: {}\n",
@@ -144,7 +148,7 @@ void review_runs(RemotePool& pool, Deadline deadline) {
         if (!is_recoverable(old) || old.replaced_by() != run.id()) continue;
         bring_back(pool, old);
         has_changed = true;
-        fmt::print("The run {} was deleted although its replacement had computed no step. It is back, and stopped.\n",
+        fmt::print("The run {} was deleted although no step of its replacement holds up. It is back, and stopped.\n",
                    old.name());
       }
     }

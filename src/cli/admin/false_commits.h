@@ -1,5 +1,6 @@
 // Ends the commits that a revoked member has invented. A step that nobody stores may be true and lost, so it takes
-// proof: the pool has recomputed it with another result, or the history has a gap that no honest leader leaves.
+// proof: the history has a gap that no honest leader leaves. A recomputation with another result proves nothing, since
+// faulty hardware gives that too. The operator is then told how to go on.
 //
 // A run's commits are never taken back once clients have seen them. The run is replaced by a branch with the same name
 // and settings, from its newest step that can be read. Whatever was true after that step is computed again.

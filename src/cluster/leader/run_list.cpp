@@ -284,7 +284,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   const auto is_taken = [&](const std::string& name) {
     return std::ranges::any_of(runs, [&](const pb::Run* other) { return other->name() == name && other != old; });
   };
-  // `revoke` deletes such a run at once, so the branch needs neither a name nor room of its own.
+  // Such a run cannot go on, so the branch needs neither a name nor room of its own.
   const bool takes_over = old && run.parent() == old->id() && run.name() == old->name() &&
                           has_false_commits(config, inputs.histories, *old);
   if (!takes_over && is_taken(run.name()))
