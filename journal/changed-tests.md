@@ -244,3 +244,7 @@ It also compared the five tests that left `tests/known_issues` with their succes
 
 `submit` now counts two steps for the replay of an owed step, and `latest` leaves it room. So `LatestKeepsItsPaceWithRoomForTwoSteps` has disks of 10 steps in place of 8, which `submit` would refuse, and
 `LatestKeepsItsPaceOnDisksWithRoomForElevenSteps` has 14 in place of 13. The run in `ARunThatPinsWouldStallIsRefusedAndThePinsRunOut` is 11 times the first in place of 14, or it would not fit even without the pins. Their assertions are the same.
+## False commits that leave no gap
+
+`test_harm_ends_with_a_revocation.py` at first required `revoke` to end these by itself. That mend [could set back a true run](bug-far-commit-hides-kept-steps.md), and was withdrawn. The test now gives the command that `revoke`
+prints, its cases about a paused run use a gap, and the case about a replacement checks only the old run. The former demand is in `tests/known_issues/test_false_commits_without_a_gap.py`. This change has not been reviewed.
