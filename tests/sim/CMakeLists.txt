@@ -5,6 +5,10 @@ target_include_directories(simulator PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(simulator PUBLIC driftwell_query)
 add_executable(driftwell_sim main.cpp)
 target_link_libraries(driftwell_sim PRIVATE simulator)
+# Over a quarter of a long seed's time goes to the C library's allocator. The sanitizers bring their own.
+if(TARGET TBB::tbbmalloc_proxy AND NOT CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize)
+  target_link_libraries(driftwell_sim PRIVATE TBB::tbbmalloc_proxy)
+endif()
 
 # The same simulator with a model in place of the force calculation, for timing large pools.
 file(GLOB day_sources CONFIGURE_DEPENDS day/*.cpp)
@@ -29,7 +33,8 @@ foreach(situation IN ITEMS drain-during-removals epochs-during-a-removal forced-
                            hung-queue leader-without-etcd long-writes many-kept-steps-lost many-steps-restored
                            fault-in-a-short-turn recomputing-on-tight-disks pause-while-recomputing
                            probation-with-a-long-timeout promise-at-the-ceiling
-                           removal-after-a-return drain-before-digests removal-before-digests removed-leader repeated-removal
+                           removal-after-a-return drain-before-digests removal-before-digests removed-leader
+                           removed-leader-and-follower repeated-removal
                            two-digests)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()
@@ -37,6 +42,7 @@ foreach(situation IN ITEMS disturbed-dispute ended-before-given-up-steps old-dis
                            restored-membership trusted-at-once trusted-empty-disk)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..20 --jobs 1)
 endforeach()
+add_test(NAME simulator_far-behind COMMAND driftwell_sim --staged far-behind --seeds 1..6 --jobs 1)
 add_test(NAME simulator_slow_servers COMMAND driftwell_day --servers 60 --slow-from-start --old-scheduler --healthy 30
                                              --slowdown 0 --day 0 --most-false-epochs 0)
 add_test(NAME simulator_hostile COMMAND driftwell_sim --seeds 1..200 --jobs 1 --hostile)

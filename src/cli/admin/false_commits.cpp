@@ -16,6 +16,8 @@ namespace {
 constexpr std::chrono::seconds kTimeToRecompute(30);
 constexpr std::chrono::milliseconds kLookAgainAfter(500);
 
+using Deadline = std::optional<std::chrono::steady_clock::time_point>;
+
 // The steps whose commits the pool still has, from the run's first on.
 std::vector<Step> committed_steps(RemotePool& pool, const pb::Run& run) {
   std::vector<Step> steps;
@@ -55,8 +57,15 @@ bool is_meant_to_advance(const pb::Run& run) {
   return order.has_set_state() && order.set_state() == pb::Run::RUNNING;
 }
 
+// How far the commits from `from` on may be true: up to the first gap.
+Step end_of_true_steps(const std::vector<Step>& committed, Step from) {
+  const auto gap = std::adjacent_find(std::ranges::lower_bound(committed, from), committed.end(),
+                                      [](Step before, Step after) { return after != before + 1; });
+  return gap == committed.end() ? from : *gap;
+}
+
 // The branch takes over the name, which only a replacement can. An interrupted command may have submitted it already.
-void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run, Step step) {
+void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run, Step step, Step true_end) {
   const auto is_successor = [&](const pb::Run& other) {
     return other.replaces() == run.id() && other.parent() == run.id() && other.name() == run.name();
   };
@@ -71,6 +80,11 @@ void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run
     branch.set_name(run.name());
     branch.set_state(is_meant_to_advance(run) ? pb::Run::RUNNING : pb::Run::PAUSED);
     if (run.has_last_step()) branch.set_last_step(std::max(run.last_step(), step.value));
+    if (!is_meant_to_advance(run) && true_end > step) {
+      branch.set_state(pb::Run::RUNNING);
+      branch.set_last_step(true_end.value);
+      fmt::print("The run {} computes its steps up to {} again, and ends there.\n", run.name(), true_end.value);
+    }
     submit.set_first_digest(recorded_digest(pool, run.id(), step).value_or(""));
     pool.command(command);
   }
@@ -78,7 +92,7 @@ void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run
 }
 
 // Returns the newest step that is left of the run, or nothing if it has no commit or the pool has yet to find out.
-std::optional<Step> review_commits(RemotePool& pool, RunId id, std::chrono::steady_clock::time_point deadline) {
+std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline) {
   for (;; std::this_thread::sleep_for(kLookAgainAfter)) {
     const pb::ClusterConfig config = pool.config();
     const pb::Run* run = find_run(config, id);
@@ -86,15 +100,33 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, std::chrono::stea
     const std::vector<Step> committed = committed_steps(pool, *run);
     if (committed.empty() || committed.back().value == run->first_step()) return Step{run->first_step()};
     if (can_be_read(pool, id, committed.back())) return committed.back();
-    if (has_impossible_gap(committed) || is_refuted(config, *run, committed.back())) {
+    const bool is_proven = has_impossible_gap(committed);
+    if (is_proven || is_refuted(config, *run, committed.back())) {
       const Step step = step_to_go_on_from(pool, config, *run, committed);
-      go_on_from(pool, config, *run, step);
+      if (!is_proven) {
+        fmt::print(
+            "Step {0} of run {1} cannot be recomputed as it was committed. Either its commits are false, or a server "
+            "computes wrongly now. If they are false, give `driftwell submit --run {2} --branch {3} --replace --name "
+            "{1}`.\n",
+            committed.back().value, run->name(), run_id_text(id), step.value);
+        return step;
+      }
+      try {
+        go_on_from(pool, config, *run, step, end_of_true_steps(committed, step));
+      } catch (const InputError& error) {
+        fmt::print(
+            "The run {} has false commits after step {}, and its branch was refused, so give this command again: {}\n",
+            run->name(), step.value, error.what());
+        return std::nullopt;
+      }
       fmt::print(
-          "The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name.\n",
+          "The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name. It is "
+          "now the last in the list, and so becomes the default run.\n",
           run->name(), committed.back().value, step.value);
       return step;
     }
-    if (std::chrono::steady_clock::now() < deadline) continue;
+    if (!deadline) return std::nullopt;
+    if (std::chrono::steady_clock::now() < *deadline) continue;
     fmt::print(
         "Step {} of run {} cannot be read, so it may be false. If the pool fails to recompute it, give this command "
         "again.\n",
@@ -103,10 +135,7 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, std::chrono::stea
   }
 }
 
-}  // namespace
-
-void end_false_commits(RemotePool& pool) {
-  const auto deadline = std::chrono::steady_clock::now() + kTimeToRecompute;
+void review_runs(RemotePool& pool, Deadline deadline) {
   std::set<RunId> reviewed;
   // A run that is brought back may have false commits too.
   for (bool has_changed = true; std::exchange(has_changed, false);) {
@@ -119,11 +148,19 @@ void end_false_commits(RemotePool& pool) {
         if (!is_recoverable(old) || old.replaced_by() != run.id()) continue;
         bring_back(pool, old);
         has_changed = true;
-        fmt::print("The run {} was deleted although its replacement had computed no step. It is back, and stopped.\n",
+        fmt::print("The run {} was deleted although no step of its replacement holds up. It is back, and stopped.\n",
                    old.name());
       }
     }
   }
+}
+
+}  // namespace
+
+void end_refuted_commits(RemotePool& pool) { review_runs(pool, std::nullopt); }
+
+void end_false_commits(RemotePool& pool) {
+  review_runs(pool, std::chrono::steady_clock::now() + kTimeToRecompute);
   const pb::ClusterConfig config = pool.config();
   for (const pb::Run& run : config.runs()) {
     if (!is_recoverable(run)) continue;

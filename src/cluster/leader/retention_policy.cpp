@@ -339,6 +339,10 @@ bool give_up_step_of_latest(pb::Retention& retention, const Hold& next) {
 // For a step that has been committed, and a time within the limit. Returns why it cannot be held, or nothing.
 std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                       const pb::Command::Pin& pin) {
+  // The step at which a run waits for room takes none now, but it would as soon as the run went on.
+  if (pin.may_be_owed() && inputs.disks.full && wants_steps(run, history_of(inputs.histories, run.id()))) {
+    return "the run waits for room";
+  }
   const Step step{pin.step()};
   pb::Retention draft = retention;
   auto* hold = const_cast<Hold*>(find_pin(draft, run.id(), step, pin.owner()));
@@ -350,7 +354,7 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
     hold->set_charged_to(pin.charged_to());
   } else {
     // A client that asks again because its pin has not been confirmed yet still asks for the same pin.
-    const PinRequest request{run.has_replay() ? run.replay().run() : run.id(), step, pin.owner()};
+    const PinRequest request{step, pin.owner()};
     const bool is_again = is_new ? was_pinned_before(draft.pin_requests(), request)
                                  : is_promised(inputs.config, history_of(inputs.histories, run.id()), run, *hold) ||
                                        was_pinned_again(draft.pin_requests(), request);
@@ -555,10 +559,16 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
   if (inputs.disks.usable_bytes == 0) return "";  // No disk has been reported yet.
   const RoomForRun room = room_for_run(retention, inputs, run, particles);
   if (room.needed > room.left) {
+    const auto& runs = inputs.config.runs();
+    const auto replaced =
+        std::ranges::find_if(runs, [](auto& old) { return is_recoverable(old) && old.model().empty(); });
     return fmt::format(
         "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "
-        "--disk, or delete a run",
-        std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6));
+        "--disk, or delete a run{}",
+        std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6),
+        replaced == runs.end() ? ""
+                               : fmt::format(". `driftwell delete {}` frees what is left of the replaced run {}",
+                                             run_id_text(replaced->id()), replaced->name()));
   }
   const double pinned = DiskBudget(retention, inputs).taken(Rank::pinned);
   const double spare = room.left - room.needed - room.kept - pinned;

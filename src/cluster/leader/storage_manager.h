@@ -38,6 +38,8 @@ class StorageManager {
   void tick(bool stepping);
   // Whether an inventory has been acted on in this epoch.
   bool has_taken_inventory() const { return has_taken_inventory_; }
+  // Steps are held again that may be gone by now.
+  void take_inventory_soon() { next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest()); }
 
   // A server that leaves. Its copies no longer count, so repair replaces them.
   struct Leaving {
