@@ -12,7 +12,7 @@
 
 namespace driftwell {
 
-// The longest that an urgent packet waits behind another: 2 ms at a gigabit.
+// The longest that an urgent packet waits behind another: 2 ms at a gigabit. Slower links get smaller frames.
 constexpr size_t kFrameBytes = 256 << 10;
 constexpr size_t kMaxPacketBytes = size_t{1} << 31;
 
@@ -45,8 +45,8 @@ class Outbox {
   bool push(Lane lane, Packet packet, Instant now);
   bool empty() const;
 
-  // Takes at most kFrameBytes, from no lane after `last`. Large bodies are not copied.
-  Frame next_frame(Lane last = Lane::background);
+  // Takes at most so many bytes, from no lane after `last`. Large bodies are not copied.
+  Frame next_frame(Lane last = Lane::background, size_t most_bytes = kFrameBytes);
   // Starts half-sent packets afresh, for a new connection.
   void rewind();
   // Returns how many were dropped.
