@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "proto/trust.pb.h"
 
 namespace driftwell {
 namespace {
@@ -43,7 +44,11 @@ const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::stri
 uint64_t revocations_checksum(const pb::ClusterConfig& config) {
   uint64_t sum = 0;
   for (const auto& note : config.notes()) {
-    if (note.first.starts_with("revoked/")) sum += checksum(note.first + note.second);
+    if (!note.first.starts_with("revoked/")) continue;
+    // Only the part that is signed, since a leader can change the other bytes of a note that stays valid.
+    pb::SignedRecord signed_record;
+    const bool is_signed = signed_record.ParseFromString(note.second) && !signed_record.record().empty();
+    sum += checksum(note.first + (is_signed ? signed_record.record() : note.second));
   }
   return sum;
 }
@@ -100,8 +105,20 @@ std::map<RunId, Step> shared_ends(const pb::ClusterConfig& config) {
   return ends;
 }
 
-std::map<RunId, Step> ends_of_use(const pb::ClusterConfig& config) {
+std::map<RunId, Step> needed_ends(const pb::ClusterConfig& config) {
   std::map<RunId, Step> ends = shared_ends(config);
+  for (const pb::Run& run : config.runs()) {
+    if (!is_recoverable(run)) continue;
+    for (const pb::Run* source : lineage_of(config, run)) {
+      Step& end = ends[source->id()];
+      if (source->model().empty()) end = std::max(end, Step{source->first_step() + 1});
+    }
+  }
+  return ends;
+}
+
+std::map<RunId, Step> ends_of_use(const pb::ClusterConfig& config) {
+  std::map<RunId, Step> ends = needed_ends(config);
   for (const pb::Run& run : config.runs()) {
     if (!run.hidden()) ends[run.id()] = {UINT64_MAX};
   }
