@@ -244,3 +244,8 @@ It also compared the five tests that left `tests/known_issues` with their succes
 
 `test_harm_ends_with_a_revocation.py` at first required `revoke` to end these by itself. That mend [could set back a true run](bug-far-commit-hides-kept-steps.md), and was withdrawn. The test now gives the command that `revoke`
 prints, its cases about a paused run use a gap, and the case about a replacement checks only the old run. The former demand is in `tests/known_issues/test_false_commits_without_a_gap.py`. This change has not been reviewed.
+
+## A spoiled snapshot that the pool mended too soon
+
+One case of `test_a_spoiled_snapshot_is_written_again_or_named` must keep the pool from writing the snapshot again, so that `revoke` has something to name. It put folders in the place of receipts. The pool wrote the snapshot
+all the same, and the test passed only if `revoke` came first. The folders now take the place of the second file. The assertions are unchanged, and also hold after a wait of 15 s. This change has not been reviewed.

@@ -191,9 +191,9 @@ def test_a_spoiled_snapshot_is_written_again_or_named(tmp_path, shares_of, is_de
             written = list(tmp_path.glob(f"*/snapshots/*/snapshot_{due:06}.*.hdf5"))
             assert len(written) == (0 if shares_of is task_with_no_slices else len(HONEST))
             if is_declared_finished:
-                # Folders in the place of the receipts keep the pool from mending the snapshot before it is named.
+                # Folders in the place of the second file keep the pool from mending the snapshot before it is named.
                 for file in written:
-                    (file.parent / f".snapshot_{due:06}.1.receipt").mkdir()
+                    (file.parent / f"snapshot_{due:06}.1.hdf5").mkdir()
                 leader.config.notes["snapshot_next"] = f"{leader.run.id:016x} {due + 1}\n".encode()
                 leader.commit()
 
