@@ -14,7 +14,7 @@ on four cores. Faster cores do not help, since the run has then made more steps.
 |---|---|---|---|
 | 1 s | 0.5 s | Yes | 34 steps were left at the limit |
 | 15 s | 0.1 s | No | All were back 129 s after the second loss, which just passed. The rest of the campaign was not run |
-| Short, as now but 0.2 s longer | 0.1 s | No | About 20 were left, on crowded cores with a pace of 6 steps a second |
+| Short, nearly as now | 0.1 s | No | About 20 were left, on crowded cores with a pace of 6 steps a second |
 
 Long turns were not kept, because they [break the bound on gaps](bug-long-turns-of-restoring-replays.md). The campaign's `--balance scrambled` slows every step on purpose, and replays inherit it. We did not try exempting them, as that would only ease the test.
 A real fix lets several replays compute side by side, on different servers. That is a change of the protocol, and it has not been begun.

@@ -109,7 +109,7 @@ constexpr size_t kMaxWaitingForAReplay = 256;
 constexpr std::chrono::seconds kLongestReplayTurn(15);
 // A replay that the pool has begun by itself pauses the run for two steps and this long, which includes the changes of
 // run. It leaves a margin to the two steps and 2 s that a worker's fault may cost.
-constexpr std::chrono::milliseconds kPauseForAShortTurn(1500);
+constexpr std::chrono::milliseconds kPauseForAShortTurn(1700);
 // A replay is given up if it has no readable step to start from after this long,
 constexpr std::chrono::seconds kWaitForSource(60);
 // or if it has taken this many times its estimate, and this long on top.
