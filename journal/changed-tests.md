@@ -253,3 +253,9 @@ prints, its cases about a paused run use a gap, and the case about a replacement
 
 One case of `test_a_spoiled_snapshot_is_written_again_or_named` must keep the pool from writing the snapshot again, so that `revoke` has something to name. It put folders in the place of receipts. The pool wrote the snapshot
 all the same, and the test passed only if `revoke` came first. The folders now take the place of the second file. The assertions are unchanged, and also hold after a wait of 15 s. This change has not been reviewed.
+
+## Releases without a number
+
+Three new tests required that a release without a number leaves a renewed pin alone. That rule [broke a promise and was undone](bug-release-held-up-by-the-network.md). The test with the proxy is again the
+known issue that it was in 0.2.0. The unit test of the pool's memory of pins and the test with a second run went with that memory. The test of numbered releases no longer sends one without a number, and a new
+test requires that such a release ends a renewed pin.

@@ -8,7 +8,6 @@
 #include "cluster/leader/replay_list.h"
 #include "cluster/state/cold_starts.h"
 #include "cluster/state/config_size.h"
-#include "cluster/state/pin_requests.h"
 #include "cluster/state/storage_params.h"
 
 namespace driftwell {
@@ -173,12 +172,6 @@ void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>
   retention.set_lacks_recent_steps(old.lacks_recent_steps());
   *retention.mutable_shortfall() = old.shortfall();
   if (old.losses().ByteSizeLong() <= kMaxTextBytes) *retention.mutable_losses() = old.losses();
-  if (old.has_pin_requests()) {
-    pb::PinRequests& requests = *retention.mutable_pin_requests() = old.pin_requests();
-    for (auto* keys : {requests.mutable_present(), requests.mutable_previous()}) {
-      keys->Truncate(std::min(keys->size(), kMaxPinRequests));
-    }
-  }
   for (const pb::Hold& owed : old.owed()) {
     constexpr std::chrono::milliseconds kLongestOwed = std::chrono::minutes(2);  // No answer promises more.
     if (owed.ByteSizeLong() > kMaxHoldBytes || std::cmp_greater(retention.owed_size(), kMaxOwedSteps)) continue;

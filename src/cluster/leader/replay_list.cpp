@@ -5,7 +5,6 @@
 
 #include "cluster/leader/disk_budget.h"
 #include "cluster/leader/run_list.h"
-#include "cluster/state/pin_requests.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
 #include "store/wire.h"
@@ -278,13 +277,7 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
 
 pb::Reply wait_for_replay(pb::Retention& retention, const RetentionInputs& inputs, Replay& replay,
                           const pb::Command::Pin& pin) {
-  if (!pin.owner().empty()) {
-    const PinRequest request{{pin.step()}, pin.owner()};
-    const bool is_again =
-        replay.waiting().contains(pin.owner()) || was_pinned_before(retention.pin_requests(), request);
-    note_pin_request(*retention.mutable_pin_requests(), request, is_again);
-    (*replay.mutable_asked_ms_of())[pin.owner()] = inputs.clock_ms;
-  }
+  if (!pin.owner().empty()) (*replay.mutable_asked_ms_of())[pin.owner()] = inputs.clock_ms;
   uint32_t& seconds = (*replay.mutable_waiting())[pin.owner()];
   seconds = std::max(seconds, pin.seconds());
   pb::Reply reply = accept();

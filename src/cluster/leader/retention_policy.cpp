@@ -5,7 +5,6 @@
 
 #include "cluster/leader/disk_budget.h"
 #include "cluster/state/config_size.h"
-#include "cluster/state/pin_requests.h"
 #include "cluster/state/storage_params.h"
 #include "cluster/view.h"
 
@@ -353,12 +352,6 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   if (pin.owner().empty()) {
     hold->set_charged_to(pin.charged_to());
   } else {
-    // A client that asks again because its pin has not been confirmed yet still asks for the same pin.
-    const PinRequest request{step, pin.owner()};
-    const bool is_again = is_new ? was_pinned_before(draft.pin_requests(), request)
-                                 : is_promised(inputs.config, history_of(inputs.histories, run.id()), run, *hold) ||
-                                       was_pinned_again(draft.pin_requests(), request);
-    note_pin_request(*draft.mutable_pin_requests(), request, is_again);
     hold->set_notice_ms(milliseconds_in(inputs.timing.retention));
     hold->set_asked_ms(inputs.clock_ms);
     term += kLongestWaitForCopies;  // The client counts from the confirmation.
@@ -419,7 +412,6 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     if (hold.reason() == Hold::INITIAL) hold.set_notice_ms(milliseconds_in(inputs.timing.retention));
   }
   if (retention.for_refused_run().expires_ms() <= inputs.clock_ms) retention.clear_for_refused_run();
-  if (retention.has_pin_requests()) forget_old_pin_requests(*retention.mutable_pin_requests(), inputs.clock_ms);
   retention.clear_lacks_recent_steps();
   review_owed_steps(retention, inputs);
   const DiskBudget budget(retention, inputs);

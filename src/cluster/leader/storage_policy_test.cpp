@@ -5,7 +5,6 @@
 #include "cluster/leader/repair_plan.h"
 #include "cluster/leader/retention_policy.h"
 #include "cluster/state/config_size.h"
-#include "cluster/state/pin_requests.h"
 #include "cluster/state/storage_params.h"
 #include "store/wire.h"
 
@@ -77,29 +76,6 @@ class RetentionPolicyTest : public testing::Test {
   Timing timing;
   DiskOutlook disks{.usable_bytes = 1 << 30};
 };
-
-TEST_F(RetentionPolicyTest, ATokenThatPinsAStepAgainIsRemembered) {
-  start(10, 1000);
-  commit_up_to(20);
-  const auto is_again = [&](uint64_t step, const char* owner) {
-    return was_pinned_again(config.retention().pin_requests(), {{step}, owner});
-  };
-  ASSERT_TRUE(pin(10, "ada") && pin(10, "ada") && pin(10, "grace") && pin(20, "ada"));
-  EXPECT_FALSE(is_again(10, "ada"));  // The first request had not been confirmed.
-
-  for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) hold.set_copies_seen_ms(1);
-  ASSERT_TRUE(pin(10, "ada"));
-  EXPECT_TRUE(is_again(10, "ada"));
-  EXPECT_FALSE(is_again(10, "grace") || is_again(20, "ada"));
-
-  commit_up_to(7300);
-  ASSERT_EQ(find_pin(config.retention(), kRun, {20}, "ada"), nullptr);
-  ASSERT_TRUE(pin(20, "ada"));
-  EXPECT_TRUE(is_again(20, "ada"));
-  commit_up_to(14'500);
-  EXPECT_FALSE(is_again(10, "ada"));
-  EXPECT_TRUE(is_again(20, "ada"));
-}
 
 TEST_F(RetentionPolicyTest, ThinsKeptStepsEvenlyAndSaysSo) {
   start(10, 6);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/state/pin_requests.h"
 #include "cluster/state/runs.h"
 #include "store/wire.h"
 
@@ -296,6 +295,11 @@ void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
   config.clear_legacy_checkpoint();
   config.clear_legacy_kept();
   config.clear_legacy_pins();
+}
+
+uint64_t replay_asked_ms(const pb::Replay& replay, const std::string& owner) {
+  const auto found = replay.asked_ms_of().find(owner);
+  return found == replay.asked_ms_of().end() ? replay.asked_ms() : found->second;
 }
 
 std::optional<uint64_t> pin_asked_ms(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner) {

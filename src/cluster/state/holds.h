@@ -103,6 +103,8 @@ void upgrade_to_holds(pb::ClusterConfig& config, Step floor);
 // When the owner last asked for its pin on this step, or for the replay `run` that is to bring the step back, by the
 // pool's clock. Empty if it has neither.
 std::optional<uint64_t> pin_asked_ms(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner);
+// When this token, which waits for the replay, last asked for it.
+uint64_t replay_asked_ms(const pb::Replay& replay, const std::string& owner);
 // Whether a command to unpin would end a pin that is newer than the one that its sender meant.
 bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command);
 

@@ -4,7 +4,6 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "cluster/common/quorum.h"
-#include "cluster/state/pin_requests.h"
 #include "cluster/state/replays.h"
 #include "proto/query.pb.h"
 #include "query/answers/parameters.h"
@@ -329,7 +328,7 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
 }
 
 // The request may have waited in a proxy, or in a server that hung, while its sender gave up and pinned the step again.
-// So it ends only the pin that it names, or else the only one that the token has had on the step. It ends none that was
+// So it ends only the pin that it names. If it names none, it ends none that was
 // asked for after it arrived, and none once its sender has gone.
 HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
@@ -356,8 +355,7 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
     if (!named && !is_surely_before(newest, arrived, before) && !is_surely_before(newest, arrived, view)) {
       throw HttpError(503, "the pin was not released: the step may have been pinned again since this request arrived");
     }
-    const PinRequest asked{step, request.caller.name};
-    if (named ? *named != newest : was_pinned_again(view.config->retention().pin_requests(), asked)) {
+    if (named && *named != newest) {
       const std::string note = fmt::format(
           "the pin stays until its time is over, since this release may have been meant for an earlier one; to end "
           "it now, add pin={}",
