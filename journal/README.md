@@ -190,7 +190,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A point mass set velocities or kicks to zero](bug-point-mass-froze-particles.md)
 - [A power cut could lose digests](bug-digests-not-synced.md)
 - [A prepare round waited for the very lab whose links had ended the epoch](bug-prepare-round-through-a-lossy-lab.md)
-- [A release that a proxy held up could end a newer pin](bug-release-held-up-by-the-network.md)
+- [A release that a proxy held up could end a newer pin (open without a number)](bug-release-held-up-by-the-network.md)
+- [A removal began again when the leader was removed with it](bug-removals-begin-again.md)
 - [A removed server came back by itself](bug-removed-server-returns.md)
 - [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
 - [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)
@@ -259,6 +260,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Forked Python workers got each other's answers](bug-forked-workers-share-a-connection.md)
 - [`frame` in Python could mix two steps](bug-frame-of-two-steps.md)
 - [Frequent restarts kept old steps on the disks](bug-restarts-keep-recent-steps.md)
+- [Full uplinks look like silence](bug-full-uplinks-look-like-silence.md)
 - [Going on from a series of snapshots overwrote that series](bug-series-overwrote-snapshots.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](bug-gravity-rounded-away.md)
 - [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)
@@ -306,8 +308,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Removing all seeds at once cut the operator off](bug-all-seeds-removed-at-once.md)
 - [Removing one server spoiled every scheduled snapshot](bug-snapshots-lost-with-a-server.md)
 - [Repeating `run` after skipped snapshots gave status 0](bug-repeated-run-hid-skipped-snapshots.md)
+- [Replays that nobody had asked for stopped the run for 15 s](bug-long-turns-of-restoring-replays.md)
 - [Replays, restorations and pauses took turns so that a run stood still](bug-turns-starve-a-run.md)
 - [Restored founders formed a second pool](bug-restored-founders-fork.md)
+- [Restoring replays computed the same stretch several times](bug-overlapping-restorations.md)
 - [`resume --steps` succeeded, and the run went beyond that step](bug-last-step-overshot.md)
 - [Resuming a copy made of links changed the original](bug-linked-copy-changed-the-original.md)
 - [Resuming an incomplete copy of a run's folder emptied the original](bug-copy-emptied-the-original.md)
@@ -318,6 +322,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`run`, `doctor` and `server` deleted the owner's files](bug-owners-files-deleted.md)
 - [Samples were far too large in a run that began from a sample](bug-samples-of-a-sample.md)
 - [Servers that were away for seconds cost kept steps](bug-absent-servers-cost-kept-steps.md)
+- [Short replays held back a longer one for a minute](bug-longer-replay-starves.md)
 - [Short restorations held back a long one](bug-long-restoration-starves.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
@@ -338,6 +343,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The restored server could exit in place of the old one that woke](bug-wrong-namesake-exits.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
+- [The whole pool hung while it recomputed a lost newest step](bug-recomputation-hangs-on-tight-disks.md)
 - [Tracks from a kept step got a 404](bug-tracks-denied-a-kept-step.md)
 - [`trust-disks` was confirmed, and did nothing](bug-trust-disks-ignored.md)
 - [`trust-disks` was refused just after the pool had asked for it](bug-trust-disks-refused-too-early.md)

@@ -5,7 +5,7 @@ A healthy pool writes about 8% more bytes. It may be a few percent slower, but t
 ## Steps and bytes
 
 These are runs of `bench/main_job.py --seed 7301 --steps 40`: a merger of 16 million particles on eight one-core servers. The two commits took turns on a 32-core AMD EPYC virtual machine with no other work.
-Every run is listed, and every run passed its checks of digests and forces. The later commits change nothing in a healthy step.
+Every run is listed, and every run passed its checks of digests and forces.
 
 | | 951aeee | b417991 | Change of the median |
 |---|---|---|---|
@@ -18,6 +18,17 @@ Every run is listed, and every run passed its checks of digests and forces. The 
 Most of this is probably [physics version 6](bug-gravity-rounded-away.md), whose velocity grid is finer and whose [forces are more accurate](bug-forces-that-cancel.md). A whole stored step grew from 22 to 28 bytes a particle.
 The working day was not run again.
 
+The same was measured again for version 0.3.0, at b5aff96. A later change to [the size of frames on a link](bug-full-uplinks-look-like-silence.md) is not in these figures.
+
+| | 951aeee | b5aff96 | Change of the median |
+|---|---|---|---|
+| Committed steps an hour | 2,692, 3,109, 3,444 | 2,800, 3,240, 2,903 | -6.6%, which is inside the range of 951aeee |
+| Bytes written for each particle and step | 7.42, 7.27, 7.65 | 8.06, 8.08, 7.84 | +9% |
+| Bytes sent for each particle and step | 6.41, 6.39, 6.61 | 7.11, 7.15, 6.97 | +11% |
+| Peak memory for each particle, in bytes | 282, 295, 307 | 291, 290, 303 | -1% |
+
+Both times the median was about 7% lower, so a real loss of that size is quite possible.
+
 ## Waits and refusals
 
 | When | Before | Now |
@@ -28,16 +39,22 @@ The working day was not run again.
 | `revoke token` while a server is down | It ended at once | It takes 23 s |
 | [A faulty server cannot be barred](bug-known-wrong-forces-go-on.md) | The run went on with wrong forces | The run waits |
 | [A run does not fit in memory](bug-run-exceeds-memory.md) | It exceeded `--memory` | It is refused, or waits |
-| [A client reads a recent step that the disks had no room for](bug-shown-step-is-gone.md) | 410 | The pool replays it, which can take a third of its time |
+| [A client reads a recent step that the disks had no room for](bug-shown-step-is-gone.md) | 410 | The pool replays it, [in short turns](bug-long-turns-of-restoring-replays.md) that can take most of its time |
 | No grid can resolve an input's kicks | It ran with wrong kicks | It is refused |
+| [The disks have no room to recompute a step beside the run](bug-owed-step-never-comes-back.md) | The run was accepted | It is refused. The largest run is 30 to 40% smaller than in 0.2.0 |
+| [The pulls on most particles all but cancel](bug-forces-that-all-but-vanish.md) | The forces could miss their accuracy | They take 5 to 25 times as long |
+| [One server's disk stalls for over a second](bug-blocked-server-costs-seven-seconds.md) | The pool waited for it | It is left out, which costs an epoch |
+| [A stopped run's folders are old, or mostly missing](bug-resume-from-a-stale-minority.md) | It resumed, and could drop a run | It waits for the operator's word |
 
 ## Formats and protocols
 
-- The program's version is 0.2.0, and its wire version is 10 in place of 9. Old and new servers refuse each other, and [a live pool is upgraded in turn](bug-no-test-of-an-upgrade.md).
-- New runs have physics version 6, and so other digests. Old runs keep their version and their bits, and their records still verify.
+- The program's version is 0.3.0, and its wire version is 11 in place of 9. Version 0.2.0 had 10. Old and new servers refuse each other, and [a live pool is upgraded in turn](bug-no-test-of-an-upgrade.md).
+- New runs have physics version 7, and so other digests. Old runs keep their version and their bits, and their records still verify.
 - The cluster configuration, commits, the journal's records, polls and the greeting on a link have new fields. Records without them are still read.
 - The receipts of snapshots have checksums, and the URL of a snapshot's file names its layout.
 - A server's credentials hold other members' references, and the operator's folder lists revoked labs and servers.
+- A release can name its pin, and operators have a route that lists the pins which a server has seen.
+- A replaced run stays recoverable until it is deleted, and the folder of a local run has the file `last-config`.
 - etcd is reached through tunnels that admit only the present voters.
 
 Each bug's entry has its own cost.

@@ -11,10 +11,12 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | b94678e | Passed | |
 | dbb3e96 | Ended after the unit tests, of which five failed | Four seeds and the drill had found two bugs, which were fixed. One new unit test was wrong |
 | b417991 | Only the system tests were run, and two failed | Both had found bugs in new fixes: a cut snapshot file was listed, and pins that a hostile leader had planted blocked new ones |
-| d04ddaf | Only the unit tests were run. Seed 1230 exceeded its 60 s of CPU time | [The referee reads less](changed-tests.md#the-referees-reading-of-journals). That seed still takes about 30 s, so a machine of half the speed would fail it |
+| d04ddaf | Only the unit tests were run. Seed 1230 exceeded its 60 s of CPU time | [The referee reads less](changed-tests.md#the-referees-reading-of-journals). That seed took about 30 s until [its cause](bug-removals-begin-again.md) was fixed |
 | d52f3d0 | Passed | |
 | 04b4eaf | Two system tests failed | One test was wrong, and one had found a bug that is still open ([the review](changed-tests.md#two-tests-that-depended-on-a-race)) |
 | The next commit | Ended after two minutes | The review had rejected one of its changed tests |
+| c900636 | Passed | It is version 0.2.0 |
+| 0af215e | clang-tidy and two system tests failed | A new route did not match the description of the API, and had a needless copy. Both were fixed |
 
 ## The reviewers' scripts that no longer stage their case
 
