@@ -275,8 +275,7 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   state.mutable_waiting()->swap(*replay.mutable_waiting());
 }
 
-pb::Reply wait_for_replay(pb::Retention& retention, const RetentionInputs& inputs, Replay& replay,
-                          const pb::Command::Pin& pin) {
+pb::Reply wait_for_replay(const RetentionInputs& inputs, Replay& replay, const pb::Command::Pin& pin) {
   if (!pin.owner().empty()) (*replay.mutable_asked_ms_of())[pin.owner()] = inputs.clock_ms;
   uint32_t& seconds = (*replay.mutable_waiting())[pin.owner()];
   seconds = std::max(seconds, pin.seconds());
@@ -510,7 +509,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   if (earlier && earlier->replay().stage() == Replay::COMPUTING) {
     Replay& replay = *find_run(config, earlier->id())->mutable_replay();
     if (replay.waiting().size() >= kMaxWaitingForAReplay) return refuse("too many wait for that step already");
-    return wait_for_replay(*config.mutable_retention(), inputs, replay, pin);
+    return wait_for_replay(inputs, replay, pin);
   }
   if (find_run(config, request.id())) return accept();
 
@@ -525,7 +524,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   const RunId id = is_pools_own ? unused_run_id(config, inputs.clock_ms) : request.id();
   Replay& replay = *begin_replay(config, inputs, *route, id).mutable_replay();
   *replay.mutable_expected() = request.expected();
-  return wait_for_replay(*config.mutable_retention(), inputs, replay, pin);
+  return wait_for_replay(inputs, replay, pin);
 }
 
 bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin) {
