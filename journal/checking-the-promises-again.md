@@ -103,6 +103,9 @@ A third check was made by another independent tester, in the same way. Two campa
 | 201 | One run, all ordinary faults | 40 | 17,626 | **Failed:** P15 (1 of 17), with a gap of 15.6 s |
 | 301 | One run, further clients and a crowd | 38 | 24,620 | Passed |
 | 742 | One run, `--disk 100MB`, a crowd and patient clients | 15 | 7,389 | **Failed:** P15 (1 of 7), with a gap of 7.2 s |
+| 302 | Overlapping faults, and long cuts and pauses | 9 | 24,809 | Passed |
+| 212 | Several runs, three substeps | 30 | 42,060 | Passed |
+| 741 | Restored machines, hangs, bad sectors, wrong clocks and a lowered limit, with patient clients | 15 | 33,700 | Passed. This campaign does not judge gaps |
 
 **Gaps (P15).** Each of these four gaps was a turn of a replay that the pool had begun by itself, and not the fault to which the checker charges it.
 With seed 201, 39 epochs of that turn ended because the same server had found a damaged copy.
@@ -113,4 +116,35 @@ In `--patient one losses --rounds 2`, the program of 951aeee fails this check (2
 c900636 passes it, but one lost step was refused for 47 s. With seed 742, a step for which the disks had no room came 82 s after it had been shown.
 A first form of these clients, which seed 742 had, asked about too few steps: in `--patient one losses` it passed both programs.
 
-**Rows that no campaign covers.** The tester ran 98 tests that those rows name, and 16 old cases. All passed.
+**Rows that no campaign covers.** The tester ran 99 tests that those rows name, and 30 old cases. All passed.
+In a soak of 20,000 steps with 17 faults, the most memory of any server in each fifth was 72, 77, 77, 78 and 78 MB, and the stores stayed between 51 and 64 MB. The soak's record was not checked.
+
+## At ca0ff07
+
+| Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|
+| 213 | Several runs, `--disk 100MB` | 22 of 30 | 19,553 | **Failed:** the pool hung |
+| 307 | From a file, overlapping faults | 14 | 22,956 | Passed |
+| 751 | 36 servers in nine labs, with crashes, cuts, old and empty disks and an outage | 8 | 7,701 | Passed |
+| 1 | `--patient one losses --rounds 2` | 4 | 2,620 | Passed. The longest refusal was 29 s |
+| 412 | Hung threads and disks | 7 | 8,355 | **Failed:** P15 (5 of 6), with gaps of 7.3 s |
+
+Three unit tests for P67, P77 and P114 passed. Ten seeds of the simulator's drill gave no result, since the tester ended them after 200 s on crowded cores.
+
+**The pool hung while it recomputed a lost step (P13, P17).** With seed 213, two disks were lost, and an epoch began to recompute the newest step from the fourth step before it. The operator paused the run 9 s later.
+That epoch had not ended after 130 s. Meanwhile 41 lost steps, five replays and a new branch had no turn, and every server was shown as working.
+
+## At de185d7
+
+| Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|
+| 412 | Hung threads and disks | 7 | 6,566 | Passed |
+| 761 | A new seed, with the arguments of seed 741 | 15 | 29,716 | **Failed:** P62 (3 of 5) |
+| 305 | 330,000 particles on three servers | 8 | 10,097 | Passed |
+| 212 | Several runs, three substeps | 30 | 39,543 | Passed |
+| 302 | Overlapping faults, and long cuts and pauses | 9 | 27,598 | Passed |
+
+The tester ended seeds 213 and 306 within their first minute, since this commit had no fix for them yet.
+
+**A released pin stayed (P62).** One token had pinned a step three times, and then released it without the pin's number. The answer was 202, and the pin was to stay for its hour.
+That came with [the fix for late releases](bug-release-held-up-by-the-network.md). The checker and its clients were left as they are.
