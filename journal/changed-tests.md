@@ -244,18 +244,38 @@ It also compared the five tests that left `tests/known_issues` with their succes
 
 `submit` now counts two steps for the replay of an owed step, and `latest` leaves it room. So `LatestKeepsItsPaceWithRoomForTwoSteps` has disks of 10 steps in place of 8, which `submit` would refuse, and
 `LatestKeepsItsPaceOnDisksWithRoomForElevenSteps` has 14 in place of 13. The run in `ARunThatPinsWouldStallIsRefusedAndThePinsRunOut` is 11 times the first in place of 14, or it would not fit even without the pins. Their assertions are the same.
+The limit for a long run in `AdmissionTest` rose by three copies, from 11.5 to 14.5, and is checked from both sides.
+
+An independent review read these changes and found that they follow from the new rule. **The two tests of `latest` are weaker than in 0.2.0,** since they have more room. On disks of 8 or 13 steps nothing requires that pace
+any more, although a pool can still come to have so little room by losing a server. A new test requires that readers do not stall the run there.
+
 ## False commits that leave no gap
 
 `test_harm_ends_with_a_revocation.py` at first required `revoke` to end these by itself. That mend [could set back a true run](bug-far-commit-hides-kept-steps.md), and was withdrawn. The test now gives the command that `revoke`
-prints, its cases about a paused run use a gap, and the case about a replacement checks only the old run. The former demand is in `tests/known_issues/test_false_commits_without_a_gap.py`. This change has not been reviewed.
+prints, its cases about a paused run use a gap, and the case about a replacement checks only the old run. The former demand is in `tests/known_issues/test_false_commits_without_a_gap.py`.
+
+An independent review read the change and found it justified by the withdrawal, but **the tests are weaker,** and the known issue covers only a part of what went. No test now requires that a paused run gets its pins
+back after false commits without a gap, or that a replacement loses an invented first step. The test of 0.2.0 had a gap, and its case still needs no further command.
 
 ## A spoiled snapshot that the pool mended too soon
 
 One case of `test_a_spoiled_snapshot_is_written_again_or_named` must keep the pool from writing the snapshot again, so that `revoke` has something to name. It put folders in the place of receipts. The pool wrote the snapshot
-all the same, and the test passed only if `revoke` came first. The folders now take the place of the second file. The assertions are unchanged, and also hold after a wait of 15 s. This change has not been reviewed.
+all the same, and the test passed only if `revoke` came first. The folders now take the place of the second file. The assertions are unchanged, and also hold after a wait of 15 s.
+
+An independent review read the change, without repeating that wait, and found it as strict. The attack is the same, and the other cases still require that the pool mends the snapshot.
 
 ## Releases without a number
 
 Three new tests required that a release without a number leaves a renewed pin alone. That rule [broke a promise and was undone](bug-release-held-up-by-the-network.md). The test with the proxy is again the
 known issue that it was in 0.2.0. The unit test of the pool's memory of pins and the test with a second run went with that memory. The test of numbered releases no longer sends one without a number, and a new
 test requires that such a release ends a renewed pin.
+
+An independent review read the change and found it justified. **It gives up a demand,** but none that 0.2.0 met, and numbered releases are tested as before. The case with a second run has no test among the known issues.
+
+## Kept steps while servers are away
+
+The two cases of `KeptStepsAndAbsentServersTest` changed with [the second form of their fix](bug-absent-servers-cost-kept-steps.md). Kept steps must now be thinned sooner, and the case of the large disks requires that
+none goes for 80 s, in place of 120 s. An independent review found this change, and that **this half is weaker.** It matches the new rule of 90 s, and 0.2.0 had neither test.
+
+The same review compared the tests of 0.2.0 with their present form, and found no other that accepts more. Five of the former known issues, about owed steps, forces, a namesake and a hung thread, kept their workloads and assertions.
+Those about a hostile leader were written anew, with more attacks. The changes in this and the last four sections, but for the spoiled snapshot, were committed together with the code, and not on their own.
