@@ -16,3 +16,6 @@ They grew by half, and the run stood still for two minutes. The present rule nev
 **The tests.** `KeptStepsAndAbsentServersTest` in `src/cluster/leader/storage_policy_test.cpp`.
 
 **What it cost.** While servers are away, kept steps can fill the other disks for 90 s, and the run may then have to wait for room. A hold has a new field.
+
+**What is still open.** In one later run of that campaign, kept steps were thinned again, with about 215 of them. A majority had just been killed and restarted, and the run had waited for room because two of the seven disks were nearly full.
+Whether that room was really needed, or was taken by readers' steps, is not known. Only the campaign shows it.
