@@ -18,4 +18,4 @@ They grew by half, and the run stood still for two minutes. The present rule nev
 **What it cost.** While servers are away, kept steps can fill the other disks for 90 s, and the run may then have to wait for room. A hold has a new field.
 
 **What is still open.** In one later run of that campaign, kept steps were thinned again, with about 215 of them. A majority had just been killed and restarted, and the run had waited for room because two of the seven disks were nearly full.
-Whether that room was really needed, or was taken by readers' steps, is not known. Only the campaign shows it.
+Whether that room was really needed, or was taken by readers' steps, is not known. Only the campaign shows it. `tests/known_issues/test_many_lost_steps.py` runs that with `DRIFTWELL_LONG_TESTS=1`, and is expected to fail.

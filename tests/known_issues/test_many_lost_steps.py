@@ -1,4 +1,4 @@
-"""Dozens of lost kept steps should be back within two minutes, while runs come and go and clients ask for replays."""
+"""Two long campaigns should pass: lost kept steps come back within two minutes, and small disks cost no kept step."""
 
 import os
 import subprocess
@@ -8,8 +8,10 @@ from pathlib import Path
 import pytest
 
 
-def test_the_campaign_with_seed_306_does_not_stall():
+@pytest.mark.parametrize("arguments", ["--extra --crowd several all --seed 306 --substeps 3", "--disk 100MB several all --seed 213"],
+                         ids=["many lost steps", "small disks"])
+def test_the_campaign_passes(arguments):
     if not os.environ.get("DRIFTWELL_LONG_TESTS"):
         pytest.xfail("it takes root and over six minutes, so it runs only with DRIFTWELL_LONG_TESTS=1")
     campaign = Path(__file__).parents[1] / "faults" / "full_campaign.py"
-    subprocess.run([sys.executable, campaign, *"--extra --crowd several all --seed 306 --substeps 3".split()], check=True)
+    subprocess.run([sys.executable, campaign, *arguments.split()], check=True)
