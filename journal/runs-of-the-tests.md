@@ -17,6 +17,7 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | The next commit | Ended after two minutes | The review had rejected one of its changed tests |
 | c900636 | Passed | It is version 0.2.0 |
 | 0af215e | clang-tidy and two system tests failed | A new route did not match the description of the API, and had a needless copy. Both were fixed |
+| b5aff96 | Passed | |
 
 ## The reviewers' scripts that no longer stage their case
 
