@@ -193,6 +193,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A release that a proxy held up could end a newer pin (open without a number)](bug-release-held-up-by-the-network.md)
 - [A removal began again when the leader was removed with it](bug-removals-begin-again.md)
 - [A removed server came back by itself](bug-removed-server-returns.md)
+- [A replacement with a bad input deleted a recoverable run](bug-refused-replacement-deletes-a-run.md)
 - [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
 - [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)
 - [A resume forgot a revocation that was in force](bug-resume-forgets-a-revocation.md)

@@ -179,15 +179,24 @@ void submit(const Options& options) {
   const bool replaces = options.replace && !(runs.all().empty() && options.other_run.empty());
   const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;
   check_name_is_free(runs, options, replaced);
-  if (replaced) {
-    // First, since the new run may need their room.
+  // Before the new run asks for their room, but only once its input has been found good.
+  const auto delete_superseded_runs = [&] {
+    if (!replaced) return;
     for (const RunId older : runs_superseded_by(pool, *replaced)) spdlog::info("{}", delete_for_good(pool, older));
-  }
+  };
 
   pb::Command command;
   pb::Run& run = *command.mutable_submit()->mutable_run();
-  run = options.branch ? branch_from(pool, runs.to_read(options.other_run).id, options)
-                       : start_from(pool, options.physics.resolve(), options.run.new_run(), options);
+  if (options.branch) {
+    const ListedRun& parent = runs.to_read(options.other_run);
+    run = branch_from(pool, parent.id, options);
+    if (parent.step >= options.branch) delete_superseded_runs();  // The pool refuses a step that is not committed.
+  } else {
+    const pb::Run settings = options.run.new_run();
+    const InitialConditions ic = options.physics.resolve();
+    delete_superseded_runs();
+    run = start_from(pool, ic, settings, options);
+  }
   if (run.parent() != 0 && !run.has_initial())
     command.mutable_submit()->set_first_digest(digest_to_branch_from(pool, run));
   if (replaced) {
