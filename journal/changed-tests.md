@@ -279,3 +279,8 @@ none goes for 80 s, in place of 120 s. An independent review found this change, 
 
 The same review compared the tests of 0.2.0 with their present form, and found no other that accepts more. Five of the former known issues, about owed steps, forces, a namesake and a hung thread, kept their workloads and assertions.
 Those about a hostile leader were written anew, with more attacks. The changes in this and the last four sections, but for the spoiled snapshot, were committed together with the code, and not on their own.
+
+## A forgery that an election overtook
+
+`test_a_leader_that_forges_what_is_signed` failed once at e216263, since one of five servers had logged no refusal. The other four had refused within 17 ms, and an honest leader's call reached the fifth 20 ms after the first refusal.
+A server that follows a later epoch rightly ignores the forgery, so the test had not staged its case there. The attacker now takes the lead again until every server has refused. All assertions are unchanged.

@@ -180,7 +180,12 @@ def test_an_answer_to_a_poll(tmp_path):
 def test_a_leader_that_forges_what_is_signed(tmp_path, forge):
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
         with links_to(labs) as links:
-            lead(links, forge)
+            # The first refusals start an election, which can reach a server before the forgery does.
+            def has_reached_every_server():
+                lead(links, forge)
+                return all(refusals(labs, name) for name in HONEST)
+
+            wait_until(has_reached_every_server, "every server to refuse the forgery")
         revoke_and_require_recovery(labs)
         for name in HONEST:
             assert any(f"from {HOSTILE} of the lab {HOSTILE}" in line for line in refusals(labs, name))
