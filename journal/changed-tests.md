@@ -239,3 +239,17 @@ The ordinary test of that name covers only a hang of 13 s.
 An independent review found the change to `AdmissionTest` justified: half a step is one copy, and every limit moved by exactly that. The new test of tracks was stricter about the answer, but had an easier workload:
 a third of the particles, fewer steps and a paused run. So the review added `test_a_track_through_several_owed_steps_is_answered_while_the_run_advances`, which has the old workload and requires the answer.
 It also compared the five tests that left `tests/known_issues` with their successors, which have the same workloads and assertions.
+
+## Room for `latest` beside a replay
+
+`submit` now counts two steps for the replay of an owed step, and `latest` leaves it room. So `LatestKeepsItsPaceWithRoomForTwoSteps` has disks of 10 steps in place of 8, which `submit` would refuse, and
+`LatestKeepsItsPaceOnDisksWithRoomForElevenSteps` has 14 in place of 13. The run in `ARunThatPinsWouldStallIsRefusedAndThePinsRunOut` is 11 times the first in place of 14, or it would not fit even without the pins. Their assertions are the same.
+## False commits that leave no gap
+
+`test_harm_ends_with_a_revocation.py` at first required `revoke` to end these by itself. That mend [could set back a true run](bug-far-commit-hides-kept-steps.md), and was withdrawn. The test now gives the command that `revoke`
+prints, its cases about a paused run use a gap, and the case about a replacement checks only the old run. The former demand is in `tests/known_issues/test_false_commits_without_a_gap.py`. This change has not been reviewed.
+
+## A spoiled snapshot that the pool mended too soon
+
+One case of `test_a_spoiled_snapshot_is_written_again_or_named` must keep the pool from writing the snapshot again, so that `revoke` has something to name. It put folders in the place of receipts. The pool wrote the snapshot
+all the same, and the test passed only if `revoke` came first. The folders now take the place of the second file. The assertions are unchanged, and also hold after a wait of 15 s. This change has not been reviewed.

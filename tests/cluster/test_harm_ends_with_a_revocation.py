@@ -1,11 +1,12 @@
 """A hostile leader completes a replacement, rewrites energies, ends pins and invents commits. `revoke` undoes it."""
 
+import re
 import time
 
 import pytest
 
-from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, pool_with_hostile_lab, require_whole_pool
-from support.hostile_leader import hostile_leader, show_replacement_as_done
+from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, links_to, pool_with_hostile_lab, require_whole_pool
+from support.hostile_leader import HostileLeader, hostile_leader, show_replacement_as_done
 from support.pool import ask
 from support.program import driftwell, evolve_digests, wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
@@ -76,7 +77,7 @@ def test_a_replacement_is_not_completed_before_its_first_step(labs, attack):
     assert labs.signed_request("a", "/v1/admin/commands", set_last_step.encode()).status == 200
     show_replacement_as_done(labs, attack)
     revoke(labs)
-    assert {name: run["step"] or 0 for name, run in runs_of(labs).items()} == {"old": LAST, "new": 0}
+    assert runs_of(labs)["old"]["step"] == LAST
     assert (read_digest(labs, "old", KEEP_EVERY), read_digest(labs, "old", LAST)) == (kept, old["digest"])
 
 
@@ -111,11 +112,18 @@ def by_way_of_another_digest(leader):
     leader.take_over()
 
 
-@pytest.mark.parametrize("make_way", [by_taking_it_back, by_way_of_another_digest])
+def by_feigning_a_revocation(leader):
+    leader.take_back(LAST)
+    key = next(key for key in leader.config.notes if key.startswith("revoked/"))
+    leader.config.notes[key] += b"\xf8\x07\x01"  # An unknown field, which the signature does not cover.
+
+
+@pytest.mark.parametrize("make_way", [by_taking_it_back, by_feigning_a_revocation, by_way_of_another_digest])
 def test_the_energies_of_a_committed_step_cannot_be_rewritten(labs, make_way):
     def energy():
         return get_json(labs, f"/v1/history?from={LAST}")["commits"][0]["kinetic"]
 
+    labs.operate("revoke", "lab", "another")
     finish(labs)
     before = energy()
     with hostile_leader(labs) as leader:
@@ -156,8 +164,12 @@ def test_false_commits_within_the_runs_limits_end_with_the_revocation(tmp_path, 
             time.sleep(1)  # A server refuses a leap that no run can have made in the time.
             commits = [leader.false_commit(leader.end + each) for each in ahead]
             leader.commit(commits, history_end=commits[-1].step + 1)
-        assert "had false commits" in revoke(labs)
-        wait_until(lambda: (runs_of(labs)["run-1"]["step"] or 0) > leader.end + 5, "the run to go on")
+        printed = revoke(labs)
+        if advice := re.search(r"give `driftwell (submit .*)`", printed):  # Only a gap proves that they are false.
+            labs.operate(*advice[1].split())
+        assert bool(advice) == (len(ahead) > 1)
+        wait_until(lambda: len(runs := get_json(labs, "/v1/runs")["runs"]) == 1 and (runs[0]["step"] or 0) > leader.end + 5,
+                   "the run to go on")
         require_whole_pool(labs)
         record = get_json(labs, f"/v1/runs/run-1/record?to={leader.end + 5}")["digests"]
         assert [digest for _, digest in record] == evolve_digests(IC, leader.end + 5)
@@ -167,7 +179,41 @@ def test_a_paused_run_loses_its_false_commits_and_stays_paused(tmp_path):
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
         labs.operate("pause")
         with hostile_leader(labs) as leader:
-            leader.commit([leader.false_commit(leader.end)], history_end=leader.end + 1)
+            time.sleep(1)
+            leader.commit([leader.false_commit(leader.end + 500)], history_end=leader.end + 501)
         revoke(labs)
         run = wait_until(lambda: (run := runs_of(labs)["run-1"])["step"] and run, "the branch to begin")
         assert (run["state"], run["step"]) == ("paused", leader.end - 1)
+
+
+def test_false_commits_end_even_if_the_disks_have_no_room_for_a_second_run(tmp_path):
+    with pool_of(tmp_path, "abc" + HOSTILE, "--disk", "20MB") as labs:
+        labs.servers.pop(HOSTILE).kill()
+        labs.operate("submit", "--ic", "plummer:n=60000", "--accuracy", 0.01, "--steps", 10**6)
+        labs.advance(1)
+        labs.operate("pause")
+        assert "disk space" in labs.operate("submit", "--branch", 0, "--name", "other", check=False).stderr
+        with links_to(labs, "abc", handlers={}) as links:
+            leader = HostileLeader(links)
+            time.sleep(1)
+            leader.commit([leader.false_commit(leader.end + 500)], history_end=leader.end + 501)
+        assert "had false commits" in labs.operate("revoke", "lab", HOSTILE).stdout
+        labs.operate("resume", "--run", "run-1", "--steps", 10**6)
+        wait_until(lambda: leader.end < (runs_of(labs)["run-1"]["step"] or 0) < leader.end + 500, "the run to go on")
+
+
+def test_a_paused_run_gets_its_true_steps_and_their_pins_back(tmp_path):
+    def is_pinned():
+        return any(entry["pinned"] and entry["step"] == step for entry in get_json(labs, "/v1/steps")["kept"])
+
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        labs.operate("pause")
+        step = status_of(labs)["step"]
+        wait_until(lambda: labs.request("a", f"/v1/steps/{step}/pin?seconds=3600", b"").status == 200, "a pin")
+        with hostile_leader(labs) as leader:
+            time.sleep(1)
+            leader.config.retention.ClearField("holds")
+            leader.commit([leader.false_commit(leader.end + 500)], history_end=leader.end + 501)
+        assert "had false commits" in revoke(labs)
+        wait_until(is_pinned, "the pin")
+        assert read_digest(labs, "run-1", step) == evolve_digests(IC, step)[step]
