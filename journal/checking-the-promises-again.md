@@ -148,3 +148,26 @@ The tester ended seeds 213 and 306 within their first minute, since this commit 
 
 **A released pin stayed (P62).** One token had pinned a step three times, and then released it without the pin's number. The answer was 202, and the pin was to stay for its hour.
 That came with [the fix for late releases](bug-release-held-up-by-the-network.md). The checker and its clients were left as they are.
+
+## At c19cc97
+
+Three campaigns at a time shared five or six cores, here and at the next commit.
+
+| Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|
+| 223 | One run, `--disk 100MB` and a crowd | 40 | 19,069 | Passed, with every gap within its bound |
+| 213 | Several runs, `--disk 100MB` | 30 | 34,531 | Passed |
+| 306 | Several runs, three substeps, further clients and a crowd | 16 of 30 | 45,498 | **Failed:** lost kept steps were not back within 120 s |
+
+With seed 306, about 40 steps were lost, and the last was back after about 126 s. That is [a known issue](bug-many-lost-steps-come-back-slowly.md). This seed has never reached its end in an independent check.
+
+## At d7826af
+
+At this commit a release without the pin's number ends the pin again.
+
+| Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|
+| 761 | The rare faults, with patient clients | 15 | 30,068 | Passed |
+| 212 | Several runs, three substeps | 30 | 40,527 | Passed |
+| 223 | One run, `--disk 100MB` and a crowd | 40 | 20,978 | Passed, with every gap within its bound |
+| 201 | One run, all ordinary faults | 40 | | Reached its end. Its record has not been checked yet |
