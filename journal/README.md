@@ -261,7 +261,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Forked Python workers got each other's answers](bug-forked-workers-share-a-connection.md)
 - [`frame` in Python could mix two steps](bug-frame-of-two-steps.md)
 - [Frequent restarts kept old steps on the disks](bug-restarts-keep-recent-steps.md)
-- [Full uplinks look like silence](bug-full-uplinks-look-like-silence.md)
+- [Full uplinks look like silence (open)](bug-full-uplinks-look-like-silence.md)
 - [Going on from a series of snapshots overwrote that series](bug-series-overwrote-snapshots.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](bug-gravity-rounded-away.md)
 - [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)
@@ -329,6 +329,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
 - [Starting a stopped pool to call off a replacement carried it out](bug-stay-set-off-a-replacement.md)
 - [Strangers and revoked labs could reach etcd](bug-strangers-reach-etcd.md)
+- [`submit` overstates the room for kept steps on unequal disks (open)](bug-room-stated-for-unequal-disks.md)
 - [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
 - [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
 - [The cluster configuration grows with each deleted run (open)](bug-deletions-fill-the-configuration.md)

@@ -19,3 +19,6 @@ A reader of `latest` could stall such a run too, also in 0.2.0, since `latest` a
 
 **What it cost.** A new run needs room for two steps more, so the largest that `submit` accepts is 30 to 40% smaller than in 0.2.0. A run of up to 96 steps needs half a step more. The tracks' pieces take an eighth of the memory for remembered answers.
 A track whose pieces would not fit in half of that still gets a 429, which says to ask for fewer steps.
+
+**What is still open.** An independent tester ran 97% of the largest accepted run on five servers, and removed one that had died. A shown step then answered 503 for over 100 s, while the run went on, as it does in 0.2.0.
+The room for the replay is counted only at `submit`, and nothing makes the run yield later. A `pause` brought the step back in 6 s. No fix has been tried, and there is no test yet.

@@ -284,3 +284,5 @@ Those about a hostile leader were written anew, with more attacks. The changes i
 
 `test_a_leader_that_forges_what_is_signed` failed once at e216263, since one of five servers had logged no refusal. The other four had refused within 17 ms, and an honest leader's call reached the fifth 20 ms after the first refusal.
 A server that follows a later epoch rightly ignores the forgery, so the test had not staged its case there. The attacker now takes the lead again until every server has refused. All assertions are unchanged.
+An independent review read the change and the logs, without running it, and found it justified. It is slightly weaker, since a server that misses one forgery now passes by refusing a later one, but every server must
+still refuse, and the pool must still come out whole.

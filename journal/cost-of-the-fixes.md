@@ -18,7 +18,7 @@ Every run is listed, and every run passed its checks of digests and forces.
 Most of this is probably [physics version 6](bug-gravity-rounded-away.md), whose velocity grid is finer and whose [forces are more accurate](bug-forces-that-cancel.md). A whole stored step grew from 22 to 28 bytes a particle.
 The working day was not run again.
 
-The same was measured again for version 0.3.0, at b5aff96. A later change to [the size of frames on a link](bug-full-uplinks-look-like-silence.md) is not in these figures.
+The same was measured again for version 0.3.0, at b5aff96.
 
 | | 951aeee | b5aff96 | Change of the median |
 |---|---|---|---|

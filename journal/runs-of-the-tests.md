@@ -18,7 +18,7 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | c900636 | Passed | It is version 0.2.0 |
 | 0af215e | clang-tidy and two system tests failed | A new route did not match the description of the API, and had a needless copy. Both were fixed |
 | b5aff96 | Passed | |
-| e216263 | Ended at about 85% of the system tests, with one failure | [An election had overtaken the test's forgery](changed-tests.md#a-forgery-that-an-election-overtook) |
+| e216263 | Ended at about 90% of the system tests, with two failures | [An election had overtaken one test's forgery](changed-tests.md#a-forgery-that-an-election-overtook). The other had found a bug in [a new fix, which was undone](bug-full-uplinks-look-like-silence.md) |
 
 ## The reviewers' scripts that no longer stage their case
 

@@ -145,7 +145,7 @@ bool ConnectionPool::fresh(const Link* link) const {
 void ConnectionPool::pump(Peer& peer) {
   if (!fresh(peer.link) || !peer.link->writable()) return;
   const bool held_back = config_.bytes_per_second > 0 && allowance_bytes_ <= 0;
-  Frame frame = peer.outbox.next_frame(held_back ? Lane::control : Lane::background, peer.link->frame_bytes());
+  Frame frame = peer.outbox.next_frame(held_back ? Lane::control : Lane::background);
   if (frame.empty()) return;
   if (quiet(*peer.link)) peer.link->roused = clock_.now();
   peer.link->last_packet = clock_.now();

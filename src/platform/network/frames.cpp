@@ -14,7 +14,7 @@ constexpr size_t kCopyBelowBytes = 2048;
 
 class FrameBuilder {
  public:
-  size_t size() const { return size_; }
+  size_t room() const { return kFrameBytes - size_; }
 
   void add(const PieceHeader& header) {
     copied_.append(reinterpret_cast<const char*>(&header), sizeof header);
@@ -85,14 +85,14 @@ bool Outbox::empty(Lane last) const {
   return std::all_of(lanes_.begin(), end, [](const Line& line) { return line.packets.empty(); });
 }
 
-Frame Outbox::next_frame(Lane last, size_t most_bytes) {
+Frame Outbox::next_frame(Lane last) {
   FrameBuilder frame;
   for (uint8_t lane = 0; lane <= static_cast<uint8_t>(last); ++lane) {
     Line& line = lanes_[lane];
-    while (!line.packets.empty() && frame.size() + sizeof(PieceHeader) < most_bytes) {
+    while (!line.packets.empty() && frame.room() > sizeof(PieceHeader)) {
       const Waiting& packet = line.packets.front();
       const size_t head_bytes = packet.head->size();
-      const size_t size = std::min(packet.size() - line.sent, most_bytes - frame.size() - sizeof(PieceHeader));
+      const size_t size = std::min(packet.size() - line.sent, frame.room() - sizeof(PieceHeader));
       const size_t of_head = std::min(size, head_bytes - std::min(head_bytes, line.sent));
       frame.add({.lane = lane,
                  .first = line.sent == 0,

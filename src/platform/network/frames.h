@@ -12,7 +12,7 @@
 
 namespace driftwell {
 
-// The longest that an urgent packet waits behind another: 2 ms at a gigabit. Slower links get smaller frames.
+// The longest that an urgent packet waits behind another: 2 ms at a gigabit.
 constexpr size_t kFrameBytes = 256 << 10;
 constexpr size_t kMaxPacketBytes = size_t{1} << 31;
 
@@ -46,8 +46,8 @@ class Outbox {
   // Of the lanes up to `last`.
   bool empty(Lane last = Lane::background) const;
 
-  // Takes at most so many bytes, from no lane after `last`. Large bodies are not copied.
-  Frame next_frame(Lane last = Lane::background, size_t most_bytes = kFrameBytes);
+  // Takes at most kFrameBytes, from no lane after `last`. Large bodies are not copied.
+  Frame next_frame(Lane last = Lane::background);
   // Starts half-sent packets afresh, for a new connection.
   void rewind();
   // Returns how many were dropped.

@@ -10,6 +10,9 @@ namespace {
 
 constexpr size_t kMaxGreetingBytes = 4096;
 
+// An urgent packet cannot pass what the kernel holds already, which would otherwise grow to 4 MiB.
+constexpr int kMaxUnsentBytes = 4 * kFrameBytes;
+
 // Where packets are very large, Linux often fails to grow a receive window beyond two of them: 3 MB took 1.4 s over a
 // round trip of 32 ms, and 0.15 s after this. A high low-water mark makes the kernel enlarge the buffer, which stays
 // when the mark is put back. Unlike SO_RCVBUF, that needs no privilege, and lets the buffer go on growing.
@@ -29,7 +32,7 @@ size_t size_of(const Frame& frame) {
 }
 
 // Asio would hand the kernel 64 KiB at a time.
-size_t all_at_once(const error_code& error, size_t) { return error ? 0 : 4 * kFrameBytes; }
+size_t all_at_once(const error_code& error, size_t) { return error ? 0 : kMaxUnsentBytes; }
 
 }  // namespace
 
@@ -57,7 +60,7 @@ void Link::begin(TlsSession::Side side) {
   connected_ = true;
   const int on = 1;
   ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  limit_unsent_bytes();
+  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof kMaxUnsentBytes);
   widen_receive_window(socket_.native_handle());
   if (tls_) session_.emplace(*tls_, side);
   shake_hands();
@@ -102,22 +105,14 @@ void Link::flush() {
   buffers.reserve(unsent_.size());
   for (const FramePart& part : unsent_) buffers.emplace_back(part.bytes.data(), part.bytes.size());
   writing_ = true;
-  asio::async_write(writes_, buffers, all_at_once,
-                    [self = shared_from_this(), kept = std::exchange(unsent_, {}), began = clock_.now()](
-                        const error_code& error, size_t bytes) mutable {
-                      kept.clear();                        // The next frame can have its memory, which is in the cache.
-                      if (error || self->closed_) return;  // The read fails too, and reports it.
-                      self->writing_ = false;
-                      self->frame_size_.note_write(bytes, began, self->clock_.now());
-                      self->limit_unsent_bytes();
-                      self->unsent_.empty() ? self->owner_.on_writable(*self) : self->flush();
-                    });
-}
-
-void Link::limit_unsent_bytes() {
-  const auto limit = static_cast<int>(frame_size_.unsent_bytes());
-  if (std::exchange(unsent_limit_, limit) == limit) return;
-  ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);
+  asio::async_write(
+      socket_, buffers, all_at_once,
+      [self = shared_from_this(), kept = std::exchange(unsent_, {})](const error_code& error, size_t) mutable {
+        kept.clear();                        // The next frame can have its memory, which is in the cache.
+        if (error || self->closed_) return;  // The read fails too, and reports it.
+        self->writing_ = false;
+        self->unsent_.empty() ? self->owner_.on_writable(*self) : self->flush();
+      });
 }
 
 // Waiting needs no buffer, so all of a thread's links read into one.

@@ -7,7 +7,7 @@
 #include <memory>
 #include <optional>
 
-#include "platform/network/frame_size.h"
+#include "platform/network/frames.h"
 #include "platform/network/resolver.h"
 #include "platform/trust/tls_session.h"
 #include "proto/trust.pb.h"
@@ -53,7 +53,6 @@ class Link : public std::enable_shared_from_this<Link> {
   int descriptor() { return socket_.native_handle(); }
 
   bool writable() const { return !writing_ && !closed_; }
-  size_t frame_bytes() const { return frame_size_.bytes(); }
   void greet(const pb::Greeting& greeting);
   // Needs a writable link. Returns the bytes sent, TLS's own included.
   size_t write(Frame frame);
@@ -74,19 +73,6 @@ class Link : public std::enable_shared_from_this<Link> {
   Instant roused{};  // When a packet was last sent after a long quiet.
 
  private:
-  // Without MSG_EOR the kernel adds each write to the last, up to 64 KiB, whatever the limit on unsent bytes is.
-  struct SeparateWrites {
-    using executor_type = Socket::executor_type;
-
-    executor_type get_executor() { return socket.get_executor(); }
-    template <class Buffers, class Handler>
-    void async_write_some(const Buffers& buffers, Handler&& handler) {
-      socket.async_send(buffers, MSG_EOR, std::forward<Handler>(handler));
-    }
-
-    Socket& socket;
-  };
-
   void begin(TlsSession::Side side);
   void shake_hands();
   void await_bytes();
@@ -95,21 +81,17 @@ class Link : public std::enable_shared_from_this<Link> {
   void take_greeting(ByteView& bytes);
   size_t send(Frame frame);
   void flush();
-  void limit_unsent_bytes();
   void fail(Fault fault, const std::string& why);
 
   Owner& owner_;
   const Clock& clock_;
   Socket socket_;
-  SeparateWrites writes_{socket_};
   std::shared_ptr<SSL_CTX> tls_;
   std::optional<TlsSession> session_;
   std::optional<pb::Greeting> opening_;  // A caller's, until the handshake lets it be sent.
   Bytes their_greeting_;                 // As far as it has come.
   Inbox inbox_;
   Frame unsent_;  // Waits behind the write that is under way.
-  FrameSize frame_size_;
-  int unsent_limit_ = 0;  // As the kernel knows it.
   bool dialled_ = false;
   bool connected_ = false;
   bool greeting_sent_ = false;
