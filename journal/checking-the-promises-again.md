@@ -170,4 +170,4 @@ At this commit a release without the pin's number ends the pin again.
 | 761 | The rare faults, with patient clients | 15 | 30,068 | Passed |
 | 212 | Several runs, three substeps | 30 | 40,527 | Passed |
 | 223 | One run, `--disk 100MB` and a crowd | 40 | 20,978 | Passed, with every gap within its bound |
-| 201 | One run, all ordinary faults | 40 | | Reached its end. Its record has not been checked yet |
+| 201 | One run, all ordinary faults | 40 | 16,765 | Passed, with every gap within its bound |
