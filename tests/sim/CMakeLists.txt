@@ -35,7 +35,7 @@ foreach(situation IN ITEMS drain-during-removals epochs-during-a-removal forced-
                            probation-with-a-long-timeout promise-at-the-ceiling
                            removal-after-a-return drain-before-digests removal-before-digests removed-leader
                            removed-leader-and-follower repeated-removal
-                           two-digests)
+                           spoiled-tail two-digests)
   add_test(NAME simulator_${situation} COMMAND driftwell_sim --staged ${situation} --seeds 1..10 --jobs 1)
 endforeach()
 foreach(situation IN ITEMS disturbed-dispute ended-before-given-up-steps old-disks-in-two-labs restored-founders

@@ -434,6 +434,37 @@ class Stage : Actors {
     await("take the server back again", [&] { return host.view()->caught_up; });
   }
 
+  // A server was the only one to log an append of spoiled steps, as long as one can be: the adopted steps, and those
+  // that ran ahead of them. None of them may stay in its history, whether the pool is past them by then or not.
+  void return_with_a_spoiled_tail() {
+    Chance& chance = world.timeline.chance;
+    advance(run_, 8);
+    Host& host = *followers(1).front();
+    host.cut_power();
+    MetadataRecord record = *read_metadata_record(host.disk);
+    History& history = record.histories.at(run_.id());
+    const Step first = history.end();
+    for (uint64_t count = 0; count < 3 * kRunAheadSteps; ++count) {
+      pb::Commit spoiled = history.newest();
+      spoiled.set_step(spoiled.step() + 1);
+      spoiled.mutable_tally()->set_state_low(spoiled.tally().state_low() + 1);
+      history.add(spoiled);
+    }
+    write_metadata_record(host.disk, record);
+    advance(run_, chance.happens(0.5) ? kStepsInFlight : 3 * kStepsInFlight);
+    if (chance.happens(0.5)) {
+      for (Host& other : world.hosts) other.cut_power();
+    }
+    for (Host& other : world.hosts) {
+      if (other.wanted && !other.up()) other.start();
+    }
+    await("take the server back", [&] { return host.view()->caught_up; });
+    advance(run_, 4 * kStepsInFlight);
+    const History mended = read_metadata_record(host.disk)->histories.at(run_.id());
+    require(mended.find(first)->tally().state_low() != history.find(first)->tally().state_low(),
+            "a spoiled commit stays in a history");
+  }
+
   // One queue of the leader or of a follower hangs, and that does not heal while the others must go on.
   void hang_for_good() {
     Chance& chance = world.timeline.chance;
@@ -1202,6 +1233,7 @@ const std::map<std::string, Situation>& situations() {
       {"recomputing-on-tight-disks", {&Stage::recompute_on_tight_disks, scramble_every_step}},
       {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
       {"promise-at-the-ceiling", {&Stage::promise_at_the_ceiling}},
+      {"spoiled-tail", {&Stage::return_with_a_spoiled_tail}},
       {"two-digests", {&Stage::return_with_another_digest}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},

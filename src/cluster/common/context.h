@@ -52,9 +52,6 @@ struct Context : Environment {
   double cpu_share = 0;  // Of a core, when this server last measured that, or 0 if it never has.
 };
 
-// Where to start when telling a server of the commits that it lacks: its last few may have been replaced.
-inline Step overlap_before(Step end) { return end - std::min(end.value, kRunAheadSteps); }
-
 inline ServerId id_of(const pb::Server& server) { return server_id(server.name()); }
 // Whether the server had most of a core when it last measured that. One that never has gets the benefit of the doubt.
 bool has_whole_core(const pb::NodeStatus& node_status);

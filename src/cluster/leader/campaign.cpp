@@ -7,6 +7,7 @@
 #include "cluster/leader/holdings.h"
 #include "cluster/leader/physics_support.h"
 #include "cluster/state/config_check.h"
+#include "cluster/state/disputes.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -154,12 +155,12 @@ void Campaign::ask(pb::Poll::Kind kind) {
 }
 
 // Returns whether anything was news.
-bool Campaign::learn(pb::Answers& answers) {
+bool Campaign::learn(const pb::Poll::Question& question, pb::Answers& answers) {
   const bool new_config = config_version(answers.config()) > config_version(*metadata_.config());
   const Step end = metadata_.history().end();
   pb::MetadataRecord news;
   news.mutable_commits()->Swap(answers.mutable_commits());
-  news.set_history_epoch(answers.history_epoch());
+  news.set_history_epoch(vouched_history_epoch(question, answers));
   if (new_config) news.mutable_config()->Swap(answers.mutable_config());
   metadata_.learn(std::move(news));  // Polls has dropped any configuration that this would refuse.
   if (new_config) metadata_.forget_revoked_majority();
@@ -260,7 +261,7 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   }
 
   const auto asked_config_version = std::pair(question.config_epoch(), question.config_revision());
-  const bool learned = learn(answers) || asked_config_version != config_version(*metadata_.config());
+  const bool learned = learn(question, answers) || asked_config_version != config_version(*metadata_.config());
   Participants present = willing_servers(context_, *metadata_.config(), answers);
 
   const bool quorate = has_quorum(present);

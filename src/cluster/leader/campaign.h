@@ -61,7 +61,7 @@ class Campaign {
   bool worth_another_try(const pb::Poll::Question& question, const pb::Answers& answers);
   void pre_vote_again_or_lose(const pb::Poll::Question& question, const pb::Answers& answers,
                               const Participants& willing);
-  bool learn(pb::Answers& answers);
+  bool learn(const pb::Poll::Question& question, pb::Answers& answers);
   bool has_quorum(const Participants& present) const;
   bool promises_stand_together(const Participants& present);
   bool has_newest_step(const Participants& present) const;

@@ -1,5 +1,7 @@
 #include "cluster/server/commit_backlog.h"
 
+#include "cluster/state/disputes.h"
+
 namespace driftwell {
 namespace {
 

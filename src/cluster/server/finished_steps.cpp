@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/state/disputes.h"
 #include "cluster/state/runs.h"
-#include "run/params.h"
 
 namespace driftwell {
 
@@ -11,7 +11,7 @@ void FinishedSteps::add(const pb::Commit& commit) {
   std::erase_if(commits_,
                 [&](const pb::Commit& old) { return old.run() != commit.run() || old.step() == commit.step(); });
   commits_.push_back(commit);
-  if (commits_.size() > 2 * kRunAheadSteps) commits_.pop_front();
+  if (commits_.size() > kMaxFinishedSteps) commits_.pop_front();
 }
 
 std::vector<pb::Commit> FinishedSteps::after(const pb::Run& run, const History& history) const {

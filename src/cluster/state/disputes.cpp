@@ -46,6 +46,11 @@ void merge_histories(pb::Answers& into, pb::Answers& from) {
   keep_longer_histories(*into.mutable_commits(), std::move(*from.mutable_commits()));
 }
 
+uint64_t vouched_history_epoch(const pb::Poll::Question& question, const pb::Answers& answers) {
+  const auto was_named = [&](const pb::Run& run) { return question.history_ends().contains(run.id()); };
+  return std::ranges::all_of(answers.config().runs(), was_named) ? answers.history_epoch() : 0;
+}
+
 bool settle_disputes(Histories& histories, Epoch history_epoch, const std::map<RunId, Step>& fixed_ends,
                      pb::MetadataRecord& news) {
   bool has_changed = false;

@@ -82,6 +82,17 @@ TEST(History, ALogKeepsItsStepAgainstAnEarlierHistoryAndTakesNoneThatFollowsTheO
   EXPECT_EQ(news.commits_size(), 2);
 }
 
+TEST(History, AnswersThatLackARunsCommitsDoNotRaiseTheHistoryEpoch) {
+  pb::Poll::Question question;
+  (*question.mutable_history_ends())[1] = 10;
+  pb::Answers answers;
+  answers.set_history_epoch(3);
+  answers.mutable_config()->add_runs()->set_id(1);
+  EXPECT_EQ(vouched_history_epoch(question, answers), 3);
+  answers.mutable_config()->add_runs()->set_id(2);
+  EXPECT_EQ(vouched_history_epoch(question, answers), 0);
+}
+
 TEST(History, ADisputeAboutOneRunLeavesTheOthersAlone) {
   Commits spoiled = commits_of(1, {666, 667}), shown = commits_of(2, {100});
   spoiled.MergeFrom(commits_of(1, {200, 210}, 2));
