@@ -216,6 +216,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A run that began under a wrong date could not be resumed](bug-run-begun-under-a-wrong-date.md)
 - [A run was accepted that took twice the owners' `--memory`](bug-run-exceeds-memory.md)
 - [A run's folder did not resume after a revocation](bug-revoked-folder-never-resumes.md)
+- [A server blamed its peers for the delays of its own limit on bandwidth](bug-own-limit-blamed-on-peers.md)
 - [A server could not start on a full disk](bug-no-start-on-a-full-disk.md)
 - [A server over its `--disk` could not vote after a long run](bug-lowered-disk-limit-stops-pool.md)
 - [A server that had missed some enrolments could not come back](bug-server-that-missed-enrolments.md)

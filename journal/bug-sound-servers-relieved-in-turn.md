@@ -9,6 +9,7 @@ With equal links the leader also spared one server after another for its slow li
 
 **The fix.** Nobody is relieved for mere delays while the last such relief has not led to a stored step, or while over a third of the pool says that its links are full. If whole slices are on their way then, they are slow everywhere.
 Delays during such moves are held against nobody, until none has been slow for seven minutes. Servers also say when their link is busy, and nobody is spared while over a third are. Silence ends an epoch as before.
+That was not enough, and [a later fix](bug-own-limit-blamed-on-peers.md) removed the false reports themselves.
 
 **The tests.** `test_equally_slow_links_do_not_drive_out_one_server_after_another` in `tests/cluster/test_slow_links.py`, and `SlowLinksTest.NorIfTheOtherLinksAreAlmostAsFull`. The tester saw a longer form of the first fail without the fix.
 

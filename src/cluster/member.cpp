@@ -244,8 +244,11 @@ void Member::report_dead_voters() {
 }
 
 void Member::report_slow_link() {
-  const bool is_due = congestion_watch_.observe(context_.net.overlay.is_congested(), context_.now(),
-                                                step_pace_.usual().value_or(Duration{}), context_.suspicion_timeout);
+  const CongestionWatch::Sample sample{.is_congested = context_.net.overlay.is_congested(),
+                                       .is_held_back = context_.net.overlay.is_held_back(),
+                                       .steps_are_late = step_pace_.is_late(context_.now())};
+  const bool is_due = congestion_watch_.observe(sample, context_.now(), step_pace_.usual().value_or(Duration{}),
+                                                context_.suspicion_timeout);
   const bool is_busy = congestion_watch_.was_lately_congested(context_.now()) && context_.now() >= next_link_report_;
   if (!(is_due || is_busy) || !in_open_epoch()) return;
   next_link_report_ = context_.now() + context_.suspicion_timeout / 2;

@@ -36,6 +36,8 @@ class Network {
   virtual uint64_t bytes_sent() const = 0;
   // Whether packets to most of the peers that are being sent to wait long in some queue on their way.
   virtual bool is_congested() const { return false; }
+  // Whether packets of the steps are waiting here, unsent, for the owner's limit on bandwidth.
+  virtual bool is_held_back() const { return false; }
 };
 
 }  // namespace driftwell

@@ -181,8 +181,12 @@ std::vector<Channel::Wait> Channel::tick() {
 }
 
 void Channel::restart_silences() {
+  for (auto& [server, peer] : peers_) peer.silent_since = clock_.now();
+  restart_delays();
+}
+
+void Channel::restart_delays() {
   for (auto& [server, peer] : peers_) {
-    peer.silent_since = clock_.now();
     for (Stream& stream : peer.streams) {
       for (Sent& sent : stream.unacknowledged) sent.due = std::max(sent.due, clock_.now());
     }

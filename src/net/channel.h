@@ -49,6 +49,8 @@ class Channel {
   std::vector<Wait> tick();
   // This server has stood still, so its peers are not to blame for their silence.
   void restart_silences();
+  // Its messages have not left it yet, so its peers are not to blame for leaving them unacknowledged.
+  void restart_delays();
 
   // When the peer last answered within this channel, or 0.
   Instant last_answer(ServerId peer) const;

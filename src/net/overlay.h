@@ -116,6 +116,7 @@ class Overlay {
   Usage take_usage() { return std::exchange(usage_, {}); }
   uint64_t bytes_sent() const { return network_.bytes_sent(); }
   bool is_congested() const { return network_.is_congested(); }
+  bool is_held_back() const { return network_.is_held_back(); }
 
  private:
   // Exists while the transport is likely to hold a connection, or to be dialling. These count toward kMaxLinks.

@@ -43,6 +43,8 @@ Links::Traffic Links::take_traffic() {
 pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   if (was_paused) channel_.restart_silences();
   net::Overlay& overlay = context_.net.overlay;
+  // The server then reports its own link as slow, and accuses nobody (health/slow_links.h).
+  if (overlay.is_held_back()) channel_.restart_delays();
   const Duration timeout = context_.suspicion_timeout;
   const Duration noticeable = health::times(health::kReportDelayAfter, timeout);
   pb::Delays delays;

@@ -13,13 +13,20 @@ namespace driftwell {
 // On every server.
 class CongestionWatch {
  public:
+  struct Sample {
+    bool is_congested = false;
+    bool is_held_back = false;  // By the owner's limit on bandwidth.
+    bool steps_are_late = false;
+  };
+
   // Call this at every tick. Returns whether the leader is to be told now that the server's link is slow.
-  bool observe(bool is_congested, Instant now, Duration usual_step, Duration suspicion_timeout);
+  bool observe(Sample sample, Instant now, Duration usual_step, Duration suspicion_timeout);
   bool was_lately_congested(Instant now) const { return now < lately_until_; }
 
  private:
   double congested_share_ = 0;  // Of the last few steps.
   Instant observed_{};
+  Instant last_free_{};  // When nothing was held back.
   Instant next_report_{};
   Instant lately_until_{};
 };

@@ -20,7 +20,7 @@ class SlowLinksTest : public testing::Test {
     for (const Instant end = now + time; now < end; now += kTick) {
       const bool is_sending = seconds(now % step) < share * seconds(step);
       for (ServerId server = 1; server <= kServers; ++server) {
-        if (watches[server].observe(server <= slow && is_sending, now, step, kTimeout)) {
+        if (watches[server].observe({.is_congested = server <= slow && is_sending}, now, step, kTimeout)) {
           links.take_report(server, kServers, now, kTimeout);
         } else if (server > slow && are_others_busy) {
           links.take_busy_report(server, now, kTimeout);
@@ -63,6 +63,19 @@ TEST_F(SlowLinksTest, NorIfTheOtherLinksAreAlmostAsFull) {
   are_others_busy = true;
   run(30s, 1);
   EXPECT_THAT(links.spared(now), IsEmpty());
+}
+
+TEST_F(SlowLinksTest, AServerWhoseOwnLimitHoldsUpALateStepSaysSoAtOnce) {
+  for (const bool is_late : {false, true}) {
+    CongestionWatch watch;
+    bool has_reported = watch.observe({}, now, 1min, kTimeout);
+    for (const Instant end = now + kTimeout; now < end; now += kTick) {
+      has_reported |=
+          watch.observe({.is_congested = true, .is_held_back = true, .steps_are_late = is_late}, now, 1min, kTimeout);
+    }
+    EXPECT_EQ(has_reported, is_late);
+    EXPECT_TRUE(watch.was_lately_congested(now));
+  }
 }
 
 }  // namespace

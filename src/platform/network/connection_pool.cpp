@@ -112,10 +112,7 @@ void ConnectionPool::watch_queues() {
   const Duration long_queue = clock_.now() < sending_bulk_until_ ? 25ms : 50ms;
   size_t in_use = 0;
   size_t queued = 0;
-  bool is_held_back = false;  // By the owner's limit, of which the kernel sees nothing.
   for (const auto& [id, peer] : peers_) {
-    is_held_back |=
-        config_.bytes_per_second > 0 && allowance_bytes_ <= 0 && peer.link && !peer.outbox.empty(Lane::store);
     if (!peer.link || clock_.now() - peer.link->last_packet > kInUseFor) continue;
     const std::optional<Duration> delay = queueing_delay(peer.link->descriptor(), kInUseFor);
     const uint32_t resent = retransmissions(peer.link->descriptor());
@@ -125,7 +122,8 @@ void ConnectionPool::watch_queues() {
     in_use += delay || drops_packets ? 1 : 0;
     queued += delay > long_queue || drops_packets ? 1 : 0;
   }
-  counters_.is_congested = is_held_back || (queued >= 2 && 2 * queued > in_use);
+  counters_.is_held_back = std::exchange(has_held_back_, false);  // The kernel sees nothing of that queue.
+  counters_.is_congested = counters_.is_held_back || (queued >= 2 && 2 * queued > in_use);
 }
 
 ConnectionPool::Peer& ConnectionPool::peer_of(ServerId id) {
@@ -146,6 +144,7 @@ void ConnectionPool::pump(Peer& peer) {
   if (!fresh(peer.link) || !peer.link->writable()) return;
   const bool held_back = config_.bytes_per_second > 0 && allowance_bytes_ <= 0;
   Frame frame = peer.outbox.next_frame(held_back ? Lane::control : Lane::background);
+  has_held_back_ |= held_back && !peer.outbox.empty(Lane::store);
   if (frame.empty()) return;
   if (quiet(*peer.link)) peer.link->roused = clock_.now();
   peer.link->last_packet = clock_.now();

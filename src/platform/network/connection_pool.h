@@ -32,6 +32,7 @@ class ConnectionPool final : Link::Owner {
     std::atomic<uint64_t> packets_dropped = 0;
     std::atomic<size_t> open_links = 0;
     std::atomic<bool> is_congested = false;
+    std::atomic<bool> is_held_back = false;
   };
 
   // Listens at once, or throws Error.
@@ -123,6 +124,7 @@ class ConnectionPool final : Link::Owner {
   Instant awake_since_{};  // Silence means nothing while this process itself is paused.
   Instant next_review_{};
   Instant next_warning_{};
+  bool has_held_back_ = false;  // Since the last tick.
   Instant sending_bulk_until_{};
   uint64_t bytes_sent_by_last_tick_ = 0;
   double allowance_bytes_ = 0;

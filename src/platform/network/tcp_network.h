@@ -44,6 +44,7 @@ class TcpNetwork final : public Network {
   void on_hangup(std::function<void(ServerId peer)> handler) override;
   uint64_t bytes_sent() const override;
   bool is_congested() const override;
+  bool is_held_back() const override;
 
   uint16_t port() const;
   size_t open_links() const;
