@@ -286,3 +286,13 @@ Those about a hostile leader were written anew, with more attacks. The changes i
 A server that follows a later epoch rightly ignores the forgery, so the test had not staged its case there. The attacker now takes the lead again until every server has refused. All assertions are unchanged.
 An independent review read the change and the logs, without running it, and found it justified. It is slightly weaker, since a server that misses one forgery now passes by refusing a later one, but every server must
 still refuse, and the pool must still come out whole.
+
+## Two false alarms of the simulator
+
+Five of the seeds 40001 to 50000 failed at 1b384b7 through faults of the simulator itself.
+
+In seeds 44451, 45265, 49308 and 49659, the referee complained that a slice was sent twice "with no fault to blame". In each, the process at one end of the first copy had ended before the copy was done, mostly since the
+operator had drained it. The referee now counts anew in that case, and ignores an answer to a process that has ended. A copy between processes that both live on is judged as before.
+
+In seed 40116, the pool dropped an unfinished upload for lack of room. The simulated operator then announced it anew, sent only the remaining slices, and was rightly told that the step was lost. The real `submit` says that it is
+renewing an upload, and is refused. The simulated operator now does the same, and starts again.

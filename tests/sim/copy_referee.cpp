@@ -15,22 +15,43 @@ void CopyReferee::begin() {
   since_ = world_.timeline.now() + kTimeForLatePackets;
   world_.fabric.tap = [this, other = world_.fabric.tap](ServerId from, ServerId to, Lane lane, Packet& packet) {
     if (other) other(from, to, lane, packet);
-    if (lane == Lane::background && since_ && world_.timeline.now() >= *since_) observe(from, to, packet);
+    if (since_) observe(from, to, lane, packet);
   };
 }
 
-void CopyReferee::observe(ServerId hop, ServerId to, const Packet& packet) {
+bool CopyReferee::has_ended(Process process) const {
+  const auto host = std::ranges::find(world_.hosts, process.server, &Host::id);
+  return !host->up() || incarnations_.at(process.server).back() != process.incarnation;
+}
+
+void CopyReferee::observe(ServerId hop, ServerId to, Lane lane, const Packet& packet) {
   const auto frame = parse<pb::Frame>(packet.head);
+  const Process sender{frame.origin() != 0 ? frame.origin() : hop, frame.incarnation()};
+  std::vector<uint64_t>& known = incarnations_[sender.server];
+  if (std::ranges::count(known, sender.incarnation) == 0) known.push_back(sender.incarnation);
+  if (lane != Lane::background) return;
+  // A caller checks on its open calls all the time, so the caller of every call that is alive gets known.
+  if (frame.rpc().kind() == pb::RpcFrame::REQUEST || frame.rpc().kind() == pb::RpcFrame::CHECK) {
+    callers_[{sender.server, frame.rpc().call()}] = sender;
+  }
+  if (world_.timeline.now() < *since_) return;
+
   const bool is_response = frame.rpc().kind() == pb::RpcFrame::RESPONSE && frame.destination() == 0;
   pb::CopyPiece piece;
   if (!is_response || !packet.body || !piece.ParseFromString(*packet.body) || piece.info().box_size() != 6) return;
   // When a route changes, a call's check can overtake its response, which is then rightly taken for lost.
   const Route route{frame.first_forwarder(), hop};
   if (first_routes_.try_emplace({to, frame.rpc().call()}, route).first->second != route) return;
+  const auto caller = callers_.find({to, frame.rpc().call()});
+  if (caller == callers_.end() || has_ended(caller->second)) return;
   const SliceInfo info = from_wire(piece.info());
   world_.timeline.count("referee", "(sim) a copy is watched on its way");
-  const uint64_t received = bytes_received_[{to, info.version, info.slice}] += piece.bytes().size();
-  require(received <= piece.total_size(), "slice {} of step {} is sent to {:x} again, with no fault to blame",
+  Copy& copy = copies_[{to, info.version, info.slice}];
+  // A copy that was not finished begins anew. So does one whose last piece came after the news of its source's end.
+  const bool is_cut_off = copy.bytes < piece.total_size() || copy.source_had_ended;
+  if (copy.bytes > 0 && (has_ended(copy.receiver) || (is_cut_off && has_ended(copy.source)))) copy = {};
+  copy = {sender, caller->second, copy.bytes + piece.bytes().size(), has_ended(sender)};
+  require(copy.bytes <= piece.total_size(), "slice {} of step {} is sent to {:x} again, with no fault to blame",
           info.slice, info.version.step.value, to);
 }
 

@@ -7,7 +7,8 @@
 
 namespace driftwell::sim {
 
-// Faults are good reasons to send a copy again, so it judges only between `begin` and `end`.
+// Faults are good reasons to send a copy again, so it judges only between `begin` and `end`. The end of the process at
+// either end is one too, and the operator's drains and removals end processes at any time.
 class CopyReferee {
  public:
   explicit CopyReferee(World& world) : world_(world) {}
@@ -19,11 +20,25 @@ class CopyReferee {
  private:
   using Route = std::pair<ServerId, ServerId>;  // The first of two forwarders, or 0, and the last hop.
 
-  void observe(ServerId hop, ServerId to, const Packet& packet);
+  struct Process {
+    ServerId server = 0;
+    uint64_t incarnation = 0;
+  };
+  struct Copy {
+    Process source;
+    Process receiver;
+    uint64_t bytes = 0;
+    bool source_had_ended = false;
+  };
+
+  void observe(ServerId hop, ServerId to, Lane lane, const Packet& packet);
+  bool has_ended(Process process) const;
 
   World& world_;
   std::optional<Instant> since_;
-  std::map<std::tuple<ServerId, Version, SliceId>, uint64_t> bytes_received_;
+  std::map<ServerId, std::vector<uint64_t>> incarnations_;  // In the order in which they were first heard.
+  std::map<std::pair<ServerId, uint64_t>, Process> callers_;
+  std::map<std::tuple<ServerId, Version, SliceId>, Copy> copies_;
   std::map<std::pair<ServerId, uint64_t>, Route> first_routes_;  // By which each call's response first came.
 };
 

@@ -196,7 +196,14 @@ void Operator::insist_on(RunRecord& run) {
   pb::Command command;
   if (!to_upload_[run.id()].empty()) {
     command.set_expect_run(run.id());
-    return ask(command, [this, &run] { upload(run); });
+    command.set_renews_upload(begun_uploads_.contains(run.id()));
+    return ask_and_listen(command, [this, &run](const pb::Reply& reply) {
+      if (reply.outcome() == pb::Reply::DONE) return upload(run);
+      if (reply.message().find("deleted this upload") == std::string::npos) return;
+      world_.timeline.count("operator", "(operator) begins an upload again");
+      // The slices must be the same, since the run keeps its ID here.
+      if (auto begun = begun_uploads_.extract(run.id())) to_upload_[run.id()] = std::move(begun.mapped());
+    });
   }
   *command.mutable_submit()->mutable_run() = run.job.run;
   command.mutable_submit()->set_replace(run.replaces != 0);
@@ -219,6 +226,7 @@ void Operator::insist_on(RunRecord& run) {
 }
 
 void Operator::upload(RunRecord& run) {
+  begun_uploads_.try_emplace(run.id(), to_upload_[run.id()]);
   std::erase_if(to_upload_[run.id()], [&](const SliceRecord& record) {
     Host& host = world_.hosts[chance_.below(world_.hosts.size())];
     const auto view = host.view();

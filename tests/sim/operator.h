@@ -72,6 +72,7 @@ class Operator {
   std::vector<Host*> removed_;
   std::set<RunId> unanswered_;  // Submissions that are neither confirmed nor refused yet.
   std::map<RunId, std::vector<SliceRecord>> to_upload_;
+  std::map<RunId, std::vector<SliceRecord>> begun_uploads_;  // With all of their slices.
   size_t later_jobs_ = 0;
   size_t branches_ = 0;
   bool is_meddling_ = true;  // Until the pool is first asked to have done everything.
