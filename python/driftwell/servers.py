@@ -180,11 +180,11 @@ class Servers:
             new = list(usable.difference(self._urls))
             self._urls += random.sample(new, len(new))  # So that a dead server's clients spread out.
 
-    def fetch(self, file, path, parameters=None, method="GET", body=None, server=None, waits_for_step=True):
+    def fetch(self, file, path, parameters=None, method="GET", body=None, server=None, waits_for_step=True, once=False):
         """Leaves a whole answer in `file`, rewound, and returns its headers. With `server`, asks that one alone. A step
         that is being recomputed is waited for, unless `waits_for_step` is false, which raises BeingRecomputed."""
         query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
-        deadline = time.monotonic() + self.patience_s
+        deadline = time.monotonic() + (0 if once else self.patience_s)
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
         last_refusal = None  # It may say what the pool waits for, which is worth more than a dead server's silence.
         hung = set()

@@ -218,20 +218,22 @@ class Step:
 
         A thread renews the pin. If that is held up for a minute, as by a long call of compiled code, the step may go.
         The next query then recomputes it, with the same bits, unless `at` was told not to replay."""
-        pinned = Step(self._servers, self._renew_pin())
+        pin = self._renew_pin()
+        pinned = Step(self._servers, pin["step"])
         ended = threading.Event()
 
         def renew():
             while not ended.wait(RENEW_EVERY_S):
                 # If the step is lost for good, the next query says so, in the thread that can act on it.
                 with contextlib.suppress(DriftwellError):
-                    pinned._renew_pin()
+                    pin.update(pinned._renew_pin())
 
         threading.Thread(target=renew, name="driftwell pin", daemon=True).start()
         try:
             yield Step(self._servers, pinned.step, replay=self._may_replay or self.step == "latest", pinned=True)
         finally:
             ended.set()
+            pinned._release(pin.get("pin"))
 
     def _replay(self):
         """Returns the number of the replay's pin."""
@@ -254,13 +256,15 @@ class Step:
         return pin
 
     def _release(self, pin):
-        """A token may pin only 32 steps, and each replay pins one. The step stays for a while after it is released."""
+        """A token may pin only 32 steps, so this gives the pin's place back. The step still stays for as long as anybody
+        with this token has asked."""
         if pin is not None and not self._is_pinned:
             with contextlib.suppress(DriftwellError):
-                self._servers.fetch(io.BytesIO(), f"steps/{self.step}/pin", {"pin": pin}, "DELETE")
+                self._servers.fetch(io.BytesIO(), f"steps/{self.step}/pin", {"pin": pin, "if_ending": 1}, "DELETE",
+                                    once=True)  # The pin soon ends by itself.
 
     def _renew_pin(self):
-        return self._json("/pin", "POST", seconds=PIN_S)["step"]
+        return self._json("/pin", "POST", seconds=PIN_S)
 
     def _json(self, query, method="GET", **parameters):
         file = io.BytesIO()

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+import driftwell as package
 from support.pool import ask
 from support.program import driftwell, wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
@@ -53,3 +54,28 @@ def test_a_release_without_a_number_ends_a_pin_that_was_renewed(tmp_path):
         for method in "POST", "POST", "DELETE", "POST", "DELETE":
             assert wait_until(lambda: (now := ask(url, labs.token, None, 30, method).status) != 503 and now, method, 30) == 200
         wait_until(lambda: not any(entry["pinned"] for entry in get_json(labs, "/v1/steps")["kept"]), "the pin to end", 30)
+
+
+def test_python_leaves_the_users_own_pin_alone(tmp_path):
+    with pool_of(tmp_path, "abc", "--disk", "40MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 200, "--keep-every", 2)
+        wait_for_step(labs, 200)
+        wait_until(lambda: status_of(labs)["oldest"] > 3, "the recent steps to go")
+        run = package.connect(labs.servers["a"].url, labs.token, progress=False)
+        for number in 2, 3:
+            url = f"{labs.servers['a'].url}/v1/steps/{number}/replay?seconds=3600"
+            wait_until(lambda: ask(url, labs.token, None, 30, "POST").status == 202, "the user's own request", 30)
+            step = run.at(number)
+            step._release(step._replay())  # As a query does that finds the replay under way.
+            with step.pin() as pinned:
+                pinned.sums()
+        assert [entry["step"] for entry in get_json(labs, "/v1/steps")["kept"] if entry["pinned"]] == [2, 3]
+
+
+def test_a_pinned_block_gives_its_place_back(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 4, "--keep-every", 2)
+        wait_for_step(labs, 4)
+        with package.connect(labs.servers["a"].url, labs.token, progress=False).at(2).pin() as step:
+            step.sums()
+        assert not any(entry["pinned"] for entry in get_json(labs, "/v1/steps")["kept"])

@@ -189,3 +189,11 @@ def test_a_record_is_verified_across_branches(start_pool, tmp_path):
     runs.wait_for("model")
     record.write_text(json.dumps(client.connect(runs.pool.servers[0].url, runs.pool.token).provenance(every=4)))
     assert "from step 0 to step 10: all 4 digests agree" in verify().stdout
+
+
+def test_a_pin_on_a_replayed_step_has_the_runs_copies(finished_run):
+    runs = finished_run("--keep-every", 20, "--copies", 3, "--servers", 4, "--labs", 4)
+    assert replay(runs, 15)["stage"] == "ready"
+    assert runs.ask("past", "steps/15/pin?seconds=3000", "POST").status == 200
+    config = json.loads(signed_request(runs.pool.dir, runs.pool.servers[0].url + "/v1/admin/config?current=1").body)
+    assert [hold["copies"] for hold in config["retention"]["holds"] if hold.get("owner")] == [3]

@@ -227,7 +227,7 @@ def test_a_replay_is_released_once_its_query_is_answered():
         run = driftwell.connect(url, "token", progress=False)
         for number in range(2):
             run.at(number).record()
-    assert [target for target in asked if "/pin" in target] == ["/v1/steps/0/pin?pin=100", "/v1/steps/1/pin?pin=101"]
+    assert [target for target in asked if "/pin" in target] == [f"/v1/steps/{n}/pin?pin=10{n}&if_ending=1" for n in range(2)]
 
 
 def test_a_download_goes_on_from_another_server(tmp_path):

@@ -96,7 +96,7 @@ void cut_back(Hold& hold, const RetentionInputs& inputs) {
   if (hold.reason() != Hold::BRANCH) hold.clear_branch();  // Or the hold would end with the run that this names.
   const pb::Run* run = find_run(inputs.config, hold.run());
   if (!run) return;
-  const uint32_t most_copies = std::max(copies_of(*run), kCheckpointCopies);
+  const uint32_t most_copies = std::max(copies_for_clients(inputs.config, *run), kCheckpointCopies);
   hold.set_copies(std::min(hold.copies(), most_copies));
   if (hold.reason() == Hold::CHECKPOINT || (hold.reason() == Hold::INITIAL && run->model().empty())) {
     hold.set_copies(most_copies);

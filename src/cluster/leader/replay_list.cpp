@@ -213,6 +213,7 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
     if (owner.empty()) pin.set_charged_to(replay.owed_to());
     pin.set_expires_ms(expiry_after(std::chrono::seconds(seconds), inputs));
     if (owner.empty()) continue;
+    pin.set_copies(copies_for_clients(config, run));
     pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
     // The pin keeps the number that its request got. It is promised at once, and an inventory still checks its copies.
     pin.set_asked_ms(replay_asked_ms(replay, owner));

@@ -200,6 +200,16 @@ TEST_F(ReplayListTest, WaitingForAReplayCountsAsAPin) {
   EXPECT_EQ(ask(100, "ada").outcome(), pb::Reply::DONE);
 }
 
+TEST_F(ReplayListTest, APinnedReplayedStepHasTheCopiesOfItsRun) {
+  config.mutable_runs(0)->set_copies(3);
+  ask(3);
+  pass_seconds(20);
+  ASSERT_TRUE(is_ready(3));
+  ask(3, "grace");
+  const RunId replay = find_replay(config, kFirst, {3})->id();
+  for (const char* owner : {"ada", "grace"}) EXPECT_EQ(find_pin(config.retention(), replay, {3}, owner)->copies(), 3U);
+}
+
 TEST_F(ReplayListTest, AShortReplayPassesALongOneAndGoesWithItsPin) {
   ask(5000);
   pass_seconds(5);

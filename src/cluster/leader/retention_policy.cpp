@@ -5,6 +5,7 @@
 
 #include "cluster/leader/disk_budget.h"
 #include "cluster/state/config_size.h"
+#include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
 #include "cluster/view.h"
 
@@ -354,6 +355,7 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   } else {
     hold->set_notice_ms(milliseconds_in(inputs.timing.retention));
     hold->set_asked_ms(inputs.clock_ms);
+    hold->set_copies(copies_for_clients(inputs.config, run));
     term += kLongestWaitForCopies;  // The client counts from the confirmation.
   }
   hold->set_expires_ms(std::max(hold->expires_ms(), expiry_after(term, inputs)));
@@ -525,7 +527,8 @@ void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId 
     if (hold.reason() != Hold::PIN || hold.owner() != unpin.owner()) continue;
     if (unpin.has_step() && (hold.run() != run || hold.first() != unpin.step())) continue;
     hold.set_reason(Hold::UNPINNED);
-    hold.set_expires_ms(std::min(hold.expires_ms(), inputs.clock_ms + hold.notice_ms()));
+    const uint64_t stay_ms = unpin.is_ending() ? longest_stay_after_release_ms(hold) : hold.notice_ms();
+    hold.set_expires_ms(std::min(hold.expires_ms(), inputs.clock_ms + stay_ms));
     hold.clear_owner();
   }
   // Only the hold that lasts longest stays for each step, so that pinning and unpinning cannot swell the list.

@@ -377,7 +377,8 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     const Step step{run.first_step()};
     const pb::Run& source = run_storing(config, run_with_step(config, *parent, step), step);
     if (is_copied) {
-      Hold& hold = *retention.add_holds() = hold_on_step(Hold::BRANCH, source.id(), step, copies_of(source));
+      Hold& hold = *retention.add_holds() =
+          hold_on_step(Hold::BRANCH, source.id(), step, copies_for_clients(config, source));
       hold.set_branch(run.id());
     }
   }

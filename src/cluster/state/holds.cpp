@@ -315,6 +315,11 @@ std::optional<uint64_t> pin_asked_ms(const pb::ClusterConfig& config, RunId run,
   return std::nullopt;
 }
 
+bool is_pin_ending(const pb::Retention& retention, RunId run, Step step, const std::string& owner) {
+  const pb::Hold* pin = find_pin(retention, run, step, owner);
+  return pin && pin->expires_ms() <= retention.clock_ms() + longest_stay_after_release_ms(*pin);
+}
+
 bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command) {
   const pb::Command::Unpin& unpin = command.unpin();
   return unpin.has_asked_until_ms() &&

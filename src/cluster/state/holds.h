@@ -103,6 +103,10 @@ void upgrade_to_holds(pb::ClusterConfig& config, Step floor);
 // When the owner last asked for its pin on this step, or for the replay `run` that is to bring the step back, by the
 // pool's clock. Empty if it has neither.
 std::optional<uint64_t> pin_asked_ms(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner);
+// A token has one pin on a step, however many of its programs have asked. One of them can give the pin's place back
+// without harm to the others only if so little time is left that the step may stay for all of it without a pin.
+inline uint64_t longest_stay_after_release_ms(const pb::Hold& pin) { return 2 * uint64_t{pin.notice_ms()}; }
+bool is_pin_ending(const pb::Retention& retention, RunId run, Step step, const std::string& owner);
 // When this token, which waits for the replay, last asked for it.
 uint64_t replay_asked_ms(const pb::Replay& replay, const std::string& owner);
 // Whether a command to unpin would end a pin that is newer than the one that its sender meant.

@@ -25,6 +25,11 @@ double seconds_a_step(const History& history) {
   return intervals.empty() ? 0 : intervals[(intervals.size() - 1) / 2];
 }
 
+uint32_t copies_for_clients(const pb::ClusterConfig& config, const pb::Run& holder) {
+  const pb::Run* replayed = holder.has_replay() ? find_run(config, holder.replay().run()) : nullptr;
+  return copies_of(replayed ? *replayed : holder);
+}
+
 bool is_asked_for(const pb::Run& run) {
   const pb::Replay& replay = run.replay();
   return replay.owed_to().empty() && replay.waiting().size() > replay.waiting().count("");

@@ -14,6 +14,8 @@
 namespace driftwell {
 
 inline bool is_restoring(const pb::Run& run) { return run.replay().restores() != 0; }
+// A replay computes with two copies, but a step that clients rely on gets as many as the replayed run asks for.
+uint32_t copies_for_clients(const pb::ClusterConfig& config, const pb::Run& holder);
 // Whether a client has asked for this replay itself, and still waits for it.
 bool is_asked_for(const pb::Run& run);
 // The replay that is to store this step in the run `holder` again, at whatever stage, or null.

@@ -164,12 +164,13 @@ void Commands::send_brief_pin(const StepKey& step, const pb::Command& command) {
   until = std::max<Instant>(until, asked + std::chrono::seconds(command.pin().seconds()));
 }
 
-void Commands::unpin(const StepKey& step, const std::string& owner, uint64_t asked_ms) {
+void Commands::unpin(const StepKey& step, const std::string& owner, uint64_t asked_ms, bool is_ending) {
   pb::Command command;
   command.set_run(step.run);
   command.mutable_unpin()->set_step(step.step.value);
   command.mutable_unpin()->set_owner(owner);
   command.mutable_unpin()->set_asked_until_ms(asked_ms);
+  command.mutable_unpin()->set_is_ending(is_ending);
   const pb::Reply reply = send(command);
   if (reply.outcome() == pb::Reply::REFUSED) throw HttpError(503, "the pin was not released: {}", reply.message());
   if (reply.outcome() != pb::Reply::DONE) throw HttpError(503, "the pool has no leader to release the pin");

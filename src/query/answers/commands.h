@@ -58,7 +58,7 @@ class Commands {
   void await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const;
   // Ends the pin that this owner asked for at that time of the pool's clock. Throws a 503 if there is no leader to ask,
   // or if the owner has asked again since.
-  void unpin(const StepKey& step, const std::string& owner, uint64_t asked_ms);
+  void unpin(const StepKey& step, const std::string& owner, uint64_t asked_ms, bool is_ending);
   // Asks for a brief pin, and does not wait for it. Any thread.
   void pin_in_background(const StepKey& step, const std::string& user = "");
 

@@ -333,6 +333,9 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
 HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
   const std::optional<uint64_t> named = parameters.whole("pin", 0, UINT64_MAX);
+  // Off by default, since a release must end a pin of any length. A library turns it on for the pins that it takes by
+  // itself. See journal/bug-python-released-the-users-pin.md.
+  const bool only_if_ending = parameters.whole("if_ending", 0, 1).value_or(0) == 1;
   parameters.finish();
   const Step step = parse_step(request.captures.at("step"));
   const Instant now = pool.watch.now();
@@ -363,7 +366,15 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
       return json_response({{"step", step.value}, {"pin", newest}, {"note", note}}, 202);
     }
   }
-  for (const auto& [run, asked_ms] : pins) pool.commands.unpin({run, step}, request.caller.name, asked_ms);
+  const auto is_ending = [&](const auto& pin) {
+    return is_pin_ending(view.config->retention(), pin.first, step, request.caller.name);
+  };
+  if (only_if_ending && !std::ranges::all_of(pins, is_ending)) {
+    const char* const note = "the pin stays, since another request has asked for it to last longer";
+    return json_response({{"step", step.value}, {"pin", newest}, {"note", note}}, 202);
+  }
+  for (const auto& [run, asked_ms] : pins)
+    pool.commands.unpin({run, step}, request.caller.name, asked_ms, only_if_ending);
   return json_response({{"step", step.value}, {"pinned_s", 0}});
 }
 
