@@ -22,6 +22,12 @@ HttpResponse done(const std::string& message) { return {.body = nlohmann::json{{
 
 HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
   auto command = from_json<pb::Command>(request.body);
+  // The order is kept as it was signed, and later versions will hold the pool to all that it says.
+  try {
+    from_json<pb::Command>(request.body, LaterFields::refused);
+  } catch (const InputError& error) {
+    throw InputError("this command needs a later version; upgrade the servers first ({})", error.what());
+  }
   const auto* const kind = pb::Command::descriptor()->FindFieldByNumber(command.kind_case());
   if (!kind) throw InputError("the body names no command");
   spdlog::info("the operator {} asks for {}", request.caller.name, kind->name());

@@ -18,11 +18,13 @@ inline std::string to_json(const google::protobuf::Message& message) {
   return text;
 }
 
-// Fields of a later version are ignored. Throws InputError.
+enum class LaterFields { ignored, refused };
+
+// Throws InputError.
 template <class Message>
-Message from_json(const std::string& text) {
+Message from_json(const std::string& text, LaterFields later_fields = LaterFields::ignored) {
   google::protobuf::util::JsonParseOptions options;
-  options.ignore_unknown_fields = true;
+  options.ignore_unknown_fields = later_fields == LaterFields::ignored;
   Message message;
   const auto status = google::protobuf::util::JsonStringToMessage(text, &message, options);
   if (!status.ok()) throw InputError("not a valid {}: {}", message.GetTypeName(), status.message().ToString());

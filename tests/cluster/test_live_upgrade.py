@@ -1,6 +1,7 @@
 """A pool that the previous release founded is upgraded one server at a time, across a change of the servers' protocol."""
 
 import json
+import shutil
 
 import pytest
 
@@ -43,3 +44,30 @@ def test_runs_tokens_and_records_outlast_an_upgrade_in_turn(tmp_path, monkeypatc
         for step in 40, 0, 10, 20, 13:
             assert wait_until(lambda: digest_of(step), f"step {step}") == digests[step]
         driftwell("verify", tmp_path / "record.json")
+
+
+def test_an_old_pool_outlasts_the_orders_of_a_newer_program(tmp_path, monkeypatch):
+    monkeypatch.setattr(program, "BINARY", PREVIOUS)
+    with Consortium(tmp_path, "abc") as labs:
+        for name in "abc":
+            founding = ["--found"] if name == "a" else []
+            labs.launch(name, [PREVIOUS, "server", *labs.flags(name, labs.invite(name)), *founding], name)
+        labs.wait_for_members(*"abc")
+        labs.operate("submit", "--name", "first", "--ic", "plummer:n=300", "--steps", 20, "--keep-every", 10)
+        wait_until(lambda: labs.status().get("step") == 20, "step 20")
+        monkeypatch.undo()
+        labs.operate("submit", "--name", "second", "--branch", 10, "--replace", "--softening", 0.3, "--steps", 30)
+        wait_until(lambda: labs.status().get("step") == 30, "step 30")
+
+        for name in "abc":
+            labs.servers[name].kill()
+            labs.launch(name, [BINARY, *labs.servers[name].command[1:]], name)
+        wait_until(lambda: labs.request_succeeds("a", "/v1/steps/30/sums"), "the upgraded pool to answer")
+        labs.servers["c"].kill()  # With an empty disk it checks everything anew.
+        shutil.rmtree(labs.servers["c"].dir)
+        labs.servers["c"].start()
+        labs.operate("resume", "--steps", 40)
+        wait_until(lambda: labs.request_succeeds("c", "/v1/steps/40/sums"), "c to rejoin")
+
+        answer = labs.signed_request("a", "/v1/admin/commands", b'{"pardon_all": true, "of_a_later_version": 1}')
+        assert answer.status == 400 and b"upgrade the servers first" in answer.body

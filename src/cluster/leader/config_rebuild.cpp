@@ -37,6 +37,7 @@ Config signed_part(const Config& old, Signatures& signatures) {
   config.set_epoch(old.epoch());
   config.set_revision(old.revision());
   config.set_is_checked(old.is_checked());
+  config.set_follows_whole_orders(old.follows_whole_orders());
   config.set_runs_submitted(old.runs_submitted());
   *config.mutable_deletions() = old.deletions();
   *config.mutable_removals() = old.removals();

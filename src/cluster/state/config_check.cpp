@@ -125,6 +125,7 @@ class Rules {
   void check_identity(const Config& next) const {
     require(old_.founding() == 0 || next.founding() == old_.founding(), "it has another founding number");
     require(next.is_checked() || allows_unsigned_, "it claims to come from a version without signatures");
+    require(next.follows_whole_orders() || !old_.follows_whole_orders(), "it claims to come from an older version");
   }
 
   // A server that was absent at `trust-disks` may have a later epoch, but must not undo what was committed since.
@@ -329,6 +330,10 @@ class Rules {
     if (submitted.name().empty() && flaw_of_name(run.name()).empty()) submitted.set_name(run.name());
     if (submitted.model().empty() && !submitted.has_initial()) *submitted.mutable_initial() = run.initial();
     submitted.set_replaces(command.submit().replace() ? command.run() : 0);
+    // An older leader did not know this field.
+    const pb::Run* old = find_run(old_, run.id());
+    const bool may_lack_basis = !old_.follows_whole_orders() || (old && old->physics().grid_basis().empty());
+    if (may_lack_basis && run.physics().grid_basis().empty()) submitted.mutable_physics()->clear_grid_basis();
     require(command.has_submit() && are_equal(settings_of(run), settings_of(submitted)),
             "run {:?} is not the one that was submitted", run.name());
     const std::string& first_digest = command.submit().first_digest();
@@ -359,7 +364,8 @@ class Rules {
             "no operator has set the last step of run {:?}", run.name());
     require(run.replaces() == 0 || run.replaces() == first.replaces(), "run {:?} was not submitted to replace another",
             run.name());
-    if (!old) return;
+    // An older leader did not know an order's serial number, and went by its date.
+    if (!old || !old_.follows_whole_orders()) return;
     require(serial_of(run.state_order()) >= serial_of(old->state_order()) &&
                 serial_of(run.last_step_order()) >= serial_of(old->last_step_order()),
             "run {:?} follows an order that was signed later than this one", run.name());
@@ -408,22 +414,31 @@ class Rules {
     return command.submit().is_reversible() ? command.submit().run().id() : 0;
   }
 
+  static bool is_recoverable_in(const Config& config, RunId id) {
+    const pb::Run* run = find_run(config, id);
+    return run && is_recoverable(*run);
+  }
+
   // Nothing that cannot be undone happens to a run on a leader's word, and only the operator undoes a replacement.
   void check_recoverable_runs(const Config& next) const {
     for (const auto& [id, deletion] : old_.deletions()) {
       const Request* now = find_in(next.deletions(), id);
       const pb::Run* run = find_run(next, id);
       const bool is_withdrawn = run && !run->hidden() && serial_of(run->state_order()) > serial_of(deletion);
-      require(reversible_replacement(&deletion) != 0 ? now || is_withdrawn : now && reversible_replacement(now) == 0,
+      require(is_recoverable_in(old_, id) ? now || is_withdrawn : now && !is_recoverable_in(next, id),
               "it forgets that run {} is deleted", run_id_text(id));
     }
     for (const auto& [id, deletion] : next.deletions()) {
-      require(reversible_replacement(&deletion) == 0 || find_run(next, id), "no operator has deleted run {} for good",
-              run_id_text(id));
+      // An older leader made every replacement final, whatever the order said.
+      const bool may_be_final =
+          reversible_replacement(&deletion) == 0 ||
+          (old_.deletions().contains(id) ? !is_recoverable_in(old_, id) : !old_.follows_whole_orders());
+      require(may_be_final || is_recoverable_in(next, id), "no operator has deleted run {} for good", run_id_text(id));
     }
     for (const pb::Run& run : next.runs()) {
-      require(run.replaced_by() == reversible_replacement(find_in(next.deletions(), run.id())),
-              "run {:?} does not name the run that has replaced it", run.name());
+      require(
+          run.replaced_by() == 0 || run.replaced_by() == reversible_replacement(find_in(next.deletions(), run.id())),
+          "run {:?} does not name the run that has replaced it", run.name());
     }
   }
 

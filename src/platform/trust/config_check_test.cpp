@@ -5,6 +5,7 @@
 
 #include "cluster/state/config_size.h"
 #include "cluster/state/runs.h"
+#include "platform/proto_json.h"
 #include "platform/test_bed.h"
 #include "platform/trust/command_authorizer.h"
 #include "platform/trust/pool_signatures.h"
@@ -27,6 +28,7 @@ class ConfigCheckTest : public testing::Test {
     key_.set_pool_certificate(pool_.authority.signer().certificate);
     key_.set_key(pool_.authority.signer().key);
     config_.set_is_checked(true);
+    config_.set_follows_whole_orders(true);
     config_.set_founding(7);
     for (const char* name : {"a", "b"}) join(config_, name, north_);
     join(config_, "x", south_);
@@ -112,6 +114,24 @@ class ConfigCheckTest : public testing::Test {
   Config config_;
   bool are_replacements_reversible_ = false;
 };
+
+TEST_F(ConfigCheckTest, WhatAnOlderLeaderMadeOfANewerOrderOutlastsTheUpgrade) {
+  are_replacements_reversible_ = true;
+  const Config upgraded_before = config_;
+  config_.clear_follows_whole_orders();
+  const Config lagging = config_;
+  pb::Run& second = submit(config_, kSecond, /*replaces=*/kFirst);
+  auto command = from_json<pb::Command>(second.submission().body());
+  command.mutable_submit()->mutable_run()->mutable_physics()->add_grid_basis(1);
+  (*config_.mutable_deletions())[kFirst] = *second.mutable_submission() = sign(command);
+  config_.mutable_runs()->DeleteSubrange(0, 1);
+
+  Config upgraded = config_;
+  upgraded.set_follows_whole_orders(true);
+  for (const Config& earlier : {Config(), lagging, config_, upgraded}) EXPECT_EQ(check(earlier, upgraded), "");
+  EXPECT_NE(check(upgraded_before, upgraded), "");
+  EXPECT_NE(check(upgraded, config_), "");
+}
 
 TEST_F(ConfigCheckTest, OnlyTheOperatorEndsAReplacedRunOrBringsItBack) {
   are_replacements_reversible_ = true;
