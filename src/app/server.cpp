@@ -131,9 +131,12 @@ class Server {
         net_(loop_, network_, overlay_options()),
         queries_(
             net_, workers_, system_threads(), store_,
-            [this](pb::Command command, auto done) {
+            [this](const pb::Command& command, auto done) {
               pin_memory_.observe(command);
-              node_->command(std::move(command), std::move(done));
+              node_->command(command, [this, command, done = std::move(done)](pb::Reply reply) {
+                pin_memory_.observe(command, reply);
+                done(std::move(reply));
+              });
             },
             query_config()) {}
 

@@ -47,12 +47,22 @@ bool has_its_token(const AccessList& access, const Json& pin) {
          static_cast<double>(token->serial()) / 1e6 <= now_s - pin.at("age_s").get<double>();
 }
 
-// The pins that nobody has released through these members, with the seconds that they should still last.
-std::map<Pin, double> unreleased_pins(const RemotePool& pool, const pb::ClusterConfig& config, const AccessList& access,
-                                      const std::vector<AccessEditor::Member>& members) {
+struct Unreleased {
+  double left_s = 0;        // For which the pin should still last.
+  bool is_vouched = false;  // A remaining member was asked for it, so no other has invented it.
+
+  void merge(const Unreleased& other) {
+    left_s = std::max(left_s, other.left_s);
+    is_vouched |= other.is_vouched;
+  }
+};
+
+// The pins that nobody has released through these members.
+std::map<Pin, Unreleased> unreleased_pins(const RemotePool& pool, const pb::ClusterConfig& config,
+                                          const AccessList& access, const std::vector<AccessEditor::Member>& members) {
   std::mutex mutex;
   std::map<Pin, uint64_t> released_until_ms;
-  std::map<std::pair<Pin, uint64_t>, double> seen;
+  std::map<std::pair<Pin, uint64_t>, Unreleased> seen;
   in_parallel(members.size(), [&](size_t i) {
     try {
       const HttpClient client = pool.client(members[i].url()).with_timeout(kTimeForAServer);
@@ -63,22 +73,42 @@ std::map<Pin, double> unreleased_pins(const RemotePool& pool, const pb::ClusterC
         uint64_t& until_ms = released_until_ms[pin_of(release, config)];
         until_ms = std::max<uint64_t>(until_ms, release.at("asked_ms"));
       }
-      for (const Json& pin : memory.at("pins")) {
-        if (!has_its_token(access, pin)) continue;
-        double& left_s = seen[{pin_of(pin, config), pin.at("asked_ms")}];
-        left_s = std::max<double>(left_s, pin.at("left_s"));
+      for (const auto& [list, is_vouched] : {std::pair("pins", false), std::pair("asked", true)}) {
+        for (const Json& pin : memory.value(list, Json::array())) {
+          if (!has_its_token(access, pin)) continue;
+          seen[{pin_of(pin, config), pin.at("asked_ms")}].merge(
+              {pin.at("left_s").get<double>() - kSpareSeconds, is_vouched});
+        }
       }
     } catch (const std::exception& error) {
       spdlog::warn("{} could not be asked about pins: {}", members[i].name(), error.what());
     }
   });
-  std::map<Pin, double> pins;
-  for (const auto& [key, left_s] : seen) {
+  std::map<Pin, Unreleased> pins;
+  for (const auto& [key, unreleased] : seen) {
     const auto& [pin, asked_ms] = key;
     if (released_until_ms.contains(pin) && asked_ms <= released_until_ms.at(pin)) continue;
-    pins[pin] = std::max(pins[pin], left_s - kSpareSeconds);
+    pins[pin].merge(unreleased);
   }
   return pins;
+}
+
+// Those that somebody vouches for come first, as the pool may lack the room for all. If a token seems to have more pins
+// than it may, some are invented or released, and to restore those would keep the token from pinning.
+std::vector<std::pair<Pin, Unreleased>> pins_to_believe(std::map<Pin, Unreleased> pins,
+                                                        const pb::ClusterConfig& config) {
+  std::erase_if(pins, [&](const auto& entry) {
+    const pb::Run* run = find_run(config, std::get<0>(entry.first));
+    return entry.second.left_s <= 0 || !run || !is_in_use(config, *run, std::get<Step>(entry.first));
+  });
+  std::map<std::string, uint64_t> count_of;
+  for (const auto& entry : pins) ++count_of[std::get<std::string>(entry.first)];
+  std::vector<std::pair<Pin, Unreleased>> believed;
+  std::ranges::copy_if(pins, std::back_inserter(believed), [&](const auto& entry) {
+    return entry.second.is_vouched || count_of.at(std::get<std::string>(entry.first)) <= kMaxPinsOfAnOwner;
+  });
+  std::stable_partition(believed.begin(), believed.end(), [](const auto& entry) { return entry.second.is_vouched; });
+  return believed;
 }
 
 bool lasts_for(const pb::ClusterConfig& config, const Pin& pin, double left_s) {
@@ -123,14 +153,14 @@ void restore_ended_pins(RemotePool& pool, const AccessList& access, const std::v
   // Clients go on pinning and releasing meanwhile, so a pin must be missing both before and after the servers are
   // asked.
   const pb::ClusterConfig before = pool.config();
-  const std::map<Pin, double> pins = unreleased_pins(pool, before, access, members);
+  const std::map<Pin, Unreleased> pins = unreleased_pins(pool, before, access, members);
   const pb::ClusterConfig config = pool.config();
   const auto deadline = std::chrono::steady_clock::now() + kTimeToReachAStep;
   size_t restored = 0;
-  for (const auto& [pin, left_s] : pins) {
+  for (const auto& [pin, unreleased] : pins_to_believe(pins, config)) {
     const auto& [id, step, owner] = pin;
     const pb::Run* run = find_run(config, id);
-    if (left_s <= 0 || !run || !is_in_use(config, *run, step)) continue;
+    const double left_s = unreleased.left_s;
     if (lasts_for(before, pin, left_s) || lasts_for(config, pin, left_s)) continue;
     try {
       pin_again(pool, pin, left_s, deadline);
