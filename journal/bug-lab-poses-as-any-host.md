@@ -14,7 +14,7 @@ such a certificate, as browsers do.
 
 **What is left.** An invitation without `--hosts` is as before, and so are all that exist already. No default can mend that. The documented commands invite a lab without
 naming its hosts, and its servers must then be accepted on whichever host they run. That may be a machine which another lab uses too. So the certificate that a client must accept from an honest lab is the very one
-that it should refuse from an impostor. Only a compulsory flag would help, and it would break those commands and leave the old invitations as they are. `curl` still goes by a common name, so give it full domain names.
+that it should refuse from an impostor. Nor can an invitation exclude the hosts that other labs use already, since labs do share machines, as in every pool that `driftwell run` starts. Only a compulsory flag would help, and it would break those commands and leave the old invitations as they are. `curl` still goes by a common name, so give it full domain names.
 
 **Test.** `tests/cluster/test_hosts_of_labs.py`, whose case about a common name fails on 0.2.0. The case that is left is in `tests/known_issues/test_posing_as_a_host.py`.
 

@@ -18,6 +18,9 @@ and sees is the same as before the revocation. The revoked server still has its 
 it can repeat whatever it did to earn the token the day before. Asking another server first would not help, since the client learns of the others from this one. Certificates that the operator must renew would only limit the
 time, and would stop the pool whenever the operator is away. A browser cannot be given the list.
 
+Two other designs were considered. A server could show a recent statement of another lab's server that it is still a member. But a client must also accept a pool of one lab, and one of an older version, and the revoked server
+can claim to be either. Or a client could prove that it has its token without sending it. But a revoked server knows the tokens' hashes, so that takes a key pair for each researcher, and `Authorization: Bearer` must go on working for `curl` and browsers.
+
 **Test.** `tests/cluster/test_revoked_seed.py`. The case that is left is in `tests/known_issues/test_tokens_for_a_revoked_server.py`.
 
 **Cost.** The pool's folder has a new file, and a seed there may have a URL.

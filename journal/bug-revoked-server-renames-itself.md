@@ -10,9 +10,9 @@ But the command line and the Python package sent it their token if they were giv
 **Fix.** `revoke server` also lists the server's hosts, with its lab and the date. At those hosts, clients refuse every invitation of that lab which had expired by then. The thief can change neither the lab nor the
 deadline, since the pool has signed them. A machine that is installed again needs an invitation that has not expired, so it is not refused. If the stolen invitation is still valid, the lab must be revoked, as before.
 
-**What is left.** The pool forgets the hosts of a server that is removed. If it is revoked only afterwards, none are listed, and `revoke` warns of that. An independent tester found this case, and no fix has been tried. It is in
-`tests/known_issues/test_removed_and_then_revoked.py`.
+An independent tester then found that the pool forgot the hosts of a server that was removed, so none were listed if it was revoked afterwards. A removal now leaves the server's lab, URL and address in a note of the cluster
+configuration, from which `revoke` takes them. That also works if a second operator has removed it. For a server that an older version removed, nothing is known, and `revoke` still warns of that.
 
-**Test.** `tests/cluster/test_revoked_server_under_a_new_name.py`, which fails on 0.2.0.
+**Test.** `tests/cluster/test_revoked_server_under_a_new_name.py`, whose first case fails on 0.2.0, and whose second fails on 0.3.0.
 
-**Cost.** `pool.pem.revoked` has a new kind of line, which older clients ignore. A member of that lab which moves to the revoked host needs a new invitation.
+**Cost.** `pool.pem.revoked` has a new kind of line, which older clients ignore. A member of that lab which moves to the revoked host needs a new invitation. Each removed server leaves about 100 bytes more in the cluster configuration.

@@ -136,6 +136,9 @@ class Run(Step):
             raise NotFound("the pool has no run yet")
         units = Units(**page["run"]["units"])
         commits = [commit for commit in page["commits"] if "energy" in commit]
+        unconfirmed = page["run"].get("unconfirmed")
+        if unconfirmed and commits and commits[0]["step"] <= unconfirmed["last_step"]:
+            warnings.warn(unconfirmed["why"], stacklevel=2)
         values = {name: np.array([commit[key] for commit in commits]) for name, key in HISTORY.items()}
         return Answer(values, {**{name: units.name(DIMENSIONS.get(name, NUMBER)) for name in values}, "interval": "s"})
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cluster/state/former_members.h"
 #include "platform/proto_json.h"
 #include "query/answers/parameters.h"
 #include "query/watch.h"
@@ -46,7 +47,9 @@ HttpResponse show_config(const Clock& clock, const Node& node, QueryService& que
   const auto view = node.view();
   if (!view->is_in_touch(clock.now())) throw out_of_touch(*view);
   pb::ClusterConfig config = *view->config;
-  for (auto& note : *config.mutable_notes()) note.second.clear();
+  for (auto& note : *config.mutable_notes()) {
+    if (!note.first.starts_with(kFormerMemberNote)) note.second.clear();
+  }
   return {.body = to_json(config)};
 }
 

@@ -11,9 +11,11 @@
 #include "cli/admin/departure.h"
 #include "cli/admin/false_commits.h"
 #include "cli/commands.h"
+#include "cli/flags.h"
 #include "cluster/common/quorum.h"
 #include "cluster/health/params.h"
 #include "cluster/node.h"
+#include "cluster/state/former_members.h"
 #include "formats/destination.h"
 #include "platform/files.h"
 #include "platform/proto_json.h"
@@ -37,6 +39,7 @@ struct Options {
   bool for_operator = false;
   bool undo = false;
   bool force = false;
+  uint32_t check_for_s = 600;
 };
 
 // The list is only printed, so the signatures need no check, and an operator's token is enough to read it.
@@ -232,20 +235,28 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   if (kind == pb::AccessRecord::SERVER) names.insert(options.name);
   for (const Member& member : revoked) names.insert(member.name());
   pool.turn_from(names, editor.members());
-  if (pool.folder() && kind == pb::AccessRecord::SERVER && !revoked.empty()) {
-    pool.folder()->note_revoked_hosts(options.name, revoked.front().lab(), hosts_of(revoked.front(), others));
-  } else if (kind == pb::AccessRecord::SERVER && !editor.access().is_revoked(kind, options.name)) {
-    spdlog::warn("clients cannot be told where {} was, so they must stop using its URL", options.name);
-  }
+  const auto list_hosts = [&](const Member& server) {
+    if (pool.folder()) pool.folder()->note_revoked_hosts(options.name, server.lab(), hosts_of(server, others));
+  };
+  if (kind == pb::AccessRecord::SERVER && !revoked.empty()) list_hosts(revoked.front());
 
+  const bool is_repeated = editor.access().is_revoked(kind, options.name);
+  const std::chrono::seconds check_for(options.check_for_s);
   try {
-    if (revoked.empty() && editor.access().is_revoked(kind, options.name)) end_refuted_commits(pool);
+    if (revoked.empty() && is_repeated) end_refuted_commits(pool, check_for);
   } catch (const Error& error) {
     spdlog::debug("the runs could not be checked yet: {}", error.what());
   }
   const pb::Command::Note note = announce(pool, editor, kind, options, others, revoked);
   // The first list may have come from a hostile server, and the lab may have enrolled more servers since.
   const pb::ClusterConfig config = pool.config();
+  if (kind == pb::AccessRecord::SERVER && revoked.empty()) {
+    if (const std::optional<Member> former = find_former_member(config, options.name)) {
+      list_hosts(*former);
+    } else if (!is_repeated) {
+      spdlog::warn("clients cannot be told where {} was, so they must stop using its URL", options.name);
+    }
+  }
   size_t removed = 0;
   for (const pb::MemberEntry& member : config.members()) {
     if (!is_named(member.server())) continue;
@@ -254,7 +265,7 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   }
   editor.deliver_to_revoked(note, revoked);  // An honest server exits only if it has the signed record.
   fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, removed);
-  check_aftermath(pool);
+  check_aftermath(pool, check_for);
 }
 
 }  // namespace
@@ -287,6 +298,10 @@ void add_access_commands(CLI::App& app) {
   // members may itself be false: the revocation then goes through. The gain was not measured. See
   // journal/checking-the-configuration.md.
   revoke.add_flag("--force", options->force, "Revoke even if the other servers seem to be no majority");
+  revoke
+      .add_option("--check-for", options->check_for_s,
+                  "How long this machine may recompute steps whose commits seem false, such as 2h (default: 10m)")
+      ->transform(duration_in_seconds());
   revoke.callback([options] {
     check_name(options->name);
     RemotePool pool(options->pool);

@@ -63,7 +63,9 @@ void write_record(const RecordOptions& options) {
   const Json& digests = record.at("digests");
   const auto unknown = std::ranges::count_if(digests, [](const Json& entry) { return entry.at(1).is_null(); });
   if (unknown > 0) spdlog::warn("no server has the digests of {} of these steps, which are listed as null", unknown);
-  if (record.contains("in_doubt")) spdlog::warn("{}", record.at("in_doubt").at("why").get<std::string>());
+  for (const char* field : {"in_doubt", "unconfirmed"}) {
+    if (record.contains(field)) spdlog::warn("{}", record.at(field).at("why").get<std::string>());
+  }
   if (options.out.empty()) return fmt::print("{}", record_text(record));
   write_output(options.out, [&](std::ostream& out) { out << record_text(record); });
   spdlog::info("wrote the record of run {}, with {} digests, to {}", record.at("name").get<std::string>(),

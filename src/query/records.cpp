@@ -2,7 +2,9 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "cluster/state/former_members.h"
 #include "cluster/state/holds.h"
+#include "cluster/state/run_order.h"
 #include "cluster/state/runs.h"
 #include "store/wire.h"
 
@@ -55,6 +57,16 @@ Json doubt_json(const pb::Run& run) {
           {"why", fmt::format("Steps {} to {} are in doubt, because a server that failed an audit may have worked on "
                               "them. So is every later step.",
                               run.doubt().first_step(), run.doubt().last_step())}};
+}
+
+Json unconfirmed_json(const pb::ClusterConfig& config, const pb::Run& run) {
+  const uint64_t last = last_unconfirmed_step(config, run);
+  if (last == 0) return nullptr;
+  return {
+      {"last_step", last},
+      {"why", fmt::format("The steps up to {} are unconfirmed, and so are their energies, because a member that has "
+                          "since been revoked may have worked on them. Only a second computation can confirm them.",
+                          last)}};
 }
 
 }  // namespace
@@ -133,6 +145,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
       {"stage", stage_text(config, run, history_of(histories, run.id()))},
       {"failure", run.failure()},
       {"in_doubt", doubt_json(run)},
+      {"unconfirmed", unconfirmed_json(config, run)},
       {"parent", parent_json(config, run)},
       {"replaces", replaced && !replaced->hidden() ? Json(run_id_text(replaced->id())) : Json()},
       {"first_step", run.first_step()},
@@ -156,11 +169,13 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
 
 Json run_list_json(const pb::ClusterConfig& config, const Histories& histories) {
   Json runs = Json::array();
-  for (const pb::Run& run : config.runs()) {
+  const RunId default_id = default_run(config, histories).id();
+  for (const pb::Run* listed : runs_in_order(config)) {
+    const pb::Run& run = *listed;
     if (run.hidden()) continue;
     const History& history = history_of(histories, run.id());
     Json json = run_json(config, histories, run);
-    json.update({{"default", run.id() == default_run(config, histories).id()},
+    json.update({{"default", run.id() == default_id},
                  {"step", nullptr},
                  {"time", nullptr},
                  {"n", nullptr},

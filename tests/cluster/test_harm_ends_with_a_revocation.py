@@ -27,8 +27,8 @@ def finish(labs, *flags, ic=IC):
     return wait_for_step(labs, LAST)
 
 
-def revoke(labs):
-    printed = labs.operate("revoke", "lab", HOSTILE).stdout
+def revoke(labs, *flags):
+    printed = labs.operate("revoke", "lab", HOSTILE, *flags).stdout
     labs.wait_for_members(*HONEST)
     return printed
 
@@ -157,17 +157,18 @@ def test_pins_come_back_unless_their_owner_has_released_them(labs):
 
 # ---- Commits ----
 
-@pytest.mark.parametrize("ahead", [[500], range(3)], ids=["after a gap", "in turn"])
-def test_false_commits_within_the_runs_limits_end_with_the_revocation(tmp_path, ahead):
+@pytest.mark.parametrize("ahead, flags", [([500], []), (range(3), []), (range(3), ["--check-for", "0s"])],
+                         ids=["after a gap", "in turn", "in turn, with no time to check"])
+def test_false_commits_within_the_runs_limits_end_with_the_revocation(tmp_path, ahead, flags):
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
         with hostile_leader(labs) as leader:
             time.sleep(1)  # A server refuses a leap that no run can have made in the time.
             commits = [leader.false_commit(leader.end + each) for each in ahead]
             leader.commit(commits, history_end=commits[-1].step + 1)
-        printed = revoke(labs)
-        if advice := re.search(r"give `driftwell (submit .*)`", printed):  # Only a gap proves that they are false.
+        printed = revoke(labs, *flags)
+        if advice := re.search(r"give `driftwell (submit .*)`", printed):  # Nothing has proved that they are false.
             labs.operate(*advice[1].split())
-        assert bool(advice) == (len(ahead) > 1)
+        assert bool(advice) == bool(flags)
         wait_until(lambda: len(runs := get_json(labs, "/v1/runs")["runs"]) == 1 and (runs[0]["step"] or 0) > leader.end + 5,
                    "the run to go on")
         require_whole_pool(labs)

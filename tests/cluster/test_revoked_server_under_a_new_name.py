@@ -41,3 +41,17 @@ def test_no_token_for_a_revoked_machine(tmp_path):
             with contextlib.suppress(Exception):
                 connect(url, token=labs.token, ca=ca, patience_s=2)
             assert 0 < from_cli < len(server.requests)
+
+
+def test_the_hosts_of_a_server_that_was_removed_are_listed_when_it_is_revoked(tmp_path):
+    def host_lines():
+        return [line for line in (labs.pool / "keys/pool.pem.revoked").read_text().splitlines() if line.startswith("host ")]
+
+    with pool_of(tmp_path, "abcx") as labs:
+        labs.operate("remove", "x")
+        labs.operate("revoke", "lab", "another")  # That rebuilds the cluster configuration.
+        labs.operate("revoke", "server", "x")
+        listed = host_lines()
+        assert [line.split()[1:3] for line in listed] == [[labs.host("x"), "x"]]
+        labs.operate("revoke", "server", "x")
+        assert host_lines() == listed

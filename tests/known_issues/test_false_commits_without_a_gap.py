@@ -1,4 +1,6 @@
-"""What a hostile leader has done should end with its revocation, and need no further command."""
+"""What a hostile leader has done should end with its revocation, and need no further command.
+
+`--check-for 0s` stands for a run that is too large for the operator's machine to recompute."""
 
 from support.hostile import HOSTILE, pool_with_hostile_lab
 from support.hostile_leader import hostile_leader
@@ -10,5 +12,5 @@ def test_a_false_commit_of_the_next_step_ends_with_the_revocation(tmp_path):
         labs.operate("pause")
         with hostile_leader(labs) as leader:
             leader.commit([leader.false_commit(leader.end)], history_end=leader.end + 1)
-        labs.operate("revoke", "lab", HOSTILE)
-        assert status_of(labs)["step"] < leader.end
+        labs.operate("revoke", "lab", HOSTILE, "--check-for", "0s")
+        assert (status_of(labs)["step"] or 0) < leader.end

@@ -212,7 +212,7 @@ void report(AccessEditor& editor, const std::string& alert, const Findings& find
 
 }  // namespace
 
-void check_aftermath(RemotePool& pool) try {
+void check_aftermath(RemotePool& pool, std::chrono::seconds check_for) try {
   const pb::ClusterConfig config = pool.config();
   AccessEditor editor(pool);
   // A member that has been revoked and is still listed has no vote.
@@ -222,7 +222,7 @@ void check_aftermath(RemotePool& pool) try {
            editor.access().is_revoked(pb::AccessRecord::SERVER, member.name());
   });
   report(editor, "histories", mend_histories(pool, members, config));
-  end_false_commits(pool);
+  end_false_commits(pool, check_for);
   restore_ended_pins(pool, editor.access(), members);
   Findings snapshots;
   const pb::ClusterConfig mended = pool.config();

@@ -7,7 +7,8 @@
 namespace driftwell {
 
 // Prints each finding with its cure and raises a signed alert, or withdraws an earlier alert that is no longer true.
-// It only warns of what it cannot check. Needs the pool's own key.
-void check_aftermath(RemotePool& pool);
+// It only warns of what it cannot check. Needs the pool's own key. `check_for` limits how long this machine recomputes
+// steps.
+void check_aftermath(RemotePool& pool, std::chrono::seconds check_for);
 
 }  // namespace driftwell

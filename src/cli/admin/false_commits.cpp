@@ -5,8 +5,10 @@
 #include "api/client.h"
 #include "cli/admin/branch.h"
 #include "cli/admin/replaced_runs.h"
+#include "cli/admin/second_opinion.h"
 #include "cluster/state/holds.h"
 #include "cluster/state/replays.h"
+#include "cluster/state/run_order.h"
 #include "platform/proto_json.h"
 #include "store/wire.h"
 
@@ -78,6 +80,7 @@ void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run
     pb::Run& branch = *submit.mutable_run() = branch_in_place(run, {}, branch_settings(run, step)).value();
     *branch.mutable_physics() = run.physics();
     branch.set_name(run.name());
+    (*branch.mutable_labels())[kMendsLabel] = run_id_text(run.id());
     branch.set_state(is_meant_to_advance(run) ? pb::Run::RUNNING : pb::Run::PAUSED);
     if (run.has_last_step()) branch.set_last_step(std::max(run.last_step(), step.value));
     if (!is_meant_to_advance(run) && true_end > step) {
@@ -92,7 +95,7 @@ void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run
 }
 
 // Returns the newest step that is left of the run, or nothing if it has no commit or the pool has yet to find out.
-std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline) {
+std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline, std::chrono::seconds check_for) {
   for (;; std::this_thread::sleep_for(kLookAgainAfter)) {
     const pb::ClusterConfig config = pool.config();
     const pb::Run* run = find_run(config, id);
@@ -103,7 +106,18 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
     const bool is_proven = has_impossible_gap(committed);
     if (is_proven || is_refuted(config, *run, committed.back())) {
       const Step step = step_to_go_on_from(pool, config, *run, committed);
-      if (!is_proven) {
+      using Verdict = SecondOpinion::Verdict;
+      const SecondOpinion opinion = is_proven
+                                        ? SecondOpinion{Verdict::commits_are_false, end_of_true_steps(committed, step)}
+                                        : recompute_here(pool, config, *run, step, committed.back(), check_for);
+      if (opinion.verdict == Verdict::commits_are_true) {
+        fmt::print(
+            "The commits of run {} are true, as this machine has found. So a server computed wrongly when the pool "
+            "recomputed step {}: find and remove it, and then give `driftwell resume --run {}`.\n",
+            run->name(), committed.back().value, run_id_text(id));
+        return committed.back();
+      }
+      if (opinion.verdict == Verdict::undecided) {
         fmt::print(
             "Step {0} of run {1} cannot be recomputed as it was committed. Either its commits are false, or a server "
             "computes wrongly now. If they are false, give `driftwell submit --run {2} --branch {3} --replace --name "
@@ -112,7 +126,7 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
         return step;
       }
       try {
-        go_on_from(pool, config, *run, step, end_of_true_steps(committed, step));
+        go_on_from(pool, config, *run, step, opinion.last_true);
       } catch (const InputError& error) {
         fmt::print(
             "The run {} has false commits after step {}, and its branch was refused, so give this command again: {}\n",
@@ -120,8 +134,7 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
         return std::nullopt;
       }
       fmt::print(
-          "The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name. It is "
-          "now the last in the list, and so becomes the default run.\n",
+          "The run {} had false commits, up to step {}. It goes on from step {}, as a branch with the same name.\n",
           run->name(), committed.back().value, step.value);
       return step;
     }
@@ -135,14 +148,14 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
   }
 }
 
-void review_runs(RemotePool& pool, Deadline deadline) {
+void review_runs(RemotePool& pool, Deadline deadline, std::chrono::seconds check_for) {
   std::set<RunId> reviewed;
   // A run that is brought back may have false commits too.
   for (bool has_changed = true; std::exchange(has_changed, false);) {
     const pb::ClusterConfig config = pool.config();
     for (const pb::Run& run : config.runs()) {
       if (run.hidden() || !reviewed.insert(run.id()).second) continue;
-      if (review_commits(pool, run.id(), deadline) != Step{run.first_step()}) continue;
+      if (review_commits(pool, run.id(), deadline, check_for) != Step{run.first_step()}) continue;
       const pb::ClusterConfig now = pool.config();
       for (const pb::Run& old : now.runs()) {
         if (!is_recoverable(old) || old.replaced_by() != run.id()) continue;
@@ -157,10 +170,12 @@ void review_runs(RemotePool& pool, Deadline deadline) {
 
 }  // namespace
 
-void end_refuted_commits(RemotePool& pool) { review_runs(pool, std::nullopt); }
+void end_refuted_commits(RemotePool& pool, std::chrono::seconds check_for) {
+  review_runs(pool, std::nullopt, check_for);
+}
 
-void end_false_commits(RemotePool& pool) {
-  review_runs(pool, std::chrono::steady_clock::now() + kTimeToRecompute);
+void end_false_commits(RemotePool& pool, std::chrono::seconds check_for) {
+  review_runs(pool, std::chrono::steady_clock::now() + kTimeToRecompute, check_for);
   const pb::ClusterConfig config = pool.config();
   for (const pb::Run& run : config.runs()) {
     if (!is_recoverable(run)) continue;

@@ -109,6 +109,7 @@ void PoolFolder::note_revoked_hosts(const std::string& server, const std::string
                                     const std::set<std::string>& hosts) const {
   const std::string file = revocations_beside(authority().certificate_file());
   std::string text = read_file(file);
+  if (text.find(fmt::format(" server {}\n", server)) != std::string::npos) return;  // The first date is the true one.
   for (const std::string& host : hosts) {
     const auto is_blank = [](unsigned char c) { return c <= ' '; };
     if (std::ranges::any_of(host + lab, is_blank)) continue;  // A member must not write lines of its own.

@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "cluster/common/context.h"
+#include "cluster/common/quorum.h"
 #include "cluster/leader/alert_text.h"
 #include "cluster/leader/hold_restoration.h"
 #include "cluster/leader/replay_list.h"
 #include "cluster/state/cold_starts.h"
 #include "cluster/state/config_size.h"
+#include "cluster/state/former_members.h"
 #include "cluster/state/storage_params.h"
 
 namespace driftwell {
@@ -48,11 +50,34 @@ Config signed_part(const Config& old, Signatures& signatures) {
   return config;
 }
 
+// An honest leader writes these notes only as it removes a server, which takes a signed order. A bar is moved back to
+// the member's entry if the server returns. Returns the names of the removed servers that are still barred.
+std::vector<std::string> copy_notes_about_former_members(const Config& old, Config& config) {
+  const auto copy = [&](const std::string& key, size_t most_bytes) {
+    const auto note = old.notes().find(key);
+    if (note != old.notes().end() && note->second.size() <= most_bytes) config.mutable_notes()->insert(*note);
+  };
+  copy(kUnconfirmedNote, kMaxUnconfirmedNoteBytes);
+  std::vector<std::string> barred;
+  for (const auto& removal : old.removals()) {
+    const std::string& name = removal.first;
+    if (find_member(old, server_id(name))) continue;
+    copy(kFormerMemberNote + name, kMaxFormerMemberNoteBytes);
+    const auto bar = old.notes().find(kBarNote + name);
+    if (bar == old.notes().end()) continue;
+    (*config.mutable_notes())[bar->first] = bar->second.substr(0, kMaxFormerMemberNoteBytes);
+    barred.push_back(name);
+  }
+  std::ranges::sort(barred);
+  return barred;
+}
+
 // The leader's own notes are short, and so were the revocations of version 0.1. The shortest are kept.
 void copy_unsigned_notes(const Config& old, Config& config) {
   std::vector<std::pair<size_t, std::string>> keys_by_size;
   for (const auto& note : old.notes()) {
     if (config.notes().contains(note.first)) continue;
+    if (note.first.starts_with(kBarNote) || note.first.starts_with(kFormerMemberNote)) continue;
     keys_by_size.emplace_back(note.first.size() + note.second.size(), note.first);
   }
   std::ranges::sort(keys_by_size);
@@ -212,8 +237,9 @@ void drop_leaving_members(Config& config) {
   const auto is_leaving = [](const pb::MemberEntry& member) { return member.state() == pb::MemberEntry::LEAVING; };
   for (const pb::MemberEntry& member : members) {
     const std::string& why = member.barred().empty() ? member.failed_audit() : member.barred();
-    if (!is_leaving(member) || why.empty() || were_ignored) continue;
-    (*config.mutable_notes())[kBarNote + member.server().name()] = why;
+    if (!is_leaving(member)) continue;
+    note_former_member(config, member.server());
+    if (!why.empty() && !were_ignored) (*config.mutable_notes())[kBarNote + member.server().name()] = why;
   }
   members.erase(std::remove_if(members.begin(), members.end(), is_leaving), members.end());
   if (were_ignored) return;
@@ -247,6 +273,7 @@ std::string rebuild_config(Config& config, const RetentionInputs& inputs, const 
   Config old = config;
   old.DiscardUnknownFields();
   config = signed_part(old, signatures);
+  const std::vector<std::string> barred_and_removed = copy_notes_about_former_members(old, config);
   copy_unsigned_notes(old, config);
   const std::vector<std::string> barred = copy_members(old, config);
   const std::vector<std::string> retried = copy_runs(old, config, inputs.histories, signatures);
@@ -262,6 +289,7 @@ std::string rebuild_config(Config& config, const RetentionInputs& inputs, const 
   };
   add_sentence("These runs had failed, and try again", retried);
   add_sentence("These servers stay barred until you pardon them", barred);
+  add_sentence("These removed servers are barred if they return, until you pardon them", barred_and_removed);
   return message;
 }
 

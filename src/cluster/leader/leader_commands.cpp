@@ -12,6 +12,7 @@
 #include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/config_check.h"
+#include "cluster/state/former_members.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -43,6 +44,23 @@ bool lacks_second_machine(const pb::ClusterConfig& config, const Participants& p
 
 const std::string& name_to_depart(const pb::Command& order) {
   return order.has_remove() ? order.remove() : order.drain();
+}
+
+// A forced revocation enters the servers' configurations before any leader has carried it out.
+bool repeats_a_revocation(const pb::ClusterConfig& config, const pb::Command::Note& note,
+                          const pb::AccessRecord& record, Signatures& signatures) {
+  const auto listed = config.notes().find(note.key());
+  const auto earlier = listed == config.notes().end() ? std::nullopt : signatures.read_note(note.key(), listed->second);
+  return earlier && earlier->revoked() && record.other_members().empty() && revoked_members(config, signatures).empty();
+}
+
+std::map<RunId, uint64_t> newest_steps(const pb::ClusterConfig& config, const Histories& histories) {
+  std::map<RunId, uint64_t> steps;
+  for (const auto& entry : ends_of_use(config)) {
+    const pb::Run* run = find_run(config, entry.first);
+    if (run) steps[run->id()] = newest_or_first(*run, history_of(histories, run->id())).value;
+  }
+  return steps;
 }
 
 void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>& servers) {
@@ -253,10 +271,16 @@ pb::Reply Leader::write_note(const pb::Command::Note& note) {
   if (!is_revocation && bytes > kMaxConfigBytes) {
     return refuse("the cluster configuration is full");
   }
+  const bool is_repeated = is_revocation && repeats_a_revocation(config(), note, *record, context_.signatures);
   (*replicator.amend().mutable_notes())[note.key()] = note.value();
   if (!is_revocation || record->kind() == pb::AccessRecord::TOKEN) return accept();
 
-  return accept(rebuild_config());
+  const bool ends_a_membership =
+      record->kind() != pb::AccessRecord::ALERT && !is_repeated && may_have_been_member(config(), *record);
+  const std::string message = rebuild_config();
+  if (ends_a_membership)
+    note_unconfirmed_steps(replicator.amend(), newest_steps(config(), parts_.metadata.histories()));
+  return accept(message);
 }
 
 std::string Leader::rebuild_config() {

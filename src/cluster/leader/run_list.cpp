@@ -5,6 +5,7 @@
 #include "cluster/leader/disk_budget.h"
 #include "cluster/leader/hold_restoration.h"
 #include "cluster/state/replays.h"
+#include "cluster/state/run_order.h"
 #include "cluster/state/storage_params.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
@@ -204,8 +205,8 @@ bool can_work(const pb::ClusterConfig& config, const Histories& histories, const
 // The run that would have the pool if there were no replays, or 0. `current` is the one that had it last.
 RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& histories, RunId current, bool blocked) {
   std::vector<RunId> queue;
-  for (const pb::Run& run : config.runs()) {
-    if (!run.has_replay() && can_work(config, histories, run)) queue.push_back(run.id());
+  for (const pb::Run* run : runs_in_order(config)) {
+    if (!run->has_replay() && can_work(config, histories, *run)) queue.push_back(run->id());
   }
   auto next = std::ranges::find(queue, current);
   // After a blocked run the search starts behind it, so that two blocked runs cannot keep a third waiting.

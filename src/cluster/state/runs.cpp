@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "cluster/state/run_order.h"
 #include "proto/trust.pb.h"
 
 namespace driftwell {
@@ -72,9 +73,14 @@ const pb::Run& active_run(const pb::ClusterConfig& config) {
 }
 
 const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& histories) {
-  const pb::Run* begun = last_run_that(
-      config, [&](const pb::Run& run) { return !run.hidden() && !history_of(histories, run.id()).empty(); });
-  return or_none(begun ? begun : last_run_that(config, [](const pb::Run& run) { return !run.hidden(); }));
+  const pb::Run* last = nullptr;
+  const pb::Run* last_begun = nullptr;
+  for (const pb::Run* run : runs_in_order(config)) {
+    if (run->hidden()) continue;
+    last = run;
+    if (!history_of(histories, run->id()).empty()) last_begun = run;
+  }
+  return or_none(last_begun ? last_begun : last);
 }
 
 std::vector<const pb::Run*> lineage_of(const pb::ClusterConfig& config, const pb::Run& run) {

@@ -92,7 +92,9 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
               {"units", described["units"]},
               {"stretches", Json::array()},
               {"digests", Json::array()}};
-  if (run.has_doubt()) record["in_doubt"] = described["in_doubt"];
+  for (const char* field : {"in_doubt", "unconfirmed"}) {
+    if (!described[field].is_null()) record[field] = described[field];
+  }
   for (size_t i = 0; i < stretches.size(); ++i) {
     const uint64_t end = i + 1 < stretches.size() ? stretches[i + 1]->first_step() : history.end().value;
     record["stretches"].push_back(stretch_json(*stretches[i]));

@@ -1,0 +1,32 @@
+// What a pool remembers of members that have gone: where a removed server was, and which steps a revoked one may have
+// falsified. Both are unsigned notes of the cluster configuration.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "proto/pool.pb.h"
+#include "proto/trust.pb.h"
+
+namespace driftwell {
+
+// A server may be revoked after its removal, and clients must then be told its lab and its hosts. The key of the note
+// is this and the server's name.
+constexpr const char* kFormerMemberNote = "former/";
+constexpr size_t kMaxFormerMemberNoteBytes = 512;
+void note_former_member(pb::ClusterConfig& config, const pb::Server& server);
+// Empty if the server is a member, or if an older version has removed it.
+std::optional<pb::AccessReport::Member> find_former_member(const pb::ClusterConfig& config, const std::string& name);
+
+// Whether the record names a lab or a server that is enrolled, or may have been.
+bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record);
+
+// A member can falsify the forces and the energies of a step, and only a second computation can tell. So the steps from
+// before a revocation are called unconfirmed. That is all of them, since only a leader says when a member joined.
+constexpr const char* kUnconfirmedNote = "unconfirmed";
+constexpr size_t kMaxUnconfirmedNoteBytes = 32 << 10;  // A pool has at most 500 runs, with their ancestors.
+void note_unconfirmed_steps(pb::ClusterConfig& config, const std::map<uint64_t, uint64_t>& newest_step_by_run);
+// The run's steps from 1 to this one are unconfirmed, with those of its ancestors. 0 if there are none.
+uint64_t last_unconfirmed_step(const pb::ClusterConfig& config, const pb::Run& run);
+
+}  // namespace driftwell

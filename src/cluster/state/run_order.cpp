@@ -1,0 +1,20 @@
+#include "cluster/state/run_order.h"
+
+#include <algorithm>
+
+#include "cluster/state/runs.h"
+
+namespace driftwell {
+
+std::vector<const pb::Run*> runs_in_order(const pb::ClusterConfig& config) {
+  std::vector<const pb::Run*> runs;
+  for (const pb::Run& run : config.runs()) {
+    const auto label = run.labels().find(kMendsLabel);
+    const bool mends = label != run.labels().end() && label->second == run_id_text(run.parent());
+    const auto parent = mends ? std::ranges::find(runs, run.parent(), &pb::Run::id) : runs.end();
+    runs.insert(parent == runs.end() ? parent : parent + 1, &run);
+  }
+  return runs;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,61 @@
+"""`revoke` ends a run's false commits and changes nothing else, and it never sets back a run whose commits are true."""
+
+import os
+import time
+
+from support.hostile import HONEST, HOSTILE, IC, pool_with_hostile_lab
+from support.hostile_leader import hostile_leader
+from support.program import FAULTY_BINARY, evolve_digests, wait_until
+from support.stored_steps import get_json, pool_of, status_of, wait_for_step
+
+
+def test_a_mended_run_keeps_its_place(tmp_path):
+    with pool_of(tmp_path, HONEST + HOSTILE) as labs:
+        labs.servers.pop(HOSTILE).kill()
+        labs.operate("submit", "--ic", IC, "--name", "old")
+        labs.advance()
+        labs.operate("pause")
+        labs.operate("submit", "--ic", IC, "--name", "main", "--steps", 1)
+        wait_for_step(labs, 1, "main")
+        step = get_json(labs, "/v1/runs/old/status")["step"]
+        with hostile_leader(labs) as leader:
+            time.sleep(1)
+            leader.config.retention.ClearField("holds")
+            leader.run.suspended_at = step + 501
+            leader.commit([leader.false_commit(step + 500)])
+        labs.operate("revoke", "lab", HOSTILE)
+        wait_until(lambda: get_json(labs, "/v1/runs/old/status")["step"] == step, "the true steps", 30)
+        assert status_of(labs)["run"]["name"] == "main"
+        assert [run["name"] for run in get_json(labs, "/v1/runs")["runs"]] == ["old", "main"]
+
+        # A branch inherits its parent's settings, but not its place.
+        labs.operate("submit", "--run", "old", "--branch", step, "--name", "later", "--steps", step + 1)
+        wait_for_step(labs, step + 1, "later")
+        assert status_of(labs)["run"]["name"] == "later"
+
+
+def test_a_false_commit_of_the_next_step_ends_with_the_revocation(tmp_path):
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        labs.operate("pause")
+        with hostile_leader(labs) as leader:
+            leader.commit([leader.false_commit(leader.end)], history_end=leader.end + 1)
+        labs.operate("revoke", "lab", HOSTILE)
+        status = wait_until(lambda: (now := status_of(labs))["step"] == leader.end - 1 and now, "the last true step")
+        assert status["digest"] == evolve_digests(IC, leader.end - 1)[-1]
+
+
+def test_a_true_run_is_not_set_back_when_faulty_servers_recompute_its_lost_steps(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", IC, "--steps", 5, "--audit-share", 0)
+        before = wait_for_step(labs, 5)
+        for server in labs.servers.values():
+            server.kill()
+        for server in labs.servers.values():
+            for file in (server.dir / "store").glob("slices.*"):
+                file.unlink()
+            server.command[0] = str(FAULTY_BINARY)
+            server.start(env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
+        labs.wait_for_members(*"abc")
+        assert "are true" in labs.operate("revoke", "server", "ghost").stdout
+        after = status_of(labs)
+        assert (after["run"]["id"], after["step"], after["digest"]) == (before["run"]["id"], 5, before["digest"])

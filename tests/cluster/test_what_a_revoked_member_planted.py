@@ -1,0 +1,90 @@
+"""After a revocation, invented bars and pins hinder nobody, and the steps that may be false are marked."""
+
+import json
+import time
+
+import pytest
+
+from driftwell import connect
+from support.hostile import HONEST, HOSTILE, IC, pb
+from support.hostile_leader import hostile_leader
+from support.program import driftwell, wait_until
+from support.stored_steps import get_json, pool_of, wait_for_step
+
+MOST_PINS = 32
+
+
+@pytest.fixture
+def labs(tmp_path):
+    """The hostile lab has a member, whose server is down."""
+    with pool_of(tmp_path, HONEST + HOSTILE) as consortium:
+        consortium.servers.pop(HOSTILE).kill()
+        yield consortium
+
+
+def test_invented_bars_on_future_servers_end_with_the_revocation(labs):
+    labs.operate("submit", "--ic", IC)
+    labs.advance()
+    with hostile_leader(labs) as leader:
+        for name in "f", "a":
+            leader.config.notes[f"barred/{name}"] = b"it is said to compute wrongly"
+        leader.commit()
+    labs.operate("revoke", "lab", HOSTILE)
+    labs.start("f", labs.invite("f"))
+    assert wait_until(lambda: (state := labs.states().get("f")) in ("barred", "working", "idle") and state,
+                      "it to join") != "barred"
+    assert [key for key in get_json(labs, "/v1/admin/config")["notes"] if key.startswith("barred/")] == []
+
+
+def test_invented_pins_are_not_restored_in_place_of_true_ones(labs):
+    def pinned():
+        return [entry["step"] for entry in get_json(labs, "/v1/steps")["kept"] if entry["pinned"]]
+
+    last = MOST_PINS + 2
+    labs.operate("submit", "--ic", IC, "--keep-every", 1, "--steps", last)
+    wait_for_step(labs, last)
+    wait_until(lambda: labs.request("a", f"/v1/steps/{last}/pin?seconds=3600", b"").status == 200, "a pin")
+    with hostile_leader(labs) as leader:
+        holds = leader.config.retention.holds
+        (true_pin,) = (hold for hold in holds if hold.owner)
+        for step in range(last):
+            invented = holds.add()
+            invented.CopyFrom(true_pin)
+            invented.first = invented.last = step
+        leader.commit()
+        time.sleep(1)  # The servers show a configuration a moment after its commit.
+        others = [pb.Hold.FromString(hold.SerializeToString()) for hold in holds if not hold.owner]
+        del holds[:]
+        holds.extend(others)
+        leader.commit()
+    labs.operate("revoke", "lab", HOSTILE)
+    wait_until(lambda: last in pinned(), "the true pin", 30)
+    assert pinned() == [last]
+
+
+def test_the_steps_from_before_a_revocation_are_marked_as_unconfirmed(labs):
+    def last_unconfirmed(run):
+        marks = [get_json(labs, f"/v1/runs/{run}/{page}")["run"]["unconfirmed"] for page in ("status", "history")]
+        marks.append(json.loads(driftwell("record", "--from", labs.pool, "--run", run).stdout).get("unconfirmed"))
+        assert marks[0] == marks[1] == marks[2]
+        return marks[0] and marks[0]["last_step"]
+
+    labs.operate("submit", "--ic", IC, "--name", "main", "--keep-every", 2, "--steps", 5)
+    wait_for_step(labs, 5)
+    labs.operate("revoke", "lab", "never-enrolled")
+    assert last_unconfirmed("main") is None
+    with hostile_leader(labs) as leader:
+        leader.config.notes["unconfirmed"] = f"{leader.run.id} 0\n".encode()
+        leader.commit()
+    labs.operate("revoke", "lab", HOSTILE)
+    labs.operate("resume", "--run", "main", "--steps", 8)
+    wait_for_step(labs, 8)
+    labs.operate("revoke", "lab", HOSTILE)
+    assert last_unconfirmed("main") == 5
+    with pytest.warns(UserWarning, match="unconfirmed"):
+        connect(labs.servers["a"].url, token=labs.token).history()
+
+    for step, expected in (0, None), (2, 2), (8, 5):
+        labs.operate("submit", "--run", "main", "--branch", step, "--name", f"from-{step}", "--steps", step + 1)
+        wait_for_step(labs, step + 1, f"from-{step}")
+        assert last_unconfirmed(f"from-{step}") == expected
