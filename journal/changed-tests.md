@@ -286,3 +286,9 @@ Those about a hostile leader were written anew, with more attacks. The changes i
 A server that follows a later epoch rightly ignores the forgery, so the test had not staged its case there. The attacker now takes the lead again until every server has refused. All assertions are unchanged.
 An independent review read the change and the logs, without running it, and found it justified. It is slightly weaker, since a server that misses one forgery now passes by refusing a later one, but every server must
 still refuse, and the pool must still come out whole.
+
+## A run whose replacement was withdrawn
+
+The simulator's referee allowed no thinning at all of a shared step once a run *might* have been replaced. But an operator who resumes the old run withdraws the replacement, and the run then lives on within its room
+like any other. Seed 30840 failed for that at d7826af. While the pool lists such a run as visible and running, it now gets the checks of a living run: a step goes only with an alert, only for lack of room, and evenly.
+In every other state no shared step may go, as before. The case led to [a real bug](bug-stopped-run-thinned.md) nearby.

@@ -125,7 +125,10 @@ void StorageReferee::check_kept_list(const RunRecord& run) {
   const uint64_t every = run.job.run.keep_every();
   const std::vector<uint64_t> listed = listed_kept_steps(run);
   const auto is_listed = [&](uint64_t step) { return std::ranges::binary_search(listed, step); };
-  if (!runs_.is_wanted(run)) {
+  // A run that may be deleted at any moment is still thinned like any other for as long as it is running.
+  const pb::Run* in_pool = find_run(*config_, run.id());
+  const bool is_running = in_pool && !in_pool->hidden() && in_pool->state() == pb::Run::RUNNING;
+  if (!runs_.is_wanted(run) && !is_running) {
     for (const uint64_t step : last_listed_[run.id()]) {
       require(is_listed(step) || !runs_.is_wanted(run, step), "kept step {} of {} goes, though its branch shares it",
               step, run.name());
