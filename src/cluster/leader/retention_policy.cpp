@@ -422,8 +422,9 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     if (!is_active) continue;
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
-    // A deleted run makes no new step, and its branches may share the old ones.
-    if (!is_deleted(run)) review_kept_steps(retention, inputs, run, budget);
+    // The steps that were under way when a run was paused, stopped or deleted push out no old one. The operator has
+    // been told which steps it has, and its branches may share them.
+    if (!is_deleted(run) && run.state() == pb::Run::RUNNING) review_kept_steps(retention, inputs, run, budget);
     if (inputs.disks.stuck && wants_steps(run, history_of(inputs.histories, run.id()))) {
       make_room_for_waiting_run(retention, inputs, run, budget);
     }

@@ -267,6 +267,17 @@ TEST_F(RetentionPolicyTest, ADeletedRunIsNotThinned) {
   EXPECT_THAT(kept(), testing::IsSupersetOf({0, 10, 20, 30, 40, 50}));
 }
 
+TEST_F(RetentionPolicyTest, AStoppedRunIsThinnedOnlyOnceItIsResumed) {
+  start(10, 6);
+  commit_up_to(59);
+  config.mutable_runs(0)->set_state(pb::Run::STOPPED);
+  commit_up_to(60);  // It was under way.
+  EXPECT_THAT(kept(), ElementsAre(0, 10, 20, 30, 40, 50, 60));
+  config.mutable_runs(0)->set_state(pb::Run::RUNNING);
+  commit_up_to(61);
+  EXPECT_THAT(kept(), ElementsAre(0, 20, 30, 40, 50, 60));
+}
+
 TEST_F(RetentionPolicyTest, NoKeptStepGoesIfAllOfThemCouldNotMakeRoom) {
   start(10, 100);
   commit_up_to(115);
