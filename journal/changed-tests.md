@@ -292,3 +292,8 @@ still refuse, and the pool must still come out whole.
 The simulator's referee allowed no thinning at all of a shared step once a run *might* have been replaced. But an operator who resumes the old run withdraws the replacement, and the run then lives on within its room
 like any other. Seed 30840 failed for that at d7826af. While the pool lists such a run as visible and running, it now gets the checks of a living run: a step goes only with an alert, only for lack of room, and evenly.
 In every other state no shared step may go, as before. The case led to [a real bug](bug-stopped-run-thinned.md) nearby.
+
+## Room for a replay beside the shortest logs
+
+`RetentionPolicyTest.ReadersGetNoRoomThatTheRunNeedsToAdvance` required that no owed step is recomputed beside a run on disks with room for seven steps. That refusal was [the bug](bug-owed-step-never-comes-back.md#after-the-loss-of-a-server).
+The test now requires the replay there, and the same refusal on disks with room for five. A new test requires that the replay gives way to a run that goes on waiting.

@@ -242,6 +242,8 @@ TEST_F(RetentionPolicyTest, ReadersGetNoRoomThatTheRunNeedsToAdvance) {
     const RetentionInputs given = inputs();
     return DiskBudget(config.retention(), given).has_room_to_recompute(kRun);
   };
+  EXPECT_TRUE(can_recompute());  // Beside the shortest logs.
+  set_room_for_steps(5);
   EXPECT_FALSE(can_recompute());
   config.mutable_runs(0)->set_state(pb::Run::PAUSED);
   EXPECT_TRUE(can_recompute());
