@@ -17,5 +17,14 @@ They grew by half, and the run stood still for two minutes. The present rule nev
 
 **What it cost.** While servers are away, kept steps can fill the other disks for 90 s, and the run may then have to wait for room. A hold has a new field.
 
-**What is still open.** In one later run of that campaign, kept steps were thinned again, with about 215 of them. A majority had just been killed and restarted, and the run had waited for room because two of the seven disks were nearly full.
-Whether that room was really needed, or was taken by readers' steps, is not known. Only the campaign shows it. `tests/known_issues/test_many_lost_steps.py` runs that with `DRIFTWELL_LONG_TESTS=1`, and is expected to fail.
+## The same campaign, once more
+
+In one later run of that campaign, kept steps were thinned again, with about 215 of them. A majority had just been killed and restarted, and two of the seven disks were nearly full.
+The pool's own figures of that moment were not kept, and the case did not come again. The campaign's log and the sizes of its folders in another run point to two causes, and a unit test shows each.
+
+- Disks that the campaign has emptied stay far emptier than the others, by about 40 MB against 70 MB. A third of the servers being crowded counted as a lack of room. Now [the room of the whole pool counts](bug-room-stated-for-unequal-disks.md).
+- The 90 s ran from the moment that any server was away, and the campaign has one or another away for minutes. So they could run out during the few seconds in which only four were present. They now run only while those that are present lack room.
+
+**The tests.** `KeptStepsAndAbsentServersTest.FullDisksCostNoKeptStepWhileTheOthersHaveRoom` and `AbsencesThatFollowEachOtherCountOnlyWhileRoomIsLacking`. Both were seen to fail without the fix.
+
+**What it cost.** If a large disk stays away and is not removed, kept steps can exceed the room of the others for 90 s, whenever they reach it.

@@ -20,5 +20,29 @@ A reader of `latest` could stall such a run too, also in 0.2.0, since `latest` a
 **What it cost.** A new run needs room for two steps more, so the largest that `submit` accepts is 30 to 40% smaller than in 0.2.0. A run of up to 96 steps needs half a step more. The tracks' pieces take an eighth of the memory for remembered answers.
 A track whose pieces would not fit in half of that still gets a 429, which says to ask for fewer steps.
 
-**What is still open.** An independent tester ran 97% of the largest accepted run on five servers, and removed one that had died. A shown step then answered 503 for over 100 s, while the run went on, as it does in 0.2.0.
-The room for the replay is counted only at `submit`, and nothing makes the run yield later. A `pause` brought the step back in 6 s. No fix has been tried, and there is no test yet.
+## After the loss of a server
+
+An independent tester ran 97% of the largest accepted run on five servers, and removed one that had died. A shown step then answered 503 for over 100 s, while the run went on, as it does in 0.2.0.
+
+**The cause.** A replay began only if the plan had two steps of room for it, and the plan counts the most that each step may take. The loss had taken that margin, though the disks could still hold the step.
+
+**The fix.** The run and the replay take turns, so only one of them has a log at a time. A replay now also begins if one more step fits beside the real sizes of the bases and the shortest logs.
+If a run then waits for room for over 5 s, the replay is ended, and the next request begins another. `/v1/steps` also no longer calls a recomputed step `pinned` unless a client has pinned it.
+
+Two simpler rules were tried. Beginning whenever the disks were not full let the results of earlier replays pile up, until servers refused writes. Ending the replay at the first wait for room never let it finish.
+
+**The tests.** `test_a_shown_step_comes_back_beside_a_large_run_after_a_server_is_lost`, which was seen to fail without the fix, `ReplayListTest.AnOwedStepComesBackThoughThePlanHasLostItsRoom`
+and `TheReplayOfAnOwedStepGivesWayToARunThatGoesOnWaitingForRoom`.
+
+**What it cost.** While such a replay lasts, the run often waits for room for a second, and for up to 5 s if a server has to refuse a write. On disks of 25 MB and a crowded machine, with 97% of the largest run, the first step that was asked for
+came back in 10 to 14 s after one server of five, four or three was lost. A second one, asked for at once, came back in 12 s on four servers, and was still being recomputed after a minute on three and on two.
+
+**What is still open.** If two of five servers are lost, the rest hold about three and a half steps of such a run. Its first step, its newest and that one's shortest log take 2.2 of them, and the metadata half of one, so no further step fits.
+The answer is then a 503 that says so, until the run is paused or servers are added. A trial that ignored this got two steps back in 11 and 15 s, but overfilled the disks and all but stopped the run.
+`tests/known_issues/test_no_room_to_recompute.py` shows it, and is expected to fail.
+
+## A run that is no longer accepted
+
+The script of [another bug](bug-pins-stall-the-next-run.md) submits an endless run of 600,000 particles to four disks of 100 MB. Release 0.2.0 accepted it, and `submit` now refuses it. That run cannot keep every promise.
+The disks have 267 MB for steps, which is 85% of 4 × 83 MB less 16 MB for metadata. At the least, a copy of a step takes 34 bytes a particle, or 20.4 MB. The first step has two copies. While a checkpoint is replaced, the old one and the new one have three each.
+The newest step with its shortest log takes as much as three, and a shown step that is being recomputed takes two, and two more while its start is copied. Those 13 to 15 copies are 265 to 306 MB, and the script's other run needs 5 MB without any pin.

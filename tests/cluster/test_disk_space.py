@@ -4,6 +4,7 @@ import itertools
 import re
 import time
 
+from support.consortium import Consortium
 from support.program import driftwell, wait_until
 from support.stored_steps import alerts_with, exported_digest, get_json, pool_of, scheduled_steps, status_of, wait_for_step
 
@@ -131,3 +132,15 @@ def test_the_room_for_kept_steps_follows_from_the_disks(tmp_path):
         submitted = labs.operate("submit", "--ic", f"plummer:n={particles}", "--steps", 0, "--keep-every", 1)
         fit = int(re.search(r"room for (\d+) kept steps", submitted.stderr)[1])
         assert 2 <= fit < 3 * limit / (2 * 25 * particles)
+
+
+def test_as_many_steps_are_kept_on_unequal_disks_as_submit_has_said(tmp_path):
+    with Consortium(tmp_path, list("abc")) as labs:
+        for name in "abcde":
+            labs.start(name, labs.invite(name), "--disk", "20MB" if name in "abc" else "400MB",
+                       *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*"abcde")
+        submitted = labs.operate("submit", "--ic", "plummer:n=30000", "--accuracy", 0.01, "--keep-every", 4, "--steps", 396)
+        assert int(re.search(r"room for (\d+) kept steps", submitted.stderr)[1]) >= 100
+        wait_for_step(labs, 396)
+        assert scheduled_steps(labs) == list(range(0, 397, 4))

@@ -73,3 +73,19 @@ def test_a_track_through_several_owed_steps_is_answered_while_the_run_advances(t
         wait_until(lambda: status_of(labs)["oldest"] > last, "the steps to leave the disks")
         steps = list(range(last - 3, last + 1))
         assert final_answer(labs, f"/v1/tracks?ids=1&steps={','.join(map(str, steps))}")["steps"] == steps
+
+
+def test_a_shown_step_comes_back_beside_a_large_run_after_a_server_is_lost(tmp_path):
+    with pool_of(tmp_path, "abcde", "--disk", "25MB") as labs:
+        refused = labs.operate("submit", "--ic", "merger:n=900000", "--steps", 1900, check=False)
+        needed, room = map(int, re.search(r"at least (\d+) MB of disk space, and the pool has (\d+) MB", refused.stderr).groups())
+        labs.operate("submit", "--ic", f"merger:n={9000 * 97 * room // needed}", "--accuracy", 0.01, "--steps", 1900)
+        labs.advance(3)
+        labs.servers.pop("e").kill()
+        labs.operate("remove", "e")
+        labs.advance(3)
+        shown = status_of(labs)
+        wait_until(lambda: status_of(labs)["oldest"] > shown["step"], "the step to leave the disks")
+        assert final_answer(labs, f"/v1/steps/{shown['step']}")["digest"] == shown["digest"]
+        assert not any(entry["pinned"] for entry in json.loads(labs.request("a", "/v1/steps").body)["kept"])
+        labs.advance(3)

@@ -102,6 +102,12 @@ Claims count_claims(const pb::Retention& retention, const RetentionInputs& input
   return claims;
 }
 
+double room_for_steps(const RetentionInputs& inputs) {
+  const auto usable = static_cast<double>(inputs.disks.usable_bytes);
+  const double overhead = std::min(kOverheadBytesOfAServer * inputs.config.members_size(), kMaxOverheadShare * usable);
+  return kFullShare * usable - overhead;
+}
+
 // What a step adds to the logs. It is the median of the last few, since some steps also write bases.
 double change_bytes(const pb::Run& run, const History& history) {
   constexpr uint64_t kSteps = 20;
@@ -130,6 +136,12 @@ uint64_t coming_stride(const pb::Retention& retention, RunId run) {
 
 uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies) {
   return (particles + 1) * kPackedBytesPerParticle * std::max(copies, 2U);
+}
+
+bool does_a_run_advance(const RetentionInputs& inputs) {
+  return std::ranges::any_of(inputs.config.runs(), [&](const pb::Run& run) {
+    return !run.has_replay() && wants_steps(run, history_of(inputs.histories, run.id()));
+  });
 }
 
 // Short steps are committed in bursts, so the median would be far too short. The longest few may include a fault.
@@ -179,9 +191,7 @@ RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& i
                         uint64_t particles) {
   const Claims others = count_claims(retention, inputs, run.id());
   RoomForRun room{.needed = bytes_of(particles, copies_of_first_step(run)), .uploads = others.uploads};
-  const auto usable = static_cast<double>(inputs.disks.usable_bytes);
-  const double overhead = std::min(kOverheadBytesOfAServer * inputs.config.members_size(), kMaxOverheadShare * usable);
-  room.left = kFullShare * usable - overhead - others.lasting - others.least_logs;
+  room.left = room_for_steps(inputs) - others.lasting - others.least_logs;
   if (run.has_last_step() && run.last_step() <= run.first_step()) return room;
 
   const double step = bytes_of(particles, copies_of(run));
@@ -229,13 +239,20 @@ double DiskBudget::step_bytes(Rank rank, RunId id) const {
 // How full the disks are swings with the logs. So beside a run that advances, the plan must have the room as well.
 bool DiskBudget::has_room_to_recompute(RunId id) const {
   const DiskOutlook& disks = inputs_.disks;
-  const double free = (kFullShare - disks.used_share) * static_cast<double>(disks.usable_bytes);
-  if (disks.crowded || free < kStepsOfRoomToRecompute * step_bytes(id)) return false;
-  const auto advances = [&](const pb::Run& run) {
-    return !run.has_replay() && wants_steps(run, history_of(inputs_.histories, run.id()));
-  };
-  return std::ranges::none_of(inputs_.config.runs(), advances) ||
-         for_served_steps_.utmost_room - taken_by_pins_ >= kMinStepsOfRoomToAdvance * step_bytes(id);
+  if (disks.pooled_share() > kCrowdedShare) return false;
+  if (room_beside_shortest_logs() >= step_bytes(id)) return true;
+  const double free = (kFullShare - disks.pooled_share()) * static_cast<double>(disks.usable_bytes);
+  return free >= kStepsOfRoomToRecompute * step_bytes(id) &&
+         (!does_a_run_advance(inputs_) ||
+          for_served_steps_.utmost_room - taken_by_pins_ >= kMinStepsOfRoomToAdvance * step_bytes(id));
+}
+
+// The plan counts the most that each step may take, and may have lost its room for a replay with a server. But a replay
+// and the run take turns, so only one of them has a log at a time, and a store that is short of space keeps it short.
+double DiskBudget::room_beside_shortest_logs() const {
+  const Claims claims = count_claims(retention_, inputs_);
+  const double bases = claims.lasting * kIndexedBytesPerParticle / kPackedBytesPerParticle;
+  return room_for_steps(inputs_) - bases - claims.least_logs / 2 - claims.uploads - taken_by_readers();
 }
 
 // It leaves the room in which owed steps are recomputed.

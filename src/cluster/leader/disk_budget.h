@@ -15,6 +15,9 @@ namespace driftwell {
 // What one step of this many particles takes on all disks together, at most.
 uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies);
 
+// Whether any run but a replay wants steps.
+bool does_a_run_advance(const RetentionInputs& inputs);
+
 // The time that a step takes while nothing holds the run up, or 0 until the run has shown its pace.
 double sustained_step_s(const History& history);
 
@@ -62,7 +65,7 @@ class DiskBudget {
   // Whether every kept step that is thinned out can stay for Timing::retention more, with the same effect.
   bool has_room_for_notice(RunId run) const;
 
-  // Whether the replay of one of the run's owed steps fits, without making any run wait for room.
+  // Whether the replay of one of the run's owed steps fits. It gives way if a run has to wait for room after all.
   bool has_room_to_recompute(RunId run) const;
 
   // The room for served steps that `latest` gets whatever visitors have taken. It is 0 if too few of its steps fit.
@@ -87,6 +90,7 @@ class DiskBudget {
   Forecast forecast(Rank rank) const;
   const Forecast& forecast_for(Rank rank) const { return rank == Rank::pinned ? for_pins_ : for_served_steps_; }
   double measured_room(Rank rank) const;
+  double room_beside_shortest_logs() const;
   double logs_shared_with_served_steps() const;
   double steps_within(const pb::Run& run, Duration time) const;
   double bytes_of_recent_steps() const;

@@ -14,6 +14,17 @@ bool lacks_headroom(const pb::DiskReport* report) {
   return static_cast<double>(report->used_bytes()) + kMinHeadroomBytes > limit;
 }
 
+// Every slice needs a second machine, so no machine can store more than all the others together.
+double room_for_two_copies(const std::map<std::string, double>& bytes_of_machine) {
+  double sum = 0;
+  double largest = 0;
+  for (const auto& [machine, bytes] : bytes_of_machine) {
+    sum += bytes;
+    largest = std::max(largest, bytes);
+  }
+  return bytes_of_machine.size() < 2 ? sum : std::min(sum, 2 * std::max(sum - largest, 1.0));
+}
+
 }  // namespace
 
 void DiskPlanner::take(const pb::DiskReport& report) {
@@ -90,8 +101,54 @@ double DiskPlanner::excess_bytes(const std::map<ServerId, std::string>& machines
   return 0;
 }
 
-void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t members, Instant now) {
+double DiskPlanner::share_elsewhere(const std::map<ServerId, std::string>& machines,
+                                    const CanDoWithout& can_do_without) const {
+  std::set<ServerId> crowded;
+  std::map<std::string, double> usable;
+  std::map<std::string, double> free;
+  for (const auto& [server, machine] : machines) {
+    if (full_.contains(server) || used_share(server) > kCrowdedShare) crowded.insert(server);
+    const pb::DiskReport* report = report_of(server);
+    if (!report) continue;
+    const auto bytes = static_cast<double>(report->usable_bytes());
+    usable[machine] += bytes;
+    free[machine] += full_.contains(server) ? 0 : (kFullShare - used_share(server)) * bytes;
+  }
+  if (outlook_.full || (!crowded.empty() && !(can_do_without && can_do_without(crowded)))) return 0;
+  const double pooled_share = kFullShare - room_for_two_copies(free) / std::max(room_for_two_copies(usable), 1.0);
+  return std::max(outlook_.used_share - pooled_share, 0.0);
+}
+
+uint64_t DiskPlanner::reachable_bytes(const std::set<ServerId>& servers, const CanDoWithout& can_do_without) const {
+  std::vector<std::pair<uint64_t, ServerId>> sizes;
+  for (const ServerId server : servers) {
+    if (const pb::DiskReport* report = report_of(server)) sizes.emplace_back(report->usable_bytes(), server);
+  }
+  if (sizes.empty()) return outlook_.usable_bytes;
+  std::ranges::sort(sizes);
+  const auto may_fill_up = [&](const std::pair<uint64_t, ServerId>& last) {
+    std::set<ServerId> full;
+    for (const auto& size : sizes) {
+      if (size <= last) full.insert(size.second);
+    }
+    return 3 * full.size() <= sizes.size() || can_do_without(full);
+  };
+  const uint64_t level = std::partition_point(sizes.begin(), sizes.end() - 1, may_fill_up)->first;
+  double bytes = 0;
+  for (const auto& size : sizes) bytes += static_cast<double>(std::min(size.first, level));
+  return std::min(outlook_.usable_bytes, static_cast<uint64_t>(std::min(bytes * members_per_report_, 1e18)));
+}
+
+void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t members, Instant now,
+                         const CanDoWithout& can_do_without) {
   review_speeds(machines);
+  review_fullness(machines, members, now);
+  full_since_ = outlook_.full ? full_since_.value_or(now) : std::optional<Instant>();
+  outlook_.full_for = now - full_since_.value_or(now);
+  outlook_.share_elsewhere = share_elsewhere(machines, can_do_without);
+}
+
+void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machines, size_t members, Instant now) {
   const auto are_many = [&](size_t servers) { return 3 * servers > machines.size(); };
   // A server that was full rests until it is no longer crowded, unless the run cannot do without it.
   std::set<ServerId> was_full = std::exchange(full_, {});
@@ -130,16 +187,11 @@ void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t
     tight += share > kTightShare || lacks_headroom(report_of(server)) ? 1 : 0;
   }
   const bool is_pool_crowded = used_bytes > kCrowdedShare * usable_bytes;
-  // Every slice needs a second machine, so no machine can store more than all the others together.
-  if (usable_of_machine.size() >= 2) {
-    double largest = 0;
-    for (const auto& [machine, bytes] : usable_of_machine) largest = std::max(largest, bytes);
-    usable_bytes = std::min(usable_bytes, 2 * std::max(usable_bytes - largest, 1.0));
-  }
+  usable_bytes = room_for_two_copies(usable_of_machine);
   // The disks of absent members, and those that have not been reported yet, are probably like the others.
-  const double scale =
+  members_per_report_ =
       static_cast<double>(std::max(members, machines.size())) / static_cast<double>(std::max<size_t>(reported, 1));
-  outlook_.usable_bytes = static_cast<uint64_t>(std::min(usable_bytes * scale, 1e18));
+  outlook_.usable_bytes = static_cast<uint64_t>(std::min(usable_bytes * members_per_report_, 1e18));
   outlook_.servers = static_cast<uint32_t>(reported);
   std::ranges::sort(shares, std::greater());
   outlook_.used_share = shares.empty() ? 0 : shares[shares.size() / 3];

@@ -4,6 +4,7 @@
 // the run wait for old steps to expire.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -27,16 +28,29 @@ struct DiskOutlook {
   // While the run waits: what must be freed, evenly on all disks, before two machines get new steps again.
   double excess_bytes = 0;
   uint32_t servers = 0;  // On whose reports all this rests.
+  // By how much the pool as a whole is less full than `used_share`. It is 0 unless the run can do without the servers
+  // that are crowded, since it could not use that room otherwise.
+  double share_elsewhere = 0;
+  Duration full_for{};  // How long the run has been waiting.
+
+  double pooled_share() const { return used_share - share_elsewhere; }
 };
 
 class DiskPlanner {
  public:
+  // Whether a run can go on if these servers get no new steps.
+  using CanDoWithout = std::function<bool(const std::set<ServerId>&)>;
+
   // `notice`: how long a step that was promised to a client may still take room.
   explicit DiskPlanner(Duration notice) : notice_(notice) {}
 
   void take(const pb::DiskReport& report);
   // Decides anew, for the servers that take part now. `machines` maps each to the machine that it runs on.
-  void review(const std::map<ServerId, std::string>& machines, size_t members, Instant now);
+  void review(const std::map<ServerId, std::string>& machines, size_t members, Instant now,
+              const CanDoWithout& can_do_without = {});
+  // The part of `usable_bytes` that a run is sure to reach. Disks fill at about the same pace, so the rest of the large
+  // ones is reached only if the small ones are few, or if the run can do without them.
+  uint64_t reachable_bytes(const std::set<ServerId>& servers, const CanDoWithout& can_do_without) const;
 
   // `stuck` is true only once in each period of waiting.
   DiskOutlook take_outlook();
@@ -58,14 +72,18 @@ class DiskPlanner {
  private:
   bool refuses_writes(ServerId server) const;
   double excess_bytes(const std::map<ServerId, std::string>& machines) const;
+  double share_elsewhere(const std::map<ServerId, std::string>& machines, const CanDoWithout& can_do_without) const;
+  void review_fullness(const std::map<ServerId, std::string>& machines, size_t members, Instant now);
   void review_speeds(const std::map<ServerId, std::string>& machines);
 
   const Duration notice_;
   std::map<ServerId, pb::DiskReport> reports_;
   std::map<ServerId, uint64_t> most_usable_bytes_;
   std::set<ServerId> full_;
+  double members_per_report_ = 1;
   double median_bytes_per_s_ = 0;
   std::optional<Instant> many_full_since_;
+  std::optional<Instant> full_since_;
   Instant next_stuck_{};
   uint64_t usable_when_stuck_ = 0;
   Instant last_stuck_{};

@@ -106,5 +106,21 @@ TEST_F(DiskPlannerTest, TheRunDoesNotWaitForFullServersWhileTheOthersHaveAmpleRo
   EXPECT_TRUE(planner_.is_relieved(1));
 }
 
+TEST_F(DiskPlannerTest, TheRoomOnLargeDisksCountsOnlyIfTheRunCanDoWithoutTheSmallOnes) {
+  for (ServerId server = 1; server <= 4; ++server) report(server, 45, 50);
+  const auto needs = [](size_t servers) {
+    return [servers](const std::set<ServerId>& without) { return kServers - without.size() >= servers; };
+  };
+  std::set<ServerId> all;
+  for (const auto& entry : machines_) all.insert(entry.first);
+
+  planner_.review(machines_, kServers, Instant(1h), needs(3));
+  EXPECT_LT(planner_.outlook().pooled_share(), 0.2);
+  EXPECT_EQ(planner_.reachable_bytes(all, needs(3)), planner_.outlook().usable_bytes);
+  planner_.review(machines_, kServers, Instant(1h), needs(4));
+  EXPECT_GT(planner_.outlook().pooled_share(), 0.85);
+  EXPECT_EQ(planner_.reachable_bytes(all, needs(4)), 50 * kMegabyte * kServers);
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -489,7 +489,12 @@ void Leader::review_disks(const Participants& participants) {
   std::map<ServerId, std::string> machines;
   for (const auto& [id, node_status] : participants) machines[id] = node_status.server().machine();
   const bool was_full = disks_.outlook().full;
-  disks_.review(machines, config().members_size(), context_.now());
+  disks_.review(machines, config().members_size(), context_.now(), [&](std::set<ServerId> without) {
+    without.merge(draining_among(participants));
+    const History& history = parts_.metadata.history();
+    const uint64_t particles = history.empty() ? 0 : history.newest().tally().count();
+    return can_do_without(participants, without, active_run(config()), particles);
+  });
   if (disks_.outlook().full && !was_full) context_.event("waited for disk space");
 }
 

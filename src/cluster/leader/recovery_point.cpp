@@ -85,6 +85,21 @@ std::string lack_of_memory(uint64_t particles, const Participants& present, cons
       particles, needed / kMiB, bytes / kMiB);
 }
 
+bool can_do_without(const Participants& servers, const std::set<ServerId>& without, const pb::Run& run,
+                    uint64_t particles) {
+  const auto has_enough = [&](const std::string& (pb::Server::*place_of)() const, size_t wanted) {
+    std::set<std::string_view> all;
+    std::set<std::string_view> left;
+    for (const auto& [id, node_status] : servers) {
+      all.insert((node_status.server().*place_of)());
+      if (!without.contains(id)) left.insert((node_status.server().*place_of)());
+    }
+    return left.size() >= std::min(all.size(), wanted);
+  };
+  return has_enough(&pb::Server::machine, copies_of(run)) && has_enough(&pb::Server::lab, 2) &&
+         lack_of_memory(particles, servers, without).empty();
+}
+
 bool has_failed_audit(const pb::ClusterConfig& config, ServerId server) {
   const pb::MemberEntry* member = find_member(config, server);
   return member != nullptr && !member->failed_audit().empty();

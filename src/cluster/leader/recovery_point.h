@@ -24,6 +24,11 @@ std::map<ServerId, uint64_t> usable_memory(const Participants& servers);
 // Why the particles cannot fit in the memory of those present, or nothing. Servers that are `draining` own none.
 std::string lack_of_memory(uint64_t particles, const Participants& present, const std::set<ServerId>& draining);
 
+// Whether the others can take the steps of a run as well as all of these servers can: they have the memory, a machine
+// for each copy, and a second lab.
+bool can_do_without(const Participants& servers, const std::set<ServerId>& without, const pb::Run& run,
+                    uint64_t particles);
+
 // Whether the server has failed an audit and could not be barred. No step is computed while such a server is present.
 bool has_failed_audit(const pb::ClusterConfig& config, ServerId server);
 

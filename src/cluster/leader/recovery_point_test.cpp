@@ -25,5 +25,19 @@ TEST(UsableMemory, IsSharedByThreadsUnlessThereIsALimit) {
   EXPECT_EQ(usable_memory(servers), expected);
 }
 
+TEST(CanDoWithout, NeedsASecondLabAMachineForEachCopyAndTheMemory) {
+  Participants servers;
+  for (const ServerId id : {1, 2, 3, 4}) {
+    servers[id] = server_on(std::to_string(id).c_str(), 1, 1'000'000, 0);
+    servers[id].mutable_server()->set_lab(id <= 2 ? "a" : "b");
+  }
+  pb::Run run;
+  EXPECT_TRUE(can_do_without(servers, {1, 3}, run, 100));
+  EXPECT_FALSE(can_do_without(servers, {1, 2}, run, 100));
+  EXPECT_FALSE(can_do_without(servers, {1, 3}, run, 1'000'000));
+  run.set_copies(3);
+  EXPECT_FALSE(can_do_without(servers, {1, 3}, run, 100));
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -15,6 +15,9 @@ namespace {
 using Hold = pb::Hold;
 using Replay = pb::Replay;
 
+// Full disks make room within a second or two, by compacting. If a run waits for longer, readers are in its way.
+constexpr std::chrono::seconds kLongestWaitForReaders(5);
+
 uint64_t in_milliseconds(std::chrono::seconds duration) { return std::chrono::milliseconds(duration).count(); }
 
 RetentionInputs with_unreadable(RetentionInputs inputs, RunId run, const std::set<Step>& steps) {
@@ -158,6 +161,10 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   // Its holds must not change while steps may be under way.
   if (!wants_steps(run, history_of(inputs.histories, run.id()))) {
     return run.has_suspended_at() ? Next::conclude : Next::nothing;
+  }
+  // The step stays owed, so the next request begins another replay if there is room then.
+  if (is_only_for_a_debt && inputs.disks.full_for > kLongestWaitForReaders && does_a_run_advance(inputs)) {
+    return Next::end;
   }
   // There is no other step to start from, or the inventory would have had the replay begin again.
   if (age_ms > in_milliseconds(kWaitForSource) && has_lost_its_start(inputs, run)) return Next::give_up_on_source;

@@ -177,6 +177,35 @@ TEST_F(ReplayListTest, TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsL
   EXPECT_NE(find_replay(config, kSecond, owed)->id(), id);
 }
 
+TEST_F(ReplayListTest, AnOwedStepComesBackThoughThePlanHasLostItsRoom) {
+  pass_seconds(100);
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.68, .tight = true};
+  pass_seconds(100);
+  const Step owed{histories[kSecond].newest().step() - 5};
+  disks.usable_bytes = 3 * bytes_of_a_step(0, 2);
+  EXPECT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::REFUSED);
+  disks.usable_bytes = 4 * bytes_of_a_step(0, 2);
+  ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
+  const auto is_back = [&] { return run_storing(config, config.runs(1), owed).has_replay(); };
+  for (int seconds = 0; seconds < 30 && !is_back(); ++seconds) pass_seconds(1);
+  EXPECT_TRUE(is_back());
+}
+
+TEST_F(ReplayListTest, TheReplayOfAnOwedStepGivesWayToARunThatGoesOnWaitingForRoom) {
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .tight = true};
+  pass_seconds(100);
+  const Step owed{histories[kSecond].newest().step() - 30};
+  ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
+  disks.full = true;
+  disks.full_for = std::chrono::seconds(2);
+  pass_seconds(1);
+  EXPECT_NE(find_replay(config, kSecond, owed), nullptr);
+  disks.full_for = std::chrono::seconds(6);
+  pass_seconds(1);
+  EXPECT_EQ(find_replay(config, kSecond, owed), nullptr);
+  EXPECT_TRUE(is_owed(config.retention(), kSecond, owed));
+}
+
 TEST_F(ReplayListTest, TheLongReplayOfAnOwedStepHoldsUpNoShortOneAndEndsWhenNobodyAsks) {
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .tight = true};
   pass_seconds(2000);

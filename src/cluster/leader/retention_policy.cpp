@@ -204,9 +204,17 @@ void drop_kept_steps_for_room(pb::Retention& retention, const RetentionInputs& i
 }
 
 // The disks of a part of the pool may be smaller or fuller than the rest. So while servers are away, the room that was
-// found with them still counts, for as long as a run would wait for room before it gave up a kept step.
-Hold::Allowance next_allowance(Hold::Allowance last, uint64_t steps_that_fit, const RetentionInputs& inputs) {
-  if (inputs.disks.servers < last.servers()) {
+// found with them still counts. Once the others lack room, it counts for as long as a run would wait for room before it
+// gave up a kept step.
+Hold::Allowance next_allowance(Hold::Allowance last, uint64_t steps_that_fit, uint64_t kept,
+                               const RetentionInputs& inputs) {
+  const bool fits = kept <= steps_that_fit;
+  const bool have_left_for_good = std::cmp_less(inputs.config.members_size(), last.servers());
+  if (inputs.disks.servers < last.servers() && !(fits && have_left_for_good)) {
+    if (fits) {
+      last.clear_fewer_since_ms();
+      return last;
+    }
     if (!last.has_fewer_since_ms()) last.set_fewer_since_ms(inputs.clock_ms);
     if (inputs.clock_ms < last.fewer_since_ms() + 2 * milliseconds_in(inputs.timing.retention)) return last;
   }
@@ -235,9 +243,9 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
     passing += (1 + kMinStepsOfRoomToAdvance) * budget.step_bytes(other.replay().run());
   }
   const double passing_share = passing / std::max(static_cast<double>(disks.usable_bytes), 1.0);
-  const bool is_crowded = disks.used_share - passing_share > kCrowdedShare;
+  const bool is_crowded = disks.pooled_share() - passing_share > kCrowdedShare;
   size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
-  const Hold::Allowance allowance = next_allowance(last_reviewed.allowance(), allowed, inputs);
+  const Hold::Allowance allowance = next_allowance(last_reviewed.allowance(), allowed, kept, inputs);
   allowed = std::max<size_t>({allowed, allowance.steps(), reviewed, 1});
 
   for (int i = 0; i < kMaxDropsAtOnce && count_kept_steps(retention, run.id(), end) > allowed; ++i) {

@@ -4,6 +4,7 @@
 
 #include "cluster/leader/alert_text.h"
 #include "cluster/leader/campaign.h"
+#include "cluster/leader/recovery_point.h"
 #include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
@@ -76,7 +77,12 @@ RetentionInputs StorageManager::inputs() const {
           .recovery_step = run != replicator.opening_run() ? std::nullopt
                            : stored                        ? stored->step
                                                            : start_,
-          .unreadable = unreadable_};
+          .unreadable = unreadable_,
+          .reachable_bytes = [this](const pb::Run& new_run, uint64_t particles) {
+            return parts_.disks.reachable_bytes(ids_of(parts_.participants), [&](const std::set<ServerId>& without) {
+              return can_do_without(parts_.participants, without, new_run, particles);
+            });
+          }};
 }
 
 void StorageManager::review_holds() {

@@ -376,6 +376,10 @@ TEST_F(RetentionPolicyTest, OneCrowdedDiskAndAFewServedStepsKeepNoPinOut) {
 // Seven disks of 100 steps each, of which `present` take part and hold `used` steps each.
 class KeptStepsAndAbsentServersTest : public RetentionPolicyTest {
  protected:
+  KeptStepsAndAbsentServersTest() {
+    for (size_t i = 0; i < sizes.size(); ++i) config.add_members();
+  }
+
   void run_for(uint64_t seconds, ServerId present, uint64_t used) {
     for (const uint64_t end = histories[kRun].end().value + seconds; histories[kRun].end().value < end;) {
       std::map<ServerId, std::string> machines;
@@ -387,7 +391,8 @@ class KeptStepsAndAbsentServersTest : public RetentionPolicyTest {
         report.set_usable_bytes(sizes[server - 1] * bytes_of_a_step(kParticles, 2));
         planner->take(report);
       }
-      planner->review(machines, sizes.size(), Instant(std::chrono::seconds(histories[kRun].end().value)));
+      planner->review(machines, sizes.size(), Instant(std::chrono::seconds(histories[kRun].end().value)),
+                      [&](const std::set<ServerId>& without) { return without.size() + 2 <= present; });
       disks = planner->outlook();
       commit_up_to(histories[kRun].end().value);
     }
@@ -408,6 +413,21 @@ TEST_F(KeptStepsAndAbsentServersTest, CrowdedDisksCostAKeptStepOnlyIfTheyStaySo)
   EXPECT_FALSE(is_thinned());
   run_for(40, 4, 84);
   EXPECT_TRUE(is_thinned());
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, AbsencesThatFollowEachOtherCountOnlyWhileRoomIsLacking) {
+  start(5, 0);
+  run_for(300, 7, 50);
+  run_for(80, 6, 50);
+  run_for(30, 4, 84);
+  EXPECT_FALSE(is_thinned());
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, FullDisksCostNoKeptStepWhileTheOthersHaveRoom) {
+  sizes = {55, 55, 55, 200, 200, 200, 200};
+  start(5, 0);
+  run_for(300, 7, 50);
+  EXPECT_FALSE(is_thinned());
 }
 
 TEST_F(KeptStepsAndAbsentServersTest, ANewLeaderKeepsNoMoreThanTheLastOneHadRoomFor) {

@@ -288,7 +288,9 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
     std::set<Step> lasting = lasting_steps(config, run->id(), end);
     for (const Step step : replayed_steps(config, run->id())) {
       lasting.insert(step);
-      pinned.insert(step);
+      const RunId replay = run_storing(config, *run, step).id();
+      const auto pins_it = [&](const pb::Hold& hold) { return hold.run() == replay && is_clients_pin(hold); };
+      if (std::ranges::any_of(config.retention().holds(), pins_it)) pinned.insert(step);
     }
     for (const Step step : lasting) {
       if (&run_with_step(config, view.run(), step) != run) continue;
