@@ -242,6 +242,8 @@ TEST_F(RetentionPolicyTest, ReadersGetNoRoomThatTheRunNeedsToAdvance) {
     const RetentionInputs given = inputs();
     return DiskBudget(config.retention(), given).has_room_to_recompute(kRun);
   };
+  EXPECT_TRUE(can_recompute());  // Beside the shortest logs.
+  set_room_for_steps(5);
   EXPECT_FALSE(can_recompute());
   config.mutable_runs(0)->set_state(pb::Run::PAUSED);
   EXPECT_TRUE(can_recompute());
@@ -265,6 +267,17 @@ TEST_F(RetentionPolicyTest, ADeletedRunIsNotThinned) {
   config.mutable_runs(0)->set_hidden(true);
   commit_up_to(60);  // It was under way.
   EXPECT_THAT(kept(), testing::IsSupersetOf({0, 10, 20, 30, 40, 50}));
+}
+
+TEST_F(RetentionPolicyTest, AStoppedRunIsThinnedOnlyOnceItIsResumed) {
+  start(10, 6);
+  commit_up_to(59);
+  config.mutable_runs(0)->set_state(pb::Run::STOPPED);
+  commit_up_to(60);  // It was under way.
+  EXPECT_THAT(kept(), ElementsAre(0, 10, 20, 30, 40, 50, 60));
+  config.mutable_runs(0)->set_state(pb::Run::RUNNING);
+  commit_up_to(61);
+  EXPECT_THAT(kept(), ElementsAre(0, 20, 30, 40, 50, 60));
 }
 
 TEST_F(RetentionPolicyTest, NoKeptStepGoesIfAllOfThemCouldNotMakeRoom) {
@@ -363,6 +376,10 @@ TEST_F(RetentionPolicyTest, OneCrowdedDiskAndAFewServedStepsKeepNoPinOut) {
 // Seven disks of 100 steps each, of which `present` take part and hold `used` steps each.
 class KeptStepsAndAbsentServersTest : public RetentionPolicyTest {
  protected:
+  KeptStepsAndAbsentServersTest() {
+    for (size_t i = 0; i < sizes.size(); ++i) config.add_members();
+  }
+
   void run_for(uint64_t seconds, ServerId present, uint64_t used) {
     for (const uint64_t end = histories[kRun].end().value + seconds; histories[kRun].end().value < end;) {
       std::map<ServerId, std::string> machines;
@@ -374,7 +391,8 @@ class KeptStepsAndAbsentServersTest : public RetentionPolicyTest {
         report.set_usable_bytes(sizes[server - 1] * bytes_of_a_step(kParticles, 2));
         planner->take(report);
       }
-      planner->review(machines, sizes.size(), Instant(std::chrono::seconds(histories[kRun].end().value)));
+      planner->review(machines, sizes.size(), Instant(std::chrono::seconds(histories[kRun].end().value)),
+                      [&](const std::set<ServerId>& without) { return without.size() + 2 <= present; });
       disks = planner->outlook();
       commit_up_to(histories[kRun].end().value);
     }
@@ -395,6 +413,21 @@ TEST_F(KeptStepsAndAbsentServersTest, CrowdedDisksCostAKeptStepOnlyIfTheyStaySo)
   EXPECT_FALSE(is_thinned());
   run_for(40, 4, 84);
   EXPECT_TRUE(is_thinned());
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, AbsencesThatFollowEachOtherCountOnlyWhileRoomIsLacking) {
+  start(5, 0);
+  run_for(300, 7, 50);
+  run_for(80, 6, 50);
+  run_for(30, 4, 84);
+  EXPECT_FALSE(is_thinned());
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, FullDisksCostNoKeptStepWhileTheOthersHaveRoom) {
+  sizes = {55, 55, 55, 200, 200, 200, 200};
+  start(5, 0);
+  run_for(300, 7, 50);
+  EXPECT_FALSE(is_thinned());
 }
 
 TEST_F(KeptStepsAndAbsentServersTest, ANewLeaderKeepsNoMoreThanTheLastOneHadRoomFor) {
