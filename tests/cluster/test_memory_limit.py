@@ -1,6 +1,7 @@
 """The largest run that a pool accepts stays within its servers' --memory, as the kernel counts it."""
 
 import re
+import resource
 from pathlib import Path
 
 from support.program import TIMEOUT_S, wait_until
@@ -10,14 +11,27 @@ MEMORY = 160_000_000
 ROOM = (MEMORY - 64_000_000) * 3 // 4 // 260  # Particles for each server.
 
 
+def memory_of(server):
+    status = Path(f"/proc/{server.pid}/status").read_text()
+    return {name: 1024 * int(kilobytes) for name, kilobytes in re.findall(r"(\w+):\s+(\d+) kB", status)}
+
+
 def peak_bytes(server):
     """Without the pages of the program's files, which the kernel would drop before it enforced a limit."""
-    kilobytes = dict(re.findall(r"(\w+):\s+(\d+) kB", Path(f"/proc/{server.pid}/status").read_text()))
-    return 1024 * (int(kilobytes["VmHWM"]) - int(kilobytes["RssFile"]))
+    memory = memory_of(server)
+    return memory["VmHWM"] - memory["RssFile"]
+
+
+def enforce(server, limit):
+    """Has the kernel refuse allocations beyond the limit. It also counts the threads' untouched stacks, so they are added."""
+    memory = memory_of(server)
+    resource.prlimit(server.pid, resource.RLIMIT_DATA, (limit + memory["VmData"] - memory["RssAnon"],) * 2)
 
 
 def test_the_largest_run_stays_within_the_limit(tmp_path):
     with pool_of(tmp_path, "abc", "--memory", MEMORY) as labs:
+        for server in labs.servers.values():
+            enforce(server, MEMORY)
         labs.operate("submit", "--ic", f"merger:n={3 * ROOM - 100}", "--steps", 4, "--balance", "fixed")
         wait_until(lambda: status_of(labs)["step"] == 4, "the last step", 3 * TIMEOUT_S)
         assert get_json(labs, "/v1/steps/4/sums")["count"] > 0
