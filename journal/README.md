@@ -176,6 +176,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A light body round a heavy one was refused](bug-light-body-was-refused.md)
 - [A logarithmic axis over negative values overflowed a signed integer](bug-logarithm-of-a-negative-value.md)
 - [A longer history could replace a step that had been shown](bug-longer-history-with-another-digest.md)
+- [A loop of `with step.pin()` used up the token's pins](bug-pinned-blocks-use-up-the-pins.md)
 - [A lost step that a client wanted was never recomputed](bug-lost-step-that-a-client-wants.md)
 - [A lost step that a client was reading waited behind all other lost steps](bug-read-step-waits-behind-others.md)
 - [A machine that woke from a suspend took its old view for a fresh one](bug-suspend-kept-an-old-view-fresh.md)
@@ -187,9 +188,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A note from a second founding stopped the true pool](bug-note-of-another-founding.md)
 - [A picture without `centre` used one frame for `cut` and another for `mean`](bug-two-frames-in-one-picture.md)
 - [A pin could not be renewed while its step was being restored](bug-pin-ran-out-during-a-restoration.md)
+- [A pinned replayed step had two copies in a run that asked for three](bug-replayed-step-has-two-copies.md)
 - [A point mass set velocities or kicks to zero](bug-point-mass-froze-particles.md)
 - [A power cut could lose digests](bug-digests-not-synced.md)
 - [A prepare round waited for the very lab whose links had ended the epoch](bug-prepare-round-through-a-lossy-lab.md)
+- [A query in Python ended its user's own long pin](bug-python-released-the-users-pin.md)
 - [A release that a proxy held up could end a newer pin (open without a number)](bug-release-held-up-by-the-network.md)
 - [A removal began again when the leader was removed with it](bug-removals-begin-again.md)
 - [A removed server came back by itself](bug-removed-server-returns.md)
@@ -201,6 +204,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A resume on fewer servers deleted folders that it could not read](bug-unread-surplus-folder-deleted.md)
 - [A resume on fewer servers deleted the only copies of old digests](bug-digests-lost-with-surplus-folders.md)
 - [A resumed `cp -al` copy overwrote the original's receipts of snapshots](bug-linked-copy-spoiled-receipts.md)
+- [A returning server waited for commits that were not coming](bug-piece-awaited-in-vain.md)
 - [A revocation dropped kept steps of an earlier schedule](bug-revocation-drops-kept-steps.md)
 - [A revocation ended confirmed pins in a pool that had very many](bug-too-many-pins.md)
 - [A revocation made a server with an old membership lead a pool of its own](bug-revocation-forks-the-pool.md)
@@ -214,6 +218,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A run that `driftwell run` had resumed was deleted by its replacement](bug-resumed-run-was-replaced.md)
 - [A run that `submit` accepted stood still for good](bug-accepted-run-never-ends.md)
 - [A run that began under a wrong date could not be resumed](bug-run-begun-under-a-wrong-date.md)
+- [A run that had just been paused or replaced could lose a kept step](bug-stopped-run-thinned.md)
 - [A run was accepted that took twice the owners' `--memory`](bug-run-exceeds-memory.md)
 - [A run's folder did not resume after a revocation](bug-revoked-folder-never-resumes.md)
 - [A server blamed its peers for the delays of its own limit on bandwidth](bug-own-limit-blamed-on-peers.md)
@@ -267,6 +272,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](bug-gravity-rounded-away.md)
 - [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)
 - [Interrupted uploads took room for a day, and were not counted](bug-abandoned-uploads.md)
+- [Invented bars on future servers outlasted a revocation](bug-invented-bars.md)
 - [Invented slices made a step unreadable for good](bug-invented-slices-hide-a-step.md)
 - [Kept steps were dropped even if that could not help](bug-kept-steps-dropped-in-vain.md)
 - [`latest` lagged by 30 s after a replay's turn](bug-latest-lags-after-a-replay.md)
@@ -281,6 +287,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [On a disk with slow reads, old steps were never deleted](bug-scrub-starves-deletion.md)
 - [On a full disk `record` destroyed the earlier record, and lost output gave status 0](bug-output-lost-on-a-full-disk.md)
 - [One client's hang-up cut another's download](bug-shared-download-was-cut.md)
+- [One command of a newer program left a pool dead after its upgrade](bug-new-order-to-an-old-pool.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
 - [One force of zero made a server fetch the whole run](bug-zero-force-fetches-the-run.md)
 - [One forged promise made the leaders depose themselves in turn](bug-promise-at-the-ceiling.md)
@@ -290,6 +297,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One hung thread froze the pool](bug-hung-thread.md)
 - [One server's slow link set the pace of the pool](bug-slow-link-sets-the-pace.md)
 - [One stranger shut everyone out of the live page](bug-stranger-locks-the-page.md)
+- [One token or member could fill the servers' memory of pins](bug-pin-memory-fills-up.md)
 - [One wrong clock blocked the operator's commands](bug-wrong-clock-blocks-commands.md)
 - [Particles on the edge of a bin went into the wrong one](bug-particles-on-the-edge-of-a-bin.md)
 - [Pins on an idle pool stalled the next run](bug-pins-stall-the-next-run.md)
@@ -328,9 +336,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Short restorations held back a long one](bug-long-restoration-starves.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
+- [Spoiled commits could stay in a returning server's history](bug-long-tail-not-compared.md)
 - [Starting a stopped pool to call off a replacement carried it out](bug-stay-set-off-a-replacement.md)
 - [Strangers and revoked labs could reach etcd](bug-strangers-reach-etcd.md)
-- [`submit` overstates the room for kept steps on unequal disks (open)](bug-room-stated-for-unequal-disks.md)
+- [`submit` overstated the room for kept steps on unequal disks](bug-room-stated-for-unequal-disks.md)
 - [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
 - [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
 - [The cluster configuration grows with each deleted run (open)](bug-deletions-fill-the-configuration.md)
