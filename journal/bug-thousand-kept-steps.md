@@ -18,4 +18,9 @@ A revocation gives holds back only up to the old caps. At first it went up to th
 **What is still open.** Every server has the commit of each kept step in memory, sends them all to a newcomer in one message, and lists the steps in every status. So some limit is needed until those are paged too.
 A limit of 50,000 was tried. With 13,000 kept steps, on a machine that had about ten busy threads for each core, the pool then stood still for minutes, and the servers' loops for seconds at a time. The likely cause is that the store looks at its steps
 at a low priority while it holds its lock. Up to 12,000 steps, under a somewhat lower load, the run had gone on at about half of its first pace.
-The alert names it. `tests/known_issues/test_many_kept_steps.py` shows it, and is expected to fail.
+
+A second trial had no limit at all, on a machine with four to five busy threads for each core. A run of 100 particles kept 25,000 steps without a fault, but its pace fell from about 65 steps a second at 10,000 to 25.
+Half of the servers' CPU time went into the store's passes over all of its steps: one for the floor, one to delete, two to choose a slice to compact, and one over the files. Each server also grew by 2 kB for each kept step, which nothing counts against `--memory`.
+So without the limit a server would outgrow its memory, and the trial was undone. A fix must let the store look only at the steps whose holds or slices have changed, and must keep the catalog and the commits of old steps on disk. Neither has been written.
+
+The alert names the limit. `tests/known_issues/test_many_kept_steps.py` shows it, and is expected to fail.
