@@ -296,13 +296,28 @@ operator had drained it. The referee now counts anew in that case, and ignores a
 
 In seed 40116, the pool dropped an unfinished upload for lack of room. The simulated operator then announced it anew, sent only the remaining slices, and was rightly told that the step was lost. The real `submit` says that it is
 renewing an upload, and is refused. The simulated operator now does the same, and starts again.
+
+An independent review found both changes justified. The referee also passes over an answer whose call it has not seen, but it still watches as much: 668 pieces of copies in the seeds 1 to 100, against 525 at 1b384b7.
+A second copy to a living process, after a whole first one from a living process, still fails. The review did not build the deliberate bug `copies-fetched-again`. The simulated operator sets the same field as `submit` does, and no check of it changed.
+
 ## A run whose replacement was withdrawn
 
 The simulator's referee allowed no thinning at all of a shared step once a run *might* have been replaced. But an operator who resumes the old run withdraws the replacement, and the run then lives on within its room
 like any other. Seed 30840 failed for that at d7826af. While the pool lists such a run as visible and running, it now gets the checks of a living run: a step goes only with an alert, only for lack of room, and evenly.
 In every other state no shared step may go, as before. The case led to [a real bug](bug-stopped-run-thinned.md) nearby.
 
+An independent review read the change and found it justified, since P64 lets a running run be thinned. It accepts more in that one state, and adds the checks of the alert and of even gaps there. It takes that state from the pool's own configuration.
+
 ## Room for a replay beside the shortest logs
 
 `RetentionPolicyTest.ReadersGetNoRoomThatTheRunNeedsToAdvance` required that no owed step is recomputed beside a run on disks with room for seven steps. That refusal was [the bug](bug-owed-step-never-comes-back.md#after-the-loss-of-a-server).
 The test now requires the replay there, and the same refusal on disks with room for five. A new test requires that the replay gives way to a run that goes on waiting.
+
+An independent review read the change and found it justified, since the old assertion demanded a breach of P34. It remarked that the test guards P72 less than before: on disks with room for seven steps, a reader can now make the run wait
+for up to about 5 s at a time. That is a cost of the fix, and the bug's entry records it.
+
+## False commits without a gap
+
+`test_false_commits_within_the_runs_limits_end_with_the_revocation` expected `revoke` to print a command for false commits that leave no gap. `revoke` now recomputes those steps and mends the run itself, so the test requires that it prints none.
+A third case, with `--check-for 0s`, keeps the old expectation. An independent review read the change and found the test stricter than before, since all three cases end with the same comparison with `evolve`.
+The test in `tests/known_issues` now has that flag too. Its old form is an ordinary test in `test_mended_runs.py`, which also checks the digest.
