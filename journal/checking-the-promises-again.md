@@ -171,3 +171,37 @@ At this commit a release without the pin's number ends the pin again.
 | 212 | Several runs, three substeps | 30 | 40,527 | Passed |
 | 223 | One run, `--disk 100MB` and a crowd | 40 | 20,978 | Passed, with every gap within its bound |
 | 201 | One run, all ordinary faults | 40 | 16,765 | Passed, with every gap within its bound |
+
+## At 1b384b7
+
+A fourth check was made by another independent tester, in the same way. Two campaigns at a time shared five or six cores of a crowded machine. Seeds 871 and 872 are new.
+Seed 871 has the arguments `--extra --patient --crowd --disk 300MB one restores hangs sectors clocks limits --particles 6000`. It ended early, so seed 872 ran the same faults without `clocks`.
+
+| Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|
+| 301 | One run, further clients and a crowd | 38 | 29,544 | Passed |
+| 304 | The same with `--disk 300MB` | 20 | 22,363 | Passed |
+| 303 | Several runs, further clients and overlapping faults | 31 | 64,759 | Passed |
+| 307 | From a file, overlapping faults | 14 | 23,870 | Passed |
+| 213 | Several runs, `--disk 100MB` | 22 of 30 | 21,971 | **Failed:** lost kept steps were not back within 120 s |
+| 871 | The rare faults on small disks, with patient clients and a crowd | 5 of 15 | 25,016 | **Failed:** a restarted server was not taken in within 120 s |
+| 872 | The same without wrong clocks | 13 | 32,951 | Passed |
+
+No answer was wrong, and no step was lost for good.
+
+**Lost steps came back slowly (P65, P66).** With seed 213, two disks were lost, and 33 kept steps of the main run with them. Each needed a replay of only 16 steps, but three were still lost 174 s later.
+The pool opened 211 epochs in that time, and readers had 19 old steps recomputed. Only five kept steps came back in the first 53 s.
+
+**A leader with a wrong date shut out a healthy server (P13, P24).** With seed 871, the leader's clock was a year behind, and a voter was restarted. The two then refused each other's certificates.
+The leader's calls reached the voter through a third server for 10 s, and then no longer. The voter answered 503 for the remaining 127 s, with no alert, while the run went on without it.
+
+**The old cases.** The tester ran all 103 cases of the first review once, four at a time and partly beside a campaign. None showed its bug: 97 passed, and six gave no result, since they could not stage their case.
+
+| The case | Why it gave no result | What covers it |
+|---|---|---|
+| [A recomputation holds the pool](bug-recomputation-holds-the-pool.md) | It empties two disks of three, and such a pool now waits for `trust-disks` | Its [reviewed form](changed-tests.md#two-scripts-that-empty-a-majority-of-the-disks) passes at 60beb33. The simulator has `pause-while-recomputing` |
+| [Python gives up on a restored step](bug-python-gave-up-on-a-restored-step.md) | The same | `test_a_step_that_is_being_restored_is_waited_for` |
+| [A second founding blocks the true pool](bug-note-of-another-founding.md) | The second pool now waits for `trust-disks`, and gets no leader | Its reviewed form passes at 60beb33. The unit test is `ANoteOfALaterMembershipCountsOnlyInItsOwnPoolAndOnlyAfterAnOutage` |
+| [Abandoned uploads fill the disks](bug-abandoned-uploads.md) | It kills an upload once the files have grown by 42. That did not happen, probably since each upload now ends the earlier ones | The last tests of `AdmissionTest`, but none with real processes |
+| `revoke` never ends after [a far commit](bug-far-commit-hides-kept-steps.md) | The pool no longer begins to recompute up to such a commit | `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on` |
+| A revoked lab fills the disks [through etcd](bug-strangers-reach-etcd.md) | The server closes the connection on which the script would send its data | `tests/cluster/test_etcd_ports.py` |
