@@ -13,6 +13,7 @@ order, and found that the configuration did not follow from it.
 seen the mark accepts a replacement that was made final, a run without the basis of its grid, and orders
 that were carried out against their serial numbers, and what it has accepted stays valid. So
 that this cannot happen again, a server refuses a command with a field that it does not know.
+A second tester found that the digest of a branch's first step was a further such field, which is now treated alike.
 
 **Test.** `test_an_old_pool_outlasts_the_orders_of_a_newer_program` in `tests/cluster/test_live_upgrade.py`, which fails without the fix,
 and `ConfigCheckTest.WhatAnOlderLeaderMadeOfANewerOrderOutlastsTheUpgrade`.

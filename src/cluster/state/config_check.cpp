@@ -330,14 +330,14 @@ class Rules {
     if (submitted.name().empty() && flaw_of_name(run.name()).empty()) submitted.set_name(run.name());
     if (submitted.model().empty() && !submitted.has_initial()) *submitted.mutable_initial() = run.initial();
     submitted.set_replaces(command.submit().replace() ? command.run() : 0);
-    // An older leader did not know this field.
+    // An older leader knew neither the grid's basis nor the first digest, and what it made of the order stands.
     const pb::Run* old = find_run(old_, run.id());
-    const bool may_lack_basis = !old_.follows_whole_orders() || (old && old->physics().grid_basis().empty());
-    if (may_lack_basis && run.physics().grid_basis().empty()) submitted.mutable_physics()->clear_grid_basis();
+    const bool is_settled = !old_.follows_whole_orders() || (old && are_equal(settings_of(run), settings_of(*old)));
+    if (is_settled && run.physics().grid_basis().empty()) submitted.mutable_physics()->clear_grid_basis();
     require(command.has_submit() && are_equal(settings_of(run), settings_of(submitted)),
             "run {:?} is not the one that was submitted", run.name());
     const std::string& first_digest = command.submit().first_digest();
-    require(first_digest.empty() || first_digest == from_wire(run.initial()).state.hex(),
+    require(is_settled || first_digest.empty() || first_digest == from_wire(run.initial()).state.hex(),
             "the first step of run {:?} is not the one that the operator has seen", run.name());
     return submitted;
   }

@@ -123,6 +123,7 @@ TEST_F(ConfigCheckTest, WhatAnOlderLeaderMadeOfANewerOrderOutlastsTheUpgrade) {
   pb::Run& second = submit(config_, kSecond, /*replaces=*/kFirst);
   auto command = from_json<pb::Command>(second.submission().body());
   command.mutable_submit()->mutable_run()->mutable_physics()->add_grid_basis(1);
+  command.mutable_submit()->set_first_digest("none");
   (*config_.mutable_deletions())[kFirst] = *second.mutable_submission() = sign(command);
   config_.mutable_runs()->DeleteSubrange(0, 1);
 
