@@ -1,5 +1,7 @@
 """HTTP to a pool: any server can answer, so a request goes on until one has answered it whole."""
 
+import contextlib
+import io
 import ipaddress
 import json
 import os
@@ -202,6 +204,8 @@ class Servers:
             except _TryAgain as refusal:
                 why, asked_pause_s = str(refusal), refusal.retry_after_s
                 last_refusal = url, why
+                if not self._members:
+                    self._ask_for_members(url)
             except requests.ReadTimeout:
                 why = f"it was silent for {silence_s} s"
                 if self._is_alive(url):
@@ -220,6 +224,13 @@ class Servers:
             if asked_pause_s or failures % min(SERVERS_BEFORE_A_PAUSE, len(self._urls)) == 0:
                 time.sleep(max(asked_pause_s, pause_s) * random.uniform(1, 1.5))
                 pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
+
+    def _ask_for_members(self, url):
+        """A server that has just been cut off refuses all else, but still gives the status that it last knew."""
+        file = io.BytesIO()
+        with contextlib.suppress(_TryAgain, BeingRecomputed, DriftwellError, requests.RequestException, ValueError):
+            self._attempt(file, "GET", url + "/v1/status", {}, None, SIGN_OF_LIFE_S)
+            self.learn(server["url"] for server in json.load(file).get("servers", []))
 
     def _is_alive(self, url):
         """False if it is silent. A server that refuses the connection costs no time."""

@@ -107,9 +107,13 @@ class Step:
             return int(self._fetch(file, "/particles", dict(selection, fields=fields, format="hdf5"))["Driftwell-Step"])
 
     def yt(self, fields=None, **selection):
-        """The particles as a yt dataset, whose domain is a cube around them."""
+        """The particles as a yt dataset, whose domain is a cube around them. It always has their masses, since yt
+        cannot open gas without them."""
         import yt
 
+        if fields is not None:
+            names = fields.split(",") if isinstance(fields := decoded(fields), str) else map(decoded, fields)
+            fields = list(dict.fromkeys([*names, "masses"]))
         folder = tempfile.mkdtemp(prefix="driftwell-")
         try:
             path = Path(folder, "cutout.hdf5")

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "cli/admin/pool_folder.h"
 #include "cli/admin/remote_pool.h"
 
@@ -39,16 +41,29 @@ bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
   return false;
 }
 
+// A server may fail after it has been chosen. Each gets one try.
+void ask_seeds(const std::string& folder, Knowledge needed, const std::function<void(const HttpClient&)>& live) {
+  RemotePool pool(folder);
+  std::map<std::string, std::string> failures;
+  while (true) {
+    pool.request("GET", needed == Knowledge::current ? "/v1/runs?current=1" : "/v1/status");  // Finds such a server.
+    const HttpClient client = pool.client();
+    if (failures.contains(client.url())) throw ConnectionError("{}", failures.at(client.url()));
+    try {
+      return ask(client, live);
+    } catch (const ConnectionError& error) {
+      spdlog::info("{}", failures[client.url()] = error.what());
+      pool.turn_to_next_server();
+    }
+  }
+}
+
 }  // namespace
 
 void read_pool(const std::string& from, const std::function<void(const HttpClient&)>& live,
                const std::function<void(const RunFolder&)>& stopped, Knowledge needed) {
   if (is_url(from)) return ask(RemotePool(from).client(), live);
-  if (PoolFolder::was_founded(from)) {
-    RemotePool pool(from);
-    pool.request("GET", needed == Knowledge::current ? "/v1/runs?current=1" : "/v1/status");  // Finds such a server.
-    return ask(pool.client(), live);
-  }
+  if (PoolFolder::was_founded(from)) return ask_seeds(from, needed, live);
   const RunFolder folder(from);
   if (!folder.holds_run()) throw InputError("{} holds no run", from);
   if (folder.in_use()) {

@@ -24,6 +24,9 @@ const std::set<std::string> kAboutAStep{"particles", "sums",    "profile",      
                                         "centres",   "pin",     "unpin",         "replay",    "force-check",
                                         "bound",     "nearest", "rotation-curve"};
 
+// It is longer than the 10 s for which a crowded server may let a new connection wait.
+constexpr std::chrono::seconds kSignOfLife(12);
+
 struct QueryOptions {
   std::string kind;
   std::vector<std::string> parameters;
@@ -106,8 +109,8 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
       if (options.kind == "replay") return write(await_replay(client, target_of(options), response));
       if (options.kind == "unpin") return write(release_pin(client, options, response));
       // A force check is silent until it is done.
-      response =
-          request_patiently(client.with_timeout(std::chrono::hours(1)), method, target_of(options), ids.str(), write);
+      const HttpClient patient = client.with_timeout(std::chrono::hours(1)).with_sign_of_life(kSignOfLife);
+      response = request_patiently(patient, method, target_of(options), ids.str(), write);
     } catch (const ConnectionError& error) {
       if (!begun) throw;
       // Or the next server's answer would be written after this piece.

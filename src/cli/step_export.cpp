@@ -5,6 +5,7 @@
 #include "api/client.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/scratch_folder.h"
+#include "cluster/state/replays.h"
 #include "formats/snapshot_writer.h"
 #include "query/records.h"
 #include "store/spilled_forces.h"
@@ -69,6 +70,24 @@ const pb::Commit& choose_commit(const ExportOptions& options, const StoppedPool&
   return *commit;
 }
 
+// `holder` is the run that stores this step of `run`.
+bool export_if_whole(const ExportOptions& options, const StoppedPool& pool, const pb::Run& run, const pb::Run& holder,
+                     const pb::Commit& commit) {
+  const Physics physics = from_wire(holder.physics());
+  for (const HeldVersion& held : pool.versions(holder.id(), {commit.step()}, &commit)) {
+    if (!held.is_whole) continue;
+    try {
+      Export out(options, run, commit);
+      for (const SliceInfo& info : held.slices) out.add(pool.load(physics, info).particles);
+      out.finish();
+      return true;
+    } catch (const DataError& error) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 pb::Commit export_live(const ExportOptions& options, const HttpClient& client) {
@@ -92,20 +111,15 @@ void export_stopped(const ExportOptions& options, const RunFolder& folder) {
   const pb::ClusterConfig& config = metadata_record.config;
   const pb::Run& chosen = run_to_read(metadata_record, options.run);
   const pb::Run& run = options.step ? run_with_step(config, chosen, {*options.step}) : chosen;
-  const pb::Commit& commit = choose_commit(options, pool, metadata_record, run);
-  const Step step{commit.step()};
-  const Physics physics = from_wire(run.physics());
-
-  for (const HeldVersion& held : pool.versions(run.id(), step, &commit)) {
-    if (!held.is_whole) continue;
-    try {
-      Export out(options, run, commit);
-      for (const SliceInfo& info : held.slices) out.add(pool.load(physics, info).particles);
-      return out.finish();
-    } catch (const DataError& error) {
-      spdlog::warn("{}", error.what());
-    }
+  // A step that has been replayed is stored by its replay.
+  if (options.step) {
+    const pb::Run& holder = run_storing(config, run, {*options.step});
+    const pb::Commit* replayed = history_of(metadata_record.histories, holder.id()).find({*options.step});
+    if (&holder != &run && replayed && export_if_whole(options, pool, run, holder, *replayed)) return;
   }
+  const pb::Commit& commit = choose_commit(options, pool, metadata_record, run);
+  if (export_if_whole(options, pool, run, run, commit)) return;
+  const Step step{commit.step()};
   const std::string loss = pool.describe_loss(config, run.id(), step, commit.tally().count());
   const bool promised = (&run == &chosen && &commit == &history_of(metadata_record.histories, run.id()).newest()) ||
                         steps_held_for(config, run.id(), {pb::Hold::KEPT}, step + 1).contains(step);

@@ -75,6 +75,17 @@ def test_a_replayed_step_is_that_of_evolve_from_both_directions(finished_run, re
     assert json.loads(runs.read("query", "replay", "--run", "past", "--step", 24).stdout)["stage"] == "ready"
 
 
+def test_a_replayed_step_is_exported_from_a_stopped_folder(finished_run, reference, tmp_path):
+    runs = finished_run("--keep-every", 20, *PHYSICS)
+    digests = reference(IC, 20, *PHYSICS)
+    for step in 3, 17:
+        assert replay(runs, step)["stage"] == "ready"
+    assert runs.pool.stop() == 0
+    for step in 3, 17:
+        assert runs.export(tmp_path / f"{step}.hdf5", "--run", "past", "--step", step) == digests[step]
+    assert reference(tmp_path / "17.hdf5", 3) == digests[17:]  # It was reached backward, and goes on forward.
+
+
 def test_replays_and_a_run_all_advance_while_servers_fail(finished_run, reference):
     runs = finished_run("--servers", 5, "--labs", 5, steps=600)
     runs.operate("resume", "--run", "other", "--steps", 10**6)

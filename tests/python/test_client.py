@@ -187,6 +187,14 @@ def test_a_stale_status_chooses_no_run_and_ends_no_wait():
         assert (run.id, run.wait().step) == ("new", 9)
 
 
+def test_a_server_that_has_just_been_cut_off_names_the_others():
+    def cut_off(target):
+        return json_answer({"servers": [{"url": well._servers.url}]}) if target == "/v1/status" else refusal(503)
+
+    with scripted(record(2)) as (well, _), stand_in(cut_off) as url:
+        assert driftwell.connect(url, "token", patience_s=5).record()["step"] == 2
+
+
 def test_the_token_goes_to_no_less_safe_an_address():
     pool = servers.Servers(["https://a.example:7403"], "token", None, 0, False)
     pool.learn(["https://b.example:7403", "http://c.example:7403", "https://127.0.0.1:7403", ""])

@@ -1,5 +1,6 @@
 """The Python package, its guide and its example, against live pools."""
 
+import http.client
 import json
 import multiprocessing
 import os
@@ -114,6 +115,28 @@ def test_the_run_as_a_whole(run, world, tmp_path):
     program.wait_until(lambda: not run._get("snapshots")["pending"], "the snapshots")
     files = run.download([entry for entry in run.snapshots() if f"0{STEPS}." in entry["name"]], tmp_path)
     np.testing.assert_array_equal(read_hdf5(*files).position, world.position)
+
+
+def test_gas_in_other_units_opens_in_yt_with_any_fields(tmp_path):
+    particles = cloud(600, seed=1)
+    particles.type[:300] = 0
+    flags = "--softening", 0.1, "--dt", 1e-4, "--G", 1, "--gas-as-collisionless", "--steps", 1, "--servers", 2, "--stay"
+    with Pool(tmp_path / "run", "--ic", write_hdf5(tmp_path / "ic.hdf5", particles), *flags) as pool:
+        pool.wait_for_step(1)
+        run = driftwell.connect(pool.servers[0].url, pool.token)
+        for fields in ["coordinates"], "coordinates,ids", ("coordinates", "masses"):
+            dataset = run.yt(fields=fields)
+            assert len(dataset.all_data()["all", "particle_position_x"]) == 600
+
+
+def test_a_client_of_http_1_0_gets_a_download_with_its_length(pool, run):
+    target = f"/v1/steps/{STEPS}/download"
+    connection = http.client.HTTPConnection(pool.servers[0].url.removeprefix("http://"))
+    connection._http_vsn, connection._http_vsn_str = 10, "HTTP/1.0"
+    connection.request("GET", target, headers={"Authorization": f"Bearer {pool.token}"})
+    answer = connection.getresponse()
+    assert answer.status == 200 and answer.length == len(pool.request(target).body)
+    assert len(answer.read()) == int(answer.headers["Content-Length"])  # The slices come in any order.
 
 
 def test_a_cutout_away_from_the_origin_is_whole_in_yt(run):

@@ -26,7 +26,7 @@ def stand_in(respond):
                 self.end_headers()
                 self.wfile.write(answer.body)
 
-        do_POST = do_DELETE = do_GET
+        do_POST = do_DELETE = do_HEAD = do_GET
 
         def log_message(self, *_):
             pass

@@ -127,6 +127,8 @@ HttpClient RemotePool::client(const std::string& url) const {
   return HttpClient(config_for(url));
 }
 
+void RemotePool::turn_to_next_server() { std::rotate(urls_.begin(), urls_.begin() + 1, urls_.end()); }
+
 void RemotePool::also_try(const std::vector<std::string>& urls) {
   for (const std::string& url : urls) {
     try {
@@ -203,7 +205,7 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
     if (waited > kWaitWorthTelling && !reason.empty() && !std::exchange(has_told_reason, true)) {
       spdlog::info("waiting for the pool: {}", reason);
     }
-    std::rotate(urls_.begin(), urls_.begin() + 1, urls_.end());
+    turn_to_next_server();
     std::this_thread::sleep_for(kPause);
   }
 }

@@ -54,6 +54,7 @@ class Transfer {
     set(CURLOPT_BUFFERSIZE, kBufferBytes);
     set(CURLOPT_UPLOAD_BUFFERSIZE, kBufferBytes);
     set(CURLOPT_CONNECTTIMEOUT_MS, long{config.connect_timeout.value_or(config.timeout).count()});
+    set(CURLOPT_TCP_KEEPALIVE, 1L);  // A machine that has restarted gives signs of life, but has forgotten the request.
     set(CURLOPT_ERRORBUFFER, error_text_);
     set(CURLOPT_WRITEFUNCTION, &Transfer::on_body);
     set(CURLOPT_WRITEDATA, this);
@@ -176,7 +177,22 @@ class Transfer {
   static int on_progress(void* context, curl_off_t, curl_off_t, curl_off_t, curl_off_t bytes_sent) {
     Transfer& self = *static_cast<Transfer*>(context);
     if (std::exchange(self.bytes_sent_, bytes_sent) != bytes_sent) self.last_progress_ = SteadyClock::now();
-    return SteadyClock::now() - self.last_progress_ > self.config_.timeout ? 1 : 0;
+    return SteadyClock::now() - self.last_progress_ > self.config_.timeout || self.is_server_hung() ? 1 : 0;
+  }
+
+  // Any answer is a sign of life, and so is a connection that is refused or closed.
+  bool is_server_hung() {
+    const SteadyClock::time_point asked = SteadyClock::now();
+    if (!config_.sign_of_life || asked - std::max(last_progress_, last_sign_of_life_) < *config_.sign_of_life)
+      return false;
+    try {
+      HttpClient({.url = config_.url, .timeout = *config_.sign_of_life}).request("HEAD", "/");
+    } catch (const Error&) {
+      if (SteadyClock::now() - asked >= *config_.sign_of_life * 9 / 10)
+        return true;  // Its timer may be a little early.
+    }
+    last_sign_of_life_ = SteadyClock::now();
+    return false;
   }
 
   const HttpClientConfig& config_;
@@ -191,6 +207,7 @@ class Transfer {
   std::exception_ptr sink_error_;
   curl_off_t bytes_sent_ = 0;
   SteadyClock::time_point last_progress_ = SteadyClock::now();
+  SteadyClock::time_point last_sign_of_life_;
 };
 
 }  // namespace
@@ -221,6 +238,13 @@ HttpClient::HttpClient(HttpClientConfig config) : config_(std::move(config)), se
 HttpClient HttpClient::with_timeout(std::chrono::milliseconds timeout) const {
   HttpClient copy = *this;
   copy.config_.timeout = timeout;
+  return copy;
+}
+
+HttpClient HttpClient::with_sign_of_life(std::chrono::milliseconds silence) const {
+  HttpClient copy = *this;
+  copy.config_.sign_of_life = silence;
+  copy.config_.connect_timeout = config_.connect_timeout.value_or(silence);
   return copy;
 }
 

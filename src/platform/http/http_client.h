@@ -34,6 +34,8 @@ struct HttpClientConfig {
   std::string token;
   std::chrono::milliseconds timeout = std::chrono::seconds(60);  // The longest silence.
   std::optional<std::chrono::milliseconds> connect_timeout;      // If unset, `timeout`.
+  // If set, a request that has been silent for this long goes on only if the server answers another one as soon.
+  std::optional<std::chrono::milliseconds> sign_of_life;
   bool heeds_revocations = true;
   // If set, it gives each request's Authorization header, in place of the token.
   std::function<std::string(const std::string& method, const std::string& target, ByteView body)> sign;
@@ -46,7 +48,9 @@ class HttpClient {
   explicit HttpClient(HttpClientConfig config);
 
   HttpClient with_timeout(std::chrono::milliseconds timeout) const;
+  HttpClient with_sign_of_life(std::chrono::milliseconds silence) const;
   HttpClient ignoring_revocations() const;
+  const std::string& url() const { return config_.url; }
 
   // `target` is a path with its query string. Returns any status, with header names in lower case. With a `sink`, the
   // body of a 200 goes there as it arrives, and what the sink throws is passed on.

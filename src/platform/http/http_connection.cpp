@@ -75,12 +75,28 @@ void run_async_handler(const Route& route, HttpRequest request, const Responder&
   }
 }
 
+// HTTP/1.0 has no chunks, so only a length lets its client tell a cut-off answer from a whole one. The stream is run
+// once more to find it. If the second run differs, the connection is cut.
+HttpResponse with_length(HttpResponse response, const Cancellation& cancellation) try {
+  if (!response.stream || response.stream_bytes) return response;
+  uint64_t bytes = 0;
+  response.stream([&](ByteView piece) {
+    if (cancellation.cancelled()) throw HttpError(503, "the client has gone");
+    bytes += piece.size();
+  });
+  response.stream_bytes = bytes;
+  return response;
+} catch (const std::exception& error) {
+  return error_response(error);
+}
+
 // The handler is charged for before its answer is given, and so before its caller's next request. Its stream runs here
 // too, on the same thread.
-void run_blocking_handler(const Route& route, HttpRequest request, const std::shared_ptr<MeteredRequest>& budget,
-                          const Responder& responder) {
+void run_blocking_handler(const Route& route, HttpRequest request, bool knows_chunks,
+                          const std::shared_ptr<MeteredRequest>& budget, const Responder& responder) {
   CpuStopwatch stopwatch;
   HttpResponse response = respond(route, request);
+  if (!knows_chunks) response = with_length(std::move(response), *request.cancellation);
   Bytes().swap(request.body);
   budget->charge(stopwatch.lap());
   const std::function<void()> run_stream = pipe_metered_stream(response, budget);
@@ -465,12 +481,13 @@ void HttpConnection::handle() {
     return run_async_handler(route, std::move(exchange.request), make_responder());
   }
   start_job([&route, request = std::move(exchange.request), covers_body = exchange.sender.covers_body,
-             budget = exchange.budget, responder = make_responder()]() mutable {
+             knows_chunks = exchange.parser.get().version() >= 11, budget = exchange.budget,
+             responder = make_responder()]() mutable {
     if (covers_body && !covers_body(request.body)) {
       return responder(error_response(401, "the body is not the one that was signed"));
     }
     if (route.async_handler) return run_async_handler(route, std::move(request), responder);
-    run_blocking_handler(route, std::move(request), budget, responder);
+    run_blocking_handler(route, std::move(request), knows_chunks, budget, responder);
   });
 }
 
