@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
+#include "cluster/state/runs.h"
 #include "query/records.h"
 
 namespace driftwell {
@@ -26,6 +27,13 @@ std::string origin_of(const Json& run) {
     return fmt::format("step {} of {}", parent.at("step").dump(), parent.at("name").get<std::string>());
   const std::string model = run.at("model");
   return model.empty() ? "a file" : model;
+}
+
+std::string describe_recoverable(const std::string& name, const std::string& id) {
+  return fmt::format(
+      "The replaced run {0} can still be brought back, with `driftwell resume --run {1}`. `driftwell delete {1}` frees "
+      "what is left of it.",
+      name, id);
 }
 
 void print_runs(const Json& runs) {
@@ -64,8 +72,7 @@ void list_runs(const Options& options) {
   options.json ? fmt::print("{}\n", list.dump()) : print_runs(list.at("runs"));
   if (options.json) return;
   for (const Json& run : list.value("recoverable", Json::array())) {
-    fmt::print("The replaced run {} can still be brought back. `driftwell delete {}` frees what is left of it.\n",
-               run.at("name").get<std::string>(), run.at("id").get<std::string>());
+    fmt::print("{}\n", describe_recoverable(run.at("name"), run.at("id")));
   }
 }
 
@@ -77,9 +84,13 @@ void delete_run(const Options& options) {
   }
   const ListedRun run = pool.runs().to_discard(options.name);
   spdlog::info("deleting run {}: {}", run.name, describe_contents(run));
-  const std::vector<RunId> superseded = runs_superseded_by(pool, run);
   spdlog::info("{}", delete_for_good(pool, run.id));
-  for (const RunId older : superseded) spdlog::info("{}", delete_for_good(pool, older));
+  // The operator may have meant to call the replacement off, and have come a moment late.
+  const pb::ClusterConfig config = pool.config();
+  for (const pb::Run& old : config.runs()) {
+    if (is_recoverable(old) && old.replaced_by() == run.id)
+      spdlog::info("{}", describe_recoverable(old.name(), run_id_text(old.id())));
+  }
 }
 
 }  // namespace

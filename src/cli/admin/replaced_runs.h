@@ -16,7 +16,7 @@ void bring_back(RemotePool& pool, const pb::Run& run);
 // Returns what the leader says.
 std::string delete_for_good(RemotePool& pool, RunId run);
 
-// An operator who discards a run has seen it in the place of the one that it replaced. These are the recoverable runs
+// An operator who replaces a run has seen it in the place of the one that it replaced. These are the recoverable runs
 // that may therefore go with it. There are none if no step of its own can be read.
 std::vector<RunId> runs_superseded_by(RemotePool& pool, const ListedRun& run);
 

@@ -108,6 +108,31 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
 // pool's own brief holds were for requests that are over.
 bool is_dropped_on_restart(const pb::Hold& hold) { return hold.has_expires_ms() && !is_clients_pin(hold); }
 
+// Leaves the orders that a live pool would have about the runs that have been replaced, or are about to be, so that
+// they can still be brought back. No other deletion is needed any more.
+void sign_replacements(const pb::OperatorKey& key, pb::ClusterConfig& config) {
+  config.clear_deletions();
+  for (pb::Run& run : *config.mutable_runs()) {
+    pb::Run* old = find_run(config, run.replaces());
+    if (old && old->state() == pb::Run::STOPPED) *old->mutable_state_order() = run.submission();
+    if (!is_recoverable(run)) continue;
+    pb::Command replacement;
+    replacement.set_run(run.id());
+    replacement.mutable_submit()->mutable_run()->set_id(run.replaced_by());
+    replacement.mutable_submit()->set_replace(true);
+    replacement.mutable_submit()->set_is_reversible(true);
+    if (run.state() != pb::Run::FAILED) run.set_state(pb::Run::STOPPED);
+    (*config.mutable_deletions())[run.id()] = *run.mutable_state_order() = sign_command(key, replacement);
+
+    const pb::Run* successor = find_run(config, run.replaced_by());
+    if (successor && (!successor->hidden() || is_recoverable(*successor))) continue;
+    pb::Command deletion;
+    deletion.set_run(run.replaced_by());
+    deletion.set_delete_run(true);
+    (*config.mutable_deletions())[run.replaced_by()] = sign_command(key, deletion);
+  }
+}
+
 // The runs' settings may have changed, and an older version did not sign them. So each is submitted as it now stands.
 void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
   pb::OperatorKey key;
@@ -118,7 +143,6 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
     if (is_replacement_withdrawn(config, run)) run.clear_replaces();  // The order that shows it is about to go.
   }
   for (pb::Run& run : *config.mutable_runs()) {
-    run.clear_replaced_by();  // Resuming the folder confirms its replacements.
     run.clear_submission();
     run.clear_state_order();
     run.clear_last_step_order();
@@ -126,13 +150,14 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
     pb::Command command;
     *command.mutable_submit()->mutable_run() = run;
     command.mutable_submit()->set_replace(run.replaces() != 0);
+    command.mutable_submit()->set_is_reversible(run.replaces() != 0);
     command.set_run(run.replaces());
     *run.mutable_submission() = sign_command(key, command);
   }
+  sign_replacements(key, config);
   pb::Command command;
   command.set_reenrol(config.epoch());
   *config.mutable_reenrolment() = sign_command(key, command);
-  config.clear_deletions();
   config.clear_removals();
   config.set_is_checked(true);
 }

@@ -334,7 +334,8 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   if (config.runs_size() - std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxRunsWithAncestors) {
     return refuse(
         fmt::format("the pool has {} runs with the deleted ancestors of its branches, which is the most; export a "
-                    "step of the branch with the most ancestors, delete that branch, and submit the file",
+                    "step of the branch with the most ancestors, delete that branch, and submit the file, or delete "
+                    "the replaced runs that `driftwell runs` lists",
                     kMaxRunsWithAncestors));
   }
   const auto is_taken = [&](const std::string& name) {

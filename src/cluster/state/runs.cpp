@@ -109,9 +109,13 @@ std::map<RunId, Step> needed_ends(const pb::ClusterConfig& config) {
   std::map<RunId, Step> ends = shared_ends(config);
   for (const pb::Run& run : config.runs()) {
     if (!is_recoverable(run)) continue;
-    for (const pb::Run* source : lineage_of(config, run)) {
-      Step& end = ends[source->id()];
-      if (source->model().empty()) end = std::max(end, Step{source->first_step() + 1});
+    const std::vector<const pb::Run*> lineage = lineage_of(config, run);
+    uint64_t first_of_later = UINT64_MAX;  // An ancestor that begins no earlier than this has no step of the run.
+    for (auto source = lineage.rbegin(); source != lineage.rend(); ++source) {
+      const uint64_t first = (*source)->first_step();
+      Step& end = ends[(*source)->id()];
+      if ((*source)->model().empty() && first < first_of_later) end = std::max(end, Step{first + 1});
+      first_of_later = std::min(first_of_later, first);
     }
   }
   return ends;

@@ -1,0 +1,66 @@
+"""A replaced run can be brought back until the operator deletes it, and holds no step that it does not need."""
+
+import json
+
+import pytest
+
+from support.program import driftwell, wait_until
+from support.runs import Runs
+from support.signing import signed_request
+
+IC = "plummer:n=100"
+
+
+@pytest.fixture
+def runs(start_pool, tmp_path):
+    """A pool with the finished run "old", which no model can make again."""
+    driftwell("evolve", "--ic", IC, "--steps", 1, "--out", tmp_path / "ic.hdf5")
+    started = Runs(start_pool("--ic", tmp_path / "ic.hdf5", "--name", "old", "--steps", 4, "--stay"))
+    started.wait_for("old")
+    return started
+
+
+def recoverable(runs):
+    return [run["name"] for run in json.loads(runs.operate("runs", "--json").stdout).get("recoverable", [])]
+
+
+@pytest.mark.parametrize("case", ["restart", "delete and restart", "restart first"])
+def test_it_outlasts_a_restart_and_the_deletion_of_its_replacement(case, runs, start_pool, reference, tmp_path):
+    def restart():
+        assert runs.pool.stop() == 0
+        return Runs(start_pool("--stay"))
+
+    old = runs.listed()["old"]["id"]
+    runs.operate("submit", "--replace", "--name", "new", "--ic", IC, "--steps", 0)
+    runs.wait_for("new")
+    if case == "restart first":
+        runs = restart()
+    runs.operate("resume", "--run", "new", "--steps", 2)
+    wait_until(lambda: "old" not in runs.listed(), "the replacement")
+    if case == "delete and restart":
+        runs.operate("submit", "--name", "other", "--ic", IC, "--steps", 1)
+        runs.wait_for("other")
+        assert old in runs.operate("delete", "new").stderr
+    if case != "restart first":
+        runs = restart()
+    assert recoverable(runs) == ["old"]
+    runs.operate("resume", "--run", old, "--steps", 6)
+    wait_until(lambda: runs.listed()["old"]["step"] == 6, "the old run to go on")
+    assert runs.export(tmp_path / "out.hdf5", "--run", "old") == reference(tmp_path / "ic.hdf5", 6)[6]
+
+
+def test_a_revocation_holds_no_step_of_an_ancestor_that_shares_none(runs):
+    def runs_with_holds():
+        url = runs.pool.servers[0].url + "/v1/admin/config?current=1"
+        answer = wait_until(lambda: (got := signed_request(runs.pool.dir, url)).status == 200 and got, "a leader")
+        return {f"{int(hold['run']):016x}" for hold in json.loads(answer.body)["retention"]["holds"]}
+
+    old = runs.listed()["old"]["id"]
+    runs.operate("submit", "--name", "branch", "--branch", 0, "--dt", 0.001, "--steps", 2)
+    runs.wait_for("branch")
+    runs.operate("delete", "old")
+    wait_until(lambda: old not in runs_with_holds(), "the steps of the old run to go")
+    runs.operate("submit", "--name", "new", "--replace", "--ic", IC, "--steps", 2)
+    wait_until(lambda: recoverable(runs) == ["branch"], "the replacement")
+    runs.operate("revoke", "server", "stranger")
+    assert old not in runs_with_holds()
