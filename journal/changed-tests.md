@@ -286,3 +286,8 @@ Those about a hostile leader were written anew, with more attacks. The changes i
 A server that follows a later epoch rightly ignores the forgery, so the test had not staged its case there. The attacker now takes the lead again until every server has refused. All assertions are unchanged.
 An independent review read the change and the logs, without running it, and found it justified. It is slightly weaker, since a server that misses one forgery now passes by refusing a later one, but every server must
 still refuse, and the pool must still come out whole.
+
+## A flood of long requests for the status
+
+`test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served` padded its requests for the status with an unknown parameter, which [is now refused](bug-requests-that-were-misread.md).
+The same padding is now the value of `current`, as it already was of `from` for the history. The test accepts nothing more.

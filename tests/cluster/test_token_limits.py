@@ -115,7 +115,7 @@ def test_a_token_may_use_all_the_time_of_a_pool_with_no_advancing_run(labs):
 def test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served(labs):
     labs.operate("submit", "--name", "endless", "--ic", "plummer:n=2e5,seed=3")
     wait_until(lambda: labs.request("a", "/v1/runs/endless/steps/1").status == 200, "the endless run")
-    routes = [("a", f"/v1/status?{ZEROS}", 200), ("b", f"/v1/history?from={ZEROS}", 200),
+    routes = [("a", f"/v1/status?current={ZEROS}", 200), ("b", f"/v1/history?from={ZEROS}", 200),
               ("c", f"/metrics?{ZEROS}", 200), ("c", f"/v1/steps/x{ZEROS}", 400)]
     tokens = [labs.operate("token", f"flooder-{number}").stdout.strip() for number in range(len(routes))]
     floods = [Flooding(Flood(path, 250), labs.host(name), token) for (name, path, _), token in zip(routes, tokens)]
