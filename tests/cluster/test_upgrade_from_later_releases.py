@@ -1,0 +1,74 @@
+"""Pools that releases 0.2.0 and 0.3.0 wrote go on, replay and verify, and keep their tokens and revocations.
+
+Each archive holds the folder of such a pool, with its keys, which guard nothing else. This makes one:
+
+    DRIFTWELL=OLD_PROGRAM PYTHONPATH=tests python3 tests/cluster/test_upgrade_from_later_releases.py 0.3.0
+"""
+
+import json
+import shutil
+import sys
+import tarfile
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from support.pool import Pool, ask
+from support.program import driftwell, evolve_digests, wait_until
+from support.runs import Runs
+
+IC = "plummer:n=24,seed=5"
+STORED, LAST = 22, 30
+LEFT_OUT = {"etcd", "logs", "servers.json"}
+
+
+def archive_of(release):
+    return Path(__file__).with_name(f"written_by_{release}.tar.xz")
+
+
+def write_archive(release, folder):
+    with Pool(folder / "run", "--ic", IC, "--name", "main", "--steps", STORED, "--keep-every", 10, "--servers", 3,
+              "--stay") as pool:
+        runs = Runs(pool)
+        runs.wait_for("main")
+        runs.operate("submit", "--name", "branch", "--run", "main", "--branch", 10, "--softening", 0.3, "--steps", 14)
+        runs.wait_for("branch")
+        tokens = {name: runs.operate("token", name).stdout.strip() for name in ("ada", "eve")}
+        runs.operate("revoke", "token", "eve")
+        assert runs.ask("main", "steps/7/pin?seconds=3600", "POST").status == 200
+        runs.read("record", "--run", "branch", "--out", folder / "record.json")
+        wait_until(lambda: runs.ask("main", "steps/13/replay").status == 410, "the recent steps to go")
+        assert pool.stop() == 0
+    for log in folder.glob("*.log"):
+        log.unlink()
+    (folder / "expected.json").write_text(json.dumps({"tokens": tokens, "digests": evolve_digests(IC, LAST)}))
+    with tarfile.open(archive_of(release), "w:xz") as archive:
+        archive.add(folder, ".", filter=lambda file: None if LEFT_OUT.intersection(Path(file.name).parts) else file)
+
+
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_a_stored_pool_goes_on(release, start_pool, tmp_path):
+    shutil.unpack_archive(archive_of(release), tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    digests = expected["digests"]
+    driftwell("verify", tmp_path / "record.json")
+
+    runs = Runs(start_pool("--steps", 16, "--stay"))
+    runs.operate("resume", "--run", "main", "--steps", LAST)
+    wait_until(lambda: [run["step"] for run in runs.listed().values()] == [LAST, 16], "both runs to go on")
+    assert runs.ask("main", "steps/13/replay", "POST").status == 202
+    for step in LAST, 0, 7, 10, 20, 13:
+        assert runs.export(tmp_path / f"{step}.hdf5", "--run", "main", "--step", step) == digests[step]
+    runs.read("record", "--run", "branch", "--out", tmp_path / "later.json")
+    driftwell("verify", tmp_path / "later.json")
+
+    def status_for(name):
+        return ask(runs.pool.servers[0].url + "/v1/runs", expected["tokens"][name], None, 30).status
+
+    wait_until(lambda: (status_for("ada"), status_for("eve")) == (200, 401), "one token to work, and not the other")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        write_archive(sys.argv[1], Path(scratch))
