@@ -34,7 +34,4 @@ shows that the second walk depends neither on the cuts nor on the CPU.
 that version 6 got right. For a merger of 24 million particles on 600 simulated servers, the servers exchanged 4% more bytes of cells,
 and the busiest of them twice as many messages.
 
-**What stays open.** An independent tester found that the error still passes its limit where the pulls are thousands of times their sum. Inside an
-evenly spaced shell the median was 1.03 times the limit at an accuracy of 1e-4, and 11 times at 1e-5. Each pull is a float, good to about 1e-7, and a
-leaf's walk [may meet only so many cells](bug-zero-force-fetches-the-run.md). Doubles throughout would move that point, but no precision and no bounded
-memory can give a relative error for a force that symmetry makes zero. `tests/known_issues/test_forces_below_the_rounding.py` is expected to fail.
+**What came next.** [Stronger cancellation still](bug-forces-below-the-rounding.md) needed doubles throughout.

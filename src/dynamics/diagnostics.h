@@ -17,7 +17,8 @@ struct Conserved {
   std::array<double, 3> angular_momentum{};  // About the origin of the user's coordinates.
   // The longest step that suits every particle, by GADGET's usual criterion. Infinite if nothing accelerates.
   double advised_dt = 0;
-  // The particles whose kick was so weak that rounding it to the velocity grid took over half of the error allowed.
+  // The particles whose kick was so weak that rounding it to the velocity grid took over half of the error allowed,
+  // plus those whose force is itself in doubt (ForcePass::doubtful_forces).
   uint64_t coarse_kicks = 0;
 };
 
@@ -36,6 +37,7 @@ class Diagnostics {
                              std::span<const Force> all_forces, const Velocities& before);
 
   Diagnostics& operator+=(const Diagnostics& other);
+  void add_doubtful_forces(uint64_t count) { coarse_kicks_ += count; }
   Conserved result(const Physics& physics) const;
 
   Bytes encode() const;

@@ -12,6 +12,7 @@ namespace {
 constexpr ServerId kOnlyServer = 1;
 
 constexpr uint32_t kFirstVersionThatWalksAgain = 7;
+constexpr uint32_t kFirstVersionThatSumsDirectly = 8;
 
 uint64_t checksum_of_forces(const Physics& physics, const Particles& particles) {
   const std::vector<Force> forces = compute_forces(physics, particles);
@@ -34,7 +35,7 @@ uint64_t fingerprint(uint32_t version, Kernel kernel, double accuracy, uint64_t 
 }
 
 // Tracers in the middle of masses that lie in opposite pairs, so that the tracers' leaves walk the tree again.
-uint64_t fingerprint_where_pulls_cancel(uint32_t version) {
+uint64_t fingerprint_where_pulls_cancel(uint32_t version, double accuracy) {
   constexpr uint64_t kTracers = 64, kCount = 1000;
   std::mt19937_64 random(kCount);
   Particles particles;
@@ -48,7 +49,7 @@ uint64_t fingerprint_where_pulls_cancel(uint32_t version) {
     }
     particles.push_back(particle);
   }
-  return checksum_of_forces({.softening = {0, 0x1p14, 0x1p15}, .version = version}, particles);
+  return checksum_of_forces({.softening = {0, 0x1p14, 0x1p15}, .accuracy = accuracy, .version = version}, particles);
 }
 
 }  // namespace
@@ -81,7 +82,8 @@ const std::map<uint32_t, uint64_t>& known_answers() {
     for (uint32_t version = kOldestPhysicsVersion; version <= kPhysicsVersion; ++version) {
       found[version] =
           version ^ fingerprint(version, Kernel::spline, 1e-3, 4200) ^ fingerprint(version, Kernel::plummer, 1e-4, 300);
-      if (version >= kFirstVersionThatWalksAgain) found[version] ^= fingerprint_where_pulls_cancel(version);
+      if (version >= kFirstVersionThatWalksAgain) found[version] ^= fingerprint_where_pulls_cancel(version, 1e-3);
+      if (version >= kFirstVersionThatSumsDirectly) found[version] ^= fingerprint_where_pulls_cancel(version, 1e-6);
     }
     return found;
   }();

@@ -105,6 +105,10 @@ class ForcePass {
   // Cost comes from interaction counts, never from a clock, in units of about a nanosecond of one fast core.
   virtual std::vector<Piece> profile(size_t i, size_t pieces) const = 0;
 
+  // Once finished: on how many of this server's particles the pulls cancel so well that their sum may miss the
+  // accuracy. Physics versions before 7 do not find out.
+  virtual uint64_t doubtful_forces() const = 0;
+
   // Once finished: a rough description of where this server's particles are, for `GroupSummaries` in a later pass.
   virtual Bytes targets() const = 0;
 

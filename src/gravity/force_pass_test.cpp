@@ -125,6 +125,35 @@ TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWherePullsCancel) {
   }
 }
 
+// Tracers in the middle of masses that lie in opposite pairs sum the pulls of all particles, in doubles.
+TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWhereFloatsGiveOut) {
+  World world(10);
+  world.shell(4000, 1, 2000);
+  for (size_t i = 0, count = world.particles.size(); i < count; ++i) {
+    Particle opposite = world.particles.get(i);
+    for (int64_t& x : opposite.position) x = 2 * Grid::kPositionCentre - x;
+    opposite.id = ~opposite.id;
+    world.particles.push_back(opposite);
+  }
+  const Particles& particles = world.shell(100, 0, 0.01).particles;
+  for (const Kernel kernel : {Kernel::spline, Kernel::plummer}) {
+    Physics physics = menagerie_physics(), in_floats = menagerie_physics();
+    physics.kernel = in_floats.kernel = kernel;
+    in_floats.version = 7;
+    const std::vector<Force> expected = compute_forces(physics, particles);
+    EXPECT_FALSE(same_bits(compute_forces(in_floats, particles), expected));
+    for (const char* name : {"portable", "avx2", "avx512"}) {
+      limit_simd(name);
+      EXPECT_TRUE(same_bits(compute_forces(physics, particles), expected)) << name;
+    }
+    SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, 7, 7, 7));
+    simulated_pass.run(shuffled(7));
+    ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
+    for (const SimulatedPass::Server& server : simulated_pass.servers())
+      EXPECT_TRUE(audit(physics, server.pass->audit_sample(1, 1)));
+  }
+}
+
 TEST(ForcePass, FetchesLittleForAForceThatSymmetryMakesZero) {
   World world(9);
   world.halo(400'000, 1, 300);
@@ -148,16 +177,19 @@ TEST(ForcePass, FetchesLittleForAForceThatSymmetryMakesZero) {
     }
     return bytes;
   };
-  EXPECT_LT(bytes_sent(7), bytes_sent(6) + 4 * particles.size());
+  const size_t most = bytes_sent(6) + 4 * particles.size();
+  EXPECT_LT(bytes_sent(7), most);
+  EXPECT_LT(bytes_sent(8), most);
 }
 
 // If this fails, a step gives other bits than it did. Then make the change a new physics version, or find the
 // compiler's mistake. Never edit an answer.
 TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
-  EXPECT_EQ(
-      known_answers(),
-      (std::map<uint32_t, uint64_t>{
-          {4, 0x819177e0452edda9U}, {5, 0x60ceedf4c9578119U}, {6, 0x60ceedf4c957811aU}, {7, 0x70e8a8ff59129223U}}));
+  EXPECT_EQ(known_answers(), (std::map<uint32_t, uint64_t>{{4, 0x819177e0452edda9U},
+                                                           {5, 0x60ceedf4c9578119U},
+                                                           {6, 0x60ceedf4c957811aU},
+                                                           {7, 0x70e8a8ff59129223U},
+                                                           {8, 0xfdf9f130d45e1af4U}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {

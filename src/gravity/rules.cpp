@@ -29,6 +29,7 @@ struct VersionConstants {
   float opening_ratio_for_leaves;
   double min_share_for_small_runs;
   float most_cancellation = INFINITY;
+  bool may_sum_directly = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -54,6 +55,13 @@ constexpr VersionConstants kVersions[] = {
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15,
      .most_cancellation = 12},
+    // Version 8: see journal/bug-forces-below-the-rounding.md.
+    {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
+     .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
+     .opening_ratio_for_leaves = 1.2F,
+     .min_share_for_small_runs = 0.15,
+     .most_cancellation = 12,
+     .may_sum_directly = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -68,6 +76,10 @@ constexpr double kFinestAccuracy = 1e-6;  // Floats give no more.
 constexpr double kSmallRun = 200'000;
 constexpr uint64_t kFewBodies = 256;
 
+// A force that symmetry makes zero never settles, and one server would fetch the whole run for it. So a leaf's own walk
+// may meet only so many cells. Like those of any walk, they grow as 1 / sqrt(accuracy) for a finer accuracy.
+constexpr float kMostCells = 0x1p15F;
+
 }  // namespace
 
 Rules::Rules(const Physics& physics)
@@ -78,11 +90,13 @@ Rules::Rules(const Physics& physics)
   if (lengths.size() > 1) lengths.erase(0);
   mixed = lengths.size() > 1;
   kernel_size.fill(1);
+  exact_kernel_size.fill(1);
   for (int type = 0; type < kTypes; ++type) {
     const auto length = lengths.lower_bound(physics.softening[type]);
     class_of_type[type] = std::distance(lengths.begin(), length);
     const double steps = *length * (plummer ? 1 : kSplineReach) / physics.grid.position_unit;
     kernel_size[class_of_type[type]] = static_cast<float>(std::clamp(steps, 1.0, 0x1p64)) * kGridStep;
+    exact_kernel_size[class_of_type[type]] = std::clamp(steps, 1.0, 0x1p64) * kGridStep;
   }
 
   const double accuracy = std::max(physics.accuracy, kFinestAccuracy), ratio = accuracy / kReferenceAccuracy;
@@ -98,6 +112,9 @@ Rules::Rules(const Physics& physics)
   min_share_for_small_runs = constants.min_share_for_small_runs;
   this->accuracy = static_cast<float>(accuracy);
   most_cancellation = constants.most_cancellation;
+  const auto fineness = static_cast<float>(kReferenceAccuracy) / this->accuracy;
+  most_cells = static_cast<int>(kMostCells * std::sqrt(std::max(fineness, 1.F)));
+  may_sum_directly = constants.may_sum_directly;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;
@@ -106,6 +123,7 @@ Rules::Rules(const Physics& physics)
 Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   Rules rules = *this;
   rules.precise |= count <= kFewBodies;
+  rules.may_sum_directly &= count <= static_cast<uint64_t>(most_cells) * kLanes / 2;  // Half of all cells are leaves.
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
   const auto share = static_cast<float>(std::clamp(smallness, min_share_for_small_runs, 1.0));
   rules.upper.tolerance *= share;

@@ -65,6 +65,7 @@ struct Rules {
   // Types with equal softening form a class, and classes are numbered from the finest.
   std::array<uint8_t, kTypes> class_of_type{};
   std::array<float, 8> kernel_size{};  // For each class: the spline's reach, or Plummer's length.
+  std::array<double, 8> exact_kernel_size{};
   double inverse_mass_scale;
 
   Criteria upper;  // For targets above the buckets, whose acceleration is known only roughly.
@@ -76,6 +77,9 @@ struct Rules {
   float accuracy;
   // The tolerances allow for pulls of up to this many times their sum. A leaf with more gets a walk of its own.
   float most_cancellation;
+  int most_cells;  // That such a walk may meet.
+  // Whether a leaf that is still in doubt after those walks sums the pulls of all particles, in double precision.
+  bool may_sum_directly;
   float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 

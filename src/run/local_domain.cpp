@@ -360,6 +360,7 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
   if (is_last) {
     substeps_ = 0;
     output = {.diagnostics = Diagnostics(), .preview = preview(assignment)};
+    output.diagnostics->add_doubtful_forces(pass_->doubtful_forces());
     for (SliceOutput& slice : slices) {
       output.loads.push_back(std::move(slice.load));
       output.tally += slice.finished.tally;

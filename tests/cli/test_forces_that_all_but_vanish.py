@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from support import direct, workloads
-from support.snapshots import Snapshot
+from support.program import driftwell
+from support.snapshots import Snapshot, read_hdf5, write_hdf5
 from support.workloads import Workload, on_spheres
 
 
@@ -34,3 +35,27 @@ def test_a_coarse_accuracy_inside_an_evenly_spaced_shell(evolve):
     workload.snapshot.mass[:2000] = 7.5e-5  # A millionth of the shell in all, which stands out from the rounding.
     snapshot = evolve(workload, 0, "--forces", "--accuracy", 1e-2).snapshot()
     assert np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:100])[0]) <= 1e-2
+
+
+def test_tracers_inside_an_evenly_spaced_shell(evolve):
+    workload = workloads.tracers_in_an_even_shell(np.random.default_rng(5), 20_000)
+    snapshot = evolve(workload, 0, "--forces", "--accuracy", 1e-5).snapshot()
+    assert np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:300])[0]) <= 1e-5
+
+
+@pytest.mark.parametrize("command", ["evolve", "run"])
+@pytest.mark.parametrize("version, spread_of_masses, is_accurate", [(8, 0, True), (7, 0, False), (8, 1e-5, False)])
+def test_a_run_warns_if_and_only_if_it_misses_the_accuracy(command, version, spread_of_masses, is_accurate, tmp_path):
+    workload = workloads.tracers_in_an_even_shell(np.random.default_rng(5), 2000)
+    workload.snapshot.mass[2000:] *= 1 + spread_of_masses * np.random.default_rng(1).random(2000)
+    flags = ("--ic", write_hdf5(tmp_path / "in.hdf5", workload.snapshot), *workload.flags(), "--accuracy", 1e-5,
+             "--physics-version", version, "--steps", 1, "--threads", 1)
+    out = "--forces", "--out", tmp_path / "out.hdf5"
+    if command == "run":
+        done = driftwell("run", *flags, "--dir", tmp_path / "run", "--servers", 3)
+        driftwell("export", "--from", tmp_path / "run", *out)
+    else:
+        done = driftwell("evolve", *flags, *out)
+    snapshot = read_hdf5(tmp_path / "out.hdf5")
+    error = np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:100])[0])
+    assert (error <= 1e-5, "may miss --accuracy" not in done.stderr) == (is_accurate, is_accurate)

@@ -105,8 +105,9 @@ class LeafTarget {
   }
 
   // Sets the accelerations from the sources alone. A float holds only the sum of a few pulls, and the total is a
-  // double. The rules must be precise.
-  HWY_NOINLINE void sum_in_doubles(const Sources& sources, LeafForces& result) const {
+  // double. The rules must be precise. Returns the root of the summed squares of those floats, for each particle.
+  HWY_NOINLINE Lanes<double> sum_in_doubles(const Sources& sources, LeafForces& result) const {
+    Lanes<double> sizes{};
     for (int lane = 0; lane < target_.count; lane += kWidth) {
       const Floats3 offset = load(leaf_.offset, lane);
       double total[3][kWidth] = {};
@@ -114,7 +115,10 @@ class LeafTarget {
         for (int axis = 0; axis < 3; ++axis) {
           float outward[kWidth];
           store(pull.outward[axis], outward);
-          for (int i = 0; i < kWidth; ++i) total[axis][i] -= outward[i];
+          for (int i = 0; i < kWidth; ++i) {
+            total[axis][i] -= outward[i];
+            sizes[lane + i] += static_cast<double>(outward[i]) * outward[i];
+          }
         }
       };
       const Pull none{all(0), {all(0), all(0), all(0)}};
@@ -136,6 +140,8 @@ class LeafTarget {
         for (int i = 0; i < kWidth; ++i) result[axis][lane + i] = static_cast<float>(total[axis][i]);
       }
     }
+    for (double& size : sizes) size = std::sqrt(size);
+    return sizes;
   }
 
  private:

@@ -8,6 +8,7 @@
 #define HWY_TARGET_INCLUDE "gravity/walk/walk.cpp"
 #include <hwy/foreach_target.h>
 
+#include "gravity/walk/direct_sum-inl.h"
 #include "gravity/walk/packet-inl.h"
 #include "gravity/walk/particles-inl.h"
 
@@ -20,7 +21,7 @@ constexpr double kLeafCost = 800;  // With building its share of the tree.
 constexpr double kTestCost = 5;
 constexpr double kFarM2LCost = 20, kNearM2LCost = 40;
 constexpr double kFarM2PCost = 6, kNearM2PCost = 15;
-constexpr double kFarPairsCost = 60, kNearPairsCost = 85, kExactPairsCost = 200;
+constexpr double kFarPairsCost = 60, kNearPairsCost = 85, kExactPairsCost = 200, kDirectPairsCost = 400;
 
 double cost_of_pairs(const Rules& rules, const Cell& leaf) {
   // A leaf no larger than the spline has most of its neighbours inside it.
@@ -31,11 +32,11 @@ double cost_of_pairs(const Rules& rules, const Cell& leaf) {
 // this share of the sum of the pulls, where the rounding of each pull to a float matters more.
 constexpr float kRefinement = 0x1p-5F;
 constexpr float kFinestShareOfPulls = 0x1p-32F;
-// A force that symmetry makes zero never settles, and one server would fetch the whole run for it. So a walk may meet
-// only so many cells. Like those of any walk, they grow as 1 / sqrt(accuracy) for an accuracy finer than the usual one.
-constexpr float kMostCells = 0x1p15F;
-constexpr float kUsualAccuracy = 1e-3F;
 constexpr float kCoarsening = 4;
+// The error of such a walk, as measured inside shells: that from rounding, over the root of the summed squares of its
+// terms, and that from its multipoles, over its tolerance.
+constexpr double kRoundingOfATerm = 0x1p-23;
+constexpr double kErrorOverTolerance = 12;
 
 double length_at(const LeafForces& forces, int i) {
   const double x = forces[0][i], y = forces[1][i], z = forces[2][i];
@@ -59,6 +60,18 @@ double mean_change(const Cell& leaf, const LeafForces& before, const LeafForces&
   }
   return sum / leaf.count;
 }
+
+// Estimates of the errors of a leaf's accelerations.
+struct Errors {
+  Lanes<double> rounding{};
+  double multipoles = 0;
+
+  // An acceleration of exactly zero comes from a symmetry, and is right.
+  bool is_doubtful(const LeafForces& forces, int i, float accuracy) const {
+    const double size = length_at(forces, i);
+    return size > 0 && rounding[i] + multipoles > accuracy * size;
+  }
+};
 
 class Walker {
  public:
@@ -134,8 +147,15 @@ class Walker {
     double cost = kLeafCost + end_leaf(target, end);
     if (parent_state.pulls > walk_.rules.most_cancellation * typical_field(target, forces)) [[unlikely]] {
       Job job = job_for(target, parent_state);
-      cost += refine(target, parent_state.pulls, forces);
+      Errors errors;
+      cost += refine(target, parent_state.pulls, forces, errors);
+      const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
+      bool has_doubt = false;
+      for (int i = 0; i < target.count; ++i) has_doubt |= is_doubtful(i);
+      if (has_doubt && walk_.rules.may_sum_directly && missing_.empty()) cost += sum_directly(target, forces, errors);
       if (!missing_.empty()) return result_.stalled.push_back({std::move(job), std::exchange(missing_, {}), true});
+      for (int i = 0; i < target.count; ++i)
+        result_.doubtful += target.leaf->slot[i] < walk_.forces.size() && is_doubtful(i) ? 1 : 0;
     }
     result_.cost += cost;
     for (int i = 0; i < target.count; ++i) {
@@ -165,10 +185,10 @@ class Walker {
   // Where the pulls on a leaf all but cancel, errors that are small beside each pull are large beside their sum, and
   // that shows only once they are summed. So the leaf walks the whole tree alone, with ever finer tolerances, until its
   // accelerations no longer change. Returns the cost, and stops early if a cell is missing.
-  HWY_NOINLINE double refine(const Cell& target, float pulls, LeafForces& forces) {
+  HWY_NOINLINE double refine(const Cell& target, float pulls, LeafForces& forces, Errors& errors) {
     Rules rules = walk_.rules;
     rules.precise = true;
-    const auto most_cells = static_cast<int>(kMostCells * std::sqrt(std::max(kUsualAccuracy / rules.accuracy, 1.F)));
+    errors.multipoles = rules.accuracy * pulls / rules.most_cancellation;
     double cost = 0;
     for (float reached = pulls; reached > kFinestShareOfPulls * pulls;) {
       const float allowed = std::max(rules.accuracy * typical_field(target, forces), kFinestShareOfPulls * pulls);
@@ -179,35 +199,64 @@ class Walker {
       for (; tolerance < reached; tolerance *= kCoarsening) {
         if (rules.plummer)
           rules.clearance = walk_.rules.clearance * std::sqrt(rules.accuracy * kRefinement * pulls / tolerance);
-        if (walk_alone(rules, target, tolerance, most_cells, forces, cost)) break;
+        if (walk_alone(rules, target, tolerance, forces, errors, cost)) break;
       }
+      if (!missing_.empty() || tolerance >= reached) break;
       const bool only_pairs = sources_.far_list.size + sources_.near_list.size == 0;
-      if (!missing_.empty() || tolerance != wanted || only_pairs) break;
-      if (mean_change(target, before, forces) <= rules.accuracy) break;
+      const bool has_settled =
+          only_pairs || (tolerance == wanted && mean_change(target, before, forces) <= rules.accuracy);
+      errors.multipoles = has_settled ? 0 : kErrorOverTolerance * tolerance;
+      if (has_settled || tolerance != wanted) break;
       reached = tolerance;
     }
     return cost;
   }
 
   // Sets the accelerations, unless a cell is missing. Returns false if the walk would meet too many cells.
-  bool walk_alone(const Rules& rules, const Cell& target, float tolerance, int most_cells, LeafForces& forces,
+  bool walk_alone(const Rules& rules, const Cell& target, float tolerance, LeafForces& forces, Errors& errors,
                   double& cost) {
     sources_.clear_lists();
     sources_.reserve(1);
     sources_.cell[0] = &walk_.root;
     sources_.locate(0, 1, target.centre);
     LeafTarget leaf(rules, target, tolerance);
-    const int end = choose_sources(leaf, target, 1, most_cells);
-    if (end > most_cells) {  // The missing cells could only add to them, so every server gives up alike.
+    const int end = choose_sources(leaf, target, 1, rules.most_cells);
+    if (end > rules.most_cells) {  // The missing cells could only add to them, so every server gives up alike.
       missing_.clear();
       cost += kTestCost * end;
       return false;
     }
     if (walk_.observer != nullptr) report_opened_leaves();
     leaf.pick_pairs(sources_, missing_);
-    if (missing_.empty()) leaf.sum_in_doubles(sources_, forces);
+    if (missing_.empty()) {
+      errors.rounding = leaf.sum_in_doubles(sources_, forces);
+      for (double& error : errors.rounding) error *= kRoundingOfATerm;
+    }
     cost += end_leaf(target, end);
     return true;
+  }
+
+  // Sets the accelerations, unless a cell is missing. Returns the cost.
+  HWY_NOINLINE double sum_directly(const Cell& target, LeafForces& forces, Errors& errors) {
+    std::vector<const Cell*> leaves;
+    for (std::vector<const Cell*> cells{&walk_.root}; !cells.empty();) {
+      const Cell& cell = *cells.back();
+      cells.pop_back();
+      if (cell.mass == 0) continue;
+      if (walk_.observer != nullptr) walk_.observer->opened(cell);
+      if (cell.is_stub()) {
+        missing_.push_back(&cell);
+      } else if (cell.is_leaf) {
+        leaves.push_back(&cell);
+      } else {
+        cells.insert(cells.end(), {cell.children + 1, cell.children});
+      }
+    }
+    if (!missing_.empty()) return 0;
+    DirectSum sum(walk_.rules, target);
+    for (const Cell* leaf : leaves) sum.add(*leaf);
+    errors = {.rounding = sum.finish(forces)};
+    return kDirectPairsCost * static_cast<double>(leaves.size());
   }
 
   HWY_INLINE int open(const Cell& target, int end) {

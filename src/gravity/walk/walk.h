@@ -34,7 +34,8 @@ struct StalledJob {
 struct JobResult {
   std::vector<Job> spawned;  // A job above the buckets does one packet, and leaves a job for each lane.
   std::vector<StalledJob> stalled;
-  double cost = 0;  // In about nanoseconds of one fast core, from counts.
+  double cost = 0;        // In about nanoseconds of one fast core, from counts.
+  uint64_t doubtful = 0;  // See ForcePass::doubtful_forces.
 };
 
 // Sees the decisions of a walk, for audits and proofs.

@@ -72,6 +72,8 @@ class ModelledPass final : public ForcePass {
     if (kind == Kind::cells) --awaited_;
   }
 
+  uint64_t doubtful_forces() const override { return 0; }
+
   Output advance() override {
     Output output;
     if (stage_ >= Stage::awaiting_top) {

@@ -1,0 +1,29 @@
+# Forces that cancel below the rounding missed their accuracy (open for the strongest cancellation)
+
+**Found by.** An independent tester of [the fix for forces that all but cancel](bug-forces-that-all-but-vanish.md).
+
+**How it showed.** On tracers inside an evenly spaced shell, the error was up to hundreds of times its limit. Unless the velocity grid was too coarse as well, nothing said so.
+
+**The cause.** Each pull is a float, good to about 1e-7, and a leaf's walk [may meet only so many cells](bug-zero-force-fetches-the-run.md). A leaf that had reached either limit kept its last result in silence.
+
+**The fix.** Such a leaf now estimates its error, from the sizes of its terms and from the tolerance that it reached. Inside shells, that estimate was between one and three times the true error.
+
+- In physics version 8, a leaf that is in doubt sums the pulls of all particles in double precision, if the run is no larger than its walk may fetch anyway. All other leaves have the bits of version 7.
+- In versions 7 and 8, the particles that are still in doubt are added to a step's `coarse_kicks`. Over 0.1% gives the warning and the alert that a coarse grid gives. This changes no bits and no format.
+
+These are the median errors on 150 tracers, as multiples of their limit.
+
+| Shell | Accuracy | Version 7 | Version 8 | What limits version 8 |
+|---|---|---|---|---|
+| 2,000 equal masses | 1e-5 | 98 | 0.04 | |
+| 20,000 equal masses | 1e-3 | 6.4 | 0.55 | The velocity grid |
+| 20,000 equal masses | 1e-5 | 642 | 0.88 | The velocity grid |
+| 20,000 masses that differ by 1e-5 | 1e-3 | 6.8 | 1.6 | The masses are floats |
+| 600,000 masses that differ by 1% | 1e-3 | | 8.3 | It is too large for a direct sum |
+
+**The tests.** The last two of `tests/cli/test_forces_that_all_but_vanish.py`. The first of them was the test of this known issue, and failed with release 0.3.0. `GivesTheSameBitsAndPassesAuditsWhereFloatsGiveOut` covers cuts, CPUs and audits.
+
+**The cost.** New runs have physics version 8, which older servers lack. A leaf that sums directly meets every particle of the run. The warning now names two possible causes.
+
+**What stays open.** The last column of the table gives three limits, and the run warns at each. Every one could be moved, with more bits or more memory, but none can be removed: no finite precision gives a relative error for a force that symmetry takes toward zero.
+Runs of versions before 7 do not warn, and nor does `--forces` by itself. `tests/known_issues/test_forces_below_the_rounding.py` has a shell of 150,000, and is expected to fail.
