@@ -16,6 +16,19 @@ on four cores. Faster cores do not help, since the run has then made more steps.
 | 15 s | 0.1 s | No | All were back 129 s after the second loss, which just passed. The rest of the campaign was not run |
 | Short, nearly as now | 0.1 s | No | About 20 were left, on crowded cores with a pace of 6 steps a second |
 
+A later search for waste logged every turn of one such run, on five shared cores. The steps were back 119 s after the second loss, so that fault just passed.
+
+| Who had the pool | Seconds |
+|---|---|
+| Two replays, which worked toward each other through 640 steps of one stretch | 65 |
+| About twenty short restoring replays, for pins and side runs | About 20 |
+| The runs, which get at least one step after each short turn | About 30 |
+| Clients' replays | 3 |
+
+No long stretch was computed twice, and a replay made about as many steps a second as the run. Nor is repair late: the first loss alone takes most of those steps, since a scrambled step has many slices, and so nearly always one on just the two lost disks.
+Letting several short replays share one turn would save about 6 s. That was not built, as it would use up the margin of the bound on gaps without making the campaign safe.
+The campaign with `--disk 100MB` and seed 213 can miss the same limit. By its log, readers' owed steps take about half of the turns there, and a slow link shortens each.
+
 Long turns were not kept, because they [break the bound on gaps](bug-long-turns-of-restoring-replays.md). The campaign's `--balance scrambled` slows every step on purpose, and replays inherit it. We did not try exempting them, as that would only ease the test.
 A real fix lets several replays compute side by side, on different servers. That is a change of the protocol, and it has not been begun.
 
