@@ -1,10 +1,10 @@
 """What queries return."""
 
 from dataclasses import dataclass, field
-from pathlib import Path
 
 import numpy as np
 
+from .files import whole_file
 from .units import DIMENSIONS, NUMBER, Units
 
 MAX_PRINTED = 6  # A larger array is printed as its type and shape.
@@ -66,7 +66,8 @@ class Picture:
     sample: float = 1
 
     def save(self, path):
-        Path(path).write_bytes(self.png)
+        with whole_file(path) as file:
+            file.write(self.png)
 
     def _repr_png_(self):
         return self.png

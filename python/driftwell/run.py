@@ -12,8 +12,9 @@ import numpy as np
 
 from .answers import Answer
 from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
+from .files import whole_file
 from .servers import RunRoutes, Servers, parse_address
-from .step import Step, id_list, whole_file
+from .step import Step, id_list
 from .units import DIMENSIONS, NUMBER, Units
 
 PROGRESS_EVERY_S = 1

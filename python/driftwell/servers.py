@@ -4,6 +4,7 @@ import contextlib
 import io
 import ipaddress
 import json
+import math
 import os
 import random
 import ssl
@@ -18,7 +19,7 @@ import requests
 import urllib3
 from tqdm.auto import tqdm
 
-from .errors import DriftwellError, Unavailable, error_for
+from .errors import BadRequest, DriftwellError, Unavailable, error_for
 
 CONNECT_TIMEOUT_S = 3
 # The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
@@ -26,6 +27,7 @@ FIRST_SILENCE_S = 15
 SIGN_OF_LIFE_S = 3
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
 SERVERS_BEFORE_A_PAUSE = 3
+LEARN_EVERY_S = 10  # While queries are made. Servers join and leave during a long script.
 PIECE_BYTES = 1 << 20
 PROGRESS_AFTER_S = 2
 REVOKED = "its certificate has been revoked"
@@ -154,6 +156,7 @@ class Servers:
     def __init__(self, urls, token, ca, patience_s, progress):
         self._urls = list(urls)  # The first is the one to ask.
         self._members = set()  # The URLs that the last status listed.
+        self._learn_again_at = math.inf
         self._token = token
         self._verify = str(ca) if ca else True
         self.patience_s = patience_s
@@ -177,6 +180,7 @@ class Servers:
         scheme, is_local = urlsplit(self.url).scheme, _is_loopback(self.url)
         usable = {url for url in urls if urlsplit(url).scheme == scheme and (is_local or not _is_loopback(url))}
         with self._lock:
+            self._learn_again_at = time.monotonic() + LEARN_EVERY_S
             gone, self._members = self._members - usable, usable
             self._urls = [url for url in self._urls if url not in gone] or ([] if usable else self._urls)
             new = list(usable.difference(self._urls))
@@ -195,7 +199,11 @@ class Servers:
             try:
                 if hung and not self._is_alive(url):  # Servers often hang together.
                     raise requests.Timeout()
-                return self._attempt(file, method, url + path, query, body, silence_s)
+                headers = self._attempt(file, method, url + path, query, body, silence_s)
+                if time.monotonic() >= self._learn_again_at:
+                    self._learn_again_at = time.monotonic() + LEARN_EVERY_S
+                    self._ask_for_members(url)
+                return headers
             except BeingRecomputed as refusal:
                 if not waits_for_step:
                     raise
@@ -204,7 +212,7 @@ class Servers:
             except _TryAgain as refusal:
                 why, asked_pause_s = str(refusal), refusal.retry_after_s
                 last_refusal = url, why
-                if not self._members:
+                if not self._members and time.monotonic() < deadline:
                     self._ask_for_members(url)
             except requests.ReadTimeout:
                 why = f"it was silent for {silence_s} s"
@@ -226,11 +234,12 @@ class Servers:
                 pause_s = min(2 * pause_s, LONGEST_PAUSE_S)
 
     def _ask_for_members(self, url):
-        """A server that has just been cut off refuses all else, but still gives the status that it last knew."""
+        """It tries once. A server that has just been cut off refuses all else, but gives the status that it last knew."""
         file = io.BytesIO()
         with contextlib.suppress(_TryAgain, BeingRecomputed, DriftwellError, requests.RequestException, ValueError):
             self._attempt(file, "GET", url + "/v1/status", {}, None, SIGN_OF_LIFE_S)
-            self.learn(server["url"] for server in json.load(file).get("servers", []))
+            if members := json.load(file).get("servers"):
+                self.learn(server["url"] for server in members)
 
     def _is_alive(self, url):
         """False if it is silent. A server that refuses the connection costs no time."""
@@ -319,6 +328,8 @@ class RunRoutes:
 
     def __init__(self, servers, run=None):
         """`run` is a name or an ID, or None for the default run."""
+        if run in (".", ".."):
+            raise BadRequest(f"a URL cannot name the run {run!r}, so give its ID")
         self.pool = servers
         self.name, self.id = run, None
 

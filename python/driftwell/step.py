@@ -3,8 +3,6 @@
 import contextlib
 import io
 import json
-import os
-import secrets
 import shutil
 import tempfile
 import threading
@@ -16,6 +14,7 @@ import numpy as np
 
 from .answers import Answer, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
+from .files import whole_file
 from .servers import BeingRecomputed, ForkSafeLock, decoded
 from .units import AXES, NUMBER
 
@@ -46,21 +45,6 @@ def cut_list(cuts):
         return str(-np.sign(open_end) * np.finfo(float).max if np.isinf(value) else value)
 
     return [f"{quantity}:{limit(low, -np.inf)}:{limit(high, np.inf)}" for quantity, (low, high) in cuts.items()] or None
-
-
-@contextlib.contextmanager
-def whole_file(path):
-    """Opens a file that gets its name only once it is written in full."""
-    partial = Path(f"{path}.{secrets.token_hex(4)}.part")
-    file = open(partial, "x+b")  # It never takes the place of a file that exists.
-    try:
-        with file:
-            yield file
-            file.flush()
-            os.fsync(file.fileno())
-        os.replace(partial, path)
-    finally:
-        partial.unlink(missing_ok=True)
 
 
 class Step:

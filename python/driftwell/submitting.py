@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+from collections.abc import Mapping, Set
 from pathlib import Path
 
 import numpy as np
@@ -85,6 +86,8 @@ def _write_gadget(path, columns, time):
 def _flags(settings):
     for name, value in settings.items():
         flag, value = "--" + name.replace("_", "-"), decoded(value)
+        if isinstance(value, (Mapping, Set)):
+            raise BadRequest(f"give {name} as one value or as a list, and not as a {type(value).__name__}")
         if isinstance(value, (bool, np.bool_)) or value is None:
             yield from [flag] if value else []
         elif isinstance(value, str) or not np.iterable(value):

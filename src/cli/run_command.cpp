@@ -17,6 +17,7 @@
 #include "cli/physics_options.h"
 #include "cli/run_choice.h"
 #include "cli/run_options.h"
+#include "cluster/leader/hold_restoration.h"
 #include "cluster/leader/run_list.h"
 #include "platform/machine.h"
 #include "platform/trust/authority.h"
@@ -151,8 +152,11 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   const bool is_asked_to_go_on = options.steps || !all_options.resumed_run.empty();
   const bool only_starts_the_pool = all_options.stay && !is_asked_to_go_on;
   if (only_starts_the_pool && before.has_last_step()) run.set_last_step(before.last_step());
-  if (snapshot_period(run) != snapshot_period(before)) begin_new_snapshot_period(metadata_record.config, run);
-  change_holds(metadata_record.config, before, run, std::max(history.end(), Step{run.first_step()}));
+  if (snapshot_period(run) != snapshot_period(before)) begin_new_snapshot_period(metadata_record.config, before, run);
+  const Step next = std::max(history.end(), Step{run.first_step()});
+  change_holds(metadata_record.config, before, run, next);
+  if (run.keep_every() != before.keep_every())
+    (*run.mutable_labels())[kKeepingBeginsLabel] = std::to_string(next.value);
   check_copies(run, servers);
   if (!history.empty()) check_memory(history.newest().tally().count(), servers);
   if (options.steps && !history.empty() && *options.steps < history.newest().step()) {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "cluster/state/replays.h"
+#include "query/answers/parameters.h"
 
 namespace driftwell {
 namespace {
@@ -17,9 +18,7 @@ void require_fresh_view(const PoolAccess& pool, Freshness freshness, const HttpR
   const auto step = request.captures.find("step");
   // Off by default, since it needs a leader. Turn it on before acting on a status, which then has every confirmed
   // change. The gain was not measured. No journal entry covers it.
-  const auto current = request.parameters.find("current");
-  const bool asks_for_current =
-      freshness == Freshness::last_known && current != request.parameters.end() && current->second == "1";
+  const bool asks_for_current = freshness == Freshness::last_known && Parameters(request).whole("current", 0, 1) == 1U;
   if (freshness == Freshness::current || asks_for_current ||
       (step != request.captures.end() && step->second == "newest")) {
     pool.commands.require_current();

@@ -189,7 +189,13 @@ std::vector<Route> QueryService::routes() {
   routes.push_back({"GET", "/v1/runs", Role::researcher,
                     [&parts](const HttpRequest& request) { return answer_run_list(parts.pool, request); }});
   add(
-      "GET", "/v1/status", [&parts](auto& pool, auto&) { return answer_status(pool, parts.signed_alerts()); },
+      "GET", "/v1/status",
+      [&parts](auto& pool, auto& request) {
+        Parameters parameters(request);
+        parameters.whole("current", 0, 1);  // The route has acted on it.
+        parameters.finish();
+        return answer_status(pool, parts.signed_alerts());
+      },
       Freshness::last_known);
   add(
       "GET", "/v1/history",

@@ -6,6 +6,7 @@
 #include "env/lockstep_threads.h"
 #include "env/memory_disk.h"
 #include "net/test_pool.h"
+#include "proto/query.pb.h"
 #include "query/digests/digest_file.h"
 #include "query/test_executor.h"
 #include "store/sample_run.h"
@@ -401,6 +402,27 @@ TEST_F(OldReplayTest, AnswersOnlyIfItHasTheRecordedDigest) {
   EXPECT_EQ(get("/v1/steps/1").status, 200);
   ASSERT_TRUE(record.write({1}, {Digest{1, 2}}));
   EXPECT_EQ(get("/v1/steps/1").status, 409);
+}
+
+TEST_F(QueryServiceTest, AFullPageOfHistoryEndsWithAStepThatIsStored) {
+  pb::Commit commit = history.newest();
+  for (uint64_t step = commit.step() + 1; step <= 5100; ++step) {
+    commit.set_step(step);
+    history.add(commit);
+  }
+  const auto last_of_page = [&] {
+    show();
+    const HttpResponse page = get("/v1/history", {.method = "GET", .parameters = {{"format", "protobuf"}}});
+    return parse<pb::HistoryPage>(page.body).commits().rbegin()->step();
+  };
+  EXPECT_EQ(last_of_page(), 5100);
+  hold_only(5050);
+  EXPECT_EQ(last_of_page(), 5050);
+}
+
+TEST_F(QueryServiceTest, TheStatusRefusesAWrongParameter) {
+  EXPECT_EQ(get("/v1/status", {.method = "GET", .parameters = {{"run", "other"}}}).status, 400);
+  EXPECT_EQ(get("/v1/status", {.method = "GET", .parameters = {{"current", "true"}}}).status, 400);
 }
 
 }  // namespace

@@ -2,9 +2,12 @@
 
 import collections
 import contextlib
+import itertools
 import json
 import shutil
 import signal
+
+import pytest
 
 from faults.disks import Disk
 from support.cloud import cloud
@@ -230,3 +233,19 @@ def test_the_leader_learns_that_a_lost_step_is_wanted_even_from_a_server_that_ha
         return any("pin { step: 20 " in log.read_text() for log in pool.dir.parent.rglob("*.log"))
 
     wait_until(has_been_told, "a pin to reach the leader", 60)
+
+
+@pytest.mark.parametrize("change", [("--softening", 0.02), ("--accuracy", 1e-4, "--new-grid")], ids=["same grid", "new grid"])
+def test_a_branch_of_a_deleted_branch_at_the_same_step_comes_back(change, start_pool):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 10, *POOL))
+    runs.wait_for("a")
+    runs.operate("submit", "--branch", 10, "--run", "a", "--name", "b", *change, "--steps", 11)
+    runs.wait_for("b")
+    runs.operate("submit", "--branch", 10, "--run", "b", "--name", "c", "--softening", 0.03, "--steps", 11)
+    run = int(runs.wait_for("c")["id"], 16)
+    before = runs.get("c", "steps/11/sums")
+    runs.operate("delete", "b")
+    wait_until_whole(runs.pool)
+    pairs = itertools.product(holders_of(runs.pool, 10, run), holders_of(runs.pool, 11, run))
+    wipe(runs.pool, list(min((first | last for first, last in pairs), key=len)))
+    assert runs.get("c", "steps/11/sums?sphere=0,0,0,1e9")["momentum"] == before["momentum"]

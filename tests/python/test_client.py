@@ -7,13 +7,14 @@ import subprocess
 import sys
 import threading
 import time
+import types
 from pathlib import Path
 
 import pytest
 import unyt
 
 import driftwell
-from driftwell import servers, step, units
+from driftwell import servers, step, submitting, units
 from support.pool import Answer
 from support.program import wait_until
 from support.stand_in import json_answer, stand_in
@@ -120,6 +121,15 @@ def test_saving_touches_no_other_file(tmp_path):
     assert (tmp_path / "file.part").read_text() == "mine"
 
 
+def test_saving_follows_a_link_and_leaves_no_part(tmp_path):
+    (tmp_path / "link").symlink_to("file")
+    with scripted(Answer(200, {"Driftwell-Step": 1}, b"whole")) as (run, _):
+        run.save(tmp_path / "link")
+    with pytest.raises(TypeError):
+        driftwell.Picture.save(types.SimpleNamespace(png=[None]), tmp_path / "link")
+    assert (tmp_path / "link").is_symlink() and (tmp_path / "file").read_bytes() == b"whole"
+
+
 def test_a_step_that_is_being_restored_is_waited_for():
     restoring = refusal(503, Driftwell_Replay="computing")
     with scripted(restoring, record(5), record(5), restoring, record(5), restoring, record(5)) as (run, asked):
@@ -193,6 +203,25 @@ def test_a_server_that_has_just_been_cut_off_names_the_others():
 
     with scripted(record(2)) as (well, _), stand_in(cut_off) as url:
         assert driftwell.connect(url, "token", patience_s=5).record()["step"] == 2
+
+
+def test_servers_that_join_later_are_learnt(monkeypatch):
+    monkeypatch.setattr(servers, "LEARN_EVERY_S", 0, raising=False)
+    members = []
+    with scripted(record(2)) as (newcomer, _):
+        with stand_in(lambda _: json_answer({"step": 1, "servers": members}, Driftwell_Step=1)) as url:
+            members.append({"url": url})
+            run = driftwell.connect(url, "token", patience_s=5)
+            members.append({"url": newcomer._servers.url})
+            assert run.record()["step"] == 1
+        assert run.record()["step"] == 2
+
+
+def test_what_would_be_misread_is_refused():
+    with scripted(record(2)) as (run, _), pytest.raises(driftwell.BadRequest, match="give its ID"):
+        run.open("..")
+    with pytest.raises(driftwell.BadRequest, match="not as a dict"):
+        list(submitting._flags({"softening": {1: 0.05}}))
 
 
 def test_the_token_goes_to_no_less_safe_an_address():

@@ -4,6 +4,7 @@
 
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
+#include "cluster/leader/hold_restoration.h"
 #include "cluster/state/runs.h"
 #include "query/answers/snapshots.h"
 #include "query/records.h"
@@ -26,6 +27,7 @@ pb::Run branch_settings(const pb::Run& parent, Step step) {
   settings.clear_state_order();
   settings.clear_last_step_order();
   forget_earlier_snapshot_periods(settings);
+  settings.mutable_labels()->erase(kKeepingBeginsLabel);
   return settings;
 }
 

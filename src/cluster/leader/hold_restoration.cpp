@@ -129,7 +129,11 @@ void restore_recent_steps(pb::Retention& retention, const pb::Run& run, const Hi
 void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use) {
   const History& history = history_of(inputs.histories, run.id());
   const Step end = std::min(end_of_stored_steps(inputs, run), end_of_use);
-  Hold wanted = hold_on_step(Hold::KEPT, run.id(), {run.first_step()}, 0);
+  const auto label = run.labels().find(kKeepingBeginsLabel);
+  const uint64_t first =
+      label == run.labels().end() ? run.first_step() : std::strtoull(label->second.c_str(), nullptr, 10);
+  if (Step{first} >= end_of_use) return;
+  Hold wanted = hold_on_step(Hold::KEPT, run.id(), {first}, 0);
   run.hidden() ? wanted.set_last(end_of_use.value - 1) : wanted.clear_last();
   wanted.set_stride(run.keep_every());
   wanted.set_reviewed_end(end.value);

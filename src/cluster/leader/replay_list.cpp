@@ -24,6 +24,18 @@ RetentionInputs with_unreadable(RetentionInputs inputs, RunId run, const std::se
   return inputs;
 }
 
+// If the replay has finished, and stays only because it may just have been shown to a client: until when.
+std::optional<uint64_t> released_until_ms(const pb::ClusterConfig& config, const pb::Run& run) {
+  if (run.replay().stage() != Replay::FINISHED || is_restoring(run)) return std::nullopt;
+  uint64_t until_ms = 0;
+  for (const Hold& hold : config.retention().holds()) {
+    if (hold.run() != run.id()) continue;
+    if (hold.reason() != Hold::UNPINNED) return std::nullopt;
+    until_ms = std::max(until_ms, hold.expires_ms());
+  }
+  return until_ms;
+}
+
 // Returns why this owner cannot have another replay now, or nothing.
 std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& inputs, RunId replayed,
                         const std::string& owner) {
@@ -36,7 +48,7 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
     if (!run.has_replay() || is_restoring(run)) continue;
     const auto is_its_pin = [&](const Hold& hold) { return hold.run() == run.id() && hold.owner() == owner; };
     const bool waits = run.replay().waiting().contains(owner);
-    ++in_pool;
+    in_pool += released_until_ms(config, run) ? 0 : 1;
     // It stores the step from which it starts, and will pin the one that it reaches.
     if (run.replay().stage() == Replay::COMPUTING) pinned_bytes += 2 * budget.step_bytes(run.replay().run());
     awaited += waits && run.replay().stage() == Replay::COMPUTING ? 1 : 0;
@@ -110,15 +122,37 @@ void end_replay(pb::ClusterConfig& config, pb::Run& replay) {
   alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_about_it), alerts.end());
 }
 
+// A released replay is charged to nobody, so it must not keep another token's out. If all places are taken, the one
+// that would go first goes now, and its step is owed for the rest of its time.
+void make_way_for_a_replay(pb::ClusterConfig& config, const RetentionInputs& inputs) {
+  int in_pool = 0;
+  std::optional<std::pair<uint64_t, RunId>> first;
+  for (const pb::Run& run : config.runs()) {
+    in_pool += run.has_replay() && !is_restoring(run) ? 1 : 0;
+    const std::optional<uint64_t> until_ms = released_until_ms(config, run);
+    if (until_ms && (!first || *until_ms < first->first)) first = {*until_ms, run.id()};
+  }
+  if (in_pool < kMaxReplays || !first) return;
+  pb::Run& released = *find_run(config, first->second);
+  pb::Command::Pin debt;
+  debt.set_step(released.last_step());
+  debt.set_seconds((first->first - std::min(first->first, inputs.clock_ms)) / 1000 + 1);
+  owe_step(*config.mutable_retention(), inputs, released.replay().run(), debt);
+  end_replay(config, released);
+}
+
 bool is_meant_by(const pb::Run& run, const pb::Command& command) {
   const bool is_named = !command.unpin().has_step() || command.run() == run.id();
   return is_named && run.has_replay() && run.replay().waiting().contains(command.unpin().owner());
 }
 
-// A deleted run's step is of use only to the branches that share it, or that are being copied from it.
+// A deleted run's step is of use only to the branches that share it, that are being copied from it, or that part from
+// the run there and list its snapshot.
 bool is_wanted(const pb::ClusterConfig& config, RunId id, Step step) {
   const pb::Run* run = find_run(config, id);
-  return run && (is_in_use(config, *run, step) || is_held(config, id, step));
+  if (!run) return false;
+  const std::map<RunId, Step> ends = is_deleted(*run) ? shared_ends(config) : std::map<RunId, Step>();
+  return !is_deleted(*run) || (ends.contains(id) && step <= ends.at(id)) || is_held(config, id, step);
 }
 
 bool is_wanted(const pb::ClusterConfig& config, const pb::Run& run) {
@@ -159,8 +193,12 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   if (!wants_steps(run, history_of(inputs.histories, run.id()))) {
     return run.has_suspended_at() ? Next::conclude : Next::nothing;
   }
-  // There is no other step to start from, or the inventory would have had the replay begin again.
-  if (age_ms > in_milliseconds(kWaitForSource) && has_lost_its_start(inputs, run)) return Next::give_up_on_source;
+  // There is no other step to start from, or the inventory would have had the replay begin again. Servers that are
+  // only absent are waited for.
+  if (age_ms > in_milliseconds(kWaitForSource) && config.retention().losses().are_certain() &&
+      has_lost_its_start(inputs, run)) {
+    return Next::give_up_on_source;
+  }
   return age_ms > replay.allowed_ms() ? Next::give_up : Next::nothing;
 }
 
@@ -516,9 +554,13 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   // One that has failed, or whose pins have just ended, makes way for a new one.
   if (earlier) end_replay(config, *find_run(config, earlier->id()));
   // The pool asks again soon, and leaves half of the places to clients.
-  if (is_pools_own && std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays / 2) return accept();
+  const auto takes_a_place = [&](const pb::Run& other) {
+    return other.has_replay() && !released_until_ms(config, other);
+  };
+  if (is_pools_own && std::ranges::count_if(config.runs(), takes_a_place) >= kMaxReplays / 2) return accept();
   if (std::string why_not = check_quota(config, inputs, run->id(), pin.owner()); !why_not.empty())
     return refuse(why_not);
+  make_way_for_a_replay(config, inputs);
   const std::optional<ReplayRoute> route = route_to(inputs, *run, step, Sources::any);
   if (!route) return refuse("the pool has no step of this run from which to recompute it");
   const RunId id = is_pools_own ? unused_run_id(config, inputs.clock_ms) : request.id();

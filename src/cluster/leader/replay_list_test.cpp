@@ -256,6 +256,25 @@ TEST_F(ReplayListTest, ReplayedStepsTakeTheRoomOfPins) {
   EXPECT_LE(granted, 4);
 }
 
+TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {
+  for (uint64_t step = 9999; step >= 10'000 - kMaxReplays; --step) {
+    ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);
+    while (!is_ready(step)) pass_seconds(1);
+    pb::Command::Unpin release;
+    release.set_owner("ada");
+    remove_pins(*config.mutable_retention(), inputs(), 0, release);
+    for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
+      if (hold.reason() == pb::Hold::UNPINNED)
+        hold.set_expires_ms(hold.expires_ms() + 1'000'000);  // Steps are slow here.
+    }
+  }
+  ASSERT_EQ(std::ranges::count_if(config.runs(), &pb::Run::has_replay), kMaxReplays);
+  EXPECT_EQ(ask(5, "bob").outcome(), pb::Reply::DONE);
+  EXPECT_EQ(std::ranges::count_if(config.runs(), &pb::Run::has_replay), kMaxReplays);
+  for (uint64_t step = 9999; step >= 10'000 - kMaxReplays; --step)
+    EXPECT_TRUE(is_ready(step) || is_owed(config.retention(), kFirst, {step})) << step;
+}
+
 TEST_F(ReplayListTest, AReplayWhoseSourceIsLostStartsFromAnother) {
   ask(9990);
   unreadable->insert({kFirst, {10'000}});
@@ -278,6 +297,19 @@ TEST_F(ReplayListTest, AReplayWithNoSourceLeftFails) {
   take_inventory();
   pass_seconds(kWaitForSource.count() + 3);
   EXPECT_THAT(find_replay(config, kFirst, {9990})->failure(), HasSubstr("cannot be read"));
+}
+
+TEST_F(ReplayListTest, AReplayWaitsForTheAbsentHoldersOfItsOnlySource) {
+  ask(9990);
+  *unreadable = {{kFirst, {0}}, {kFirst, {10'000}}};
+  silent = {"absent"};
+  take_inventory();
+  pass_seconds(10 * kWaitForSource.count());
+  EXPECT_EQ(find_replay(config, kFirst, {9990})->failure(), "");
+  unreadable->clear();
+  take_inventory();
+  pass_seconds(30);
+  EXPECT_TRUE(is_ready(9990));
 }
 
 TEST_F(ReplayListTest, OneReplayRestoresAStretchOfLostStepsAndThenEnds) {

@@ -93,12 +93,16 @@ LostStepRoutes::LostStepRoutes(const RetentionInputs& inputs, const pb::Run& hol
 }
 
 std::optional<ReplayRoute> LostStepRoutes::to(Step step) const {
-  std::optional<ReplayRoute> own = route_from(sources_, run_, step);
-  const bool is_first = run_ && step.value == holder_.first_step();
-  const pb::Run* origin = is_first ? origin_of_first_step(inputs_.config, holder_) : nullptr;
-  if (!origin) return own;
-  std::optional<ReplayRoute> inherited = route_from(find_sources(inputs_, *origin, kind_), origin, step);
-  return inherited && (!own || inherited->length() < own->length()) ? inherited : own;
+  std::optional<ReplayRoute> best = route_from(sources_, run_, step);
+  // A first step is also that of each ancestor that began there.
+  const pb::Run* run = &holder_;
+  for (int left = inputs_.config.runs_size(); run_ && step.value == run->first_step() && left > 0; --left) {
+    run = origin_of_first_step(inputs_.config, *run);
+    if (!run) break;
+    std::optional<ReplayRoute> inherited = route_from(find_sources(inputs_, *run, kind_), run, step);
+    if (inherited && (!best || inherited->length() < best->length())) best = std::move(inherited);
+  }
+  return best;
 }
 
 // Several replays begin side by side, so each costs only a part of the time that its beginning takes.

@@ -370,6 +370,11 @@ void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, cons
     const bool can_be_judged = std::exchange(leaving.unrepaired, std::nullopt) && parts_.ledger.knows_all();
     leaving.verdict = can_be_judged ? judge(server, summary, present) : Verdict{};
   }
+  pb::Retention retention = parts_.replicator.config().retention();
+  if (retention.losses().are_certain() && !std::ranges::includes(*unreadable_, summary.unreadable)) {
+    retention.mutable_losses()->set_are_certain(false);  // Until the survey has asked about the new ones.
+    parts_.replicator.set_retention(std::move(retention));
+  }
   unreadable_ = std::make_shared<const std::set<RunStep>>(summary.unreadable);
   // Orders replace those sent before, so only a server with nothing else to do is told to tidy up.
   std::erase_if(plan.tidying, [&](const auto& entry) { return plan.orders.contains(entry.first); });

@@ -178,9 +178,9 @@ void StoreWorker::take_orders(const pb::ClusterConfig& config, const pb::RepairO
     } else if (order.has_check() || order.has_branch_run()) {
       LocalOrder& local = orders_.emplace_back(LocalOrder{order, from_wire(run->physics()), epoch});
       const pb::Run* branch = find_run(config, order.branch_run());
-      if (branch && restores_across_grids(*run, *branch, {order.branch_step()})) {
-        local.new_grid = from_wire(branch->physics()).grid;
-      }
+      if (!branch) continue;
+      for (const pb::Run* change : changes_of_grid(config, *run, *branch, {order.branch_step()}))
+        local.new_grids.push_back(from_wire(change->physics()).grid);
     }
   }
   copy_fetcher_.take_orders(epoch, std::move(fetches));
@@ -298,8 +298,9 @@ void StoreWorker::carry_out(const LocalOrder& local) {
     slice.info.version = version_of_copy(version, order.branch_run(), {order.branch_step()});
     slice.info.copied_in = local.epoch;
     if (store.holds(slice.info.slice, slice.info.version)) return;
-    if (local.new_grid) {
-      change_grid(slice.particles, local.physics.grid, *local.new_grid);
+    Grid grid = local.physics.grid;
+    for (const Grid& next : local.new_grids) {
+      change_grid(slice.particles, std::exchange(grid, next), next);
       slice.info.tally = tally(slice.particles);
       slice.info.box = bounds(slice.particles);
     }

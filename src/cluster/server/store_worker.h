@@ -52,7 +52,7 @@ class StoreWorker {
     pb::RepairOrders::Order order;
     Physics physics;
     Epoch epoch;
-    std::optional<Grid> new_grid;  // Of the branch, if the particles must be rounded to it.
+    std::vector<Grid> new_grids;  // The particles must be rounded to each in turn, and the last is the branch's.
   };
 
   void write();

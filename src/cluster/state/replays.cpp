@@ -53,9 +53,16 @@ bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step)
   return replay != nullptr && replay->replay().stage() != pb::Replay::FAILED;
 }
 
-bool restores_across_grids(const pb::Run& replay, const pb::Run& holder, Step step) {
-  return holder.has_parent_tally() && step.value == holder.first_step() && replay.replay().restores() == holder.id() &&
-         replay.replay().run() != holder.id();
+std::vector<const pb::Run*> changes_of_grid(const pb::ClusterConfig& config, const pb::Run& replay,
+                                            const pb::Run& holder, Step step) {
+  if (step.value != holder.first_step() || replay.replay().restores() != holder.id()) return {};
+  std::vector<const pb::Run*> branches = lineage_of(config, holder);
+  const auto origin = std::ranges::find(branches, replay.replay().run(), &pb::Run::id);
+  if (origin == branches.end()) return {};
+  branches.erase(branches.begin(), origin + 1);
+  std::erase_if(branches,
+                [&](const pb::Run* run) { return !run->has_parent_tally() || run->first_step() != step.value; });
+  return branches;
 }
 
 uint64_t steps_to_reach(const pb::Run& replay, const Histories& histories, Step step) {
@@ -71,8 +78,8 @@ const pb::Tally* expected_tally(const pb::ClusterConfig& config, const Histories
                                 Step step) {
   const pb::Run* holder = find_run(config, replay.replay().restores());
   if (!holder) return nullptr;
-  if (restores_across_grids(replay, *holder, step)) return &holder->parent_tally();
-  return tally_of(*holder, history_of(histories, holder->id()), step);
+  const std::vector<const pb::Run*> changes = changes_of_grid(config, replay, *holder, step);
+  return changes.empty() ? tally_of(*holder, history_of(histories, holder->id()), step) : &changes[0]->parent_tally();
 }
 
 bool has_recomputed(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& replay, Step step) {

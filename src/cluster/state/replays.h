@@ -22,8 +22,10 @@ const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId hold
 bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step);
 // Whether the pool has tried to recompute the run's newest step, and has found that it cannot come out as committed.
 bool is_refuted(const pb::ClusterConfig& config, const pb::Run& run, Step newest);
-// Whether the replay recomputes that step on the grid of the holder's parent, so that it must be rounded anew.
-bool restores_across_grids(const pb::Run& replay, const pb::Run& holder, Step step);
+// If the replay recomputes the holder's first step in an ancestor: the branches that have rounded it to a new grid on
+// its way from there, in order. The holder may be the last of them.
+std::vector<const pb::Run*> changes_of_grid(const pb::ClusterConfig& config, const pb::Run& replay,
+                                            const pb::Run& holder, Step step);
 
 inline uint64_t steps_between(Step a, Step b) { return std::max(a, b).value - std::min(a, b).value; }
 // The number that a step of the original run has in the replay.

@@ -61,6 +61,7 @@ std::string flaw_of_name(std::string_view name) {
   if (name.size() > kMaxLength || !std::ranges::all_of(name, is_allowed)) {
     return fmt::format("a run's name has at most {} plain ASCII characters, and no '/'", kMaxLength);
   }
+  if (name == "." || name == "..") return "a run's name cannot be . or .., since clients take those out of a URL";
   if (name.size() == run_id_text(0).size() && name.find_first_not_of("0123456789abcdef") == std::string_view::npos) {
     return "a run's name cannot be 16 hexadecimal digits, since it would pass for the ID of a run";
   }

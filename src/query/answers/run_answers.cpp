@@ -177,6 +177,18 @@ std::vector<const pb::Commit*> thin_out(const std::vector<const pb::Commit*>& co
   return some;
 }
 
+// The step with which a history ends can be asked for, so a full page goes on to the next that the pool stores for
+// good, or to the newest. A run has only about a page of commits besides those of its kept steps.
+size_t length_of_page(const PoolView& view, const std::vector<const pb::Commit*>& commits) {
+  if (commits.size() <= kCommitsAPage) return commits.size();
+  const std::vector<uint64_t> kept = kept_step_numbers(*view.config, view.run(), view.histories);
+  std::set<uint64_t> lasting(kept.begin(), kept.end());
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) lasting.insert(run->first_step());
+  size_t length = kCommitsAPage;
+  while (length < commits.size() && !lasting.contains(commits[length - 1]->step())) ++length;
+  return length;
+}
+
 // Encodes one commit at a time, since a whole page takes several times as much memory as a tree of values as it does as
 // text.
 HttpResponse history_as_json(const PoolView& view, const std::vector<const pb::Commit*>& commits) {
@@ -257,7 +269,7 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request,
   const PoolView view = pool.view();
   std::vector<const pb::Commit*> commits = commits_since(*view.config, view.run(), view.histories, Step{from});
   if (points) commits = thin_out(commits, *points);
-  commits.resize(std::min<size_t>(commits.size(), kCommitsAPage));
+  commits.resize(length_of_page(view, commits));
 
   const pb::Run& run = view.run();
   request.budget->reserve_answer(commits.size() * kBytesPerCommit, *request.cancellation);

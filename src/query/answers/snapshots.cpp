@@ -32,6 +32,8 @@ constexpr const char* kSkippedNote = "snapshot_skipped";
 constexpr const char* kLostNote = "snapshot_lost";
 // A run has this label if its snapshots before that step had another period.
 constexpr const char* kPeriodBeginsLabel = "snapshot_period_begins";
+// With it, this one says whether the period of that time covered the run's first step: "yes" or "no".
+constexpr const char* kFirstStepLabel = "snapshot_of_first_step";
 constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5", kReceiptSuffix = ".receipt";
 constexpr std::string_view kLastSkipped = " have been skipped, most recently that of step ";
 constexpr auto kWritingTime = 10min;
@@ -72,6 +74,11 @@ uint64_t start_of_period(const pb::Run& run) {
   return std::max(noted, run.first_step());
 }
 
+bool writes_first_step(const pb::Run& run) {
+  if (const auto label = run.labels().find(kFirstStepLabel); label != run.labels().end()) return label->second == "yes";
+  return snapshot_period(run) > 0 && run.first_step() % snapshot_period(run) == 0;
+}
+
 Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
   return first_due_from(run, noted_end(config, run));
 }
@@ -90,7 +97,7 @@ bool is_note_false(const PoolView& view, const pb::Run& run) {
 std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end) {
   std::string note;
   for (const pb::Run& run : config.runs()) {
-    const Step next = run.id() == changed ? end : next_due(config, run);
+    const Step next = run.id() == changed ? end : Step{noted_end(config, run)};
     if (snapshot_period(run) > 0) note += fmt::format("{} {}\n", run_id_text(run.id()), next.value);
   }
   return note;
@@ -109,10 +116,29 @@ std::map<RunId, std::string> alerts_by_run(const pb::ClusterConfig& config, cons
   return alerts;
 }
 
-// A hidden run needs only the snapshots that its branches share.
+// The run that wrote a snapshot of this run. A branch and its parent both have the step at which they part, but
+// they split it into different files, so only one of them may count.
+const pb::Run& writer_of(const pb::ClusterConfig& config, const pb::Run& listing, Step step) {
+  const std::vector<const pb::Run*> lineage = lineage_of(config, listing);
+  for (auto run = lineage.rbegin(); run != lineage.rend(); ++run) {
+    if (step.value > (*run)->first_step() || (step.value == (*run)->first_step() && writes_first_step(**run)))
+      return **run;
+  }
+  return *lineage.front();
+}
+
+const pb::Run& writer_of(const PoolView& view, Step step) { return writer_of(*view.config, view.run(), step); }
+
+// A hidden run needs only the snapshots that its branches list. That may include the step at which they part from it.
 Step end_of_snapshots(const PoolView& view, const pb::Run& run) {
   const Step end = history_of(view.histories, run.id()).end();
-  return run.hidden() ? std::min(end, shared_ends(*view.config)[run.id()]) : end;
+  if (!run.hidden()) return end;
+  const Step parting = shared_ends(*view.config)[run.id()];
+  const auto lists_it = [&](const pb::Run& other) {
+    return !other.hidden() && writer_of(*view.config, other, parting).id() == run.id();
+  };
+  const bool is_due = snapshot_period(run) > 0 && parting.value % snapshot_period(run) == 0;
+  return std::min(end, is_due && std::ranges::any_of(view.config->runs(), lists_it) ? parting + 1 : parting);
 }
 
 bool is_pending(const PoolView& view, const pb::Run& run) {
@@ -153,18 +179,6 @@ bool was_scheduled(const PoolView& view, const pb::Run& run, Step step) {
 }
 
 Step step_of_snapshot(const std::string& name) { return {std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10)}; }
-
-// The run that wrote a snapshot of the selected run. A branch and its parent both have the step at which they part, but
-// they split it into different files, so only one of them may count.
-const pb::Run& writer_of(const PoolView& view, Step step) {
-  const std::vector<const pb::Run*> lineage = lineage_of(*view.config, view.run());
-  for (auto run = lineage.rbegin(); run != lineage.rend(); ++run) {
-    const uint64_t period = snapshot_period(**run);
-    const bool is_scheduled = period > 0 && step.value % period == 0;
-    if (step.value > (*run)->first_step() || (step.value == (*run)->first_step() && is_scheduled)) return **run;
-  }
-  return *lineage.front();
-}
 
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files) {
   const pb::Commit* commit = history_of(view.histories, writer_of(view, step).id()).find(step);
@@ -242,7 +256,9 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
   return alerts;
 }
 
-void forget_earlier_snapshot_periods(pb::Run& branch) { branch.mutable_labels()->erase(kPeriodBeginsLabel); }
+void forget_earlier_snapshot_periods(pb::Run& branch) {
+  for (const char* label : {kPeriodBeginsLabel, kFirstStepLabel}) branch.mutable_labels()->erase(label);
+}
 
 void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run) {
   std::map<RunId, std::string> alerts = alerts_by_run(config, kSkippedNote);
@@ -251,8 +267,11 @@ void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run) {
   for (const auto& [id, alert] : alerts) note += fmt::format("{} {}\n", id, alert);
 }
 
-void begin_new_snapshot_period(pb::ClusterConfig& config, pb::Run& run) {
+void begin_new_snapshot_period(pb::ClusterConfig& config, const pb::Run& before, pb::Run& run) {
   forget_skipped_snapshots(config, run.id());
+  if (noted_end(config, run) > run.first_step()) {
+    (*run.mutable_labels())[kFirstStepLabel] = writes_first_step(before) ? "yes" : "no";
+  }
   (*run.mutable_labels())[kPeriodBeginsLabel] = std::to_string(noted_end(config, run));
 }
 

@@ -27,7 +27,7 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config);
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
 
 // For a run whose period has just been changed. No step that was dealt with before is owed a snapshot by the new one.
-void begin_new_snapshot_period(pb::ClusterConfig& config, pb::Run& run);
+void begin_new_snapshot_period(pb::ClusterConfig& config, const pb::Run& before, pb::Run& run);
 // For a branch that has taken over its parent's settings. Its period applies to all of its own steps.
 void forget_earlier_snapshot_periods(pb::Run& branch);
 void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run);

@@ -1,0 +1,56 @@
+"""A schedule that `driftwell run` or a branch changes applies from then on, and leaves the past as it was."""
+
+from support.program import driftwell, wait_until
+from support.runs import Runs
+
+IC = "plummer:n=100"
+
+
+def snapshots_of(runs, name):
+    listing = wait_until(lambda: not (found := runs.get(name, "snapshots"))["pending"] and found, "the snapshots")
+    return sorted({int(file["name"].partition(".")[0].removeprefix("snapshot_")) for file in listing["files"]})
+
+
+def test_a_revocation_keeps_no_past_step_by_the_new_schedule(start_pool):
+    assert start_pool("--ic", IC, "--name", "a", "--steps", 20, "--keep-every", 10).wait() == 0
+    runs = Runs(start_pool("--steps", 30, "--keep-every", 7, "--stay"))
+    runs.wait_for("a")
+    runs.operate("revoke", "server", "stranger")
+    assert [kept["step"] for kept in runs.get("a", "steps")["kept"] if kept["scheduled"]] == [0, 10, 20, 21, 28]
+
+
+def test_snapshots_with_a_finer_period_after_those_of_another_run(start_pool):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 11, "--snapshot-every", 7, "--stay"))
+    runs.wait_for("a")
+    snapshots_of(runs, "a")
+    runs.operate("submit", "--name", "b", "--ic", IC, "--steps", 2, "--snapshot-every", 2)
+    runs.wait_for("b")
+    snapshots_of(runs, "b")
+    assert runs.pool.stop() == 0
+    driftwell("run", "--dir", runs.pool.dir, "--run", "a", "--steps", 20, "--snapshot-every", 4, "--threads", 1)
+
+
+def test_a_new_period_leaves_the_first_snapshot_of_a_branch_listed(start_pool):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 4, "--stay"))
+    runs.wait_for("a")
+    runs.operate("submit", "--branch", 4, "--name", "b", "--steps", 6, "--snapshot-every", 2)
+    runs.wait_for("b")
+    assert snapshots_of(runs, "b") == [4, 6]
+    assert runs.pool.stop() == 0
+    runs = Runs(start_pool("--run", "b", "--steps", 9, "--snapshot-every", 3, "--stay"))
+    runs.wait_for("b")
+    assert snapshots_of(runs, "b") == [4, 6, 9]
+
+
+def test_a_deleted_parents_snapshot_of_the_parting_step_is_written_again(start_pool):
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 10, "--snapshot-every", 5, "--stay"))
+    runs.wait_for("a")
+    runs.operate("submit", "--branch", 10, "--name", "b", "--steps", 12, "--snapshot-every", 4)
+    runs.wait_for("b")
+    wait_until(lambda: snapshots_of(runs, "b") == [0, 5, 10, 12], "the snapshots")
+    runs.operate("delete", "a")
+    files = list(runs.pool.dir.glob("servers/*/*/*/*snapshot_000010.*"))
+    assert files
+    for file in files:
+        file.unlink()
+    wait_until(lambda: snapshots_of(runs, "b") == [0, 5, 10, 12], "the snapshot to be written again", 90)
