@@ -7,6 +7,7 @@
 #include "cluster/leader/run_list.h"
 #include "cluster/state/config_check.h"
 #include "cluster/state/config_size.h"
+#include "cluster/state/former_members.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -32,6 +33,7 @@ LogReplicator::LogReplicator(Context& context, const MetadataLog& metadata, Sess
   draft_.set_epoch(session.epoch().value);
   draft_.set_revision(0);
   draft_.set_is_checked(true);
+  draft_.set_follows_whole_orders(true);
   schedule();
 }
 
@@ -90,6 +92,7 @@ void LogReplicator::enrol_participant(ServerId server) {
   if (!is_new) return;
   member.set_state(pb::MemberEntry::JOINING);
   restore_bar(draft_, member);
+  draft_.mutable_notes()->erase(kFormerMemberNote + member.server().name());
   member.set_taken_in_epoch(draft_.epoch());
 }
 

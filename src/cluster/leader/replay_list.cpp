@@ -15,6 +15,9 @@ namespace {
 using Hold = pb::Hold;
 using Replay = pb::Replay;
 
+// Full disks make room within a second or two, by compacting. If a run waits for longer, readers are in its way.
+constexpr std::chrono::seconds kLongestWaitForReaders(5);
+
 uint64_t in_milliseconds(std::chrono::seconds duration) { return std::chrono::milliseconds(duration).count(); }
 
 RetentionInputs with_unreadable(RetentionInputs inputs, RunId run, const std::set<Step>& steps) {
@@ -193,6 +196,10 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   if (!wants_steps(run, history_of(inputs.histories, run.id()))) {
     return run.has_suspended_at() ? Next::conclude : Next::nothing;
   }
+  // The step stays owed, so the next request begins another replay if there is room then.
+  if (is_only_for_a_debt && inputs.disks.full_for > kLongestWaitForReaders && does_a_run_advance(inputs)) {
+    return Next::end;
+  }
   // There is no other step to start from, or the inventory would have had the replay begin again. Servers that are
   // only absent are waited for.
   if (age_ms > in_milliseconds(kWaitForSource) && config.retention().losses().are_certain() &&
@@ -251,6 +258,7 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
     if (owner.empty()) pin.set_charged_to(replay.owed_to());
     pin.set_expires_ms(expiry_after(std::chrono::seconds(seconds), inputs));
     if (owner.empty()) continue;
+    pin.set_copies(copies_for_clients(config, run));
     pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
     // The pin keeps the number that its request got. It is promised at once, and an inventory still checks its copies.
     pin.set_asked_ms(replay_asked_ms(replay, owner));

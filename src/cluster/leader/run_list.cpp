@@ -5,6 +5,7 @@
 #include "cluster/leader/disk_budget.h"
 #include "cluster/leader/hold_restoration.h"
 #include "cluster/state/replays.h"
+#include "cluster/state/run_order.h"
 #include "cluster/state/storage_params.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
@@ -204,8 +205,8 @@ bool can_work(const pb::ClusterConfig& config, const Histories& histories, const
 // The run that would have the pool if there were no replays, or 0. `current` is the one that had it last.
 RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& histories, RunId current, bool blocked) {
   std::vector<RunId> queue;
-  for (const pb::Run& run : config.runs()) {
-    if (!run.has_replay() && can_work(config, histories, run)) queue.push_back(run.id());
+  for (const pb::Run* run : runs_in_order(config)) {
+    if (!run->has_replay() && can_work(config, histories, *run)) queue.push_back(run->id());
   }
   auto next = std::ranges::find(queue, current);
   // After a blocked run the search starts behind it, so that two blocked runs cannot keep a third waiting.
@@ -378,14 +379,17 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     const Step step{run.first_step()};
     const pb::Run& source = run_storing(config, run_with_step(config, *parent, step), step);
     if (is_copied) {
-      Hold& hold = *retention.add_holds() = hold_on_step(Hold::BRANCH, source.id(), step, copies_of(source));
+      Hold& hold = *retention.add_holds() =
+          hold_on_step(Hold::BRANCH, source.id(), step, copies_for_clients(config, source));
       hold.set_branch(run.id());
     }
   }
   add_first_holds(config, run, particles_of(run));
 
   std::string message = fmt::format("Run {} is added.", run.name());
-  const uint64_t fit = kept_steps_that_fit(retention, inputs, run, particles_of(run));
+  RetentionInputs sure = inputs;
+  if (inputs.reachable_bytes) sure.disks.usable_bytes = inputs.reachable_bytes(run, particles_of(run));
+  const uint64_t fit = kept_steps_that_fit(retention, sure, run, particles_of(run));
   message +=
       fmt::format(" There is room for {} kept {}{}{}.", fit, fit == 1 ? "step" : "steps",
                   old && run.parent() == 0 ? " until the old run is gone" : "",
