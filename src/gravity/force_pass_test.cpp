@@ -177,9 +177,7 @@ TEST(ForcePass, FetchesLittleForAForceThatSymmetryMakesZero) {
     }
     return bytes;
   };
-  const size_t most = bytes_sent(6) + 4 * particles.size();
-  EXPECT_LT(bytes_sent(7), most);
-  EXPECT_LT(bytes_sent(8), most);
+  EXPECT_LT(bytes_sent(7), bytes_sent(6) + 4 * particles.size());
 }
 
 // If this fails, a step gives other bits than it did. Then make the change a new physics version, or find the

@@ -49,7 +49,7 @@ def test_a_deleted_parents_snapshot_of_the_parting_step_is_written_again(start_p
     runs.wait_for("b")
     wait_until(lambda: snapshots_of(runs, "b") == [0, 5, 10, 12], "the snapshots")
     runs.operate("delete", "a")
-    files = list(runs.pool.dir.glob("servers/*/*/*/*snapshot_000010.*"))
+    files = list(runs.pool.dir.rglob("*snapshot_000010.*"))
     assert files
     for file in files:
         file.unlink()

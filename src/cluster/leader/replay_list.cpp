@@ -15,6 +15,8 @@ namespace {
 using Hold = pb::Hold;
 using Replay = pb::Replay;
 
+constexpr const char* kNoRoom = "the pool's disks have no room for a replay";
+
 // Full disks make room within a second or two, by compacting. If a run waits for longer, readers are in its way.
 constexpr std::chrono::seconds kLongestWaitForReaders(5);
 
@@ -42,6 +44,8 @@ std::optional<uint64_t> released_until_ms(const pb::ClusterConfig& config, const
 // Returns why this owner cannot have another replay now, or nothing.
 std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& inputs, RunId replayed,
                         const std::string& owner) {
+  // The pool's own replays are for the operator's snapshots, which rank above pins. They have places of their own.
+  if (owner.empty()) return inputs.disks.crowded ? kNoRoom : "";
   const DiskBudget budget(config.retention(), inputs);
   double pinned_bytes = budget.taken(Rank::pinned) + budget.step_bytes(replayed);
   int in_pool = 0;
@@ -57,16 +61,29 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
     awaited += waits && run.replay().stage() == Replay::COMPUTING ? 1 : 0;
     owned += waits || std::ranges::any_of(config.retention().holds(), is_its_pin) ? 1 : 0;
   }
-  if (awaited >= kMaxAwaitedReplaysOfAnOwner && !owner.empty()) {
+  if (awaited >= kMaxAwaitedReplaysOfAnOwner) {
     return fmt::format("this token waits for {} replays, which is the most; wait, or release one", awaited);
   }
   if (owned >= kMaxReplaysOfAnOwner) {
     return fmt::format("this token has {} replayed steps, which is the most; release one first", owned);
   }
   if (in_pool >= kMaxReplays) return fmt::format("the pool has {} replayed steps, which is the most", in_pool);
-  // The pool's own replays are for the operator's snapshots, which rank above pins.
-  const bool has_room = owner.empty() ? !inputs.disks.crowded : pinned_bytes <= budget.room(Rank::pinned, replayed);
-  return has_room ? "" : "the pool's disks have no room for a replay";
+  return pinned_bytes <= budget.room(Rank::pinned, replayed) ? "" : kNoRoom;
+}
+
+// The pool leaves half of the places to clients, but has a quarter however many they hold.
+bool has_place_for_pools_own(const pb::ClusterConfig& config) {
+  int taken = 0;
+  int own = 0;
+  for (const pb::Run& run : config.runs()) {
+    if (!run.has_replay() || released_until_ms(config, run)) continue;
+    const auto is_clients = [&](const Hold& hold) { return hold.run() == run.id() && is_clients_pin(hold); };
+    const bool is_for_others = is_restoring(run) || is_asked_for(run) || !run.replay().owed_to().empty() ||
+                               std::ranges::any_of(config.retention().holds(), is_clients);
+    ++taken;
+    own += is_for_others ? 0 : 1;
+  }
+  return taken < kMaxReplays / 2 || own < kMaxReplays / 4;
 }
 
 // The simulator must repeat itself exactly, so the numbers depend only on the epoch and the time.
@@ -355,7 +372,7 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
     }
     route = route_to_lost_steps(with_unreadable(known, holder.id(), lost), holder, lost, Sources::any);
     std::string why_not = route ? "" : "the pool has no step of this run from which to recompute it";
-    if (route && known.disks.full) why_not = "the pool's disks have no room for a replay";
+    if (route && known.disks.full) why_not = kNoRoom;
     if (route && !may_begin_restoring(config, kMaxRestoringReplays)) why_not = "too many lost steps are being restored";
     // The pool itself asks again and again, and is refused only when that is of no use.
     const bool is_final = !route && config.retention().losses().are_certain();
@@ -561,15 +578,17 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
 
   // One that has failed, or whose pins have just ended, makes way for a new one.
   if (earlier) end_replay(config, *find_run(config, earlier->id()));
-  // The pool asks again soon, and leaves half of the places to clients.
-  const auto takes_a_place = [&](const pb::Run& other) {
-    return other.has_replay() && !released_until_ms(config, other);
-  };
-  if (is_pools_own && std::ranges::count_if(config.runs(), takes_a_place) >= kMaxReplays / 2) return accept();
+  if (is_pools_own && !has_place_for_pools_own(config)) return accept();  // It asks again soon.
   if (std::string why_not = check_quota(config, inputs, run->id(), pin.owner()); !why_not.empty())
     return refuse(why_not);
   make_way_for_a_replay(config, inputs);
   const std::optional<ReplayRoute> route = route_to(inputs, *run, step, Sources::any);
+  if (!route && is_pools_own && !config.retention().losses().are_certain()) {
+    // A refusal would cost a snapshot for good, and the holders of a source may only be absent.
+    RetentionInputs if_they_return = inputs;
+    if_they_return.unreadable = nullptr;
+    if (route_to(if_they_return, *run, step, Sources::lasting)) return accept();
+  }
   if (!route) return refuse("the pool has no step of this run from which to recompute it");
   const RunId id = is_pools_own ? unused_run_id(config, inputs.clock_ms) : request.id();
   Replay& replay = *begin_replay(config, inputs, *route, id).mutable_replay();

@@ -314,6 +314,28 @@ TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {
     EXPECT_TRUE(is_ready(step) || is_owed(config.retention(), kFirst, {step})) << step;
 }
 
+TEST_F(ReplayListTest, ATokensReplaysDoNotKeepOutThoseForSnapshots) {
+  for (uint64_t step = 9999; step >= 10'000 - kMaxReplaysOfAnOwner; --step) {
+    ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);
+    while (!is_ready(step)) pass_seconds(1);
+    for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
+      if (is_clients_pin(hold)) hold.set_expires_ms(clock_ms + 3'600'000);
+    }
+  }
+  ask(5, "");
+  EXPECT_NE(find_replay(config, kFirst, {5}), nullptr);
+}
+
+TEST_F(ReplayListTest, ASnapshotIsGivenUpOnlyWhenItsSourcesAreSurelyLost) {
+  *unreadable = {{kFirst, {0}}, {kFirst, {10'000}}};
+  silent = {"absent"};
+  take_inventory();
+  EXPECT_EQ(ask(5, "").outcome(), pb::Reply::DONE);
+  silent.clear();
+  take_inventory();
+  EXPECT_EQ(ask(5, "").outcome(), pb::Reply::REFUSED);
+}
+
 TEST_F(ReplayListTest, AReplayWhoseSourceIsLostStartsFromAnother) {
   ask(9990);
   unreadable->insert({kFirst, {10'000}});
