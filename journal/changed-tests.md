@@ -287,6 +287,10 @@ A server that follows a later epoch rightly ignores the forgery, so the test had
 An independent review read the change and the logs, without running it, and found it justified. It is slightly weaker, since a server that misses one forgery now passes by refusing a later one, but every server must
 still refuse, and the pool must still come out whole.
 
+## A flood of long requests for the status
+
+`test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served` padded its requests for the status with an unknown parameter, which [is now refused](bug-requests-that-were-misread.md).
+The same padding is now the value of `current`, as it already was of `from` for the history. The test accepts nothing more.
 ## Two false alarms of the simulator
 
 Five of the seeds 40001 to 50000 failed at 1b384b7 through faults of the simulator itself.

@@ -62,6 +62,7 @@ std::string flaw_of_name(std::string_view name) {
   if (name.size() > kMaxLength || !std::ranges::all_of(name, is_allowed)) {
     return fmt::format("a run's name has at most {} plain ASCII characters, and no '/'", kMaxLength);
   }
+  if (name == "." || name == "..") return "a run's name cannot be . or .., since clients take those out of a URL";
   if (name.size() == run_id_text(0).size() && name.find_first_not_of("0123456789abcdef") == std::string_view::npos) {
     return "a run's name cannot be 16 hexadecimal digits, since it would pass for the ID of a run";
   }
@@ -115,9 +116,13 @@ std::map<RunId, Step> needed_ends(const pb::ClusterConfig& config) {
   std::map<RunId, Step> ends = shared_ends(config);
   for (const pb::Run& run : config.runs()) {
     if (!is_recoverable(run)) continue;
-    for (const pb::Run* source : lineage_of(config, run)) {
-      Step& end = ends[source->id()];
-      if (source->model().empty()) end = std::max(end, Step{source->first_step() + 1});
+    const std::vector<const pb::Run*> lineage = lineage_of(config, run);
+    uint64_t first_of_later = UINT64_MAX;  // An ancestor that begins no earlier than this has no step of the run.
+    for (auto source = lineage.rbegin(); source != lineage.rend(); ++source) {
+      const uint64_t first = (*source)->first_step();
+      Step& end = ends[(*source)->id()];
+      if ((*source)->model().empty() && first < first_of_later) end = std::max(end, Step{first + 1});
+      first_of_later = std::min(first_of_later, first);
     }
   }
   return ends;
