@@ -14,6 +14,7 @@ seen the mark accepts a replacement that was made final, a run without the basis
 that were carried out against their serial numbers, and what it has accepted stays valid. So
 that this cannot happen again, a server refuses a command with a field that it does not know.
 A second tester found that the digest of a branch's first step was a further such field, which is now treated alike.
+So is a replacement that an old leader completed although the old run had been paused since, which kept a server out that had been upgraded early.
 
 **Test.** `test_an_old_pool_outlasts_the_orders_of_a_newer_program` in `tests/cluster/test_live_upgrade.py`, which fails without the fix,
 and `ConfigCheckTest.WhatAnOlderLeaderMadeOfANewerOrderOutlastsTheUpgrade`.

@@ -538,21 +538,25 @@ void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId 
     hold.set_reason(Hold::UNPINNED);
     const uint64_t stay_ms = unpin.is_ending() ? longest_stay_after_release_ms(hold) : hold.notice_ms();
     hold.set_expires_ms(std::min(hold.expires_ms(), inputs.clock_ms + stay_ms));
+    // Another program with this token may be about to renew it, so nobody else gets its room. A replayed step is spared
+    // that, or a script could read only one roomful of them in that time.
+    const pb::Run* holder = find_run(inputs.config, hold.run());
+    if (unpin.is_ending() && holder && !holder->has_replay()) hold.set_charged_to(hold.owner());
     hold.clear_owner();
   }
   // Only the hold that lasts longest stays for each step, so that pinning and unpinning cannot swell the list.
   const auto is_one_unpinned_step = [](const Hold& hold) {
     return hold.reason() == Hold::UNPINNED && hold.stride() == 0;
   };
-  std::map<std::pair<RunId, uint64_t>, uint64_t> last_expiry;
+  std::map<std::tuple<RunId, uint64_t, Rank>, uint64_t> last_expiry;
   for (const Hold& hold : retention.holds()) {
     if (!is_one_unpinned_step(hold)) continue;
-    uint64_t& expiry = last_expiry[{hold.run(), hold.first()}];
+    uint64_t& expiry = last_expiry[{hold.run(), hold.first(), rank_of(hold)}];
     expiry = std::max(expiry, hold.expires_ms());
   }
   erase_holds(retention, [&](const Hold& hold) {
     if (!is_one_unpinned_step(hold)) return false;
-    const auto last = last_expiry.find({hold.run(), hold.first()});
+    const auto last = last_expiry.find({hold.run(), hold.first(), rank_of(hold)});
     if (last == last_expiry.end() || hold.expires_ms() < last->second) return true;
     last_expiry.erase(last);
     return false;

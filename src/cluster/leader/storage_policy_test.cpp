@@ -362,6 +362,23 @@ TEST_F(RetentionPolicyTest, PinsGetOnlyTheRoomThatKeptStepsWillNotNeed) {
   EXPECT_TRUE(pin(0, "ada"));  // The first step stays anyway.
 }
 
+TEST_F(RetentionPolicyTest, APinThatGivesUpItsPlaceKeepsItsRoomUntilItEnds) {
+  start(10, 100);
+  set_room_for_steps(50);
+  commit_up_to(11);
+  ASSERT_TRUE(ask(11, 60, "ada", ""));
+  pb::Command::Unpin unpin;
+  unpin.set_owner("ada");
+  unpin.set_is_ending(true);
+  remove_pins(*config.mutable_retention(), inputs(), kRun, unpin);
+  for (uint64_t step = 12; step < 20; ++step) {
+    commit_up_to(step);
+    pin(step, "grace");
+  }
+  EXPECT_FALSE(pin(19, "grace"));
+  EXPECT_TRUE(ask(11, 60, "ada", ""));
+}
+
 TEST_F(RetentionPolicyTest, OneCrowdedDiskAndAFewServedStepsKeepNoPinOut) {
   start(0, 0);
   set_room_for_steps(900);

@@ -396,7 +396,8 @@ class Rules {
     const Order order = read_order(submission);
     const pb::Run& submitted = order.command.submit().run();
     const pb::Run* replaced = find_run(old_, order.command.run());
-    if (replaced && serial_of(replaced->state_order()) > order.serial) return false;
+    // An older leader knew no withdrawal.
+    if (replaced && old_.follows_whole_orders() && serial_of(replaced->state_order()) > order.serial) return false;
     if (old_.deletions().contains(submitted.id())) return false;
     if (next.deletions().contains(submitted.id())) return true;
     const pb::Run* run = find_run(next, submitted.id());

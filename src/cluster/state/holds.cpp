@@ -60,8 +60,8 @@ Rank rank_of(const pb::Hold& hold) {
       return Rank::kept;
     case pb::Hold::PIN:
       return is_clients_pin(hold) ? Rank::pinned : Rank::served;
-    case pb::Hold::UNPINNED:
-      return Rank::served;
+    case pb::Hold::UNPINNED:  // See `remove_pins`.
+      return hold.charged_to().empty() ? Rank::served : Rank::pinned;
     case pb::Hold::RECENT:
       return hold.has_expires_ms() ? Rank::served : Rank::recovery;
     default:

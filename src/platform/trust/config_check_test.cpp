@@ -119,13 +119,14 @@ TEST_F(ConfigCheckTest, WhatAnOlderLeaderMadeOfANewerOrderOutlastsTheUpgrade) {
   are_replacements_reversible_ = true;
   const Config upgraded_before = config_;
   config_.clear_follows_whole_orders();
-  const Config lagging = config_;
+  Config lagging = config_;
   pb::Run& second = submit(config_, kSecond, /*replaces=*/kFirst);
   auto command = from_json<pb::Command>(second.submission().body());
   command.mutable_submit()->mutable_run()->mutable_physics()->add_grid_basis(1);
   command.mutable_submit()->set_first_digest("none");
   (*config_.mutable_deletions())[kFirst] = *second.mutable_submission() = sign(command);
   config_.mutable_runs()->DeleteSubrange(0, 1);
+  set_state(lagging, pb::Run::PAUSED);  // Today that would have withdrawn the replacement.
 
   Config upgraded = config_;
   upgraded.set_follows_whole_orders(true);
