@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "platform/files.h"
+#include "query/answers/snapshots.h"
 
 namespace driftwell {
 namespace {
@@ -142,7 +143,14 @@ void pardon(const Options& options) {
   if (!options.all && options.server.empty()) throw InputError("name a server, or give --all");
   pb::Command command;
   options.all ? command.set_pardon_all(true) : command.set_pardon(options.server);
-  fmt::print("{}", RemotePool(options.pool).command(command));
+  RemotePool pool(options.pool);
+  fmt::print("{}", pool.command(command));
+  // The leader then looks for those snapshots, and writes the ones that are truly missing or reports them as lost.
+  if (!options.all || !pool.config().notes().contains(kSkippedSnapshotsNote)) return;
+  pb::Command withdrawal;
+  withdrawal.mutable_note()->set_key(kSkippedSnapshotsNote);
+  pool.command(withdrawal);
+  fmt::print("Withdrew the reports of skipped snapshots.\n");
 }
 
 }  // namespace

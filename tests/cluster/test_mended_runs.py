@@ -56,6 +56,7 @@ def test_a_true_run_is_not_set_back_when_faulty_servers_recompute_its_lost_steps
             server.command[0] = str(FAULTY_BINARY)
             server.start(env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
         labs.wait_for_members(*"abc")
-        assert "are true" in labs.operate("revoke", "server", "ghost").stdout
+        # The command asks to be repeated if the pool is still recomputing.
+        wait_until(lambda: "are true" in labs.operate("revoke", "server", "ghost").stdout, "the verdict", 120)
         after = status_of(labs)
         assert (after["run"]["id"], after["step"], after["digest"]) == (before["run"]["id"], 5, before["digest"])

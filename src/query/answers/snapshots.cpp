@@ -26,9 +26,7 @@ namespace fs = std::filesystem;
 constexpr const char* kUser = "@pool";
 // Has a line "RUN STEP" for each run, which says that all snapshots before that step have been dealt with.
 constexpr const char* kNextNote = "snapshot_next";
-// Has a line "RUN ALERT" for each run of which a snapshot was skipped.
-constexpr const char* kSkippedNote = "snapshot_skipped";
-// The same for each run of which a snapshot has lost a file.
+// Has a line "RUN ALERT" for each run of which a snapshot has lost a file.
 constexpr const char* kLostNote = "snapshot_lost";
 // A run has this label if its snapshots before that step had another period.
 constexpr const char* kPeriodBeginsLabel = "snapshot_period_begins";
@@ -211,7 +209,7 @@ std::string name_on_receipt(const std::string& name) {
 
 // No snapshot of the run has been skipped from this step on.
 Step end_of_skipped(const pb::ClusterConfig& config, const pb::Run& run) {
-  const std::string alert = alerts_by_run(config, kSkippedNote)[run.id()];
+  const std::string alert = alerts_by_run(config, kSkippedSnapshotsNote)[run.id()];
   const size_t at = alert.find(kLastSkipped);
   if (at == std::string::npos) return {run.first_step()};
   return {std::strtoull(alert.c_str() + at + kLastSkipped.size(), nullptr, 10) + 1};
@@ -232,7 +230,7 @@ bool any_snapshots_pending(const PoolView& view) {
 
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config) {
   std::vector<std::string> alerts;
-  for (auto& [run, alert] : alerts_by_run(config, kSkippedNote)) alerts.push_back(std::move(alert));
+  for (auto& [run, alert] : alerts_by_run(config, kSkippedSnapshotsNote)) alerts.push_back(std::move(alert));
   return alerts;
 }
 
@@ -245,9 +243,9 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
 void forget_earlier_snapshot_periods(pb::Run& branch) { branch.mutable_labels()->erase(kPeriodBeginsLabel); }
 
 void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run) {
-  std::map<RunId, std::string> alerts = alerts_by_run(config, kSkippedNote);
+  std::map<RunId, std::string> alerts = alerts_by_run(config, kSkippedSnapshotsNote);
   if (alerts.erase(run) == 0) return;
-  std::string& note = (*config.mutable_notes())[kSkippedNote] = "";
+  std::string& note = (*config.mutable_notes())[kSkippedSnapshotsNote] = "";
   for (const auto& [id, alert] : alerts) note += fmt::format("{} {}\n", id, alert);
 }
 
@@ -494,10 +492,10 @@ std::optional<std::string> Snapshots::ask_to_restore(const PoolView& view, const
 
 // The schedule goes on only once the alert is committed.
 void Snapshots::report_skipped(const pb::Run& run, Step step, const std::string& why) {
-  std::map<RunId, std::string> alerts = alerts_by_run(*pool_.watch.view()->config, kSkippedNote);
+  std::map<RunId, std::string> alerts = alerts_by_run(*pool_.watch.view()->config, kSkippedSnapshotsNote);
   alerts[run.id()] = fmt::format("Snapshots of the run {}{}{}: {}", run.name(), kLastSkipped, step.value, why);
   pb::Command command;
-  command.mutable_note()->set_key(kSkippedNote);
+  command.mutable_note()->set_key(kSkippedSnapshotsNote);
   for (const auto& [id, alert] : alerts) *command.mutable_note()->mutable_value() += fmt::format("{} {}\n", id, alert);
   if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
 }

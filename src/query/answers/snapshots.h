@@ -16,6 +16,9 @@
 
 namespace driftwell {
 
+// The note of the cluster configuration that has a line "RUN ALERT" for each run of which a snapshot was skipped.
+constexpr const char* kSkippedSnapshotsNote = "snapshot_skipped";
+
 // Whether a committed step is due to be written: of the selected run or its ancestors, and of any run.
 bool snapshots_pending(const PoolView& view);
 bool any_snapshots_pending(const PoolView& view);
