@@ -378,14 +378,17 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     const Step step{run.first_step()};
     const pb::Run& source = run_storing(config, run_with_step(config, *parent, step), step);
     if (is_copied) {
-      Hold& hold = *retention.add_holds() = hold_on_step(Hold::BRANCH, source.id(), step, copies_of(source));
+      Hold& hold = *retention.add_holds() =
+          hold_on_step(Hold::BRANCH, source.id(), step, copies_for_clients(config, source));
       hold.set_branch(run.id());
     }
   }
   add_first_holds(config, run, particles_of(run));
 
   std::string message = fmt::format("Run {} is added.", run.name());
-  const uint64_t fit = kept_steps_that_fit(retention, inputs, run, particles_of(run));
+  RetentionInputs sure = inputs;
+  if (inputs.reachable_bytes) sure.disks.usable_bytes = inputs.reachable_bytes(run, particles_of(run));
+  const uint64_t fit = kept_steps_that_fit(retention, sure, run, particles_of(run));
   message +=
       fmt::format(" There is room for {} kept {}{}{}.", fit, fit == 1 ? "step" : "steps",
                   old && run.parent() == 0 ? " until the old run is gone" : "",
