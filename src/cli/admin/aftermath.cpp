@@ -79,7 +79,7 @@ Claims fetch_claims(const HttpClient& client, const pb::ClusterConfig& config, c
     }
     has_more = page.commits_size() > kFewCommits && claims.size() < kMaxDigestsFromAll;
   }
-  if (end == 0) return claims;
+  if (end <= run.first_step()) return claims;  // It has no record yet, and a branch has only its parent's commits.
 
   // A kept step cannot be read on a server that lacks its commit, so that is a difference too.
   for (const Step step : steps_held_for(config, run.id(), {pb::Hold::KEPT}, {end})) {

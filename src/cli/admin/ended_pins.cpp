@@ -9,6 +9,7 @@
 #include "cli/admin/branch.h"
 #include "cli/admin/in_parallel.h"
 #include "cluster/state/replays.h"
+#include "cluster/state/run_order.h"
 #include "cluster/state/storage_params.h"
 #include "platform/trust/signed_request.h"
 #include "store/wire.h"
@@ -29,11 +30,7 @@ Pin pin_of(const Json& entry, const pb::ClusterConfig& config) {
   RunId id = entry.at("run");
   const Step step{entry.at("step")};
   for (const pb::Run& branch : config.runs()) {
-    const pb::Run* run = branch.parent() == id ? find_run(config, id) : nullptr;
-    if (run && run->hidden() && branch.name() == run->name() && branch.first_step() <= step.value &&
-        branch.physics().SerializeAsString() == run->physics().SerializeAsString()) {
-      id = branch.id();
-    }
+    if (branch.parent() == id && mends_its_parent(branch) && branch.first_step() <= step.value) id = branch.id();
   }
   return {id, step, entry.at("owner")};
 }

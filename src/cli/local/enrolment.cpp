@@ -105,8 +105,10 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
 }
 
 // The pool's clock stands still while it is stopped, so a client's pin has the rest of its time after a restart. The
-// pool's own brief holds were for requests that are over.
-bool is_dropped_on_restart(const pb::Hold& hold) { return hold.has_expires_ms() && !is_clients_pin(hold); }
+// same goes for the checkpoints that a revocation holds. The pool's own brief holds were for requests that are over.
+bool is_dropped_on_restart(const pb::Hold& hold) {
+  return hold.has_expires_ms() && !is_clients_pin(hold) && hold.reason() != pb::Hold::TRUSTED;
+}
 
 // The runs' settings may have changed, and an older version did not sign them. So each is submitted as it now stands.
 void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
@@ -194,7 +196,11 @@ bool gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
     const History& history = history_of(metadata_record.histories, run->id());
     const Step newest = newest_or_first(*run, history);
     const uint32_t copies = std::max(copies_of(*run), hold.copies());
-    for (const Step step : hold.copies() > 0 ? steps_of(hold, newest + 1) : std::vector{newest}) {
+    // Nobody repairs a checkpoint that a revocation holds, so it may be gone already.
+    const bool is_older_checkpoint = hold.reason() == pb::Hold::TRUSTED && hold.copies() == 0;
+    if (is_older_checkpoint && !is_whole(pool, metadata_record, run->id(), {hold.first()})) continue;
+    const bool has_own_steps = hold.copies() > 0 || is_older_checkpoint;
+    for (const Step step : has_own_steps ? steps_of(hold, newest + 1) : std::vector{newest}) {
       are_all_whole &= gather_step(pool, *run, step, history.find(step), copies, recipients);
     }
   }

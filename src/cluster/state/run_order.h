@@ -10,6 +10,7 @@ namespace driftwell {
 
 // The label of such a branch. Its value is the parent's ID, so it means nothing in a later branch that inherits it.
 constexpr const char* kMendsLabel = "mends";
+bool mends_its_parent(const pb::Run& run);
 
 // With the hidden ones.
 std::vector<const pb::Run*> runs_in_order(const pb::ClusterConfig& config);
