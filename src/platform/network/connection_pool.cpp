@@ -21,6 +21,8 @@ constexpr Duration kRecent = 30s;
 static_assert(kRecent + kQuiet <= kIdle);
 constexpr Duration kWantedFor = 2s;  // After a packet or a broken link, a peer is dialled for this long.
 
+constexpr Duration kLookForRoomEvery = 4ms;
+
 constexpr Duration kKeepForUnreachable = 10s;
 constexpr Duration kKeepForGone = 500ms;  // A refusal may be older than the peer's restart.
 
@@ -36,6 +38,7 @@ ConnectionPool::ConnectionPool(const Clock& clock, const Credentials& credential
       counters_(counters),
       resolver_(clock, context),
       acceptor_(*context),
+      room_timer_(*context),
       last_tick_(clock.now()) {
   greeting_.set_name(credentials.identity().name);
   greeting_.set_lab(credentials.identity().lab);
@@ -145,7 +148,11 @@ bool ConnectionPool::fresh(const Link* link) const {
 void ConnectionPool::pump(Peer& peer) {
   if (!fresh(peer.link) || !peer.link->writable()) return;
   const bool held_back = config_.bytes_per_second > 0 && allowance_bytes_ <= 0;
-  Frame frame = peer.outbox.next_frame(held_back ? Lane::control : Lane::background);
+  if (peer.outbox.empty()) return;
+  peer.link->update_window();
+  const size_t room = held_back ? 0 : peer.link->window().room();
+  Frame frame = room > 0 ? peer.outbox.next_frame(Lane::background, room) : peer.outbox.next_frame(Lane::control);
+  if (!held_back && frame.empty()) await_room(peer);
   if (frame.empty()) return;
   if (quiet(*peer.link)) peer.link->roused = clock_.now();
   peer.link->last_packet = clock_.now();
@@ -154,11 +161,24 @@ void ConnectionPool::pump(Peer& peer) {
   if (config_.bytes_per_second > 0) allowance_bytes_ -= static_cast<double>(bytes);
 }
 
+// The kernel gives no signal when bytes are acknowledged.
+void ConnectionPool::await_room(const Peer& peer) {
+  const bool is_first = awaiting_room_.empty();
+  awaiting_room_.insert(peer.id);
+  if (!is_first) return;
+  room_timer_.expires_after(kLookForRoomEvery);
+  room_timer_.async_wait([this](const boost::system::error_code& cancelled) {
+    if (cancelled) return;
+    for (const ServerId id : std::exchange(awaiting_room_, {})) pump(peer_of(id));
+  });
+}
+
 void ConnectionPool::tend(Link& link) {
   const Instant now = clock_.now();
   if (now - std::max(link.last_read(), awake_since_) > kDead) return retire(link);
   if (!link.identity) return;
   if (now - link.last_packet > kIdle) return retire(link);
+  if (link.window().outstanding() > 0) link.update_window();
   const bool due = now - link.last_write() >= (quiet(link) ? kQuiet : kBeat);
   if (due && link.writable()) counters_.bytes_sent += link.write(beat_frame());
 }

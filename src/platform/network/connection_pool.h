@@ -7,6 +7,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/asio/steady_timer.hpp>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -91,6 +92,7 @@ class ConnectionPool final : Link::Owner {
   bool quiet(const Link& link) const;
   bool fresh(const Link* link) const;
   void pump(Peer& peer);
+  void await_room(const Peer& peer);
   void tend(Link& link);
   void review(Link& link);
   void limit_unfinished_packets();
@@ -111,6 +113,7 @@ class ConnectionPool final : Link::Owner {
   pb::Greeting greeting_;
   Resolver resolver_;
   boost::asio::ip::tcp::acceptor acceptor_;
+  boost::asio::steady_timer room_timer_;
   uint16_t port_ = 0;
   bool accepting_ = false;
   std::optional<uint64_t> yielded_at_epoch_;  // Set once this process has given its name up.
@@ -119,6 +122,7 @@ class ConnectionPool final : Link::Owner {
   std::map<ServerId, Peer> peers_;  // Those that are talked to.
   std::map<Link*, std::shared_ptr<Link>> links_;
   std::set<ServerId> unflushed_;
+  std::set<ServerId> awaiting_room_;  // Their links' send windows are full.
   Instant last_tick_;
   Instant awake_since_{};  // Silence means nothing while this process itself is paused.
   Instant next_review_{};

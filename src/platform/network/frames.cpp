@@ -14,7 +14,9 @@ constexpr size_t kCopyBelowBytes = 2048;
 
 class FrameBuilder {
  public:
-  size_t room() const { return kFrameBytes - size_; }
+  explicit FrameBuilder(size_t most_bytes = kFrameBytes) : most_bytes_(most_bytes) {}
+
+  size_t room() const { return most_bytes_ - size_; }
 
   void add(const PieceHeader& header) {
     copied_.append(reinterpret_cast<const char*>(&header), sizeof header);
@@ -43,6 +45,7 @@ class FrameBuilder {
     frame_.push_back({*owner, owner});
   }
 
+  size_t most_bytes_;
   Frame frame_;
   Bytes copied_;
   size_t size_ = 0;
@@ -85,8 +88,8 @@ bool Outbox::empty(Lane last) const {
   return std::all_of(lanes_.begin(), end, [](const Line& line) { return line.packets.empty(); });
 }
 
-Frame Outbox::next_frame(Lane last) {
-  FrameBuilder frame;
+Frame Outbox::next_frame(Lane last, size_t most_bytes) {
+  FrameBuilder frame(std::min(most_bytes, kFrameBytes));
   for (uint8_t lane = 0; lane <= static_cast<uint8_t>(last); ++lane) {
     Line& line = lanes_[lane];
     while (!line.packets.empty() && frame.room() > sizeof(PieceHeader)) {

@@ -46,8 +46,8 @@ class Outbox {
   // Of the lanes up to `last`.
   bool empty(Lane last = Lane::background) const;
 
-  // Takes at most kFrameBytes, from no lane after `last`. Large bodies are not copied.
-  Frame next_frame(Lane last = Lane::background);
+  // Takes at most so many bytes, from no lane after `last`. Large bodies are not copied.
+  Frame next_frame(Lane last = Lane::background, size_t most_bytes = kFrameBytes);
   // Starts half-sent packets afresh, for a new connection.
   void rewind();
   // Returns how many were dropped.

@@ -3,6 +3,8 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/write.hpp>
 
+#include "platform/network/queueing_delay.h"
+
 namespace driftwell {
 namespace asio = boost::asio;
 using boost::system::error_code;
@@ -96,8 +98,14 @@ size_t Link::send(Frame frame) {
     frame = {part_of(std::move(records))};
   }
   unsent_.insert(unsent_.end(), frame.begin(), frame.end());
+  window_.note_written(size_of(frame));
   if (!writing_) flush();
   return size_of(frame);
+}
+
+void Link::update_window() {
+  const Delivery delivered = delivery(descriptor());
+  window_.observe(delivered.acknowledged_bytes, delivered.shortest_round_trip, clock_.now());
 }
 
 void Link::flush() {

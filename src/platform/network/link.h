@@ -9,6 +9,7 @@
 
 #include "platform/network/frames.h"
 #include "platform/network/resolver.h"
+#include "platform/network/send_window.h"
 #include "platform/trust/tls_session.h"
 #include "proto/trust.pb.h"
 
@@ -53,6 +54,9 @@ class Link : public std::enable_shared_from_this<Link> {
   int descriptor() { return socket_.native_handle(); }
 
   bool writable() const { return !writing_ && !closed_; }
+  // Asks the kernel what has been delivered.
+  void update_window();
+  const SendWindow& window() const { return window_; }
   void greet(const pb::Greeting& greeting);
   // Needs a writable link. Returns the bytes sent, TLS's own included.
   size_t write(Frame frame);
@@ -92,6 +96,7 @@ class Link : public std::enable_shared_from_this<Link> {
   Bytes their_greeting_;                 // As far as it has come.
   Inbox inbox_;
   Frame unsent_;  // Waits behind the write that is under way.
+  SendWindow window_;
   bool dialled_ = false;
   bool connected_ = false;
   bool greeting_sent_ = false;

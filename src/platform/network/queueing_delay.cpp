@@ -20,4 +20,11 @@ uint32_t retransmissions(int socket) {
   return ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 ? info.tcpi_total_retrans : 0;
 }
 
+Delivery delivery(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_min_rtt == 0) return {};
+  return {info.tcpi_bytes_acked, std::chrono::microseconds(info.tcpi_min_rtt)};
+}
+
 }  // namespace driftwell
