@@ -425,6 +425,7 @@ void Member::take_redirect(const net::Path& path, const pb::Redirect& redirect) 
     context_.set_suspicion_timeout_ms(redirect.suspicion_timeout_ms());
   }
   if (from == named && redirect.lacks_many_commits()) fetch_backlog(from);
+  if (from == named && !redirect.lacks_many_commits()) piece_awaited_until_ = {};  // The leader sends none.
   if (redirect.on_probation()) {
     context_.net.overlay.test_links_for(health::kProbationTimeouts * context_.suspicion_timeout);
   }
