@@ -1,15 +1,26 @@
-# Full uplinks look like silence (open)
+# Full uplinks looked like silence
 
 **Found by.** An independent tester, who put each of five servers behind an uplink of 10 Mbit/s with a queue of 50 ms.
 
 **How it showed.** With 400,000 particles and no fault, the pool did not commit step 0 in 80 s. Over 20 epochs ended because one server heard nothing from another.
 
-**The cause.** Probes share one TCP connection with the slices. They go first, but cannot pass what the kernel holds already, and that was up to 1.25 MiB for each link. On such an uplink this takes 4 s to send, and a peer counts as silent after 0.9 s.
+**The causes.** There were three.
 
-**What was tried.** Commit 0bdd97c had each link adapt its frames, and the kernel's limit on unsent bytes, to how fast the kernel took them. In two trials the pool then committed its first step within 9 and 14 s, and went on.
-But some gaps were longer than 15 s, and after a crash one or two epochs a minute still ended because of a sound server. With it, [a server with a low `--bandwidth`](bug-low-bandwidth-keeps-a-server-out.md) was also
-thrown out again and again, so it was undone.
+1. Probes share one TCP connection with the slices. They go first, but cannot pass what the kernel holds already, and that was up to 1.25 MiB for each link. On such an uplink this takes 4 s to send, and a peer counts as silent after 0.9 s.
+2. A full queue drops packets. It also lengthens the round trip, and so TCP's timeout. Two losses in a row then stopped a link for over a second.
+3. On such links every message seems overdue, so the leader found somebody to blame by chance.
 
-TCP keeps up to 300 KB in flight on each link, overruns the queue, and holds the probes back while it sends the lost packets again. A cure probably needs a connection for probes alone, or must count arriving data as an answer. Neither was tried.
+**The fix.**
 
-**The test.** `tests/known_issues/test_saturated_uplinks.py` shows it, and is expected to fail.
+1. Each link has a send window (`platform/network/send_window.h`). The kernel gets about twice what the link delivers in a round trip and 50 ms, counting both what it has sent and what it has not. The rest waits in the outbox, where probes pass it.
+2. A silence counts only beyond what the link's measured queueing delay explains.
+3. While over a third of the servers report busy links, nobody is relieved for delays, and the leader does not blame its own lab for them. Before, the links had to be full nearly all the time.
+
+The first part alone left one or two false alarms a minute. An earlier attempt, commit 0bdd97c, limited only the unsent bytes. It was undone because [a server with a low `--bandwidth`](bug-low-bandwidth-keeps-a-server-out.md) was thrown out again.
+By a reading of the code, that server looked for held-back packets after a single frame to each peer, and a small frame did not use up its allowance.
+
+**The tests.** `tests/cluster/test_saturated_uplinks.py`, which was expected to fail before, and `send_window_test.cpp`, `ASilenceCountsOnlyBeyondWhatAFullQueueExplains` and `ManyBusyLinksCountAsSlow`.
+By hand, the run also went on without a false alarm with a queue of 20 ms, with one of 1 s, and with a million particles. All trials used the congestion control BBR, since the test machine allowed no other.
+
+**The cost.** A server that hangs behind a full queue is noticed up to 1.5 s later. A new link starts with a window of 32 KB, and needs a few round trips to widen it. Each frame costs one more system call.
+Where other traffic keeps a queue of well over 100 ms full, the servers' links yield to it.

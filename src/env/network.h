@@ -2,9 +2,11 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 
 #include "base/ids.h"
+#include "env/runtime.h"
 
 namespace driftwell {
 
@@ -38,6 +40,9 @@ class Network {
   virtual bool is_congested() const { return false; }
   // Whether packets of the steps are waiting here, unsent, for the owner's limit on bandwidth.
   virtual bool is_held_back() const { return false; }
+  // For each peer whose link has a full queue, how much longer than usual the link may stand still although both ends
+  // are well. A full queue drops packets, and the longer it is, the later they are sent again.
+  virtual std::map<ServerId, Duration> expected_stalls() const { return {}; }
 };
 
 }  // namespace driftwell

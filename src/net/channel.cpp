@@ -173,8 +173,9 @@ std::vector<Channel::Wait> Channel::tick() {
   std::vector<Wait> waits;
   for (auto& [server, peer] : peers_) {
     if (!peer.is_awaited()) continue;
+    const Duration silence = clock_.now() - peer.silent_since - overlay_.health().expected_stall(server);
     waits.push_back(
-        {server, peer.watched, peer.established, clock_.now() - peer.silent_since, peer.overdue(clock_.now())});
+        {server, peer.watched, peer.established, std::max(silence, Duration{}), peer.overdue(clock_.now())});
     if (needs_ping(peer)) ping(server, peer);
   }
   return waits;

@@ -30,7 +30,7 @@ class Channel {
     ServerId peer = 0;
     bool watched = false;
     bool established = false;  // The route to it needed no new link, or it has been heard since.
-    Duration silence{};        // Since it last answered within this channel.
+    Duration silence{};        // Since it last answered within this channel, less what a full queue explains.
     // For how long its oldest message has been overdue. That counts from the first ping for the message, and allows for
     // its size. Background messages are never overdue.
     Duration overdue{};

@@ -70,5 +70,14 @@ TEST_F(ChannelTest, ReportsAWatchedPeerThatHearsNothing) {
   EXPECT_GE(run(1s).at(0).silence, 1s - kProbeEvery - kTick);
 }
 
+TEST_F(ChannelTest, ASilenceCountsOnlyBeyondWhatAFullQueueExplains) {
+  channels_[0].watch({2});
+  run(2s);
+  pool_.expected_stalls[2] = 1s;
+  pool_.silent = {2};
+  EXPECT_EQ(run(700ms).at(0).silence, 0s);
+  EXPECT_GE(run(1300ms).at(0).silence, 1s);
+}
+
 }  // namespace
 }  // namespace driftwell::net

@@ -98,7 +98,7 @@ void Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body, Se
   }
   const auto detour = detours_.find(to);
   const bool has_room = links_.contains(to) || links_.size() < kMaxLinks;
-  if (how.dial && has_room && detour == detours_.end()) how.first_hop = to;
+  if (how.dial && has_room && detour == detours_.end()) how.first_hop = dial(to, how.awaits_answer);
   const ServerId hop = how.first_hop != 0 ? how.first_hop : next_hop(to);
   frame.set_detour(detour != detours_.end() && detour->second.hop == hop);
   health_.stamp(to, frame);
@@ -106,6 +106,17 @@ void Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body, Se
   if (body) recent_bytes_[to] += static_cast<double>(body->size());
   if (body && frame.has_channel()) usage_.peers.insert(hop);
   transmit(hop, to, lane, std::move(frame), std::move(body));
+}
+
+// Returns the first hop. A peer whose packets come through a forwarder is not silent, so no probe would look for a
+// detour, however long its direct link is dead.
+ServerId Overlay::dial(ServerId to, bool awaits_answer) {
+  if (!awaits_answer) return to;
+  const Instant now = clock_.now();
+  Link& link = links_[to];
+  if (link.heard >= link.dialled_since || now - link.dialled > kKeepProbingFor) link.dialled_since = now;
+  link.dialled = now;
+  return now - link.dialled_since >= kSuspectAfter && has_return_route(to) ? return_routes_.at(to).hop : to;
 }
 
 void Overlay::transmit(ServerId hop, ServerId to, Lane lane, pb::Frame frame, SharedBytes body) {
@@ -240,14 +251,14 @@ void Overlay::Link::note_probe(Instant now) {
 
 bool Overlay::is_broken(ServerId server) const {
   const auto link = links_.find(server);
-  return link != links_.end() && link->second.silence(clock_.now()) > kKeepaliveRetry;
+  return link != links_.end() && link->second.silence(clock_.now()) > kKeepaliveRetry + health_.expected_stall(server);
 }
 
 std::vector<ServerId> Overlay::broken_links(Duration silence) const {
   const Instant now = std::min(clock_.now(), last_tick_ + 2 * kTick);
   std::vector<ServerId> broken;
   for (const auto& [server, link] : links_) {
-    if (link.silence(now) <= silence || !is_active(server)) continue;
+    if (link.silence(now) <= silence + health_.expected_stall(server) || !is_active(server)) continue;
     const Instant active_since = active_since_.empty() ? Instant{} : active_since_.at(server);
     // The peer may just have come back, and a first contact may be slow.
     const Duration allowance = link.heard == Instant{} ? kLinksWarmIn : Duration{};
@@ -319,6 +330,7 @@ void Overlay::tick() {
       if (link.unanswered_since) link.unanswered_since = clock_.now();
     }
   }
+  health_.expect_stalls(network_.expected_stalls());
   for (const ServerId server : health_.tick()) probe(server);
   std::erase_if(detours_, [&](const auto& entry) { return clock_.now() >= entry.second.expires; });
   for (const auto& [server, detour] : detours_) {

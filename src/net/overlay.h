@@ -50,8 +50,8 @@ struct Arrival {
 struct SendOptions {
   // The receiver will answer at once. If it does not, it counts as silent, and other routes are tried.
   bool awaits_answer = false;
-  // The packet goes directly, over a new link if there is room for one, unless the link has failed and there is a
-  // detour.
+  // The packet goes directly, over a new link if there is room for one, unless the link has failed and another way
+  // is known.
   bool dial = false;
   // If not 0, the packet is handed to this server whatever the routes say.
   ServerId first_hop = 0;
@@ -125,6 +125,9 @@ class Overlay {
     Instant heard{};
     Instant probed{};
     std::optional<Instant> unanswered_since;
+    // The last question with SendOptions::dial, and the first in a row of them since the link was heard.
+    Instant dialled{};
+    Instant dialled_since{};
 
     // For how long probes have gone unanswered without a break.
     Duration silence(Instant now) const;
@@ -144,6 +147,7 @@ class Overlay {
   bool senders_are_allowed(ServerId hop, const pb::Frame& frame) const;
   void take_probe_reply(ServerId from, const pb::Probe& probe);
 
+  ServerId dial(ServerId to, bool awaits_answer);
   bool is_active(ServerId server) const;
   bool is_broken(ServerId server) const;
   bool can_forward(ServerId server) const;

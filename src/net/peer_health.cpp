@@ -10,7 +10,12 @@ Duration PeerHealth::silence(ServerId peer) const {
   if (wait == waits_.end()) return {};
   // If the next tick is overdue, this server has stood still, and the answer may be waiting in its own queue.
   const Instant now = std::min(clock_.now(), last_tick_ + 2 * kTick);
-  return std::max(now - wait->second.silent_since, Duration{});
+  return std::max(now - wait->second.silent_since - expected_stall(peer), Duration{});
+}
+
+Duration PeerHealth::expected_stall(ServerId peer) const {
+  const auto found = expected_stalls_.find(peer);
+  return found == expected_stalls_.end() ? Duration{} : found->second;
 }
 
 bool PeerHealth::is_suspect(ServerId peer) const {

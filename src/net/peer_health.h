@@ -23,8 +23,11 @@ class PeerHealth {
   // Stamps begin at a random number, so that an echo which is meant for an earlier process is not mistaken.
   PeerHealth(const Clock& clock, uint32_t first_stamp) : clock_(clock), first_stamp_(first_stamp) {}
 
-  // For how long the peer has owed an answer. Time in which this server itself stood still does not count.
+  // For how long the peer has owed an answer. Time in which this server itself stood still does not count,
+  // and nor does the expected stall.
   Duration silence(ServerId peer) const;
+  // For how long a full queue explains a silence of the direct link (Network::expected_stalls).
+  Duration expected_stall(ServerId peer) const;
   // Whether the peer has been silent for a while, or its process is known to be gone. Prefer another, if there is one.
   bool is_suspect(ServerId peer) const;
   // Whether packets have lately passed both ways without a forwarder.
@@ -44,6 +47,7 @@ class PeerHealth {
   void take_hangup(ServerId peer);
   // The peer has answered a probe that carried no stamp.
   void restart_silence(ServerId peer);
+  void expect_stalls(std::map<ServerId, Duration> stalls) { expected_stalls_ = std::move(stalls); }
   // Call this at every tick. It returns the silent peers that are due for another probe.
   std::vector<ServerId> tick();
 
@@ -71,6 +75,7 @@ class PeerHealth {
   Instant last_tick_ = clock_.now();
   std::unordered_map<ServerId, Peer> peers_;
   std::map<ServerId, Wait> waits_;
+  std::map<ServerId, Duration> expected_stalls_;
 };
 
 }  // namespace driftwell::net

@@ -43,6 +43,23 @@ TEST_F(RpcTest, AnswersOthersAndItself) {
   }
 }
 
+// As when a server that is left out asks the leader, through another, to take it in.
+TEST_F(RpcTest, ACallThatDialsADeadLinkTakesTheWayByWhichTheCalleeIsHeard) {
+  pool_.active = {1, 3};
+  pool_.announce();
+  pool_.cut(1, 2);
+  pool_.run(30s);
+  pb::Frame request;
+  request.set_datagram(true);
+  pool_[2].overlay.send(1, Lane::control, request, share("let me in"), {.first_hop = 3});
+  pool_.run(10ms);
+  const Handle handle = pool_[1].rpc.call(2, pb::METHOD_TEST, share("hello"), {.timeout = 1s, .dial = true},
+                                          [this](CallResult result) { result_ = std::move(result); });
+  pool_.run(1100ms);
+  ASSERT_TRUE(result_);
+  EXPECT_EQ(result_->status, Status::ok);
+}
+
 TEST_F(RpcTest, PassesOnARefusal) {
   const Handle handle = call("bad");
   pool_.run(10ms);

@@ -60,6 +60,7 @@ class TestPool : public Clock {
   std::set<ServerId> silent;                           // Nothing passes to or from these.
   std::set<std::pair<ServerId, ServerId>> dead_links;  // In one direction each.
   std::map<ServerId, std::set<ServerId>> contacts;     // To whom each server has sent directly.
+  std::map<ServerId, Duration> expected_stalls;        // On everybody's links to these.
   // Sees each packet as it is sent, and returns whether it passes. May be unset.
   std::function<bool(ServerId from, ServerId to, const pb::Frame&, const SharedBytes& body)> filter;
   std::function<bool()> repeats;  // Whether the next packet that passes arrives twice. May be unset.
@@ -75,6 +76,7 @@ class TestPool : public Clock {
     }
     void on_hangup(std::function<void(ServerId)>) override {}
     uint64_t bytes_sent() const override { return 0; }
+    std::map<ServerId, Duration> expected_stalls() const override { return pool.expected_stalls; }
 
     TestPool& pool;
     ServerId self;

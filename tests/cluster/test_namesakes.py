@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from support.consortium import HTTP_PORT, PEER_PORT
 from support.program import BINARY, wait_until
 from support.restores import IC, kill, send, status_of
 from support.stored_steps import pool_of
@@ -46,6 +47,16 @@ def test_a_second_server_with_a_name_that_is_in_use_exits(labs):
     await_refusal(labs, "twin")
     labs.advance()
     labs.wait_for_members(*"abc")
+
+
+def test_a_second_server_with_the_same_name_and_address_exits(labs):
+    flags = labs.flags("twin", labs.invite(labs.servers["c"].lab))
+    flags[flags.index("--name") + 1] = "c"
+    flags[flags.index("--address") + 1] = f"{labs.host('c')}:{PEER_PORT}"
+    labs.launch("twin", [BINARY, "server", *flags, "--bind", f"{labs.host('twin')}:{PEER_PORT}",
+                         "--listen", f"{labs.host('twin')}:{HTTP_PORT}"])
+    wait_until(lambda: any("another server runs under the name c" in labs.log(name).read_text() for name in ("c", "twin")),
+               "one of the two to give up", 10)
 
 
 def restore_c_elsewhere(labs):

@@ -52,8 +52,9 @@ bool SlowLinks::spare(ServerId server, size_t pool_size, Instant now) {
 }
 
 bool SlowLinks::are_many_slow(size_t pool_size, Instant now) const {
-  const size_t slow =
-      std::ranges::count_if(entries_, [&](const auto& entry) { return now < entry.second.reported_until; });
+  const size_t slow = std::ranges::count_if(entries_, [&](const auto& entry) {
+    return now < std::max(entry.second.reported_until, entry.second.busy_until);
+  });
   return slow > 1 && health::kRelievedUpToOneIn * slow > pool_size;
 }
 

@@ -65,6 +65,14 @@ TEST_F(SlowLinksTest, NorIfTheOtherLinksAreAlmostAsFull) {
   EXPECT_THAT(links.spared(now), IsEmpty());
 }
 
+// Links that each step fills for a part of its time hold it up alike, so relieving one of them would not help.
+TEST_F(SlowLinksTest, ManyBusyLinksCountAsSlow) {
+  links.take_busy_report(1, now, kTimeout);
+  EXPECT_FALSE(links.are_many_slow(4, now));
+  links.take_busy_report(2, now, kTimeout);
+  EXPECT_TRUE(links.are_many_slow(4, now));
+}
+
 TEST_F(SlowLinksTest, AServerWhoseOwnLimitHoldsUpALateStepSaysSoAtOnce) {
   for (const bool is_late : {false, true}) {
     CongestionWatch watch;

@@ -203,8 +203,10 @@ void Leader::reopen(const std::string& why, const std::set<ServerId>& suspected)
   stage_ = Stage::ending;
   spdlog::info("Epoch {:x} ends: {}", epoch_.value, why);
   context_.event("epoch reopened");
+  // Among many full links, the delays of one lab prove nothing. The prepare round still shows links that fail.
+  const bool are_many_slow = slow_links_.are_many_slow(leader_epoch_->participants.size(), context_.now());
   if (const auto relief = health_.own_lab_at_fault();
-      relief && transfer_leadership(*relief, leader_epoch_->participants, epoch_)) {
+      relief && !are_many_slow && transfer_leadership(*relief, leader_epoch_->participants, epoch_)) {
     return resign({}, true);
   }
   context_.clock.after({}, lifetime_.guard([this] { prepare_next_epoch(); }));

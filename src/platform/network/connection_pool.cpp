@@ -99,7 +99,9 @@ void ConnectionPool::tick() {
   }
   counters_.open_links = links_.size();
   watch_queues();
+  expect_stalls();
   if (!accepting_) accept_next();
+  call_own_address();
 }
 
 // A queue toward a single peer may be at that peer's end.
@@ -127,6 +129,16 @@ void ConnectionPool::watch_queues() {
   }
   counters_.is_held_back = std::exchange(has_held_back_, false);  // The kernel sees nothing of that queue.
   counters_.is_congested = counters_.is_held_back || (queued >= 2 && 2 * queued > in_use);
+}
+
+void ConnectionPool::expect_stalls() {
+  std::map<ServerId, Duration> stalls;
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.link || clock_.now() - peer.link->last_packet > 2 * kStale) continue;
+    if (const Duration stall = expected_stall(peer.link->descriptor()); stall > Duration{}) stalls[id] = stall;
+  }
+  const std::lock_guard lock(counters_.mutex);
+  counters_.expected_stalls.swap(stalls);
 }
 
 ConnectionPool::Peer& ConnectionPool::peer_of(ServerId id) {
@@ -240,6 +252,7 @@ void ConnectionPool::on_broken(Link& link, Link::Fault fault, const std::string&
 
 void ConnectionPool::retire(Link& link) {
   link.close();
+  if (own_address_call_ == &link) own_address_call_ = nullptr;
   const auto keep_alive = links_.extract(&link);
   if (link.peer == 0) return;
   Peer& peer = peer_of(link.peer);

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <boost/asio/steady_timer.hpp>
 #include <map>
+#include <mutex>
 #include <set>
 #include <unordered_map>
 
@@ -34,6 +35,8 @@ class ConnectionPool final : Link::Owner {
     std::atomic<size_t> open_links = 0;
     std::atomic<bool> is_congested = false;
     std::atomic<bool> is_held_back = false;
+    std::mutex mutex;
+    std::map<ServerId, Duration> expected_stalls;  // Under the mutex.
   };
 
   // Listens at once, or throws Error.
@@ -83,9 +86,12 @@ class ConnectionPool final : Link::Owner {
   pb::Greeting greeting_with_references() const;
   Identity identify(const Link& link, const pb::Greeting& greeting) const;
   void turn_away(Link& link, const std::string& name, const std::string& why);
+  void refuse(Link& link, const std::string& why);
   std::string other_address_of(ServerId id, const std::string& address) const;
   void call_namesake(const std::string& address);
   void meet_namesake(const Link& link, const Identity& identity, const pb::Greeting& greeting);
+  void call_own_address();
+  void hear_own_address(Link& link, const Identity& identity, const pb::Greeting& greeting);
   void adopt(Peer& peer, Link& link);
   void retire(Link& link);
 
@@ -98,6 +104,7 @@ class ConnectionPool final : Link::Owner {
   void review(Link& link);
   void limit_unfinished_packets();
   void watch_queues();
+  void expect_stalls();
   void tend(Peer& peer);
   void keep_dialling(Peer& peer);
   Link* dial(Peer& peer);
@@ -118,6 +125,9 @@ class ConnectionPool final : Link::Owner {
   uint16_t port_ = 0;
   bool accepting_ = false;
   std::optional<uint64_t> yielded_at_epoch_;  // Set once this process has given its name up.
+  Link* own_address_call_ = nullptr;
+  bool has_taken_own_call_ = false;  // Since that was dialled.
+  Instant next_own_address_call_{};
 
   std::unordered_map<ServerId, std::string> addresses_;
   std::map<ServerId, Peer> peers_;  // Those that are talked to.

@@ -18,12 +18,15 @@ constexpr Duration kHastyConnect = 600ms;  // Twice the round trip to the far si
 constexpr Duration kLateAnswer = 2s;       // A peer that has taken a call is most likely only busy.
 constexpr Duration kAskAgainAfter = 1s;
 constexpr Duration kWarnEvery = 15s;
+constexpr Duration kCallOwnAddressEvery = 15s;
 
 // A process that is ending closes its port last, and until then hangs up on those who call again.
 constexpr int kHangupsOfTheDying = 5;
 
 // Calls that are not welcome yet. All of a pool's servers may call at once.
 constexpr size_t kMaxStrangers = 2048;
+
+constexpr const char* kNameTaken = "another server has that name";
 
 // A greeting need not have an address.
 bool differ(const std::string& one, const std::string& other) { return !one.empty() && !other.empty() && one != other; }
@@ -129,10 +132,16 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
     return turn_away(link, "a stranger", error.what());
   }
   const ServerId id = server_id(identity.name);
+  if (&link == own_address_call_) return hear_own_address(link, identity, greeting);
   if (link.dialled() && id != link.peer) return turn_away(link, identity.name, identity.name + " answers there");
+  if (identity.name == greeting_.name() && greeting.address() == greeting_.address()) {
+    // This is most likely the process's own call, and no cause for a warning.
+    has_taken_own_call_ = true;
+    if (!link.dialled()) return refuse(link, kNameTaken);
+  }
   if (identity.name == greeting_.name()) {
     meet_namesake(link, identity, greeting);
-    return turn_away(link, identity.name, "another server has that name");
+    return turn_away(link, identity.name, kNameTaken);
   }
   if (greeting.wire_version() != kWireVersion) {
     return turn_away(link, identity.name,
@@ -161,6 +170,7 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
 }
 
 void ConnectionPool::turn_away(Link& link, const std::string& name, const std::string& why) {
+  if (&link == own_address_call_) return retire(link);
   if (link.dialled()) {
     Peer& peer = peer_of(link.peer);
     retire(link);
@@ -170,7 +180,11 @@ void ConnectionPool::turn_away(Link& link, const std::string& name, const std::s
     spdlog::warn("refused {}: {}", name, why);
     next_warning_ = clock_.now() + kWarnEvery;
   }
-  // The caller hangs up once it has read the reason, or else the link times out.
+  refuse(link, why);
+}
+
+// The caller hangs up once it has read the reason, or else the link times out.
+void ConnectionPool::refuse(Link& link, const std::string& why) {
   pb::Greeting refusal = greeting_with_references();
   refusal.set_refusal(why);
   link.greet(refusal);
@@ -194,7 +208,7 @@ void ConnectionPool::call_namesake(const std::string& address) {
 // The process that has worked for the pool more lately keeps the name. Both judge by the same order, and neither's rank
 // falls, or rises once it has yielded. So they never both yield, however their calls cross.
 void ConnectionPool::meet_namesake(const Link& link, const Identity& identity, const pb::Greeting& greeting) {
-  // With the same address it is this very process, to which somebody has passed its own call.
+  // With the same address it may be this very process, to which somebody has passed its own call.
   if (yielded_at_epoch_ || greeting.address() == greeting_.address()) return;
   const uint64_t own_epoch = config_.last_epoch();
   if (std::pair(greeting.last_epoch(), greeting.address()) < std::pair(own_epoch, greeting_.address())) return;
@@ -204,6 +218,38 @@ void ConnectionPool::meet_namesake(const Link& link, const Identity& identity, c
   const bool is_sought = link.dialled() && clock_.now() < peer_of(link.peer).wanted_until;
   const bool is_copy = config_.tls ? identity.fingerprint == own.fingerprint : is_sought;
   if (identity.lab != own.lab || !(is_copy || (is_sought && own_epoch == 0))) return;
+  yielded_at_epoch_ = own_epoch;
+  events_.namesake(greeting.address());
+}
+
+// The members cannot tell two processes with one name and one address from a server that keeps restarting. But the
+// address leads to only one of them. A call that fails proves nothing, since not every network lets a host reach
+// itself.
+void ConnectionPool::call_own_address() {
+  if (greeting_.address().empty() || yielded_at_epoch_ || clock_.now() < next_own_address_call_) return;
+  Endpoints endpoints;
+  try {
+    endpoints = resolver_.find(Address::parse(greeting_.address()), [](bool) {});
+  } catch (const InputError&) {
+    endpoints.clear();
+  }
+  next_own_address_call_ = clock_.now() + (endpoints.empty() ? kAskAgainAfter : kCallOwnAddressEvery);
+  if (endpoints.empty()) return;
+  if (own_address_call_) retire(*own_address_call_);
+  has_taken_own_call_ = false;
+  own_address_call_ = &add_link(Link::Socket(acceptor_.get_executor()));
+  own_address_call_->dial(endpoints, greeting_with_references());
+}
+
+// A callee reads the call before it answers. So if this process has not taken the call, another one has.
+void ConnectionPool::hear_own_address(Link& link, const Identity& identity, const pb::Greeting& greeting) {
+  retire(link);
+  const Identity& own = credentials_.identity();
+  if (has_taken_own_call_ || identity.name != own.name || identity.lab != own.lab) return;
+  if (yielded_at_epoch_ || greeting.address() != greeting_.address() || greeting.refusal() != kNameTaken) return;
+  // As in meet_namesake, another key ends only a process that has never taken part.
+  const uint64_t own_epoch = config_.last_epoch();
+  if (config_.tls && identity.fingerprint != own.fingerprint && own_epoch != 0) return;
   yielded_at_epoch_ = own_epoch;
   events_.namesake(greeting.address());
 }

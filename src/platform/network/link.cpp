@@ -104,7 +104,7 @@ size_t Link::send(Frame frame) {
 }
 
 void Link::update_window() {
-  const Delivery delivered = delivery(descriptor());
+  const TcpDelivery delivered = delivery(descriptor());
   window_.observe(delivered.acknowledged_bytes, delivered.shortest_round_trip, clock_.now());
 }
 

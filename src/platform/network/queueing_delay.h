@@ -14,10 +14,13 @@ std::optional<Duration> queueing_delay(int socket, Duration within);
 // How many packets the connection has had to send again. A short queue that is full shows no delay, but drops packets.
 uint32_t retransmissions(int socket);
 
-struct Delivery {
+// How much longer the connection stands still after two losses in a row than it would with empty queues.
+Duration expected_stall(int socket);
+
+struct TcpDelivery {
   uint64_t acknowledged_bytes = UINT64_MAX;  // A kernel that does not tell is taken to deliver everything at once.
   Duration shortest_round_trip{};
 };
-Delivery delivery(int socket);
+TcpDelivery delivery(int socket);
 
 }  // namespace driftwell

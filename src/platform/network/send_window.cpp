@@ -17,7 +17,8 @@ void SendWindow::observe(uint64_t acknowledged, Duration round_trip, Instant now
   const double periods = seconds(now - period_.began) / seconds(round_trip + kMoment);
   const auto delivered = static_cast<double>(acknowledged_ - period_.acknowledged);
   const bool is_behind = periods >= 1 && acknowledged_ < period_.written && outstanding() > kLeastBytes;
-  size_ = std::max({kLeastBytes, is_behind ? size_ / 2 : size_, static_cast<size_t>(2 * delivered / std::max(periods, 1.0))});
+  size_ = std::max(
+      {kLeastBytes, is_behind ? size_ / 2 : size_, static_cast<size_t>(2 * delivered / std::max(periods, 1.0))});
   if (periods >= 1) period_ = {now, written_, acknowledged_};
 }
 

@@ -157,8 +157,13 @@ void TcpNetwork::on_hangup(std::function<void(ServerId peer)> handler) {
 
 uint64_t TcpNetwork::bytes_sent() const { return impl_->counters.bytes_sent; }
 bool TcpNetwork::is_congested() const { return impl_->counters.is_congested; }
-
 bool TcpNetwork::is_held_back() const { return impl_->counters.is_held_back; }
+
+std::map<ServerId, Duration> TcpNetwork::expected_stalls() const {
+  const std::lock_guard lock(impl_->counters.mutex);
+  return impl_->counters.expected_stalls;
+}
+
 uint16_t TcpNetwork::port() const { return impl_->connection_pool->port(); }
 size_t TcpNetwork::open_links() const { return impl_->counters.open_links; }
 uint64_t TcpNetwork::packets_dropped() const { return impl_->counters.packets_dropped; }

@@ -45,6 +45,7 @@ class TcpNetwork final : public Network {
   uint64_t bytes_sent() const override;
   bool is_congested() const override;
   bool is_held_back() const override;
+  std::map<ServerId, Duration> expected_stalls() const override;
 
   uint16_t port() const;
   size_t open_links() const;

@@ -38,8 +38,10 @@ def count_false_silences(folder):
                    for name in NAMES for line in labs.log(name).read_text().splitlines())
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="shaping traffic needs root")
 def test_full_uplinks_get_no_sound_server_blamed(tmp_path):
+    probe = "unshare --net sh -c 'nft list ruleset && tc qdisc add dev lo root handle 1: htb'"
+    if subprocess.run(probe, shell=True, capture_output=True).returncode != 0:
+        pytest.skip("shaping traffic needs root, nftables and tc")
     tests = str(Path(__file__).resolve().parents[1])
     subprocess.run(["unshare", "--net", sys.executable, __file__, tmp_path], env={**os.environ, "PYTHONPATH": tests}, check=True)
 
