@@ -12,8 +12,9 @@ import numpy as np
 
 from .answers import Answer
 from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
+from .files import whole_file
 from .servers import RunRoutes, Servers, parse_address
-from .step import Step, id_list, whole_file
+from .step import Step, id_list
 from .units import DIMENSIONS, NUMBER, Units
 
 PROGRESS_EVERY_S = 1
@@ -136,6 +137,9 @@ class Run(Step):
             raise NotFound("the pool has no run yet")
         units = Units(**page["run"]["units"])
         commits = [commit for commit in page["commits"] if "energy" in commit]
+        unconfirmed = page["run"].get("unconfirmed")
+        if unconfirmed and commits and commits[0]["step"] <= unconfirmed["last_step"]:
+            warnings.warn(unconfirmed["why"], stacklevel=2)
         values = {name: np.array([commit[key] for commit in commits]) for name, key in HISTORY.items()}
         return Answer(values, {**{name: units.name(DIMENSIONS.get(name, NUMBER)) for name in values}, "interval": "s"})
 

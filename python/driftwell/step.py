@@ -3,8 +3,6 @@
 import contextlib
 import io
 import json
-import os
-import secrets
 import shutil
 import tempfile
 import threading
@@ -16,6 +14,7 @@ import numpy as np
 
 from .answers import Answer, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
+from .files import whole_file
 from .servers import BeingRecomputed, ForkSafeLock, decoded
 from .units import AXES, NUMBER
 
@@ -46,21 +45,6 @@ def cut_list(cuts):
         return str(-np.sign(open_end) * np.finfo(float).max if np.isinf(value) else value)
 
     return [f"{quantity}:{limit(low, -np.inf)}:{limit(high, np.inf)}" for quantity, (low, high) in cuts.items()] or None
-
-
-@contextlib.contextmanager
-def whole_file(path):
-    """Opens a file that gets its name only once it is written in full."""
-    partial = Path(f"{path}.{secrets.token_hex(4)}.part")
-    file = open(partial, "x+b")  # It never takes the place of a file that exists.
-    try:
-        with file:
-            yield file
-            file.flush()
-            os.fsync(file.fileno())
-        os.replace(partial, path)
-    finally:
-        partial.unlink(missing_ok=True)
 
 
 class Step:
@@ -107,9 +91,13 @@ class Step:
             return int(self._fetch(file, "/particles", dict(selection, fields=fields, format="hdf5"))["Driftwell-Step"])
 
     def yt(self, fields=None, **selection):
-        """The particles as a yt dataset, whose domain is a cube around them."""
+        """The particles as a yt dataset, whose domain is a cube around them. It always has their masses, since yt
+        cannot open gas without them."""
         import yt
 
+        if fields is not None:
+            names = fields.split(",") if isinstance(fields := decoded(fields), str) else map(decoded, fields)
+            fields = list(dict.fromkeys([*names, "masses"]))
         folder = tempfile.mkdtemp(prefix="driftwell-")
         try:
             path = Path(folder, "cutout.hdf5")
@@ -218,20 +206,22 @@ class Step:
 
         A thread renews the pin. If that is held up for a minute, as by a long call of compiled code, the step may go.
         The next query then recomputes it, with the same bits, unless `at` was told not to replay."""
-        pinned = Step(self._servers, self._renew_pin())
+        pin = self._renew_pin()
+        pinned = Step(self._servers, pin["step"])
         ended = threading.Event()
 
         def renew():
             while not ended.wait(RENEW_EVERY_S):
                 # If the step is lost for good, the next query says so, in the thread that can act on it.
                 with contextlib.suppress(DriftwellError):
-                    pinned._renew_pin()
+                    pin.update(pinned._renew_pin())
 
         threading.Thread(target=renew, name="driftwell pin", daemon=True).start()
         try:
             yield Step(self._servers, pinned.step, replay=self._may_replay or self.step == "latest", pinned=True)
         finally:
             ended.set()
+            pinned._release(pin.get("pin"))
 
     def _replay(self):
         """Returns the number of the replay's pin."""
@@ -254,13 +244,15 @@ class Step:
         return pin
 
     def _release(self, pin):
-        """A token may pin only 32 steps, and each replay pins one. The step stays for a while after it is released."""
+        """A token may pin only 32 steps, so this gives the pin's place back. The step still stays for as long as anybody
+        with this token has asked."""
         if pin is not None and not self._is_pinned:
             with contextlib.suppress(DriftwellError):
-                self._servers.fetch(io.BytesIO(), f"steps/{self.step}/pin", {"pin": pin}, "DELETE")
+                self._servers.fetch(io.BytesIO(), f"steps/{self.step}/pin", {"pin": pin, "if_ending": 1}, "DELETE",
+                                    once=True)  # The pin soon ends by itself.
 
     def _renew_pin(self):
-        return self._json("/pin", "POST", seconds=PIN_S)["step"]
+        return self._json("/pin", "POST", seconds=PIN_S)
 
     def _json(self, query, method="GET", **parameters):
         file = io.BytesIO()

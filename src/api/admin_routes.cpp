@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cluster/state/former_members.h"
 #include "platform/proto_json.h"
 #include "query/answers/parameters.h"
 #include "query/watch.h"
@@ -22,6 +23,12 @@ HttpResponse done(const std::string& message) { return {.body = nlohmann::json{{
 
 HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
   auto command = from_json<pb::Command>(request.body);
+  // The order is kept as it was signed, and later versions will hold the pool to all that it says.
+  try {
+    from_json<pb::Command>(request.body, LaterFields::refused);
+  } catch (const InputError& error) {
+    throw InputError("this command needs a later version; upgrade the servers first ({})", error.what());
+  }
   const auto* const kind = pb::Command::descriptor()->FindFieldByNumber(command.kind_case());
   if (!kind) throw InputError("the body names no command");
   spdlog::info("the operator {} asks for {}", request.caller.name, kind->name());
@@ -46,7 +53,9 @@ HttpResponse show_config(const Clock& clock, const Node& node, QueryService& que
   const auto view = node.view();
   if (!view->is_in_touch(clock.now())) throw out_of_touch(*view);
   pb::ClusterConfig config = *view->config;
-  for (auto& note : *config.mutable_notes()) note.second.clear();
+  for (auto& note : *config.mutable_notes()) {
+    if (!note.first.starts_with(kFormerMemberNote)) note.second.clear();
+  }
   return {.body = to_json(config)};
 }
 

@@ -11,7 +11,9 @@
 #include "cli/admin/replaced_runs.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
+#include "cluster/state/runs.h"
 #include "platform/files.h"
+#include "query/answers/snapshots.h"
 
 namespace driftwell {
 namespace {
@@ -55,9 +57,24 @@ void check_steps_left(const ListedRun& run, std::optional<uint64_t> new_last_ste
   }
 }
 
+// A name that two runs have means the older one. That is right only if the other is its own replacement.
+void check_name_is_free(const pb::ClusterConfig& config, const pb::Run& replaced) {
+  const pb::Run* namesake = find_run(config, replaced.name());
+  if (!namesake) return;
+  if (namesake->id() != replaced.replaced_by()) {
+    throw InputError(
+        "run {0} cannot come back while another run is called {1}, since it would take that name over. Branch that run "
+        "under another name, and then delete it",
+        run_id_text(replaced.id()), replaced.name());
+  }
+  spdlog::warn("the name {} will mean the old run again, so give the ID {} for its replacement", replaced.name(),
+               run_id_text(namesake->id()));
+}
+
 void resume(const Options& options) {
   RemotePool pool(options.pool);
   if (const std::optional<pb::Run> replaced = find_recoverable_run(pool, options.run)) {
+    check_name_is_free(pool.config(), *replaced);
     bring_back(pool, *replaced);
     spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", replaced->name());
   }
@@ -142,7 +159,14 @@ void pardon(const Options& options) {
   if (!options.all && options.server.empty()) throw InputError("name a server, or give --all");
   pb::Command command;
   options.all ? command.set_pardon_all(true) : command.set_pardon(options.server);
-  fmt::print("{}", RemotePool(options.pool).command(command));
+  RemotePool pool(options.pool);
+  fmt::print("{}", pool.command(command));
+  // The leader then looks for those snapshots, and writes the ones that are truly missing or reports them as lost.
+  if (!options.all || !pool.config().notes().contains(kSkippedSnapshotsNote)) return;
+  pb::Command withdrawal;
+  withdrawal.mutable_note()->set_key(kSkippedSnapshotsNote);
+  pool.command(withdrawal);
+  fmt::print("Withdrew the reports of skipped snapshots.\n");
 }
 
 }  // namespace

@@ -75,6 +75,17 @@ def test_a_replayed_step_is_that_of_evolve_from_both_directions(finished_run, re
     assert json.loads(runs.read("query", "replay", "--run", "past", "--step", 24).stdout)["stage"] == "ready"
 
 
+def test_a_replayed_step_is_exported_from_a_stopped_folder(finished_run, reference, tmp_path):
+    runs = finished_run("--keep-every", 20, *PHYSICS)
+    digests = reference(IC, 20, *PHYSICS)
+    for step in 3, 17:
+        assert replay(runs, step)["stage"] == "ready"
+    assert runs.pool.stop() == 0
+    for step in 3, 17:
+        assert runs.export(tmp_path / f"{step}.hdf5", "--run", "past", "--step", step) == digests[step]
+    assert reference(tmp_path / "17.hdf5", 3) == digests[17:]  # It was reached backward, and goes on forward.
+
+
 def test_replays_and_a_run_all_advance_while_servers_fail(finished_run, reference):
     runs = finished_run("--servers", 5, "--labs", 5, steps=600)
     runs.operate("resume", "--run", "other", "--steps", 10**6)
@@ -189,3 +200,11 @@ def test_a_record_is_verified_across_branches(start_pool, tmp_path):
     runs.wait_for("model")
     record.write_text(json.dumps(client.connect(runs.pool.servers[0].url, runs.pool.token).provenance(every=4)))
     assert "from step 0 to step 10: all 4 digests agree" in verify().stdout
+
+
+def test_a_pin_on_a_replayed_step_has_the_runs_copies(finished_run):
+    runs = finished_run("--keep-every", 20, "--copies", 3, "--servers", 4, "--labs", 4)
+    assert replay(runs, 15)["stage"] == "ready"
+    assert runs.ask("past", "steps/15/pin?seconds=3000", "POST").status == 200
+    config = json.loads(signed_request(runs.pool.dir, runs.pool.servers[0].url + "/v1/admin/config?current=1").body)
+    assert [hold["copies"] for hold in config["retention"]["holds"] if hold.get("owner")] == [3]

@@ -79,7 +79,7 @@ Claims fetch_claims(const HttpClient& client, const pb::ClusterConfig& config, c
     }
     has_more = page.commits_size() > kFewCommits && claims.size() < kMaxDigestsFromAll;
   }
-  if (end == 0) return claims;
+  if (end <= run.first_step()) return claims;  // It has no record yet, and a branch has only its parent's commits.
 
   // A kept step cannot be read on a server that lacks its commit, so that is a difference too.
   for (const Step step : steps_held_for(config, run.id(), {pb::Hold::KEPT}, {end})) {
@@ -212,7 +212,7 @@ void report(AccessEditor& editor, const std::string& alert, const Findings& find
 
 }  // namespace
 
-void check_aftermath(RemotePool& pool) try {
+void check_aftermath(RemotePool& pool, std::chrono::seconds check_for) try {
   const pb::ClusterConfig config = pool.config();
   AccessEditor editor(pool);
   // A member that has been revoked and is still listed has no vote.
@@ -222,7 +222,7 @@ void check_aftermath(RemotePool& pool) try {
            editor.access().is_revoked(pb::AccessRecord::SERVER, member.name());
   });
   report(editor, "histories", mend_histories(pool, members, config));
-  end_false_commits(pool);
+  end_false_commits(pool, check_for);
   restore_ended_pins(pool, editor.access(), members);
   Findings snapshots;
   const pb::ClusterConfig mended = pool.config();

@@ -105,8 +105,35 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
 }
 
 // The pool's clock stands still while it is stopped, so a client's pin has the rest of its time after a restart. The
-// pool's own brief holds were for requests that are over.
-bool is_dropped_on_restart(const pb::Hold& hold) { return hold.has_expires_ms() && !is_clients_pin(hold); }
+// same goes for the checkpoints that a revocation holds. The pool's own brief holds were for requests that are over.
+bool is_dropped_on_restart(const pb::Hold& hold) {
+  return hold.has_expires_ms() && !is_clients_pin(hold) && hold.reason() != pb::Hold::TRUSTED;
+}
+
+// Leaves the orders that a live pool would have about the runs that have been replaced, or are about to be, so that
+// they can still be brought back. No other deletion is needed any more.
+void sign_replacements(const pb::OperatorKey& key, pb::ClusterConfig& config) {
+  config.clear_deletions();
+  for (pb::Run& run : *config.mutable_runs()) {
+    pb::Run* old = find_run(config, run.replaces());
+    if (old && old->state() == pb::Run::STOPPED) *old->mutable_state_order() = run.submission();
+    if (!is_recoverable(run)) continue;
+    pb::Command replacement;
+    replacement.set_run(run.id());
+    replacement.mutable_submit()->mutable_run()->set_id(run.replaced_by());
+    replacement.mutable_submit()->set_replace(true);
+    replacement.mutable_submit()->set_is_reversible(true);
+    if (run.state() != pb::Run::FAILED) run.set_state(pb::Run::STOPPED);
+    (*config.mutable_deletions())[run.id()] = *run.mutable_state_order() = sign_command(key, replacement);
+
+    const pb::Run* successor = find_run(config, run.replaced_by());
+    if (successor && (!successor->hidden() || is_recoverable(*successor))) continue;
+    pb::Command deletion;
+    deletion.set_run(run.replaced_by());
+    deletion.set_delete_run(true);
+    (*config.mutable_deletions())[run.replaced_by()] = sign_command(key, deletion);
+  }
+}
 
 // The runs' settings may have changed, and an older version did not sign them. So each is submitted as it now stands.
 void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
@@ -118,7 +145,6 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
     if (is_replacement_withdrawn(config, run)) run.clear_replaces();  // The order that shows it is about to go.
   }
   for (pb::Run& run : *config.mutable_runs()) {
-    run.clear_replaced_by();  // Resuming the folder confirms its replacements.
     run.clear_submission();
     run.clear_state_order();
     run.clear_last_step_order();
@@ -126,13 +152,14 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
     pb::Command command;
     *command.mutable_submit()->mutable_run() = run;
     command.mutable_submit()->set_replace(run.replaces() != 0);
+    command.mutable_submit()->set_is_reversible(run.replaces() != 0);
     command.set_run(run.replaces());
     *run.mutable_submission() = sign_command(key, command);
   }
+  sign_replacements(key, config);
   pb::Command command;
   command.set_reenrol(config.epoch());
   *config.mutable_reenrolment() = sign_command(key, command);
-  config.clear_deletions();
   config.clear_removals();
   config.set_is_checked(true);
 }
@@ -194,7 +221,11 @@ bool gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
     const History& history = history_of(metadata_record.histories, run->id());
     const Step newest = newest_or_first(*run, history);
     const uint32_t copies = std::max(copies_of(*run), hold.copies());
-    for (const Step step : hold.copies() > 0 ? steps_of(hold, newest + 1) : std::vector{newest}) {
+    // Nobody repairs a checkpoint that a revocation holds, so it may be gone already.
+    const bool is_older_checkpoint = hold.reason() == pb::Hold::TRUSTED && hold.copies() == 0;
+    if (is_older_checkpoint && !is_whole(pool, metadata_record, run->id(), {hold.first()})) continue;
+    const bool has_own_steps = hold.copies() > 0 || is_older_checkpoint;
+    for (const Step step : has_own_steps ? steps_of(hold, newest + 1) : std::vector{newest}) {
       are_all_whole &= gather_step(pool, *run, step, history.find(step), copies, recipients);
     }
   }

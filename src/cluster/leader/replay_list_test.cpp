@@ -177,6 +177,35 @@ TEST_F(ReplayListTest, TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsL
   EXPECT_NE(find_replay(config, kSecond, owed)->id(), id);
 }
 
+TEST_F(ReplayListTest, AnOwedStepComesBackThoughThePlanHasLostItsRoom) {
+  pass_seconds(100);
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.68, .tight = true};
+  pass_seconds(100);
+  const Step owed{histories[kSecond].newest().step() - 5};
+  disks.usable_bytes = 3 * bytes_of_a_step(0, 2);
+  EXPECT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::REFUSED);
+  disks.usable_bytes = 4 * bytes_of_a_step(0, 2);
+  ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
+  const auto is_back = [&] { return run_storing(config, config.runs(1), owed).has_replay(); };
+  for (int seconds = 0; seconds < 30 && !is_back(); ++seconds) pass_seconds(1);
+  EXPECT_TRUE(is_back());
+}
+
+TEST_F(ReplayListTest, TheReplayOfAnOwedStepGivesWayToARunThatGoesOnWaitingForRoom) {
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .tight = true};
+  pass_seconds(100);
+  const Step owed{histories[kSecond].newest().step() - 30};
+  ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
+  disks.full = true;
+  disks.full_for = std::chrono::seconds(2);
+  pass_seconds(1);
+  EXPECT_NE(find_replay(config, kSecond, owed), nullptr);
+  disks.full_for = std::chrono::seconds(6);
+  pass_seconds(1);
+  EXPECT_EQ(find_replay(config, kSecond, owed), nullptr);
+  EXPECT_TRUE(is_owed(config.retention(), kSecond, owed));
+}
+
 TEST_F(ReplayListTest, TheLongReplayOfAnOwedStepHoldsUpNoShortOneAndEndsWhenNobodyAsks) {
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .tight = true};
   pass_seconds(2000);
@@ -198,6 +227,16 @@ TEST_F(ReplayListTest, WaitingForAReplayCountsAsAPin) {
   }
   EXPECT_EQ(granted, 32);
   EXPECT_EQ(ask(100, "ada").outcome(), pb::Reply::DONE);
+}
+
+TEST_F(ReplayListTest, APinnedReplayedStepHasTheCopiesOfItsRun) {
+  config.mutable_runs(0)->set_copies(3);
+  ask(3);
+  pass_seconds(20);
+  ASSERT_TRUE(is_ready(3));
+  ask(3, "grace");
+  const RunId replay = find_replay(config, kFirst, {3})->id();
+  for (const char* owner : {"ada", "grace"}) EXPECT_EQ(find_pin(config.retention(), replay, {3}, owner)->copies(), 3U);
 }
 
 TEST_F(ReplayListTest, AShortReplayPassesALongOneAndGoesWithItsPin) {
@@ -256,6 +295,47 @@ TEST_F(ReplayListTest, ReplayedStepsTakeTheRoomOfPins) {
   EXPECT_LE(granted, 4);
 }
 
+TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {
+  for (uint64_t step = 9999; step >= 10'000 - kMaxReplays; --step) {
+    ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);
+    while (!is_ready(step)) pass_seconds(1);
+    pb::Command::Unpin release;
+    release.set_owner("ada");
+    remove_pins(*config.mutable_retention(), inputs(), 0, release);
+    for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
+      if (hold.reason() == pb::Hold::UNPINNED)
+        hold.set_expires_ms(hold.expires_ms() + 1'000'000);  // Steps are slow here.
+    }
+  }
+  ASSERT_EQ(std::ranges::count_if(config.runs(), &pb::Run::has_replay), kMaxReplays);
+  EXPECT_EQ(ask(5, "bob").outcome(), pb::Reply::DONE);
+  EXPECT_EQ(std::ranges::count_if(config.runs(), &pb::Run::has_replay), kMaxReplays);
+  for (uint64_t step = 9999; step >= 10'000 - kMaxReplays; --step)
+    EXPECT_TRUE(is_ready(step) || is_owed(config.retention(), kFirst, {step})) << step;
+}
+
+TEST_F(ReplayListTest, ATokensReplaysDoNotKeepOutThoseForSnapshots) {
+  for (uint64_t step = 9999; step >= 10'000 - kMaxReplaysOfAnOwner; --step) {
+    ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);
+    while (!is_ready(step)) pass_seconds(1);
+    for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
+      if (is_clients_pin(hold)) hold.set_expires_ms(clock_ms + 3'600'000);
+    }
+  }
+  ask(5, "");
+  EXPECT_NE(find_replay(config, kFirst, {5}), nullptr);
+}
+
+TEST_F(ReplayListTest, ASnapshotIsGivenUpOnlyWhenItsSourcesAreSurelyLost) {
+  *unreadable = {{kFirst, {0}}, {kFirst, {10'000}}};
+  silent = {"absent"};
+  take_inventory();
+  EXPECT_EQ(ask(5, "").outcome(), pb::Reply::DONE);
+  silent.clear();
+  take_inventory();
+  EXPECT_EQ(ask(5, "").outcome(), pb::Reply::REFUSED);
+}
+
 TEST_F(ReplayListTest, AReplayWhoseSourceIsLostStartsFromAnother) {
   ask(9990);
   unreadable->insert({kFirst, {10'000}});
@@ -278,6 +358,19 @@ TEST_F(ReplayListTest, AReplayWithNoSourceLeftFails) {
   take_inventory();
   pass_seconds(kWaitForSource.count() + 3);
   EXPECT_THAT(find_replay(config, kFirst, {9990})->failure(), HasSubstr("cannot be read"));
+}
+
+TEST_F(ReplayListTest, AReplayWaitsForTheAbsentHoldersOfItsOnlySource) {
+  ask(9990);
+  *unreadable = {{kFirst, {0}}, {kFirst, {10'000}}};
+  silent = {"absent"};
+  take_inventory();
+  pass_seconds(10 * kWaitForSource.count());
+  EXPECT_EQ(find_replay(config, kFirst, {9990})->failure(), "");
+  unreadable->clear();
+  take_inventory();
+  pass_seconds(30);
+  EXPECT_TRUE(is_ready(9990));
 }
 
 TEST_F(ReplayListTest, OneReplayRestoresAStretchOfLostStepsAndThenEnds) {

@@ -4,6 +4,7 @@
 
 #include "cluster/leader/alert_text.h"
 #include "cluster/leader/campaign.h"
+#include "cluster/leader/recovery_point.h"
 #include "cluster/leader/replay_list.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
@@ -76,7 +77,12 @@ RetentionInputs StorageManager::inputs() const {
           .recovery_step = run != replicator.opening_run() ? std::nullopt
                            : stored                        ? stored->step
                                                            : start_,
-          .unreadable = unreadable_};
+          .unreadable = unreadable_,
+          .reachable_bytes = [this](const pb::Run& new_run, uint64_t particles) {
+            return parts_.disks.reachable_bytes(ids_of(parts_.participants), [&](const std::set<ServerId>& without) {
+              return can_do_without(parts_.participants, without, new_run, particles);
+            });
+          }};
 }
 
 void StorageManager::review_holds() {
@@ -369,6 +375,11 @@ void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, cons
   for (auto& [server, leaving] : leaving_) {
     const bool can_be_judged = std::exchange(leaving.unrepaired, std::nullopt) && parts_.ledger.knows_all();
     leaving.verdict = can_be_judged ? judge(server, summary, present) : Verdict{};
+  }
+  pb::Retention retention = parts_.replicator.config().retention();
+  if (retention.losses().are_certain() && !std::ranges::includes(*unreadable_, summary.unreadable)) {
+    retention.mutable_losses()->set_are_certain(false);  // Until the survey has asked about the new ones.
+    parts_.replicator.set_retention(std::move(retention));
   }
   unreadable_ = std::make_shared<const std::set<RunStep>>(summary.unreadable);
   // Orders replace those sent before, so only a server with nothing else to do is told to tidy up.

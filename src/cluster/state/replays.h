@@ -14,6 +14,8 @@
 namespace driftwell {
 
 inline bool is_restoring(const pb::Run& run) { return run.replay().restores() != 0; }
+// A replay computes with two copies, but a step that clients rely on gets as many as the replayed run asks for.
+uint32_t copies_for_clients(const pb::ClusterConfig& config, const pb::Run& holder);
 // Whether a client has asked for this replay itself, and still waits for it.
 bool is_asked_for(const pb::Run& run);
 // The replay that is to store this step in the run `holder` again, at whatever stage, or null.
@@ -22,8 +24,10 @@ const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId hold
 bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step);
 // Whether the pool has tried to recompute the run's newest step, and has found that it cannot come out as committed.
 bool is_refuted(const pb::ClusterConfig& config, const pb::Run& run, Step newest);
-// Whether the replay recomputes that step on the grid of the holder's parent, so that it must be rounded anew.
-bool restores_across_grids(const pb::Run& replay, const pb::Run& holder, Step step);
+// If the replay recomputes the holder's first step in an ancestor: the branches that have rounded it to a new grid on
+// its way from there, in order. The holder may be the last of them.
+std::vector<const pb::Run*> changes_of_grid(const pb::ClusterConfig& config, const pb::Run& replay,
+                                            const pb::Run& holder, Step step);
 
 inline uint64_t steps_between(Step a, Step b) { return std::max(a, b).value - std::min(a, b).value; }
 // The number that a step of the original run has in the replay.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "cluster/state/run_order.h"
 #include "proto/trust.pb.h"
 
 namespace driftwell {
@@ -61,6 +62,7 @@ std::string flaw_of_name(std::string_view name) {
   if (name.size() > kMaxLength || !std::ranges::all_of(name, is_allowed)) {
     return fmt::format("a run's name has at most {} plain ASCII characters, and no '/'", kMaxLength);
   }
+  if (name == "." || name == "..") return "a run's name cannot be . or .., since clients take those out of a URL";
   if (name.size() == run_id_text(0).size() && name.find_first_not_of("0123456789abcdef") == std::string_view::npos) {
     return "a run's name cannot be 16 hexadecimal digits, since it would pass for the ID of a run";
   }
@@ -72,9 +74,14 @@ const pb::Run& active_run(const pb::ClusterConfig& config) {
 }
 
 const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& histories) {
-  const pb::Run* begun = last_run_that(
-      config, [&](const pb::Run& run) { return !run.hidden() && !history_of(histories, run.id()).empty(); });
-  return or_none(begun ? begun : last_run_that(config, [](const pb::Run& run) { return !run.hidden(); }));
+  const pb::Run* last = nullptr;
+  const pb::Run* last_begun = nullptr;
+  for (const pb::Run* run : runs_in_order(config)) {
+    if (run->hidden()) continue;
+    last = run;
+    if (!history_of(histories, run->id()).empty()) last_begun = run;
+  }
+  return or_none(last_begun ? last_begun : last);
 }
 
 std::vector<const pb::Run*> lineage_of(const pb::ClusterConfig& config, const pb::Run& run) {
@@ -109,9 +116,13 @@ std::map<RunId, Step> needed_ends(const pb::ClusterConfig& config) {
   std::map<RunId, Step> ends = shared_ends(config);
   for (const pb::Run& run : config.runs()) {
     if (!is_recoverable(run)) continue;
-    for (const pb::Run* source : lineage_of(config, run)) {
-      Step& end = ends[source->id()];
-      if (source->model().empty()) end = std::max(end, Step{source->first_step() + 1});
+    const std::vector<const pb::Run*> lineage = lineage_of(config, run);
+    uint64_t first_of_later = UINT64_MAX;  // An ancestor that begins no earlier than this has no step of the run.
+    for (auto source = lineage.rbegin(); source != lineage.rend(); ++source) {
+      const uint64_t first = (*source)->first_step();
+      Step& end = ends[(*source)->id()];
+      if ((*source)->model().empty() && first < first_of_later) end = std::max(end, Step{first + 1});
+      first_of_later = std::min(first_of_later, first);
     }
   }
   return ends;
