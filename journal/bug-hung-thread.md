@@ -15,3 +15,6 @@ The stall limit now shrinks again once steps are stored.
 **The test.** `tests/cluster/test_hangs.py`, `ThreadActivity` in the unit tests, and the simulator's situations `hung-queue`, `long-writes` and `hangs-in-a-storm`.
 
 **The cost.** A blocked thread still holds up the pool for 7 s, and one that spins for two minutes. The loop reads up to five clocks in each tick.
+
+**A throttled server.** The rule was later tried by hand with one of four servers held to a tenth of its speed for two minutes by `bench/throttle.py`: the founder or another, with 20,000 or 400,000 particles.
+In those four trials, of about 5,700 steps in all, no server logged a warning and no epoch ended for a fault.
