@@ -21,6 +21,8 @@ constexpr Duration kRecent = 30s;
 static_assert(kRecent + kQuiet <= kIdle);
 constexpr Duration kWantedFor = 2s;  // After a packet or a broken link, a peer is dialled for this long.
 
+constexpr Duration kLookForRoomEvery = 4ms;
+
 constexpr Duration kKeepForUnreachable = 10s;
 constexpr Duration kKeepForGone = 500ms;  // A refusal may be older than the peer's restart.
 
@@ -36,6 +38,7 @@ ConnectionPool::ConnectionPool(const Clock& clock, const Credentials& credential
       counters_(counters),
       resolver_(clock, context),
       acceptor_(*context),
+      room_timer_(*context),
       last_tick_(clock.now()) {
   greeting_.set_name(credentials.identity().name);
   greeting_.set_lab(credentials.identity().lab);
@@ -96,7 +99,9 @@ void ConnectionPool::tick() {
   }
   counters_.open_links = links_.size();
   watch_queues();
+  expect_stalls();
   if (!accepting_) accept_next();
+  call_own_address();
 }
 
 // A queue toward a single peer may be at that peer's end.
@@ -126,6 +131,16 @@ void ConnectionPool::watch_queues() {
   counters_.is_congested = counters_.is_held_back || (queued >= 2 && 2 * queued > in_use);
 }
 
+void ConnectionPool::expect_stalls() {
+  std::map<ServerId, Duration> stalls;
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.link || clock_.now() - peer.link->last_packet > 2 * kStale) continue;
+    if (const Duration stall = expected_stall(peer.link->descriptor()); stall > Duration{}) stalls[id] = stall;
+  }
+  const std::lock_guard lock(counters_.mutex);
+  counters_.expected_stalls.swap(stalls);
+}
+
 ConnectionPool::Peer& ConnectionPool::peer_of(ServerId id) {
   Peer& peer = peers_[id];
   peer.id = id;
@@ -143,7 +158,11 @@ bool ConnectionPool::fresh(const Link* link) const {
 void ConnectionPool::pump(Peer& peer) {
   if (!fresh(peer.link) || !peer.link->writable()) return;
   const bool held_back = config_.bytes_per_second > 0 && allowance_bytes_ <= 0;
-  Frame frame = peer.outbox.next_frame(held_back ? Lane::control : Lane::background);
+  if (peer.outbox.empty()) return;
+  peer.link->update_window();
+  const size_t room = held_back ? 0 : peer.link->window().room();
+  Frame frame = room > 0 ? peer.outbox.next_frame(Lane::background, room) : peer.outbox.next_frame(Lane::control);
+  if (!held_back && frame.empty()) await_room(peer);
   has_held_back_ |= held_back && !peer.outbox.empty(Lane::store);
   if (frame.empty()) return;
   if (quiet(*peer.link)) peer.link->roused = clock_.now();
@@ -153,11 +172,24 @@ void ConnectionPool::pump(Peer& peer) {
   if (config_.bytes_per_second > 0) allowance_bytes_ -= static_cast<double>(bytes);
 }
 
+// The kernel gives no signal when bytes are acknowledged.
+void ConnectionPool::await_room(const Peer& peer) {
+  const bool is_first = awaiting_room_.empty();
+  awaiting_room_.insert(peer.id);
+  if (!is_first) return;
+  room_timer_.expires_after(kLookForRoomEvery);
+  room_timer_.async_wait([this](const boost::system::error_code& cancelled) {
+    if (cancelled) return;
+    for (const ServerId id : std::exchange(awaiting_room_, {})) pump(peer_of(id));
+  });
+}
+
 void ConnectionPool::tend(Link& link) {
   const Instant now = clock_.now();
   if (now - std::max(link.last_read(), awake_since_) > kDead) return retire(link);
   if (!link.identity) return;
   if (now - link.last_packet > kIdle) return retire(link);
+  if (link.window().outstanding() > 0) link.update_window();
   const bool due = now - link.last_write() >= (quiet(link) ? kQuiet : kBeat);
   if (due && link.writable()) counters_.bytes_sent += link.write(beat_frame());
 }
@@ -220,6 +252,7 @@ void ConnectionPool::on_broken(Link& link, Link::Fault fault, const std::string&
 
 void ConnectionPool::retire(Link& link) {
   link.close();
+  if (own_address_call_ == &link) own_address_call_ = nullptr;
   const auto keep_alive = links_.extract(&link);
   if (link.peer == 0) return;
   Peer& peer = peer_of(link.peer);
