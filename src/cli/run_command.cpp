@@ -183,10 +183,28 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   }
 }
 
+// This command follows a run, so it cannot start a pool that has only replaced ones for `driftwell resume` to work on.
+void bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record, const std::string& id) {
+  pb::ClusterConfig& config = record.config;
+  if (!std::ranges::all_of(config.runs(), &pb::Run::hidden)) return;
+  std::string advice;
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (!is_recoverable(run)) continue;
+    if (run_id_text(run.id()) == id) {
+      spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", run.name());
+      const DiskOutlook disks{.usable_bytes = std::filesystem::space(folder.root()).available};
+      return recover_run(config, {config, record.histories, Timing(), config.retention().clock_ms(), disks}, run);
+    }
+    advice += fmt::format("; `--run {}` brings back the replaced run {}", run_id_text(run.id()), run.name());
+  }
+  throw InputError("the pool has no run{}", advice);
+}
+
 // Without --run, it is the run that the pool was working on.
 Started resume(const RunFolder& folder, const LocalPool& pool, const Options& options) {
   Started started;
   started.record = enrol_again(folder, pool.members(), [&](MetadataRecord& record) {
+    bring_back_if_no_other_run(folder, record, options.resumed_run);
     started.run = RunList(run_list_json(record.config, record.histories)).to_halt(options.resumed_run).id;
     prepare_to_resume(record, *find_run(record.config, started.run), options, pool.members().size());
     return started.run;

@@ -49,6 +49,17 @@ def test_it_outlasts_a_restart_and_the_deletion_of_its_replacement(case, runs, s
     assert runs.export(tmp_path / "out.hdf5", "--run", "old") == reference(tmp_path / "ic.hdf5", 6)[6]
 
 
+def test_a_folder_with_no_other_run_brings_it_back(runs, start_pool, reference, tmp_path):
+    old = runs.listed()["old"]["id"]
+    runs.operate("submit", "--replace", "--name", "new", "--ic", IC, "--steps", 2)
+    wait_until(lambda: recoverable(runs) == ["old"], "the replacement")
+    runs.operate("delete", "new")
+    runs.pool.stop()
+    assert f"`--run {old}` brings back" in driftwell("run", "--dir", runs.pool.dir, "--stay", check=False).stderr
+    driftwell("run", "--dir", runs.pool.dir, "--run", old, "--steps", 6, "--threads", 1)
+    assert runs.export(tmp_path / "out.hdf5") == reference(tmp_path / "ic.hdf5", 6)[6]
+
+
 def test_a_revocation_holds_no_step_of_an_ancestor_that_shares_none(runs):
     def runs_with_holds():
         url = runs.pool.servers[0].url + "/v1/admin/config?current=1"
