@@ -11,5 +11,9 @@ Where it cannot, the old rule holds, and `submit` counts the large disks only up
 
 **The tests.** `test_as_many_steps_are_kept_on_unequal_disks_as_submit_has_said`, which was seen to fail without the fix, `DiskPlannerTest.TheRoomOnLargeDisksCountsOnlyIfTheRunCanDoWithoutTheSmallOnes` and `CanDoWithout`.
 
+An independent tester then found two faults in the fix. SIGTERM of a large server thinned kept steps at once, since it no longer counted as a place for steps and did not count as absent either. It now counts until it has gone.
+And `submit` still counted the large disks in full if the small ones that the run needed were a third or fewer. `test_a_server_that_leaves_beside_full_disks_neither_stops_the_run_nor_costs_a_kept_step`
+and `test_submit_counts_on_no_more_room_than_a_disk_that_the_run_needs_has` show them, and were seen to fail without the fixes. Where the run needs small disks, the stated number can now be a fifth of what is kept.
+
 **What it cost.** The small disks now fill to 85%, and their servers then get no more work, so the run is slower from there on. An alert names them. `--keep-bytes` keeps them working.
 As before, pins are refused while over a third of the servers are that full.

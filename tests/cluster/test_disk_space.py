@@ -1,7 +1,10 @@
 """Disk space is planned: a run never fills the disks by itself, and a pool with full disks still obeys its operator."""
 
+import contextlib
 import itertools
+import os
 import re
+import signal
 import time
 
 from support.consortium import Consortium
@@ -134,13 +137,38 @@ def test_the_room_for_kept_steps_follows_from_the_disks(tmp_path):
         assert 2 <= fit < 3 * limit / (2 * 25 * particles)
 
 
+@contextlib.contextmanager
+def unequal_pool(folder, small, large):
+    with Consortium(folder, list("abc")) as labs:
+        for name in small + large:
+            labs.start(name, labs.invite(name), "--disk", "20MB" if name in small else "2GB", *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*small, *large)
+        yield labs
+
+
+def room_for_kept_steps(labs, *flags):
+    submitted = labs.operate("submit", "--ic", "plummer:n=30000", "--accuracy", 0.01, "--keep-every", 4, *flags)
+    return int(re.search(r"room for (\d+) kept step", submitted.stderr)[1])
+
+
 def test_as_many_steps_are_kept_on_unequal_disks_as_submit_has_said(tmp_path):
-    with Consortium(tmp_path, list("abc")) as labs:
-        for name in "abcde":
-            labs.start(name, labs.invite(name), "--disk", "20MB" if name in "abc" else "400MB",
-                       *(["--found"] if name == "a" else []))
-        labs.wait_for_members(*"abcde")
-        submitted = labs.operate("submit", "--ic", "plummer:n=30000", "--accuracy", 0.01, "--keep-every", 4, "--steps", 396)
-        assert int(re.search(r"room for (\d+) kept steps", submitted.stderr)[1]) >= 100
+    with unequal_pool(tmp_path, "abc", "de") as labs:
+        assert room_for_kept_steps(labs, "--steps", 396) >= 100
         wait_for_step(labs, 396)
         assert scheduled_steps(labs) == list(range(0, 397, 4))
+
+
+def test_submit_counts_on_no_more_room_than_a_disk_that_the_run_needs_has(tmp_path):
+    with unequal_pool(tmp_path, "c", "ab") as labs:
+        assert room_for_kept_steps(labs, "--copies", 3, "--steps", 0) < 20
+
+
+def test_a_server_that_leaves_beside_full_disks_neither_stops_the_run_nor_costs_a_kept_step(tmp_path):
+    with unequal_pool(tmp_path, "abc", "de") as labs:
+        room_for_kept_steps(labs, "--steps", 1200)
+        wait_until(lambda: alerts_with(labs, "a, b, c are nearly full"), "the small disks to fill")
+        os.kill(labs.servers["e"].pid, signal.SIGTERM)
+        step = min(status_of(labs)["step"] + 60, 1200)
+        wait_until(lambda: status_of(labs)["step"] >= step, "the run to go on", 100)
+        kept = scheduled_steps(labs)
+        assert kept == list(range(0, kept[-1] + 1, 4))

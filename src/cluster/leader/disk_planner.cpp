@@ -131,7 +131,7 @@ uint64_t DiskPlanner::reachable_bytes(const std::set<ServerId>& servers, const C
     for (const auto& size : sizes) {
       if (size <= last) full.insert(size.second);
     }
-    return 3 * full.size() <= sizes.size() || can_do_without(full);
+    return can_do_without(full);
   };
   const uint64_t level = std::partition_point(sizes.begin(), sizes.end() - 1, may_fill_up)->first;
   double bytes = 0;

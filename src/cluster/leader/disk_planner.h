@@ -49,7 +49,7 @@ class DiskPlanner {
   void review(const std::map<ServerId, std::string>& machines, size_t members, Instant now,
               const CanDoWithout& can_do_without = {});
   // The part of `usable_bytes` that a run is sure to reach. Disks fill at about the same pace, so the rest of the large
-  // ones is reached only if the small ones are few, or if the run can do without them.
+  // ones counts only if the run can do without the small ones.
   uint64_t reachable_bytes(const std::set<ServerId>& servers, const CanDoWithout& can_do_without) const;
 
   // `stuck` is true only once in each period of waiting.

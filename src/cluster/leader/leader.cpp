@@ -490,7 +490,8 @@ void Leader::review_disks(const Participants& participants) {
   for (const auto& [id, node_status] : participants) machines[id] = node_status.server().machine();
   const bool was_full = disks_.outlook().full;
   disks_.review(machines, config().members_size(), context_.now(), [&](std::set<ServerId> without) {
-    without.merge(draining_among(participants));
+    // One that is leaving still counts, as it may only restart. Once it is away, the rule for absent servers applies.
+    without.merge(faulty_servers());
     const History& history = parts_.metadata.history();
     const uint64_t particles = history.empty() ? 0 : history.newest().tally().count();
     return can_do_without(participants, without, active_run(config()), particles);

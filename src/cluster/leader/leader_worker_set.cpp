@@ -187,6 +187,10 @@ WorkerSet Leader::worker_set() const {
   if ((machines.empty() && !faulty.empty()) || (leader_epoch_->recovery_point.steps && lacks_memory())) {
     for (ServerTraits& server : worker_set.servers) server.draining = faulty.contains(server.id);
   }
+  // If one that is draining must take the second copies, a server that leaves comes before one that is out of room.
+  for (ServerTraits& server : worker_set.servers) {
+    if (machines.size() == 1 && server.draining && disks_.is_relieved(server.id)) server.disk_bytes = 1;
+  }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
   worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);
   spare_slow_links(worker_set);

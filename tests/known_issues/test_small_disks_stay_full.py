@@ -1,0 +1,33 @@
+"""Kept steps fill small disks for good, which leaves the run without a second lab or a margin for a crash."""
+
+from support.consortium import Consortium
+from support.program import wait_until
+from support.stored_steps import alerts_with, exported_digest, status_of, wait_for_step
+
+RUN = ("--ic", "plummer:n=30000", "--accuracy", 0.01, "--keep-every", 3)
+
+
+def test_the_run_goes_on_after_the_crash_of_one_large_server(tmp_path):
+    with Consortium(tmp_path, list("abc")) as labs:
+        for name in "abcde":
+            labs.start(name, labs.invite(name), "--disk", "20MB" if name in "abc" else "2GB", *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*"abcde")
+        labs.operate("submit", *RUN)
+        wait_until(lambda: alerts_with(labs, "a, b, c are nearly full"), "the small disks to fill", 60)
+        labs.servers.pop("e").kill()
+        step = status_of(labs)["step"]
+        wait_until(lambda: status_of(labs)["step"] > step + 40, "the run to go on", 15)
+
+
+def test_the_lab_with_the_small_disk_has_the_last_step(tmp_path):
+    with Consortium(tmp_path, list("abc")) as labs:
+        for name, lab, disk in ("a", "x", "2GB"), ("b", "x", "2GB"), ("c", "y", "20MB"):
+            labs.start(name, labs.invite(lab), "--disk", disk, *(["--found"] if name == "a" else []))
+        labs.wait_for_members(*"abc")
+        labs.operate("submit", *RUN, "--steps", 150)
+        digest = wait_for_step(labs, 150)["digest"]
+        for server in labs.servers.values():
+            server.kill()
+        (tmp_path / "only-y/servers").mkdir(parents=True)
+        (tmp_path / "only-y/servers/c").symlink_to(tmp_path / "c")
+        assert exported_digest(tmp_path / "only-y", 150) == digest
