@@ -26,5 +26,6 @@ The pool's own figures of that moment were not kept, and the case did not come a
 - The 90 s ran from the moment that any server was away, and the campaign has one or another away for minutes. So they could run out during the few seconds in which only four were present. They now run only while those that are present lack room.
 
 **The tests.** `KeptStepsAndAbsentServersTest.FullDisksCostNoKeptStepWhileTheOthersHaveRoom` and `AbsencesThatFollowEachOtherCountOnlyWhileRoomIsLacking`. Both were seen to fail without the fix.
+The campaign then passed once, with no step thinned. That says little, since it had also passed before.
 
 **What it cost.** If a large disk stays away and is not removed, kept steps can exceed the room of the others for 90 s, whenever they reach it.
