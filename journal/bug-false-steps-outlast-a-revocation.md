@@ -32,5 +32,6 @@ the cost of the whole run since the member joined. It is a spoiled step, like on
 
 **Cost.** A submission has a new field, and operators have two new routes. A query on a replay of an old step reads one digest from the disk. If a hostile leader has filled the empty disks of more than half of
 the servers, `revoke` takes their side. Both memories are lost in a restart. So `revoke` also undoes a true release whose server has since restarted or does not answer, and that pin then lasts until it would have
-expired, which is within an hour. A run and its record have the new field `unconfirmed`, and the cluster configuration has a note of that name. The mark also appears if the revoked member was honest, and a forced
-revocation that is repeated moves it to the newest step.
+expired, which is within an hour. A run and its record have the new field `unconfirmed`, and the cluster configuration has a note of that name. The mark also appears if the revoked member was honest, or if a lab is revoked
+in a pool from which an older version has removed a server, whose lab is not known. Once a revoked majority has been dropped, repeating a forced revocation moves the mark to the newest step.
+An independent tester found two more false marks, after a server's return and after any repeated `--force`. `tests/cluster/test_revocation_among_other_commands.py` has both.

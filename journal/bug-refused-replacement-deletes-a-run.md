@@ -7,7 +7,6 @@ then found that the file was missing.
 
 **Cause.** It frees the room of such runs first, since the new run may need it, and did so before it had read its input.
 
-**Fix.** It first reads the input, or checks that the step to branch from is committed. A submission that the pool then refuses has still deleted A, as 0.2.0 did when B
-replaced it.
+**Fix.** It first reads the input, or checks that the step to branch from is committed. [A later fix](bug-mistaken-replacement-deletes-a-run.md) covers the submissions that are refused after that.
 
 **Test.** `tests/cluster/test_refused_replacement.py`, which failed before the fix.

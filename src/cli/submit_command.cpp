@@ -167,34 +167,16 @@ void check_name_is_free(const RunList& runs, const Options& options, const Liste
   }
 }
 
-void submit(const Options& options) {
-  if (options.pool.empty()) throw InputError("--pool is required");
-  if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
-  if (!options.other_run.empty() && !options.branch && !options.replace) {
-    throw InputError("--run names the run to branch from or to replace; the new run is named with --name");
-  }
-  RemotePool pool(options.pool);
-  pool.key();
-  const RunList runs = pool.runs();
-  const bool replaces = options.replace && !(runs.all().empty() && options.other_run.empty());
-  const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;
-  check_name_is_free(runs, options, replaced);
-  // Before the new run asks for their room, but only once its input has been found good.
-  const auto delete_superseded_runs = [&] {
-    if (!replaced) return;
-    for (const RunId older : runs_superseded_by(pool, *replaced)) spdlog::info("{}", delete_for_good(pool, older));
-  };
-
+// Returns the new run's ID.
+RunId add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, const Options& options) {
   pb::Command command;
   pb::Run& run = *command.mutable_submit()->mutable_run();
   if (options.branch) {
     const ListedRun& parent = runs.to_read(options.other_run);
     run = branch_from(pool, parent.id, options);
-    if (parent.step >= options.branch) delete_superseded_runs();  // The pool refuses a step that is not committed.
   } else {
     const pb::Run settings = options.run.new_run();
     const InitialConditions ic = options.physics.resolve();
-    delete_superseded_runs();
     run = start_from(pool, ic, settings, options);
   }
   if (run.parent() != 0 && !run.has_initial())
@@ -207,16 +189,45 @@ void submit(const Options& options) {
     command.mutable_submit()->set_is_reversible(true);
   }
   spdlog::info("{}", send(pool, command));
+  return run.id();
+}
+
+void submit(const Options& options) {
+  if (options.pool.empty()) throw InputError("--pool is required");
+  if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
+  if (!options.other_run.empty() && !options.branch && !options.replace) {
+    throw InputError("--run names the run to branch from or to replace; the new run is named with --name");
+  }
+  RemotePool pool(options.pool);
+  pool.key();
+  const RunList runs = pool.runs();
+  const bool replaces = options.replace && !(runs.all().empty() && options.other_run.empty());
+  const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;
+  check_name_is_free(runs, options, replaced);
+  // The runs that the replaced one had replaced go only once the pool has accepted the new one, or needs their room.
+  std::vector<RunId> superseded = replaced ? runs_superseded_by(pool, *replaced) : std::vector<RunId>();
+  const auto delete_superseded_runs = [&] {
+    for (const RunId older : std::exchange(superseded, {})) spdlog::info("{}", delete_for_good(pool, older));
+  };
+  RunId id = 0;
+  try {
+    id = add_run(pool, runs, replaced, options);
+  } catch (const InputError& refusal) {
+    const bool asks_for_room = std::string_view(refusal.what()).find("frees what is left") != std::string_view::npos;
+    if (!asks_for_room || superseded.empty()) throw;
+    delete_superseded_runs();
+    id = add_run(pool, runs, replaced, options);
+  }
+  delete_superseded_runs();
 
   const RunList after = pool.runs();
-  if (const ListedRun* ahead = after.at_work();
-      ahead && ahead->id != run.id() && (!replaced || ahead->id != replaced->id)) {
+  if (const ListedRun* ahead = after.at_work(); ahead && ahead->id != id && (!replaced || ahead->id != replaced->id)) {
     spdlog::info("it waits for its turn while the pool works on run {}", ahead->name);
   }
   if (options.json) {
-    const auto added = std::ranges::find(after.all(), run.id(), &ListedRun::id);
-    const std::string name = added != after.all().end() ? added->name : run.name();
-    fmt::print("{}\n", Json{{"id", run_id_text(run.id())}, {"name", name}}.dump());
+    const auto added = std::ranges::find(after.all(), id, &ListedRun::id);
+    const std::string name = added != after.all().end() ? added->name : options.run.name.value_or("");
+    fmt::print("{}\n", Json{{"id", run_id_text(id)}, {"name", name}}.dump());
   }
 }
 

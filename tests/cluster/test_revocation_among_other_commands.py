@@ -1,8 +1,9 @@
 """What `revoke` checks and promises also holds when runs are branched, replaced and resumed."""
 
 import json
+import shutil
 
-from support.pool import Pool
+from support.pool import Pool, ask
 from support.program import wait_until
 from support.runs import Runs
 from support.stored_steps import get_json, pool_of, wait_for_step
@@ -45,3 +46,51 @@ def test_the_checkpoints_that_a_revocation_holds_outlast_a_resume(tmp_path):
     with Pool(tmp_path / "run", "--servers", 2, "--stay") as pool:
         Runs(pool).get("", f"steps/{held[0]}/sums")
         assert steps_held_as("TRUSTED") == held
+
+
+def test_a_pin_on_a_step_of_a_replaced_parent_is_restored(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", "--ic", IC, "--name", "parent", "--keep-every", 2, "--steps", 6)
+        wait_for_step(labs, 6)
+        labs.operate("submit", "--branch", 4, "--replace", "--name", "branch", "--steps", 7)
+        wait_until(lambda: [run["step"] for run in get_json(labs, "/v1/runs")["runs"]] == [7], "the replacement")
+        wait_until(lambda: labs.request("a", "/v1/steps/2/pin?seconds=3600", b"").status == 200, "a pin")
+        release = f"{labs.servers['d'].url}/v1/steps/2/pin"
+        wait_until(lambda: ask(release, labs.token, None, 30, method="DELETE").status == 200, "the lab d to end it")
+        assert "Restored 1 pins" in labs.operate("revoke", "lab", "d").stdout
+
+
+def test_no_step_is_marked_on_which_no_revoked_member_can_have_worked(tmp_path):
+    def mark():
+        return get_json(labs, "/v1/runs?current=1")["runs"][0]["unconfirmed"]
+
+    with pool_of(tmp_path, "abcd") as labs:
+        labs.operate("submit", "--ic", IC, "--steps", 3)
+        wait_for_step(labs, 3)
+        labs.operate("remove", "d")
+        labs.servers["d"].kill()
+        shutil.rmtree(labs.servers["d"].dir)
+        labs.servers["d"].start()
+        labs.wait_for_members(*"abcd")
+        labs.operate("revoke", "lab", "stranger")
+        assert mark() is None
+        labs.operate("revoke", "lab", "d", "--force")
+        labs.operate("resume", "--steps", 6)
+        wait_for_step(labs, 6)
+        labs.operate("revoke", "lab", "d", "--force")
+        assert mark()["last_step"] == 3
+
+
+def test_a_replacement_that_is_refused_deletes_no_recoverable_run(tmp_path):
+    def recoverable():
+        return [run["name"] for run in get_json(labs, "/v1/runs?current=1").get("recoverable", [])]
+
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", IC, "--name", "old", "--steps", 2)
+        wait_for_step(labs, 2)
+        labs.operate("submit", "--ic", IC, "--name", "new", "--steps", 3, "--replace")
+        wait_until(recoverable, "the replacement")
+        wait_for_step(labs, 3)
+        for flags in ["--branch", 3, "--steps", 1], ["--ic", "plummer:n=100000000000"]:
+            assert labs.operate("submit", "--replace", *flags, check=False).returncode != 0
+            assert recoverable() == ["old"]

@@ -120,9 +120,19 @@ bool lasts_for(const pb::ClusterConfig& config, const Pin& pin, double left_s) {
   return lasts_in(run) || (replay && lasts_in(replay->id()));
 }
 
-void pin_again(RemotePool& pool, const Pin& pin, double left_s, std::chrono::steady_clock::time_point deadline) {
+// A deleted run has no record, but each branch that shares the step lists it.
+RunId run_with_record_of(const pb::ClusterConfig& config, RunId source, Step step) {
+  for (const pb::Run& run : config.runs()) {
+    if (!run.hidden() && run_with_step(config, run, step).id() == source) return run.id();
+  }
+  return source;
+}
+
+void pin_again(RemotePool& pool, const pb::ClusterConfig& config, const Pin& pin, double left_s,
+               std::chrono::steady_clock::time_point deadline) {
   const auto& [run, step, owner] = pin;
-  while (!recorded_digest(pool, run, step)) {
+  const RunId recorded_in = run_with_record_of(config, run, step);
+  while (!recorded_digest(pool, recorded_in, step)) {
     if (std::chrono::steady_clock::now() > deadline) {
       throw InputError("give this command again when the run has computed that step");
     }
@@ -135,7 +145,7 @@ void pin_again(RemotePool& pool, const Pin& pin, double left_s, std::chrono::ste
   replay.mutable_pin()->set_step(step.value);
   replay.mutable_pin()->set_owner(owner);
   replay.mutable_pin()->set_seconds(static_cast<uint32_t>(std::min(left_s + 1, seconds(kLongestPin))));
-  const std::string digest = recorded_digest(pool, run, step).value_or("");
+  const std::string digest = recorded_digest(pool, recorded_in, step).value_or("");
   constexpr size_t kDigitsOfAHalf = 16;
   if (digest.size() != 2 * kDigitsOfAHalf) throw InputError("the run's record lacks its digest");
   *replay.mutable_expected() =
@@ -160,7 +170,7 @@ void restore_ended_pins(RemotePool& pool, const AccessList& access, const std::v
     const double left_s = unreleased.left_s;
     if (lasts_for(before, pin, left_s) || lasts_for(config, pin, left_s)) continue;
     try {
-      pin_again(pool, pin, left_s, deadline);
+      pin_again(pool, config, pin, left_s, deadline);
       ++restored;
     } catch (const InputError& error) {
       fmt::print("The pin of {} on step {} of run {} has ended early, and could not be restored: {}\n", owner,

@@ -62,8 +62,8 @@ std::vector<std::string> copy_notes_about_former_members(const Config& old, Conf
   std::vector<std::string> barred;
   for (const auto& removal : old.removals()) {
     const std::string& name = removal.first;
-    if (find_member(old, server_id(name))) continue;
     copy(kFormerMemberNote + name, kMaxFormerMemberNoteBytes);
+    if (find_member(old, server_id(name))) continue;
     const auto bar = old.notes().find(kBarNote + name);
     if (bar == old.notes().end()) continue;
     (*config.mutable_notes())[bar->first] = bar->second.substr(0, kMaxFormerMemberNoteBytes);

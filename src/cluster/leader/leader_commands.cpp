@@ -51,7 +51,8 @@ bool repeats_a_revocation(const pb::ClusterConfig& config, const pb::Command::No
                           const pb::AccessRecord& record, Signatures& signatures) {
   const auto listed = config.notes().find(note.key());
   const auto earlier = listed == config.notes().end() ? std::nullopt : signatures.read_note(note.key(), listed->second);
-  return earlier && earlier->revoked() && record.other_members().empty() && revoked_members(config, signatures).empty();
+  return earlier && earlier->revoked() && !may_have_dropped_members(config, record) &&
+         revoked_members(config, signatures).empty();
 }
 
 std::map<RunId, uint64_t> newest_steps(const pb::ClusterConfig& config, const Histories& histories) {

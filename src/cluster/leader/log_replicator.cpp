@@ -7,7 +7,6 @@
 #include "cluster/leader/run_list.h"
 #include "cluster/state/config_check.h"
 #include "cluster/state/config_size.h"
-#include "cluster/state/former_members.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -92,7 +91,6 @@ void LogReplicator::enrol_participant(ServerId server) {
   if (!is_new) return;
   member.set_state(pb::MemberEntry::JOINING);
   restore_bar(draft_, member);
-  draft_.mutable_notes()->erase(kFormerMemberNote + member.server().name());
   member.set_taken_in_epoch(draft_.epoch());
 }
 

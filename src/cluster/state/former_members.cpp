@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "cluster/state/config_check.h"
 #include "cluster/state/runs.h"
 
 namespace driftwell {
@@ -25,6 +26,13 @@ std::optional<pb::AccessReport::Member> find_former_member(const pb::ClusterConf
   return member;
 }
 
+bool may_have_dropped_members(const pb::ClusterConfig& config, const pb::AccessRecord& record) {
+  const std::string prefix = dropped_member_note("");
+  const auto is_of_a_dropped_member = [&](const auto& note) { return note.first.starts_with(prefix); };
+  return record.other_members_size() > 0 &&
+         std::any_of(config.notes().begin(), config.notes().end(), is_of_a_dropped_member);
+}
+
 bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record) {
   const bool is_lab = record.kind() == pb::AccessRecord::LAB;
   const auto is_enrolled = [&](const pb::MemberEntry& member) {
@@ -35,8 +43,7 @@ bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecor
     const auto former = find_former_member(config, removal.first);
     return !former || former->lab() == record.name();
   };
-  // A forced revocation may have taken members off the list with no removal.
-  return record.other_members_size() > 0 || std::ranges::any_of(config.members(), is_enrolled) ||
+  return may_have_dropped_members(config, record) || std::ranges::any_of(config.members(), is_enrolled) ||
          std::any_of(config.removals().begin(), config.removals().end(), was_removed);
 }
 

@@ -15,9 +15,11 @@ namespace driftwell {
 constexpr const char* kFormerMemberNote = "former/";
 constexpr size_t kMaxFormerMemberNoteBytes = 512;
 void note_former_member(pb::ClusterConfig& config, const pb::Server& server);
-// Empty if the server is a member, or if an older version has removed it.
+// As it was at its last removal. Empty if there was none, or if an older version made it.
 std::optional<pb::AccessReport::Member> find_former_member(const pb::ClusterConfig& config, const std::string& name);
 
+// Whether this is a forced revocation that may have taken members off the list, with no leader and no removal.
+bool may_have_dropped_members(const pb::ClusterConfig& config, const pb::AccessRecord& record);
 // Whether the record names a lab or a server that is enrolled, or may have been.
 bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record);
 
