@@ -1,4 +1,4 @@
-# A deleted parent's snapshot of the parting step was not looked after
+# A deleted parent's snapshot of the parting step was not looked after (open in one case)
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -11,3 +11,6 @@
 **The test.** `test_a_deleted_parents_snapshot_of_the_parting_step_is_written_again`. It fails with release 0.3.0.
 
 **The cost.** None.
+
+**What stays open.** Another tester deleted a parent that itself began at the parting step, while the branch had a new grid. The parent then has no step to replay from, and a replay for a snapshot does not turn to its ancestors, as restoring does.
+That was not attempted. An alert names the snapshot, and the step can still be exported from the branch. `tests/known_issues/test_snapshot_before_a_new_grid.py` is expected to fail.

@@ -1,5 +1,7 @@
 """A schedule that `driftwell run` or a branch changes applies from then on, and leaves the past as it was."""
 
+import pytest
+
 from support.program import driftwell, wait_until
 from support.runs import Runs
 
@@ -42,15 +44,31 @@ def test_a_new_period_leaves_the_first_snapshot_of_a_branch_listed(start_pool):
     assert snapshots_of(runs, "b") == [4, 6, 9]
 
 
-def test_a_deleted_parents_snapshot_of_the_parting_step_is_written_again(start_pool):
+def test_snapshots_that_are_turned_off_and_on_again(start_pool):
+    assert start_pool("--ic", IC, "--name", "a", "--steps", 10, "--snapshot-every", 5).wait() == 0
+    runs = Runs(start_pool("--steps", 14, "--snapshot-every", 0, "--stay"))
+    runs.wait_for("a")
+    runs.operate("submit", "--name", "b", "--ic", IC, "--steps", 2, "--snapshot-every", 2)
+    runs.wait_for("b")
+    snapshots_of(runs, "b")
+    assert runs.pool.stop() == 0
+    driftwell("run", "--dir", runs.pool.dir, "--run", "a", "--steps", 20, "--snapshot-every", 4, "--threads", 1)
+
+
+@pytest.mark.parametrize("changes_period", [False, True])
+def test_a_deleted_parents_snapshot_of_the_parting_step_is_written_again(changes_period, start_pool):
     runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 10, "--snapshot-every", 5, "--stay"))
     runs.wait_for("a")
     runs.operate("submit", "--branch", 10, "--name", "b", "--steps", 12, "--snapshot-every", 4)
     runs.wait_for("b")
     wait_until(lambda: snapshots_of(runs, "b") == [0, 5, 10, 12], "the snapshots")
+    if changes_period:
+        assert runs.pool.stop() == 0
+        runs = Runs(start_pool("--run", "a", "--steps", 12, "--snapshot-every", 3, "--stay"))
+        runs.wait_for("a")
     runs.operate("delete", "a")
-    files = list(runs.pool.dir.rglob("*snapshot_000010.*"))
+    files = list(runs.pool.dir.rglob("snapshot_000010.*.hdf5"))
     assert files
     for file in files:
-        file.unlink()
+        file.write_bytes(file.read_bytes()[:1000])
     wait_until(lambda: snapshots_of(runs, "b") == [0, 5, 10, 12], "the snapshot to be written again", 90)

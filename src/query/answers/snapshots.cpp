@@ -98,7 +98,8 @@ std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end) 
   std::string note;
   for (const pb::Run& run : config.runs()) {
     const Step next = run.id() == changed ? end : Step{noted_end(config, run)};
-    if (snapshot_period(run) > 0) note += fmt::format("{} {}\n", run_id_text(run.id()), next.value);
+    if (snapshot_period(run) > 0 || next.value > run.first_step())
+      note += fmt::format("{} {}\n", run_id_text(run.id()), next.value);
   }
   return note;
 }
@@ -110,8 +111,10 @@ std::map<RunId, std::string> alerts_by_run(const pb::ClusterConfig& config, cons
   std::istringstream lines(note == config.notes().end() ? "" : note->second);
   RunId id = 0;
   for (std::string alert; lines >> id >> std::ws && std::getline(lines, alert);) {
-    if (const pb::Run* run = find_run(config, id); run && is_in_use(config, *run, {run->first_step()}))
-      alerts[id] = alert;
+    const pb::Run* run = find_run(config, id);
+    // A branch may list a deleted run's snapshot of the parting step, even if it shares no step with that run.
+    const bool may_be_listed = std::string_view(key) == kLostNote && shared_ends(config).contains(id);
+    if (run && (may_be_listed || is_in_use(config, *run, {run->first_step()}))) alerts[id] = alert;
   }
   return alerts;
 }
@@ -137,7 +140,8 @@ Step end_of_snapshots(const PoolView& view, const pb::Run& run) {
   const auto lists_it = [&](const pb::Run& other) {
     return !other.hidden() && writer_of(*view.config, other, parting).id() == run.id();
   };
-  const bool is_due = snapshot_period(run) > 0 && parting.value % snapshot_period(run) == 0;
+  const bool is_due =
+      snapshot_period(run) > 0 && (parting.value % snapshot_period(run) == 0 || parting.value < start_of_period(run));
   return std::min(end, is_due && std::ranges::any_of(view.config->runs(), lists_it) ? parting + 1 : parting);
 }
 
