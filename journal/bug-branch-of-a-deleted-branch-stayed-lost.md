@@ -8,6 +8,6 @@
 
 **The fix.** It goes on through all ancestors that begin at that step. The particles are then rounded to each grid that those have had, in turn.
 
-**The test.** `test_a_branch_of_a_deleted_branch_at_the_same_step_comes_back`. It fails with release 0.3.0.
+**The test.** `test_a_branch_of_a_deleted_branch_at_the_same_step_comes_back`. Its case with new grids fails with release 0.3.0. The other passed there in one try, although the tester's like script fails.
 
 **The cost.** None.

@@ -8,6 +8,6 @@
 
 **The fix.** Two signed labels of the run say where the present `--keep-every` began, and whether the first step had a snapshot. The note copies the other lines as they are, also that of a run whose snapshots are turned off.
 
-**The test.** `tests/cluster/test_changed_schedules.py`, whose first three tests fail with release 0.3.0.
+**The test.** `tests/cluster/test_changed_schedules.py`, whose tests all fail with release 0.3.0.
 
 **The cost.** A revocation does not bring back steps of an earlier `--keep-every` that a hostile leader has dropped, and a replaced run that is brought back does not keep them again. They can be replayed. Schedules that older releases changed have no such labels.

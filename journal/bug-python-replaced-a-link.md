@@ -8,6 +8,6 @@
 
 **The fix.** Both write a whole file beside the link's target, and rename it.
 
-**The test.** `test_saving_follows_a_link_and_leaves_no_part`. It was not run against the old code.
+**The test.** `test_saving_follows_a_link_and_leaves_no_part`. It fails with release 0.3.0.
 
 **The cost.** None.

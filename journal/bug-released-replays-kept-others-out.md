@@ -8,6 +8,6 @@
 
 **The fix.** Released replays count against no limit. When all places are taken, the one that would go first makes way, and its step is owed for the rest of its time, like any shown step for which there is no room.
 
-**The test.** `ReleasedReplaysMakeWayAndAreOwed`. It was not run against the old code, with which the tester's script fails.
+**The test.** `ReleasedReplaysMakeWayAndAreOwed`. It fails without the fix.
 
 **The cost.** A client that asks for such a step again waits for it to be recomputed.
