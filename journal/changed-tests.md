@@ -325,3 +325,9 @@ for up to about 5 s at a time. That is a cost of the fix, and the bug's entry re
 `test_false_commits_within_the_runs_limits_end_with_the_revocation` expected `revoke` to print a command for false commits that leave no gap. `revoke` now recomputes those steps and mends the run itself, so the test requires that it prints none.
 A third case, with `--check-for 0s`, keeps the old expectation. An independent review read the change and found the test stricter than before, since all three cases end with the same comparison with `evolve`.
 The test in `tests/known_issues` now has that flag too. Its old form is an ordinary test in `test_mended_runs.py`, which also checks the digest.
+
+## A verdict that was read too early
+
+`test_a_server_that_flips_bits_is_caught_and_named` failed once at be4f8e8. It took the first alert that named the faulty server, and found no range of steps in it. That was the alert about the open dispute, which the verdict
+replaced 3 ms later. A status has its servers' states from the leader and its alerts from the answering server's committed view, so it can show the bar first. Both statements were true.
+The test now waits until the alert about the dispute has gone, which it did not require before. All of its assertions are unchanged.

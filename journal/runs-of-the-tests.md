@@ -20,7 +20,8 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | b5aff96 | Passed | |
 | e216263 | Ended at about 90% of the system tests, with two failures | [An election had overtaken one test's forgery](changed-tests.md#a-forgery-that-an-election-overtook). The other had found a bug in [a new fix, which was undone](bug-full-uplinks-look-like-silence.md) |
 | e81640c | One system test failed | [Three sound servers were relieved in turn](bug-sound-servers-relieved-in-turn.md) on equally slow links, so that fix was incomplete. [The cause is now fixed](bug-own-limit-blamed-on-peers.md) |
-| 2aa79aa | Ended at about 85% of the system tests, with one failure | A server whose false history had been dropped was not taken in again for 20 s |
+| 2aa79aa | Ended at about 85% of the system tests, with one failure | A server whose false history had been dropped was not taken in again for 20 s. [That is fixed](bug-piece-awaited-in-vain.md) |
+| be4f8e8 | One system test failed | It [read an alert too early](changed-tests.md#a-verdict-that-was-read-too-early) |
 
 ## The reviewers' scripts that no longer stage their case
 

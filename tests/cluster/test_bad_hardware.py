@@ -28,7 +28,13 @@ def test_a_server_that_flips_bits_is_caught_and_named(start_pool, driftwell, tmp
         return {server["name"]: server for server in status()["servers"] if server["state"] == "barred"}
 
     assert list(wait_until(barred, "a server to be barred")) == [faulty.name]
-    alert = wait_until(lambda: [alert for alert in status()["alerts"] if faulty.name in alert], "an alert")[0]
+
+    def verdicts():
+        """The leader shows the bar a moment before the verdict replaces the alert about the open dispute."""
+        alerts = [alert for alert in status()["alerts"] if faulty.name in alert]
+        return not any("If no verdict follows" in alert for alert in alerts) and alerts
+
+    alert = wait_until(verdicts, "an alert")[0]
     first, last = map(int, re.search(r"Steps (\d+) to (\d+) are in doubt", alert).groups())
     pool.wait_for_step(last + 20)
     entry = wait_until(barred, "the server to stay barred")[faulty.name]
