@@ -148,10 +148,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A barred server got work again when sound servers left](bug-barred-server-works-again.md)
 - [A barred server that was removed came back unbarred](bug-removal-lifts-a-bar.md)
 - [A branch did not notice that it had lost a snapshot](bug-branch-inherits-the-start-of-a-period.md)
+- [A branch of a deleted branch at the same step was never restored](bug-branch-of-a-deleted-branch-stayed-lost.md)
+- [A branch that waited for its turn kept `revoke` from comparing histories](bug-revoke-and-a-waiting-branch.md)
 - [A built-in model ran in place of a file of the same name](bug-model-hid-a-file.md)
+- [A changed schedule was applied to the past in three more places](bug-changed-schedules-and-the-past.md)
 - [A command for the copy of a run's folder reached the original](bug-command-for-a-copy.md)
 - [A copy with an unreadable sector counted as sound](bug-unreadable-sector.md)
 - [A damaged file of a snapshot was listed as whole, and served](bug-damaged-snapshot-served.md)
+- [A deleted parent's snapshot of the parting step was not looked after (open in one case)](bug-parting-snapshot-was-forgotten.md)
 - [A deleted run could lose kept steps that its branches share](bug-deleted-run-thinned.md)
 - [A disk that had hung before was waited for eight times as long](bug-disk-hangs-again.md)
 - [A disk whose reads hung stopped the pool without end](bug-hung-reads.md)
@@ -175,6 +179,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A leader's fast clock made a newcomer exit for good](bug-fast-clock-turns-newcomers-away.md)
 - [A light body round a heavy one was refused](bug-light-body-was-refused.md)
 - [A logarithmic axis over negative values overflowed a signed integer](bug-logarithm-of-a-negative-value.md)
+- [A long history ended with a step that answered 410](bug-history-ended-with-a-missing-step.md)
 - [A longer history could replace a step that had been shown](bug-longer-history-with-another-digest.md)
 - [A loop of `with step.pin()` used up the token's pins](bug-pinned-blocks-use-up-the-pins.md)
 - [A lost step that a client wanted was never recomputed](bug-lost-step-that-a-client-wants.md)
@@ -186,6 +191,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A nearly full disk stopped checkpoints, and the history grew without bound](bug-no-checkpoints-on-full-disks.md)
 - [A new period of snapshots was applied to the past](bug-new-snapshot-period-rewrote-the-past.md)
 - [A note from a second founding stopped the true pool](bug-note-of-another-founding.md)
+- [A pause of three servers made a client's replay fail](bug-replay-failed-for-absent-servers.md)
 - [A picture without `centre` used one frame for `cut` and another for `mean`](bug-two-frames-in-one-picture.md)
 - [A pin could not be renewed while its step was being restored](bug-pin-ran-out-during-a-restoration.md)
 - [A pinned replayed step had two copies in a run that asked for three](bug-replayed-step-has-two-copies.md)
@@ -197,6 +203,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A removal began again when the leader was removed with it](bug-removals-begin-again.md)
 - [A removed server came back by itself](bug-removed-server-returns.md)
 - [A replacement with a bad input deleted a recoverable run](bug-refused-replacement-deletes-a-run.md)
+- [A replacement with a mistake in its flags deleted a recoverable run](bug-mistaken-replacement-deletes-a-run.md)
 - [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
 - [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)
 - [A resume forgot a revocation that was in force](bug-resume-forgets-a-revocation.md)
@@ -207,6 +214,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A returning server waited for commits that were not coming](bug-piece-awaited-in-vain.md)
 - [A revocation dropped kept steps of an earlier schedule](bug-revocation-drops-kept-steps.md)
 - [A revocation ended confirmed pins in a pool that had very many](bug-too-many-pins.md)
+- [A revocation held a step that had long been deleted](bug-revocation-held-a-deleted-step.md)
 - [A revocation made a server with an old membership lead a pool of its own](bug-revocation-forks-the-pool.md)
 - [A revoked majority went on as a pool of its own](bug-revoked-majority-goes-on.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
@@ -219,6 +227,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A run that `submit` accepted stood still for good](bug-accepted-run-never-ends.md)
 - [A run that began under a wrong date could not be resumed](bug-run-begun-under-a-wrong-date.md)
 - [A run that had just been paused or replaced could lose a kept step](bug-stopped-run-thinned.md)
+- [A run that was brought back took the name of another](bug-recovered-run-took-a-name.md)
 - [A run was accepted that took twice the owners' `--memory`](bug-run-exceeds-memory.md)
 - [A run's folder did not resume after a revocation](bug-revoked-folder-never-resumes.md)
 - [A server blamed its peers for the delays of its own limit on bandwidth](bug-own-limit-blamed-on-peers.md)
@@ -227,14 +236,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server that had missed some enrolments could not come back](bug-server-that-missed-enrolments.md)
 - [A server that knew steps which `trust-disks` had given up was never taken back](bug-given-up-steps-keep-a-server-out.md)
 - [A server that lacked many commits never caught up over a slow link](bug-many-commits-in-one-append.md)
+- [A server that left beside a full disk set off a storm of epochs](bug-leave-beside-a-full-disk.md)
 - [A server that refused the pool's configuration won an election](bug-promise-without-its-commits.md)
 - [A server that started under a wrong date stayed out](bug-start-under-a-wrong-date.md)
 - [A server that was absent at `trust-disks` undid what came after it](bug-trust-disks-undone.md)
 - [A server that was cut off called a valid token wrong](bug-valid-token-called-wrong.md)
 - [A server that was cut off went on serving a revoked token](bug-revoked-token-on-a-cut-off-server.md)
 - [A server with a low `--bandwidth` was thrown out for good](bug-low-bandwidth-keeps-a-server-out.md)
+- [A server without a link to the leader stayed out for good](bug-call-dials-a-dead-link.md)
 - [A slow removal made the leader refuse all commands](bug-removals-crowd-out-commands.md)
 - [A snapshot that lost all of its files was not written again](bug-snapshot-lost-whole.md)
+- [A snapshot that needed a replay was skipped or held up for no good reason](bug-snapshot-replays-were-refused.md)
 - [A sound lab was left out for another lab's slow uplink](bug-sound-lab-is-blamed.md)
 - [A split snapshot that mixed two runs was accepted](bug-split-snapshot-of-two-runs.md)
 - [A step that a status showed could be gone within seconds](bug-shown-step-is-gone.md)
@@ -255,25 +267,31 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](bug-uploads-and-branches-on-another-grid.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
 - [`centres` and `bound` missed a heavy body among light ones](bug-samples-miss-heavy-bodies.md)
+- [Clients of HTTP/1.0 could not download](bug-no-download-with-http-1-0.md)
 - [Damage to a snapshot of an older version went unnoticed](bug-old-snapshots-are-taken-on-trust.md)
 - [Dead servers hid what the pool waited for](bug-dead-servers-hid-the-reason.md)
 - [Dispersions were wrong for light or very cold particles](bug-dispersions-of-light-particles.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
+- [`driftwell query` waited an hour for a hung server](bug-query-waits-for-a-hung-server.md)
 - [During a removal, new epochs voided all inventories](bug-epochs-void-inventories.md)
+- [`export` called a replayed and pinned step "no longer kept"](bug-replayed-step-of-a-stopped-folder.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
 - [Forces that all but cancel missed their accuracy](bug-forces-that-all-but-vanish.md)
+- [Forces that cancel below the rounding missed their accuracy (open for the strongest cancellation)](bug-forces-below-the-rounding.md)
 - [Forces that cancel missed their accuracy](bug-forces-that-cancel.md)
 - [Forked Python workers got each other's answers](bug-forked-workers-share-a-connection.md)
 - [`frame` in Python could mix two steps](bug-frame-of-two-steps.md)
 - [Frequent restarts kept old steps on the disks](bug-restarts-keep-recent-steps.md)
-- [Full uplinks look like silence (open)](bug-full-uplinks-look-like-silence.md)
+- [Full uplinks looked like silence](bug-full-uplinks-look-like-silence.md)
 - [Going on from a series of snapshots overwrote that series](bug-series-overwrote-snapshots.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](bug-gravity-rounded-away.md)
 - [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)
 - [Interrupted uploads took room for a day, and were not counted](bug-abandoned-uploads.md)
 - [Invented bars on future servers outlasted a revocation](bug-invented-bars.md)
+- [Invented pins lasted a day after a revocation, and a false report of skipped snapshots for good](bug-invented-pins-and-reports.md)
 - [Invented slices made a step unreadable for good](bug-invented-slices-hide-a-step.md)
+- [Kept steps fill small disks for good (open)](bug-small-disks-stay-full.md)
 - [Kept steps were dropped even if that could not help](bug-kept-steps-dropped-in-vain.md)
 - [`latest` lagged by 30 s after a replay's turn](bug-latest-lags-after-a-replay.md)
 - [`latest` lagged by a minute on small disks](bug-latest-lags-on-small-disks.md)
@@ -298,6 +316,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [One server's slow link set the pace of the pool](bug-slow-link-sets-the-pace.md)
 - [One stranger shut everyone out of the live page](bug-stranger-locks-the-page.md)
 - [One token or member could fill the servers' memory of pins](bug-pin-memory-fills-up.md)
+- [One token's released replays kept all other tokens out](bug-released-replays-kept-others-out.md)
 - [One wrong clock blocked the operator's commands](bug-wrong-clock-blocks-commands.md)
 - [Particles on the edge of a bin went into the wrong one](bug-particles-on-the-edge-of-a-bin.md)
 - [Pins on an idle pool stalled the next run](bug-pins-stall-the-next-run.md)
@@ -306,11 +325,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Point masses on one point got a wrong potential after a restart with a smaller softening](bug-kept-grid-hid-a-heap.md)
 - [Potentials were 0 if one type had a tiny softening](bug-potentials-with-a-tiny-softening.md)
 - [Python chose its run from a stale status](bug-python-trusted-a-stale-status.md)
+- [Python learnt the pool's servers only when it connected](bug-python-learnt-servers-once.md)
 - [Python lost a pinned step during one long call](bug-python-pin-runs-out.md)
 - [Python lost a pinned step while one lab hung](bug-pin-expired-while-a-lab-hung.md)
 - [Python raised `StepGone` for a step that was being restored](bug-python-gave-up-on-a-restored-step.md)
 - [Python took an answer that was cut within its header for a whole, empty one](bug-python-took-a-cut-header.md)
 - [Python took bytes for a list of numbers](bug-python-bytes-as-numbers.md)
+- [Python's `connect` learnt no servers from one that was cut off](bug-python-connects-to-a-cut-off-server.md)
+- [Python's `save` replaced a link, and a picture was written in place](bug-python-replaced-a-link.md)
 - [Python's download gave up when one server died](bug-python-download-needs-one-server.md)
 - [Python's replays used up the token's pins](bug-python-replays-use-up-the-pins.md)
 - [`record` wrote the record of a deleted run](bug-record-of-a-deleted-run.md)
@@ -324,10 +346,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Restoring replays computed the same stretch several times](bug-overlapping-restorations.md)
 - [`resume --steps` succeeded, and the run went beyond that step](bug-last-step-overshot.md)
 - [Resuming a copy made of links changed the original](bug-linked-copy-changed-the-original.md)
+- [Resuming a folder dropped the checkpoints that `revoke` held](bug-resume-drops-held-checkpoints.md)
 - [Resuming an incomplete copy of a run's folder emptied the original](bug-copy-emptied-the-original.md)
 - [`revoke token` did not wait for every server that could still serve the token](bug-revocation-did-not-wait.md)
 - [`revoke token` said that a token did not exist, and left it in force](bug-revocation-refused-by-an-old-view.md)
 - [`revoke` and `remove --force` waited for a recomputation](bug-forced-removal-waits.md)
+- [`revoke` could not restore a pin on a step of a deleted parent](bug-inherited-pin-not-restored.md)
+- [`revoke` gave a replaced run's pins to its replacement](bug-revoke-pins-a-replacement.md)
 - [`run` ended with status 0 and no word when its snapshots were skipped](bug-run-hid-skipped-snapshots.md)
 - [`run`, `doctor` and `server` deleted the owner's files](bug-owners-files-deleted.md)
 - [Samples were far too large in a run that began from a sample](bug-samples-of-a-sample.md)
@@ -338,24 +363,28 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
 - [Spoiled commits could stay in a returning server's history](bug-long-tail-not-compared.md)
 - [Starting a stopped pool to call off a replacement carried it out](bug-stay-set-off-a-replacement.md)
+- [`Step.yt` failed on gas unless the masses were among its fields](bug-yt-needs-the-masses.md)
 - [Strangers and revoked labs could reach etcd](bug-strangers-reach-etcd.md)
 - [`submit` overstated the room for kept steps on unequal disks](bug-room-stated-for-unequal-disks.md)
 - [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
 - [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
 - [The cluster configuration grows with each deleted run (open)](bug-deletions-fill-the-configuration.md)
 - [The end of a track went backward](bug-tracks-went-backward.md)
+- [The end of one pinned block could cost another its step](bug-inner-block-costs-the-pin.md)
 - [The fault harness passed campaigns in which servers crashed](bug-harness-missed-crashes.md)
 - [The guide's formula for a step's time left out the substeps](bug-time-of-a-step-with-substeps.md)
 - [The other servers could exceed `--memory` while one was leaving, barred or too slow](bug-memory-while-a-server-leaves.md)
 - [The page kept one run's charts under another run's name](bug-page-kept-another-runs-charts.md)
 - [The pool recomputed from step 0, and `pause` could not free it](bug-recomputation-holds-the-pool.md)
 - [The pool went on committing forces that it knew to be wrong](bug-known-wrong-forces-go-on.md)
+- [The program's own advice for keeping a replaced run deleted it](bug-keeping-a-replaced-run-deleted-it.md)
 - [The referee checked only the newest of the steps that were shown together](bug-adopted-steps-not-checked.md)
 - [The removal of the leader began again under its successor](bug-removal-of-the-leader-begins-again.md)
 - [The restored server could exit in place of the old one that woke](bug-wrong-namesake-exits.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
 - [The whole pool hung while it recomputed a lost newest step](bug-recomputation-hangs-on-tight-disks.md)
+- [Three kinds of request were misread in silence](bug-requests-that-were-misread.md)
 - [Tracks from a kept step got a 404](bug-tracks-denied-a-kept-step.md)
 - [`trust-disks` was confirmed, and did nothing](bug-trust-disks-ignored.md)
 - [`trust-disks` was refused just after the pool had asked for it](bug-trust-disks-refused-too-early.md)
