@@ -152,6 +152,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A branch that waited for its turn kept `revoke` from comparing histories](bug-revoke-and-a-waiting-branch.md)
 - [A built-in model ran in place of a file of the same name](bug-model-hid-a-file.md)
 - [A changed schedule was applied to the past in three more places](bug-changed-schedules-and-the-past.md)
+- [A clump far smaller than its softening misses a fine accuracy, with no warning (open)](bug-clumps-on-the-position-grid.md)
 - [A command for the copy of a run's folder reached the original](bug-command-for-a-copy.md)
 - [A copy with an unreadable sector counted as sound](bug-unreadable-sector.md)
 - [A damaged file of a snapshot was listed as whole, and served](bug-damaged-snapshot-served.md)
@@ -367,6 +368,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Strangers and revoked labs could reach etcd](bug-strangers-reach-etcd.md)
 - [`submit` overstated the room for kept steps on unequal disks](bug-room-stated-for-unequal-disks.md)
 - [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
+- [The address of `run --listen` cuts a slow query after 90 s (open)](bug-proxy-cuts-slow-queries.md)
 - [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
 - [The cluster configuration grows with each deleted run (open)](bug-deletions-fill-the-configuration.md)
 - [The end of a track went backward](bug-tracks-went-backward.md)

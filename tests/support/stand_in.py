@@ -13,7 +13,7 @@ def json_answer(value, status=200, **headers):
 
 
 @contextlib.contextmanager
-def stand_in(respond):
+def stand_in(respond, port=0):
     """Gives the URL of a server that calls `respond(target)` for an Answer, and hangs up after sending it."""
 
     class Handler(BaseHTTPRequestHandler):
@@ -31,7 +31,7 @@ def stand_in(respond):
         def log_message(self, *_):
             pass
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    with ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
         try:
             yield f"http://127.0.0.1:{server.server_port}"
