@@ -193,7 +193,7 @@ No answer was wrong, and no step was lost for good.
 The pool opened 211 epochs in that time, and readers had 19 old steps recomputed. Only five kept steps came back in the first 53 s.
 
 **A leader with a wrong date shut out a healthy server (P13, P24).** With seed 871, the leader's clock was a year behind, and a voter was restarted. The two then refused each other's certificates.
-The leader's calls reached the voter through a third server for 10 s, and then no longer. The voter answered 503 for the remaining 127 s, with no alert, while the run went on without it.
+The leader's calls reached the voter through a third server for 10 s, and then no longer. The voter answered 503 for the remaining 127 s, with no alert, while the run went on without it. [That is fixed](bug-call-dials-a-dead-link.md).
 
 **The old cases.** The tester ran all 103 cases of the first review once, four at a time and partly beside a campaign. None showed its bug: 97 passed, and six gave no result, since they could not stage their case.
 
@@ -205,3 +205,27 @@ The leader's calls reached the voter through a third server for 10 s, and then n
 | [Abandoned uploads fill the disks](bug-abandoned-uploads.md) | It kills an upload once the files have grown by 42. That did not happen, probably since each upload now ends the earlier ones | The last tests of `AdmissionTest`, but none with real processes |
 | `revoke` never ends after [a far commit](bug-far-commit-hides-kept-steps.md) | The pool no longer begins to recompute up to such a commit | `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on` |
 | A revoked lab fills the disks [through etcd](bug-strangers-reach-etcd.md) | The server closes the connection on which the script would send its data | `tests/cluster/test_etcd_ports.py` |
+
+## From 60beb33 to 9da5080
+
+The same tester went on while the fixes landed, with one or two campaigns at a time on four cores. By mistake, three ran at once for four minutes, among them both of 565944c.
+Seed 873 is new, and has the arguments `--extra several overlap kill_leader cut_off_lab flap lose_packets return_on_old_disk black_out_with_old_lab remove_running_server repair_over_slow_link`.
+
+| Commit | Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|---|
+| 60beb33 | 1 | 72 servers in nine labs | 3 | | Ended by the tester to free the cores. Its record was not checked |
+| 60beb33 | 201 | One run, all ordinary faults | 40 | 16,602 | Passed, with every gap within its bound |
+| 60beb33 | 212 | Several runs, three substeps | 30 | 28,825 | Passed |
+| e4edc18 | 223 | One run, `--disk 100MB` and a crowd | 40 | 19,866 | Passed, with every gap within its bound |
+| 565944c | 871 | The rare faults on small disks | 0 of 15 | 4,968 | **Failed:** `run --json` stopped printing |
+| 565944c | 213 | Several runs, `--disk 100MB` | 22 of 30 | 22,704 | **Failed:** lost kept steps were not back within 120 s |
+| 9da5080 | 871 | The rare faults on small disks | 15 | 30,851 | Passed |
+| 9da5080 | 304 | One run, `--disk 300MB`, further clients and a crowd | 20 | 21,954 | Passed |
+| 9da5080 | 873 | Several runs, further clients and nine faults | 9 | 19,592 | Passed |
+| 9da5080 | 301 | One run, further clients and a crowd | 38 | 27,447 | Passed |
+
+Seed 306 was not run, since its [known issue](bug-many-lost-steps-come-back-slowly.md) is still open. Seed 213 failed at the same fault as at 1b384b7: of 56 lost kept steps, 23 were still lost after 143 s.
+
+**`run` fell silent (P29).** The harness begins by killing and restarting all servers. At 565944c, `run --json` then printed the steps 5 to 8, and nothing more for 120 s, while the pool went on to step 1232.
+It logged no message, and the kernel logged no crash. The harness does not record whether the process had ended or hung. A signal from another program on the shared machine would look the same, but nothing proves that.
+The same start was tried 13 more times on that commit, and no other campaign showed it. The cause is not known, and no fix was made, so the pass of this seed at 9da5080 does not settle it.
