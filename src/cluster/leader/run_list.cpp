@@ -277,6 +277,8 @@ RunId choose_replay(const pb::ClusterConfig& config, const Histories& histories,
 uint64_t age_ms(const pb::Turn& turn, uint64_t clock_ms) { return clock_ms - std::min(clock_ms, turn.began_ms()); }
 
 constexpr uint64_t kLongestReplayTurnMs = std::chrono::milliseconds(kLongestReplayTurn).count();
+// A short turn allows for steps that take longer than the median by this share.
+constexpr double kStepTimeMargin = 0.15;
 
 // How long a short turn may be, if it begins now. The run's own turn shows what it takes to change back to the run.
 // That counts twice, since it varies.
@@ -488,7 +490,10 @@ bool is_beyond_the_turn(const pb::ClusterConfig& config, const Histories& histor
   const double step_s = active.has_replay() ? seconds_for_steps(active, histories, 1) : seconds_a_step(history);
   const double begins_s = static_cast<double>(age_ms(config.turn(), clock_ms)) / 1000 +
                           step_s * static_cast<double>(step.value - next.value);
-  return 1000 * begins_s > static_cast<double>(config.turn().owed_ms());
+  // The run waits for the steps before this one, for this one and for its own. Each may take longer than the median.
+  const double steps_to_wait_for = active.has_replay() ? static_cast<double>(step.value - next.value + 2) : 0;
+  const double margin_s = kStepTimeMargin * step_s * steps_to_wait_for;
+  return 1000 * (begins_s + margin_s) > static_cast<double>(config.turn().owed_ms());
 }
 
 RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, uint64_t clock_ms) {
