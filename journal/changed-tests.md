@@ -331,3 +331,15 @@ The test in `tests/known_issues` now has that flag too. Its old form is an ordin
 `test_a_server_that_flips_bits_is_caught_and_named` failed once at be4f8e8. It took the first alert that named the faulty server, and found no range of steps in it. That was the alert about the open dispute, which the verdict
 replaced 3 ms later. A status has its servers' states from the leader and its alerts from the answering server's committed view, so it can show the bar first. Both statements were true.
 The test now waits until the alert about the dispute has gone, which it did not require before. All of its assertions are unchanged.
+
+An independent review read this change and found it justified, with the same limits and one more requirement.
+
+## A history that was not thinned yet
+
+`test_every_digest_outlasts_the_history_and_the_disks` needs a step whose commit has been thinned out. At 9da5080 it found none, since a commit stays while its step is held, and a fast pool makes all 6,500 steps within the 45 s for which
+it holds them. Before [pages of the history became longer](README.md#bugs), the test then took the first step after the page for a thinned one, and passed without testing its case. The run now halts 600 steps before its end until its
+earliest steps have gone. The number of steps and all assertions are unchanged.
+
+## Two more reviews
+
+An independent review found the new padding in the flood of the status as strict as the old. Another found `test_saturated_uplinks.py` stricter since it left the known issues, and remarked that it has never required a commit.

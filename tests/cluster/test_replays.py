@@ -140,7 +140,11 @@ def test_a_replay_that_differs_is_never_shown(finished_run):
 
 def test_every_digest_outlasts_the_history_and_the_disks(start_pool, reference):
     steps, ic = 6500, "plummer:n=8"
-    runs = Runs(start_pool("--ic", ic, "--name", "long", "--steps", steps, "--stay"))
+    runs = Runs(start_pool("--ic", ic, "--name", "long", "--steps", steps - 600, "--stay"))
+    runs.pool.wait_for_step(steps - 600)
+    # A history is thinned every 512 commits, and keeps those of the steps that are still held.
+    wait_until(lambda: runs.get(None, "status")["oldest"] > 3, "the earliest steps to go")
+    runs.operate("resume", "--steps", steps)
     runs.pool.wait_for_step(steps)
     listed = {commit["step"] for commit in runs.get(None, "history")["commits"]}
     thinned_out = min(set(range(steps)) - listed)
