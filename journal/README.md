@@ -179,6 +179,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A leader whose etcd could not commit kept the lead](bug-leader-without-etcd.md)
 - [A leader's fast clock made a newcomer exit for good](bug-fast-clock-turns-newcomers-away.md)
 - [A light body round a heavy one was refused](bug-light-body-was-refused.md)
+- [A link whose round trip grows stays slow for minutes (open)](bug-longer-round-trip-narrows-the-window.md)
 - [A logarithmic axis over negative values overflowed a signed integer](bug-logarithm-of-a-negative-value.md)
 - [A long history ended with a step that answered 410](bug-history-ended-with-a-missing-step.md)
 - [A longer history could replace a step that had been shown](bug-longer-history-with-another-digest.md)
@@ -290,7 +291,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)
 - [Interrupted uploads took room for a day, and were not counted](bug-abandoned-uploads.md)
 - [Invented bars on future servers outlasted a revocation](bug-invented-bars.md)
-- [Invented pins lasted a day after a revocation, and a false report of skipped snapshots for good](bug-invented-pins-and-reports.md)
+- [Invented pins lasted a day after a revocation, and a false report of skipped snapshots for good (the pins are open)](bug-invented-pins-and-reports.md)
 - [Invented slices made a step unreadable for good](bug-invented-slices-hide-a-step.md)
 - [Kept steps fill small disks for good (open)](bug-small-disks-stay-full.md)
 - [Kept steps were dropped even if that could not help](bug-kept-steps-dropped-in-vain.md)

@@ -339,6 +339,7 @@ An independent review read this change and found it justified, with the same lim
 `test_every_digest_outlasts_the_history_and_the_disks` needs a step whose commit has been thinned out. At 9da5080 it found none, since a commit stays while its step is held, and a fast pool makes all 6,500 steps within the 45 s for which
 it holds them. Before [pages of the history became longer](README.md#bugs), the test then took the first step after the page for a thinned one, and passed without testing its case. The run now halts 600 steps before its end until its
 earliest steps have gone. The number of steps and all assertions are unchanged.
+An independent review read the change and found it justified. On its advice the test now also requires that the step was truly thinned out.
 
 ## Two more reviews
 

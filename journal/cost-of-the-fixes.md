@@ -27,7 +27,16 @@ The same was measured again for version 0.3.0, at b5aff96.
 | Bytes sent for each particle and step | 6.41, 6.39, 6.61 | 7.11, 7.15, 6.97 | +11% |
 | Peak memory for each particle, in bytes | 282, 295, 307 | 291, 290, 303 | -1% |
 
-Both times the median was about 7% lower, so a real loss of that size is quite possible.
+And once more for version 0.4.0, at 9da5080.
+
+| | 951aeee | 9da5080 | Change of the median |
+|---|---|---|---|
+| Committed steps an hour | 3,365, 3,173, 3,388 | 2,882, 3,263, 3,375 | -3.0%, which is inside the range of 951aeee |
+| Bytes written for each particle and step | 7.56, 7.44, 7.34 | 8.03, 8.11, 8.06 | +8% |
+| Bytes sent for each particle and step | 6.68, 6.37, 6.37 | 7.16, 7.23, 7.32 | +14% |
+| Peak memory for each particle, in bytes | 300, 285, 283 | 307, 282, 281 | -1% |
+
+Each time the median was lower, by 3 to 8%, so a real loss of that size is quite possible.
 
 ## Waits and refusals
 
@@ -43,13 +52,15 @@ Both times the median was about 7% lower, so a real loss of that size is quite p
 | No grid can resolve an input's kicks | It ran with wrong kicks | It is refused |
 | [The disks have no room to recompute a step beside the run](bug-owed-step-never-comes-back.md) | The run was accepted | It is refused. The largest run is 30 to 40% smaller than in 0.2.0 |
 | [The pulls on most particles all but cancel](bug-forces-that-all-but-vanish.md) | The forces could miss their accuracy | They take 5 to 25 times as long |
+| [Most particles' pulls cancel beyond what floats can tell](bug-forces-that-all-but-vanish.md) | The same | They are summed directly, which took 11 to 17 times as long at 60,000 particles |
+| [A link's queue is full](bug-full-uplinks-look-like-silence.md) | Sound servers were left out | A hang is noticed up to 1.5 s later. Among servers with `--bandwidth`, a lossy one was relieved 10 to 25 s later |
 | [One server's disk stalls for over a second](bug-blocked-server-costs-seven-seconds.md) | The pool waited for it | It is left out, which costs an epoch |
 | [A stopped run's folders are old, or mostly missing](bug-resume-from-a-stale-minority.md) | It resumed, and could drop a run | It waits for the operator's word |
 
 ## Formats and protocols
 
-- The program's version is 0.3.0, and its wire version is 11 in place of 9. Version 0.2.0 had 10. Old and new servers refuse each other, and [a live pool is upgraded in turn](bug-no-test-of-an-upgrade.md).
-- New runs have physics version 7, and so other digests. Old runs keep their version and their bits, and their records still verify.
+- The program's version is 0.4.0, and its wire version is 12 in place of 9. Versions 0.2.0 and 0.3.0 had 10 and 11. Old and new servers refuse each other, and [a live pool is upgraded in turn](bug-no-test-of-an-upgrade.md).
+- New runs have physics version 8, and so other digests. Old runs keep their version and their bits, and their records still verify.
 - The cluster configuration, commits, the journal's records, polls and the greeting on a link have new fields. Records without them are still read.
 - The receipts of snapshots have checksums, and the URL of a snapshot's file names its layout.
 - A server's credentials hold other members' references, and the operator's folder lists revoked labs and servers.

@@ -148,6 +148,7 @@ def test_every_digest_outlasts_the_history_and_the_disks(start_pool, reference):
     runs.pool.wait_for_step(steps)
     listed = {commit["step"] for commit in runs.get(None, "history")["commits"]}
     thinned_out = min(set(range(steps)) - listed)
+    assert thinned_out < max(listed)
 
     def has_all_digests(server):
         return any(bytes(24) not in (data := file.read_bytes()) and len(data) == 24 * (steps + 1)
