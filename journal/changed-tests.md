@@ -331,3 +331,12 @@ The test in `tests/known_issues` now has that flag too. Its old form is an ordin
 `test_a_server_that_flips_bits_is_caught_and_named` failed once at be4f8e8. It took the first alert that named the faulty server, and found no range of steps in it. That was the alert about the open dispute, which the verdict
 replaced 3 ms later. A status has its servers' states from the leader and its alerts from the answering server's committed view, so it can show the bar first. Both statements were true.
 The test now waits until the alert about the dispute has gone, which it did not require before. All of its assertions are unchanged.
+
+## A removal while recent steps crowd the disks
+
+`test_a_shown_step_comes_back_beside_a_large_run_after_a_server_is_lost` failed once, because `remove` refused for lack of room for a copy of step 0. Its run is 97% of the largest that five disks accept, and four were left.
+The log shows one of them over 85% a tenth of a second before the end, and its folder is about half full afterwards, so its recent steps expired just then. A disk over 75% gets no copies, and `remove` then refuses, [as documented](../docs/storage.md#servers-that-leave).
+The test, which is about an owed step, assumed that there is room at every moment. The other disks' shares at that moment were not logged, and about 100 further removals did not meet the case.
+
+The test now gives the command again after that one refusal, and requires that the server is still a member each time. The removal must still succeed without `--force`, and any other failure fails the test. The workload and the other assertions are unchanged.
+With files that crowded the disks for a few seconds, five of six trials got the same refusal, and all six removals succeeded once there was room. `remove` does not itself wait for such room. This change has not had its independent review yet.
