@@ -351,4 +351,7 @@ The log shows one of them over 85% a tenth of a second before the end, and its f
 The test, which is about an owed step, assumed that there is room at every moment. The other disks' shares at that moment were not logged, and about 100 further removals did not meet the case.
 
 The test now gives the command again after that one refusal, and requires that the server is still a member each time. The removal must still succeed without `--force`, and any other failure fails the test. The workload and the other assertions are unchanged.
-With files that crowded the disks for a few seconds, five of six trials got the same refusal, and all six removals succeeded once there was room. `remove` does not itself wait for such room. This change has not had its independent review yet.
+With files that crowded the disks for a few seconds, five of six trials got the same refusal, and all six removals succeeded once there was room. `remove` does not itself wait for such room.
+
+An independent review read the change, without running it, and found it justified but weaker. P70 and the guide allow this refusal, and what the test asserts about the owed step is unchanged. But the test no longer requires that the first `remove` succeeds,
+and the cause of its one failure was inferred, not shown. The review also remarked that this refusal has exit status 2, as bad input has, though the same command succeeds seconds later. By its own check, P89 counts that as a breach.
