@@ -206,7 +206,7 @@ The leader's calls reached the voter through a third server for 10 s, and then n
 | `revoke` never ends after [a far commit](bug-far-commit-hides-kept-steps.md) | The pool no longer begins to recompute up to such a commit | `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on` |
 | A revoked lab fills the disks [through etcd](bug-strangers-reach-etcd.md) | The server closes the connection on which the script would send its data | `tests/cluster/test_etcd_ports.py` |
 
-## From 60beb33 to 9da5080
+## From 60beb33 to 9f70910
 
 The same tester went on while the fixes landed, with one or two campaigns at a time on four cores. By mistake, three ran at once for four minutes, among them both of 565944c.
 Seed 873 is new, and has the arguments `--extra several overlap kill_leader cut_off_lab flap lose_packets return_on_old_disk black_out_with_old_lab remove_running_server repair_over_slow_link`.
@@ -223,6 +223,9 @@ Seed 873 is new, and has the arguments `--extra several overlap kill_leader cut_
 | 9da5080 | 304 | One run, `--disk 300MB`, further clients and a crowd | 20 | 21,954 | Passed |
 | 9da5080 | 873 | Several runs, further clients and nine faults | 9 | 19,592 | Passed |
 | 9da5080 | 301 | One run, further clients and a crowd | 38 | 27,447 | Passed |
+| 9da5080 | 412 | Hung threads and disks | 7 | 6,684 | Passed, with every gap within its bound |
+| 9da5080 | 305 | 330,000 particles on three servers | 8 | 8,548 | Passed |
+| 9f70910 | 223 | One run, `--disk 100MB` and a crowd | 40 | 17,134 | Passed, with every gap within its bound |
 
 Seed 306 was not run, since its [known issue](bug-many-lost-steps-come-back-slowly.md) is still open. Seed 213 failed at the same fault as at 1b384b7: of 56 lost kept steps, 23 were still lost after 143 s.
 
