@@ -246,6 +246,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server that was cut off went on serving a revoked token](bug-revoked-token-on-a-cut-off-server.md)
 - [A server with a low `--bandwidth` was thrown out for good](bug-low-bandwidth-keeps-a-server-out.md)
 - [A server without a link to the leader stayed out for good](bug-call-dials-a-dead-link.md)
+- [A short turn of slow steps paused the run for too long](bug-short-turns-with-slow-steps.md)
 - [A slow removal made the leader refuse all commands](bug-removals-crowd-out-commands.md)
 - [A snapshot that lost all of its files was not written again](bug-snapshot-lost-whole.md)
 - [A snapshot that needed a replay was skipped or held up for no good reason](bug-snapshot-replays-were-refused.md)
@@ -285,7 +286,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Forked Python workers got each other's answers](bug-forked-workers-share-a-connection.md)
 - [`frame` in Python could mix two steps](bug-frame-of-two-steps.md)
 - [Frequent restarts kept old steps on the disks](bug-restarts-keep-recent-steps.md)
-- [Full uplinks looked like silence](bug-full-uplinks-look-like-silence.md)
+- [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Going on from a series of snapshots overwrote that series](bug-series-overwrote-snapshots.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](bug-gravity-rounded-away.md)
 - [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)

@@ -1,4 +1,4 @@
-# Full uplinks looked like silence
+# Full uplinks looked like silence (open in part)
 
 **Found by.** An independent tester, who put each of five servers behind an uplink of 10 Mbit/s with a queue of 50 ms.
 
@@ -19,7 +19,9 @@
 The first part alone left one or two false alarms a minute. An earlier attempt, commit 0bdd97c, limited only the unsent bytes. It was undone because [a server with a low `--bandwidth`](bug-low-bandwidth-keeps-a-server-out.md) was thrown out again.
 By a reading of the code, that server looked for held-back packets after a single frame to each peer, and a small frame did not use up its allowance.
 
-**The tests.** `tests/cluster/test_saturated_uplinks.py`, which was expected to fail before, and `send_window_test.cpp`, `ASilenceCountsOnlyBeyondWhatAFullQueueExplains` and `ManyBusyLinksCountAsSlow`.
+**What is left.** False alarms are now rare, but have not ended. The test passed 18 runs by itself and one run of the full tests. In the next, one epoch ended because the leader heard nothing from a sound server. The cause was not found.
+
+**The tests.** `tests/known_issues/test_saturated_uplinks.py`, which is unchanged and again expected to fail, and `send_window_test.cpp`, `ASilenceCountsOnlyBeyondWhatAFullQueueExplains` and `ManyBusyLinksCountAsSlow`.
 By hand, the run also went on without a false alarm with a queue of 20 ms, with one of 1 s, and with a million particles. All trials used the congestion control BBR, since the test machine allowed no other.
 
 **The cost.** A server that hangs behind a full queue is noticed up to 1.5 s later. A new link starts with a window of 32 KB, and needs a few round trips to widen it. Each frame costs one more system call.

@@ -23,6 +23,7 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | 2aa79aa | Ended at about 85% of the system tests, with one failure | A server whose false history had been dropped was not taken in again for 20 s. [That is fixed](bug-piece-awaited-in-vain.md) |
 | be4f8e8 | One system test failed | It [read an alert too early](changed-tests.md#a-verdict-that-was-read-too-early) |
 | 9da5080 | The simulator and two system tests failed | [A fix ended the simulator's pins, and was undone](bug-invented-pins-and-reports.md). One staged case had too long a gap, [one test's history was not thinned yet](changed-tests.md#a-history-that-was-not-thinned-yet), and one new test's removal was refused |
+| 9f70910 | One system test failed | A sound server behind a full uplink was taken for silent, so [that bug is still open in part](bug-full-uplinks-look-like-silence.md) |
 
 ## The reviewers' scripts that no longer stage their case
 
