@@ -16,6 +16,6 @@ So no other member's word can make it stop. A server that accepts a name's new a
 
 **The same address.** At first, two processes that advertise the same address were not told apart, and took each other's links. A member cannot refuse the second, since it looks like a restart after a power cut.
 But the address leads to only one of them. So each server now calls its own address at its start and every 15 s. If a server with its name answers, and it has not taken the call itself, it exits with status 2.
-As before, a process that has taken part exits only for one that proves the same key. This costs one handshake in 15 s. The test is `test_a_second_server_with_the_same_name_and_address_exits` in the same file, which was expected to fail before.
+A process that has taken part, and [has been reached at its address](bug-namesake-joined-before-its-check.md), exits only for one that proves the same key. This costs one handshake in 15 s. The test is `test_a_second_server_with_the_same_name_and_address_exits` in the same file, which was expected to fail before.
 
 **Its limit.** Two processes on the two sides of a partition go on until it heals, and so do two that each reach themselves at the address. In neither case can they [make two majorities](bug-restored-copy-forks-the-pool.md).

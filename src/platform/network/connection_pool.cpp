@@ -64,6 +64,7 @@ void ConnectionPool::enqueue(ServerId to, Lane lane, Packet packet) {
 }
 
 void ConnectionPool::flush() {
+  call_own_address();  // Before the first call to a member, so that a namesake most often exits before it has joined.
   for (const ServerId id : std::exchange(unflushed_, {})) {
     Peer& peer = peer_of(id);
     if (!peer.link && !peer.patient) tend(peer);

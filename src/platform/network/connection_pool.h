@@ -127,6 +127,7 @@ class ConnectionPool final : Link::Owner {
   std::optional<uint64_t> yielded_at_epoch_;  // Set once this process has given its name up.
   Link* own_address_call_ = nullptr;
   bool has_taken_own_call_ = false;  // Since that was dialled.
+  bool was_reached_at_own_address_ = false;
   Instant next_own_address_call_{};
 
   std::unordered_map<ServerId, std::string> addresses_;

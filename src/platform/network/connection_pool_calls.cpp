@@ -136,7 +136,7 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
   if (link.dialled() && id != link.peer) return turn_away(link, identity.name, identity.name + " answers there");
   if (identity.name == greeting_.name() && greeting.address() == greeting_.address()) {
     // This is most likely the process's own call, and no cause for a warning.
-    has_taken_own_call_ = true;
+    has_taken_own_call_ = was_reached_at_own_address_ = true;
     if (!link.dialled()) return refuse(link, kNameTaken);
   }
   if (identity.name == greeting_.name()) {
@@ -247,9 +247,11 @@ void ConnectionPool::hear_own_address(Link& link, const Identity& identity, cons
   const Identity& own = credentials_.identity();
   if (has_taken_own_call_ || identity.name != own.name || identity.lab != own.lab) return;
   if (yielded_at_epoch_ || greeting.address() != greeting_.address() || greeting.refusal() != kNameTaken) return;
-  // As in meet_namesake, another key ends only a process that has never taken part.
+  // As in meet_namesake, another key must not end an established process. Having taken part is not enough for that
+  // here, since the members let a second process with this address join, and that may take less time than this call.
   const uint64_t own_epoch = config_.last_epoch();
-  if (config_.tls && identity.fingerprint != own.fingerprint && own_epoch != 0) return;
+  const bool is_established = own_epoch != 0 && was_reached_at_own_address_;
+  if (config_.tls && identity.fingerprint != own.fingerprint && is_established) return;
   yielded_at_epoch_ = own_epoch;
   events_.namesake(greeting.address());
 }
