@@ -361,6 +361,7 @@ void MetadataLog::drop_given_up_commits(Step active_end) {
 
 void MetadataLog::forget_histories() {
   state_.histories.clear();
+  state_.history_epoch = {1};  // It outranks none. With 0, a restart would take the journal for an older version's.
   withdrawn_ = {};
   state_.incomplete = true;
   up_to_date_at_.reset();

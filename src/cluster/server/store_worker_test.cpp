@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/common/test_environment.h"
 #include "env/memory_disk.h"
 #include "net/test_pool.h"
 #include "store/sample_run.h"
@@ -10,37 +11,6 @@ namespace driftwell {
 namespace {
 
 using namespace std::chrono_literals;
-
-// Every job takes two seconds.
-struct SlowExecutor final : Executor {
-  explicit SlowExecutor(Clock& clock) : clock(clock) {}
-  void submit(Queue, Task job, Task done) override {
-    clock.after(2s, [job = std::move(job), done = std::move(done)] {
-      job();
-      done();
-    });
-  }
-  bool is_busy(Queue) const override { return false; }
-  void cpu_probe(Duration, std::function<void(double)>) override {}
-  Duration process_cpu_time() const override { return {}; }
-
-  Clock& clock;
-};
-
-struct NoConsensus final : Consensus {
-  void sit(const std::vector<EtcdCluster>&) override {}
-  bool sitting(uint64_t) const override { return false; }
-  void write(uint64_t, Epoch, Bytes, std::function<void(Outcome)>) override {}
-};
-
-struct NoSignatures final : Signatures {
-  Order read_order(const pb::Command::SignedRequest&) override { return {}; }
-  uint32_t read_enrolment(const pb::Server&, const pb::Enrolment&, const std::string&) override { return 0; }
-  std::optional<pb::AccessRecord> read_note(const std::string&, const std::string&) override { return {}; }
-  bool has_unsigned_past() const override { return false; }
-  pb::Enrolment sign_enrolment(const pb::Server&, int64_t) override { return {}; }
-  std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig&) const override { return {}; }
-};
 
 class StoreWorkerTest : public testing::Test {
  protected:
