@@ -45,9 +45,9 @@ class RunList {
 
   // The run that advances, or else the first that waits for its turn. Null if there is none.
   const ListedRun* at_work() const;
+  std::vector<const ListedRun*> at_stage(std::string_view stage) const;
 
  private:
-  std::vector<const ListedRun*> at_stage(std::string_view stage) const;
   std::string names() const;
 
   std::vector<ListedRun> runs_;

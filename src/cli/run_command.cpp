@@ -142,6 +142,9 @@ void pause_replacements(MetadataRecord& metadata_record) {
   }
 }
 
+bool is_asked_to_go_on(const Options& options) { return options.run.steps || !options.resumed_run.empty(); }
+bool only_starts_the_pool(const Options& options) { return options.stay && !is_asked_to_go_on(options); }
+
 void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Options& all_options, size_t servers) {
   const RunOptions& options = all_options.run;
   const History& history = history_of(metadata_record.histories, run.id());
@@ -149,9 +152,7 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   if (namesake && namesake != &run) throw InputError("the pool has a run named {} already", *options.name);
   const pb::Run before = run;
   options.apply(run);
-  const bool is_asked_to_go_on = options.steps || !all_options.resumed_run.empty();
-  const bool only_starts_the_pool = all_options.stay && !is_asked_to_go_on;
-  if (only_starts_the_pool && before.has_last_step()) run.set_last_step(before.last_step());
+  if (only_starts_the_pool(all_options) && before.has_last_step()) run.set_last_step(before.last_step());
   if (snapshot_period(run) != snapshot_period(before)) begin_new_snapshot_period(metadata_record.config, before, run);
   const Step next = std::max(history.end(), Step{run.first_step()});
   change_holds(metadata_record.config, before, run, next);
@@ -159,16 +160,16 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
     (*run.mutable_labels())[kKeepingBeginsLabel] = std::to_string(next.value);
   check_copies(run, servers);
   if (!history.empty()) check_memory(history.newest().tally().count(), servers);
-  if (options.steps && !history.empty() && *options.steps < history.newest().step()) {
-    throw InputError("--steps {} is in the past: step {} is committed", *options.steps, history.newest().step());
+  if (const uint64_t newest = newest_or_first(run, history).value; options.steps && *options.steps < newest) {
+    throw InputError("--steps {} is in the past: step {} is committed", *options.steps, newest);
   }
   require_physics_version(run.physics().version());
-  if (only_starts_the_pool) return pause_replacements(metadata_record);
+  if (only_starts_the_pool(all_options)) return pause_replacements(metadata_record);
 
   if (const pb::Run* old = run_to_be_replaced(metadata_record, run)) {
     const bool would_go_on =
         before.state() == pb::Run::RUNNING && (!before.has_last_step() || before.last_step() > before.first_step());
-    if (!is_asked_to_go_on && !would_go_on) {
+    if (!is_asked_to_go_on(all_options) && !would_go_on) {
       throw InputError(
           "resuming run {} would delete run {}, which it is to replace. Give `--run {}` if that is meant, or --stay to "
           "start the pool and leave its runs as they are",
@@ -205,7 +206,10 @@ Started resume(const RunFolder& folder, const LocalPool& pool, const Options& op
   Started started;
   started.record = enrol_again(folder, pool.members(), [&](MetadataRecord& record) {
     bring_back_if_no_other_run(folder, record, options.resumed_run);
-    started.run = RunList(run_list_json(record.config, record.histories)).to_halt(options.resumed_run).id;
+    const RunList runs(run_list_json(record.config, record.histories));
+    // If no run is to be resumed, there is nothing to choose among several paused ones.
+    const bool follows_any = only_starts_the_pool(options) && !runs.at_work() && runs.at_stage("paused").size() > 1;
+    started.run = (follows_any ? runs.to_read("") : runs.to_halt(options.resumed_run)).id;
     prepare_to_resume(record, *find_run(record.config, started.run), options, pool.members().size());
     return started.run;
   });

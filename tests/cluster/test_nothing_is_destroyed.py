@@ -202,3 +202,14 @@ def test_a_query_writes_to_no_name_but_its_own(start_pool, tmp_path):
     planted = plant(tmp_path, "sums.json.partial")
     driftwell("query", "--from", pool.dir, "sums", "--out", tmp_path / "sums.json")
     assert are_intact(planted)
+
+
+def test_a_server_that_gives_up_does_not_erase_a_pool_whose_first_run_never_began(start_pool):
+    pool = start_pool("--ic", "plummer:n=2e6", "--name", "typo", "--steps", 0, "--stay", "--servers", 4)
+    wait_until((pool.dir / "servers.json").exists, "the servers")
+    driftwell("delete", "--pool", pool.dir, "typo")  # While its model is being made.
+    driftwell("submit", "--pool", pool.dir, "--ic", IC, "--name", "real", "--steps", 5)
+    wait_until(lambda: "finished" in driftwell("runs", "--pool", pool.dir).stdout, "the second run")
+    driftwell("revoke", "--pool", pool.dir, "server", "server-4")
+    wait_until(lambda: pool.process.poll() is not None or "its log is" in pool.log.read_text(), "the server to exit")
+    assert pool.process.poll() is None and (pool.dir / "servers").exists(), pool.log.read_text()

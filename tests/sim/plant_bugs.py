@@ -156,7 +156,7 @@ BUGS = {
     ],
     "replaced-by-a-copied-step": [
         ("cluster/leader/run_list.cpp", "has_advanced(run, history_of(histories, run.id()))",
-         "history_of(histories, run.id()).end() > Step{run.first_step()}"),
+         "(history_of(histories, run.id()).end() > Step{run.first_step()})"),
     ],
     "branch-loses-earlier-steps": [("cluster/leader/run_list.cpp", "? Step{} : end->second;", "? Step{} : Step{};")],
     "deleted-parent-forgotten": [

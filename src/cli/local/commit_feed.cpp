@@ -82,6 +82,7 @@ void CommitFeed::follow(size_t first_server, size_t stride) {
 }
 
 bool CommitFeed::absorb(size_t server, const pb::HistoryPage& page) {
+  has_had_a_page_ = true;
   last_page_ = last_answer_ = Clock::now();
   const Step before = next_;
   for (const pb::Commit& commit : page.commits()) {
@@ -119,6 +120,11 @@ std::vector<size_t> CommitFeed::by_freshness() const {
 CommitFeed::Clock::time_point CommitFeed::last_answer() const {
   const std::lock_guard lock(mutex_);
   return last_answer_;
+}
+
+bool CommitFeed::has_had_a_page() const {
+  const std::lock_guard lock(mutex_);
+  return has_had_a_page_;
 }
 
 }  // namespace driftwell

@@ -32,6 +32,8 @@ class CommitFeed {
   std::vector<size_t> by_freshness() const;
   // When a server last answered.
   Clock::time_point last_answer() const;
+  // Whether a server has ever answered for the pool, which means that the pool has started.
+  bool has_had_a_page() const;
 
  private:
   void follow(size_t first_server, size_t stride);
@@ -43,6 +45,7 @@ class CommitFeed {
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   bool stopping_ = false;
+  bool has_had_a_page_ = false;
   Step next_;
   pb::HistoryPage pending_;
   std::vector<size_t> order_;

@@ -42,7 +42,8 @@ void RunWatch::poll() {
 void RunWatch::report_exits() {
   for (const ServerProcesses::Exit& exit : servers_.reap()) {
     const std::filesystem::path log = folder_.log_file(exit.name);
-    if (exit.gave_up && !newest_) throw StartError("{} could not start: {}", exit.name, last_line_of(log));
+    if (exit.gave_up && !feed_.has_had_a_page())
+      throw StartError("{} could not start: {}", exit.name, last_line_of(log));
     printer_.clear_progress();
     spdlog::warn("{} {}; its log is {}", exit.name, exit.how, log.string());
   }

@@ -12,7 +12,7 @@
 
 namespace driftwell {
 
-// A server gave up before the pool had shown any step.
+// A server gave up before the pool had answered for the first time, so nothing has been confirmed to anybody.
 struct StartError : Error {
   using Error::Error;
 };

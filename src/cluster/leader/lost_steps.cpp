@@ -84,15 +84,6 @@ bool is_recovering(const RetentionInputs& inputs, const pb::Run& run) {
   return !run.model().empty() && is_unreadable(inputs, run.id(), newest);
 }
 
-// Whether a branch, or the run itself, cannot go on without the step.
-bool is_awaited(const RetentionInputs& inputs, const pb::Run& run, Step step) {
-  const History& history = history_of(inputs.histories, run.id());
-  if (step == newest_or_first(run, history) && wants_steps(run, history)) return true;
-  return std::ranges::any_of(inputs.config.retention().holds(), [&](const Hold& hold) {
-    return hold.run() == run.id() && hold.first() == step.value && waiting_branch(inputs.config, hold);
-  });
-}
-
 // Shares the lost steps out among restoring replays, so that no stretch of a run is computed twice. Each step belongs
 // to the replay that will reach it first, and a new replay begins only where none is ahead of it.
 class Restorer {
@@ -108,7 +99,7 @@ class Restorer {
       if (run.replay().restores() == holder.id()) take_along(work, run);
     }
     for (const Step step : due) {
-      const bool is_for_a_run = is_awaited(inputs_, holder, step);
+      const bool is_for_a_run = is_awaited(config_, inputs_.histories, holder, step);
       if (is_for_a_run) in_demand_.emplace(holder.id(), step);
       const int places = is_for_a_run                               ? kMaxRestoringReplays
                          : in_demand_.contains({holder.id(), step}) ? kMaxRestoringReplaysForClients
@@ -255,6 +246,14 @@ std::string describe(const RetentionInputs& inputs, const RunLoss& loss, const s
 
 }  // namespace
 
+bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step) {
+  const History& history = history_of(histories, run.id());
+  if (step == newest_or_first(run, history) && wants_steps(run, history)) return true;
+  return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
+    return hold.run() == run.id() && hold.first() == step.value && waiting_branch(config, hold);
+  });
+}
+
 std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs) {
   std::set<RunStep> steps;
   for (const RunLoss& loss : find_losses(inputs)) {
@@ -283,7 +282,8 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
       std::set<Step> due;
       for (const auto& entry : loss.steps) {
         const Step step = entry.first;
-        if (has_waited || is_certain(loss, step) || is_awaited(inputs, *loss.run, step)) due.insert(step);
+        if (has_waited || is_certain(loss, step) || is_awaited(inputs.config, inputs.histories, *loss.run, step))
+          due.insert(step);
       }
       restorer.add(*loss.run, due);
     }

@@ -26,4 +26,7 @@ std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs);
 // Begins replays for those steps, and fails the branches that can never start.
 LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, const LossSurvey& survey);
 
+// Whether a branch, or the run itself, cannot go on without the step.
+bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step);
+
 }  // namespace driftwell

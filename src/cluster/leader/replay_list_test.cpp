@@ -503,6 +503,22 @@ TEST_F(ReplayListTest, TheRestorationForWhichARunWaitsGoesFirst) {
   EXPECT_EQ(steps[shorter], 0);
 }
 
+TEST_F(ReplayListTest, TheRestorationForWhichABranchWaitsGoesFirst) {
+  keep({9900, 9950, 9990});
+  branch_from(9900);
+  *unreadable = {{kFirst, {9900}}, {kFirst, {9990}}};
+  const auto restore = [&](uint64_t step) {
+    begin_restoring(config, inputs(), *route_to_lost_steps(inputs(), config.runs(0), {Step{step}}, Sources::lasting),
+                    kFirst);
+    return find_restoring_replay(config, kFirst, {step})->id();
+  };
+  const RunId shorter = restore(9990), awaited = restore(9900);
+  (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kFirst, {9990}, 2)).set_charged_to("ada");
+  pass_seconds(40);
+  EXPECT_GT(steps[awaited], 10);
+  EXPECT_EQ(steps[shorter], 0);
+}
+
 TEST_F(ReplayListTest, ALongRestorationCannotHoldBackAClientsReplay) {
   keep({5000});
   *unreadable = {{kFirst, {5000}}};

@@ -4,6 +4,7 @@
 
 #include "cluster/leader/disk_budget.h"
 #include "cluster/leader/hold_restoration.h"
+#include "cluster/leader/lost_steps.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/run_order.h"
 #include "cluster/state/storage_params.h"
@@ -214,14 +215,12 @@ RunId choose_ordinary_run(const pb::ClusterConfig& config, const Histories& hist
   return next != queue.end() ? *next : queue.empty() ? 0 : queue.front();
 }
 
-// Whether the replay has yet to reach the newest step of a run that would otherwise go on.
+// Whether the replay has yet to reach a step without which a run or a branch cannot go on.
 bool holds_up_a_run(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& replay) {
   const pb::Run* holder = is_restoring(replay) ? find_run(config, replay.replay().restores()) : nullptr;
-  if (!holder) return false;
-  const History& history = history_of(histories, holder->id());
-  const Step newest = newest_or_first(*holder, history);
-  return wants_steps(*holder, history) && std::ranges::count(replay.replay().lost_steps(), newest.value) > 0 &&
-         !has_reached(replay, histories, newest);
+  return holder && std::ranges::any_of(replay.replay().lost_steps(), [&](uint64_t step) {
+           return !has_reached(replay, histories, {step}) && is_awaited(config, histories, *holder, {step});
+         });
 }
 
 bool can_restore(const pb::ClusterConfig& config, const Histories& histories) {

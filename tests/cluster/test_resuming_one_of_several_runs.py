@@ -1,0 +1,31 @@
+"""`run --dir` in a folder with several runs."""
+
+from support.program import driftwell
+from support.runs import Runs
+
+IC = "plummer:n=50"
+
+
+def test_a_last_step_before_the_first_of_a_waiting_branch_is_refused(start_pool):
+    pool = start_pool("--ic", IC, "--stay", "--name", "parent", "--keep-every", 10)
+    runs = Runs(pool)
+    pool.wait_for_step(12)
+    runs.operate("submit", "--branch", 10, "--name", "branch")
+    runs.operate("stop", "--run", "branch")
+    runs.operate("pause")
+    pool.stop()
+    refused = driftwell("run", "--dir", pool.dir, "--run", "branch", "--steps", 5, check=False, timeout_s=60)
+    assert refused.returncode == 2 and "in the past" in refused.stderr
+
+
+def test_stay_starts_a_pool_with_two_paused_runs_and_resumes_neither(start_pool):
+    runs = Runs(start_pool("--ic", IC, "--stay", "--name", "first"))
+    runs.pool.wait_for_step(1)
+    runs.operate("pause")
+    runs.operate("submit", "--ic", IC, "--name", "second")
+    runs.wait_for("second", "advancing")
+    runs.operate("pause")
+    runs.pool.stop()
+    runs = Runs(start_pool("--stay"))
+    for name in "first", "second":
+        runs.wait_for(name, "paused")
