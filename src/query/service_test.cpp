@@ -366,6 +366,14 @@ TEST_F(LargeAnswerTest, AFullDiskIsNoFaultOfTheRequest) {
   EXPECT_EQ(get("/v1/steps/0/particles").status, 413);
 }
 
+TEST_F(LargeAnswerTest, RoomThatAnotherAnswerHoldsIsNoFaultOfTheRequest) {
+  quota.bytes = 100'000'000;
+  const HttpResponse being_sent = get("/v1/steps/0/particles");
+  ASSERT_EQ(being_sent.status, 200);
+  quota.bytes = 16'000'000;
+  EXPECT_EQ(get("/v1/steps/0/particles").status, 503);
+}
+
 class OldReplayTest : public QueryServiceTest {
  protected:
   OldReplayTest() : QueryServiceTest(100, testing::TempDir() + fmt::format("digests-{}", ::getpid())) {}

@@ -34,6 +34,27 @@ def test_a_mended_run_keeps_its_place(tmp_path):
         assert status_of(labs)["run"]["name"] == "later"
 
 
+def test_true_steps_outlast_so_many_false_commits_that_the_history_is_thinned(tmp_path):
+    with pool_of(tmp_path, HONEST + HOSTILE) as labs:
+        labs.servers.pop(HOSTILE).kill()
+        labs.operate("submit", "--ic", IC, "--name", "main", "--keep-every", 1000)
+        labs.advance(53)
+        labs.operate("pause")
+        labs.operate("submit", "--ic", IC, "--name", "main", "--steps", 0, "--replace")  # It leaves the name alone.
+        wait_until(lambda: [run["step"] for run in get_json(labs, "/v1/runs")["runs"]][1] == 0, "the replacement")
+        step = get_json(labs, "/v1/runs/main/status")["step"]
+        false = range(step + 7000, step + 8100)
+        with hostile_leader(labs) as leader:
+            time.sleep(1.5)
+            leader.config.retention.ClearField("holds")
+            if leader.run.HasField("suspended_at"):
+                leader.run.suspended_at = false.stop
+            leader.commit([leader.false_commit(each) for each in false], history_end=false.stop)
+            time.sleep(8)
+        labs.operate("revoke", "lab", HOSTILE)
+        wait_until(lambda: get_json(labs, "/v1/runs/main/status")["step"] == step, "the true steps", 60)
+
+
 def test_a_false_commit_of_the_next_step_ends_with_the_revocation(tmp_path):
     with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
         labs.operate("pause")

@@ -59,11 +59,17 @@ bool is_meant_to_advance(const pb::Run& run) {
   return order.has_set_state() && order.set_state() == pb::Run::RUNNING;
 }
 
-// How far the commits from `from` on may be true: up to the first gap.
-Step end_of_true_steps(const std::vector<Step>& committed, Step from) {
+// How far the steps from `from` on may be true: up to the first that has neither a commit nor a recorded digest. The
+// commits alone do not tell, since false ones can make the servers thin out the true ones.
+Step end_of_true_steps(RemotePool& pool, RunId run, const std::vector<Step>& committed, Step from) {
   const auto gap = std::adjacent_find(std::ranges::lower_bound(committed, from), committed.end(),
                                       [](Step before, Step after) { return after != before + 1; });
-  return gap == committed.end() ? from : *gap;
+  if (gap == committed.end()) return from;
+  for (Step next = *gap + 1; next < committed.back(); next = next + 1) {
+    if (!std::ranges::binary_search(committed, next) && recorded_digest(pool, run, next).value_or("").empty())
+      return next - 1;
+  }
+  return *gap;
 }
 
 // The branch takes over the name, which only a replacement can. An interrupted command may have submitted it already.
@@ -107,9 +113,9 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
     if (is_proven || is_refuted(config, *run, committed.back())) {
       const Step step = step_to_go_on_from(pool, config, *run, committed);
       using Verdict = SecondOpinion::Verdict;
-      const SecondOpinion opinion = is_proven
-                                        ? SecondOpinion{Verdict::commits_are_false, end_of_true_steps(committed, step)}
-                                        : recompute_here(pool, config, *run, step, committed.back(), check_for);
+      const SecondOpinion opinion =
+          is_proven ? SecondOpinion{Verdict::commits_are_false, end_of_true_steps(pool, id, committed, step)}
+                    : recompute_here(pool, config, *run, step, committed.back(), check_for);
       if (opinion.verdict == Verdict::commits_are_true) {
         fmt::print(
             "The commits of run {} are true, as this machine has found. So a server computed wrongly when the pool "

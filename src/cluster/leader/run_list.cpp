@@ -574,20 +574,22 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
           ? fmt::format("{} has failed an audit, and cannot be barred: {}.", name, faulty.failed_audit())
           : fmt::format("{} is put out of work: {}, as two other servers agree.", name, faulty.barred());
   std::vector<pb::Alert> alerts;
-  for (const pb::Run* run : visible_runs(config)) {
-    const auto joined = run->joined_after().find(server_id(name));
-    const Step first_doubtful{joined == run->joined_after().end() ? 1 : joined->second + 1};
-    const Step newest = newest_or_first(*run, history_of(histories, run->id()));
-    const Step last = run->has_suspended_at() ? newest : std::max(newest, last_begun);
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (run.hidden() && !is_recoverable(run)) continue;
+    const auto joined = run.joined_after().find(server_id(name));
+    const Step first_doubtful{joined == run.joined_after().end() ? 1 : joined->second + 1};
+    const Step newest = newest_or_first(run, history_of(histories, run.id()));
+    const Step last = run.has_suspended_at() ? newest : std::max(newest, last_begun);
     if (last < first_doubtful) continue;
-    add_doubt(*find_run(config, run->id()), first_doubtful, last);
+    add_doubt(run, first_doubtful, last);
+    if (run.hidden()) continue;  // It has no stored steps, and shows its doubt if it is brought back.
 
     pb::Alert& alert = alerts.emplace_back();
-    alert.set_key(fmt::format("doubt {} {:x} {}", name, run->id(), last_begun.value));
-    alert.set_run(run->id());
+    alert.set_key(fmt::format("doubt {} {:x} {}", name, run.id(), last_begun.value));
+    alert.set_run(run.id());
     std::string text = fmt::format("{} Steps {} to {} are in doubt in run {}, and so is every later one.", verdict,
-                                   first_doubtful.value, last.value, run->name());
-    const pb::Run& source = run_with_step(config, *run, first_doubtful - 1);
+                                   first_doubtful.value, last.value, run.name());
+    const pb::Run& source = run_with_step(config, run, first_doubtful - 1);
     std::set<Step> sound = lasting_steps(config, source.id(), first_doubtful);
     if (is_held(config, source.id(), first_doubtful - 1)) sound.insert(first_doubtful - 1);
     if (!sound.empty()) {

@@ -134,6 +134,20 @@ TEST_F(RunListTest, AServerThatJoinedTheParentLateCanSpoilAllStepsOfAnEarlyBranc
   EXPECT_EQ(find_run(config, 2)->doubt().last_step(), 40);
 }
 
+TEST_F(RunListTest, AReplacedRunIsInDoubtWhenItIsBroughtBack) {
+  submit(1);
+  advance(1, 40);
+  submit(2);
+  find_run(config, 1)->set_hidden(true);
+  find_run(config, 1)->set_replaced_by(2);
+  advance(2, 5);
+  pb::MemberEntry faulty;
+  faulty.mutable_server()->set_name("faulty");
+  doubt_steps(config, histories, faulty, {});
+  recover_run(config, inputs(), *find_run(config, 1));
+  EXPECT_EQ(find_run(config, 1)->doubt().last_step(), 40);
+}
+
 TEST_F(RunListTest, ABranchIsInDoubtOnlyIfItLeavesItsParentAtADoubtfulStep) {
   submit(1);
   advance(1, 15);

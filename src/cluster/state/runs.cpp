@@ -31,9 +31,10 @@ pb::Run* find_run(pb::ClusterConfig& config, RunId id) {
 
 // While one run replaces another of the same name, the name still means the old one.
 const pb::Run* find_run(const pb::ClusterConfig& config, std::string_view name) {
-  const auto found = std::find_if(config.runs().begin(), config.runs().end(),
-                                  [&](const pb::Run& run) { return !run.hidden() && run.name() == name; });
-  return found == config.runs().end() ? nullptr : &*found;
+  for (const pb::Run* run : runs_in_order(config)) {
+    if (!run->hidden() && run->name() == name) return run;
+  }
+  return nullptr;
 }
 
 const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::string_view text) {

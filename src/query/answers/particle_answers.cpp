@@ -110,16 +110,19 @@ struct ResultSet {
 
 void check_room(const Room& room, uint64_t count) {
   std::filesystem::create_directories(room.scratch_folder());
+  const uint64_t held = room.scratch_bytes();
   const uint64_t available = std::filesystem::space(room.scratch_folder()).available;
-  uint64_t bytes = (available - std::min(available, room.scratch_bytes())) / kScratchShare;
+  uint64_t bytes = (available - std::min(available, held)) / kScratchShare;
   if (room.disk_quota() != nullptr) bytes = std::min(bytes, room.disk_quota()->room(DiskQuota::Use::scratch));
   const uint64_t most = std::min(bytes / kScratchBytesPerParticle, kMaxParticles);
   if (count <= most) return;
-  if (most <= kMaxInMemory && count <= kMaxParticles) {
+  // Other answers give their room back. One of them may have begun or ended just now.
+  const bool fits_alone = count * kScratchBytesPerParticle <= bytes + std::max(held, room.scratch_bytes());
+  if (count <= kMaxParticles && (fits_alone || most <= kMaxInMemory)) {
     throw HttpError(503,
                     "this server's disk has no room at present for an answer of more than {} particles; ask another "
                     "server, or try again later",
-                    kMaxInMemory);
+                    std::max<uint64_t>(most, kMaxInMemory));
   }
   throw HttpError(413,
                   "that is {} particles, and this server can give {} at a time; choose a smaller region, add "
