@@ -53,6 +53,7 @@ struct Options {
 struct Started {
   MetadataRecord record;
   RunId run = 0;
+  bool is_brought_back = false;
 };
 
 std::atomic<bool> interrupted = false;
@@ -185,16 +186,18 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
 }
 
 // This command follows a run, so it cannot start a pool that has only replaced ones for `driftwell resume` to work on.
-void bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record, const std::string& id) {
+// Returns whether it has brought one back.
+bool bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record, const std::string& id) {
   pb::ClusterConfig& config = record.config;
-  if (!std::ranges::all_of(config.runs(), &pb::Run::hidden)) return;
+  if (!std::ranges::all_of(config.runs(), &pb::Run::hidden)) return false;
   std::string advice;
   for (pb::Run& run : *config.mutable_runs()) {
     if (!is_recoverable(run)) continue;
     if (run_id_text(run.id()) == id) {
       spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", run.name());
       const DiskOutlook disks{.usable_bytes = std::filesystem::space(folder.root()).available};
-      return recover_run(config, {config, record.histories, Timing(), config.retention().clock_ms(), disks}, run);
+      recover_run(config, {config, record.histories, Timing(), config.retention().clock_ms(), disks}, run);
+      return true;
     }
     advice += fmt::format("; `--run {}` brings back the replaced run {}", run_id_text(run.id()), run.name());
   }
@@ -205,7 +208,7 @@ void bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record,
 Started resume(const RunFolder& folder, const LocalPool& pool, const Options& options) {
   Started started;
   started.record = enrol_again(folder, pool.members(), [&](MetadataRecord& record) {
-    bring_back_if_no_other_run(folder, record, options.resumed_run);
+    started.is_brought_back = bring_back_if_no_other_run(folder, record, options.resumed_run);
     const RunList runs(run_list_json(record.config, record.histories));
     // If no run is to be resumed, there is nothing to choose among several paused ones.
     const bool follows_any = only_starts_the_pool(options) && !runs.at_work() && runs.at_stage("paused").size() > 1;
@@ -269,6 +272,11 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
   if (const pb::Commit* one = history.find(Step{run.first_step() + 1}))
     printing.first_energy = one->kinetic() + one->potential();
   RunWatch watch(folder, servers, *feed, log, printing);
+  if (started.is_brought_back) {
+    std::set<Step> steps = lasting_steps(started.record.config, run.id(), first);
+    steps.insert(first);
+    watch.await_steps(std::move(steps));
+  }
   watch_to_the_end(watch, options);
   // Other runs' snapshots count only if they were skipped under this command.
   pb::ClusterConfig before = started.record.config;

@@ -1,6 +1,8 @@
 """`run --dir` in a folder with several runs."""
 
-from support.program import driftwell
+import time
+
+from support.program import driftwell, evolve_digests, wait_until
 from support.runs import Runs
 
 IC = "plummer:n=50"
@@ -29,3 +31,17 @@ def test_stay_starts_a_pool_with_two_paused_runs_and_resumes_neither(start_pool)
     runs = Runs(start_pool("--stay"))
     for name in "first", "second":
         runs.wait_for(name, "paused")
+
+
+def test_a_run_that_is_brought_back_at_its_last_step_has_its_steps_when_the_command_ends(start_pool, tmp_path):
+    runs = Runs(start_pool("--ic", IC, "--name", "old", "--steps", 100, "--keep-every", 50, "--stay"))
+    old = runs.wait_for("old")["id"]
+    runs.operate("submit", "--replace", "--name", "new", "--ic", IC, "--steps", 3)
+    runs.wait_for("new")
+    wait_until(lambda: list(runs.listed()) == ["new"], "the old run to go")
+    runs.operate("delete", "new")
+    time.sleep(3)  # For the servers to delete the old run's steps.
+    runs.pool.stop()
+    driftwell("run", "--dir", runs.pool.dir, "--run", old, "--steps", 100, "--threads", 1)
+    for step in 50, 100:
+        assert runs.export(tmp_path / f"{step}.hdf5", "--step", step) == evolve_digests(IC, step)[-1]

@@ -112,6 +112,14 @@ pb::HistoryPage CommitFeed::next(std::chrono::milliseconds timeout) {
   return page;
 }
 
+bool CommitFeed::is_settled(Step step) const try {
+  const std::string target = fmt::format("{}/steps/{}", run_path(run_id_text(run_)), step.value);
+  const auto status = clients_[by_freshness().front()].get(target).status;
+  return status == 200 || status == 404 || status == 410;
+} catch (const Error&) {
+  return false;
+}
+
 std::vector<size_t> CommitFeed::by_freshness() const {
   const std::lock_guard lock(mutex_);
   return order_;

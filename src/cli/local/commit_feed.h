@@ -28,6 +28,9 @@ class CommitFeed {
   // The commits since the last call, and the latest that is known of the run. Waits a little if there is no commit.
   pb::HistoryPage next(std::chrono::milliseconds timeout);
 
+  // Whether a server gives the step, or says for certain that it is not kept.
+  bool is_settled(Step step) const;
+
   // Indices of the URLs, the best to ask first.
   std::vector<size_t> by_freshness() const;
   // When a server last answered.

@@ -104,7 +104,9 @@ void RunWatch::judge_end(const pb::HistoryPage& page) {
                                                                                        ? "failed"
                                                                                        : "ended");
   }
-  finished_ = has_ended && !page.pool_has_work();
+  const bool is_idle = has_ended && !page.pool_has_work();
+  while (is_idle && !awaited_.empty() && feed_.is_settled(*awaited_.begin())) awaited_.erase(awaited_.begin());
+  finished_ = is_idle && awaited_.empty();
   if (finished_) printer_.clear_progress();
 }
 

@@ -22,6 +22,9 @@ class RunWatch {
   RunWatch(const RunFolder& folder, ServerProcesses& servers, CommitFeed& feed, StepLog& log,
            const StepPrinter::Options& printing);
 
+  // These are being computed again. The pool has work until they are back, even before it has found that out itself.
+  void await_steps(std::set<Step> steps) { awaited_ = std::move(steps); }
+
   // Takes in the news of a moment. Throws Error if the run has failed.
   void poll();
   // Whether no more steps are to come, of this run or of another in the pool, and their snapshots are written.
@@ -46,6 +49,7 @@ class RunWatch {
   StepPrinter printer_;
 
   std::optional<Step> newest_;
+  std::set<Step> awaited_;
   Clock::time_point progressed_ = Clock::now();
   Clock::time_point running_ = Clock::now();  // When the run last looked as if it could advance.
   Clock::time_point warned_;

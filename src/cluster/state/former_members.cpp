@@ -15,6 +15,8 @@ void note_former_member(pb::ClusterConfig& config, const pb::Server& server) {
   member.set_lab(server.lab());
   member.set_url(server.url());
   member.set_address(server.address());
+  const auto earlier = find_former_member(config, server.name());
+  member.set_had_other_labs(earlier && (earlier->had_other_labs() || earlier->lab() != server.lab()));
   (*config.mutable_notes())[kFormerMemberNote + server.name()] = member.SerializeAsString();
 }
 
@@ -41,7 +43,7 @@ bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecor
   const auto was_removed = [&](const auto& removal) {
     if (!is_lab) return removal.first == record.name();
     const auto former = find_former_member(config, removal.first);
-    return !former || former->lab() == record.name();
+    return !former || former->had_other_labs() || former->lab() == record.name();
   };
   return may_have_dropped_members(config, record) || std::ranges::any_of(config.members(), is_enrolled) ||
          std::any_of(config.removals().begin(), config.removals().end(), was_removed);
