@@ -26,5 +26,5 @@ These are the median errors on 150 tracers, as multiples of their limit.
 **The cost.** New runs have physics version 8, which older servers lack. A leaf that sums directly meets every particle of the run, so where most leaves do, the cost grows as N². An independent tester measured 17 times that of version 7 with 60,000 particles. The warning now names two possible causes.
 
 **What stays open.** The last column of the table gives three limits, and the run warns at each. Every one could be moved, with more bits or more memory, but none can be removed: no finite precision gives a relative error for a force that symmetry takes toward zero.
-An independent tester also found 2.3 times the limit of 1e-5, with no warning, in a speck 2e-8 of a softening length wide. That has [another cause](bug-clumps-on-the-position-grid.md).
+An independent tester also found 2.3 times the limit of 1e-5, with no warning, in a speck 2e-8 of a softening length wide. That had [another cause](bug-clumps-on-the-position-grid.md), which version 9 removes.
 Runs of versions before 7 do not warn, and nor does `--forces` by itself. `tests/known_issues/test_forces_below_the_rounding.py` has a shell of 150,000, and is expected to fail.

@@ -38,9 +38,19 @@ double greatest_sharpness(const Physics& physics, const uint8_t* types, std::spa
   return std::bit_cast<double>(greatest);
 }
 
+using Flags = std::array<uint8_t, Diagnostics::kBlockParticles>;
+
+Flags flags_of(std::span<const uint32_t> places, size_t begin, size_t end) {
+  Flags flags{};
+  for (auto place = std::ranges::lower_bound(places, begin); place != places.end() && *place < end; ++place)
+    flags[*place - begin] = 1;
+  return flags;
+}
+
 // It goes by the change of the velocities, so it sees what was applied. A particle on which nothing pulls is exact.
 uint64_t count_coarse_kicks(const Physics& physics, const std::array<const int64_t*, 3>& after,
-                            const Diagnostics::Velocities& before, std::span<const Force> forces) {
+                            const Diagnostics::Velocities& before, std::span<const Force> forces,
+                            const Flags& is_doubtful) {
   const double least = least_kick_in_units(physics);
   const bool all_are_pulled = !physics.external.empty();
   uint64_t count = 0;
@@ -53,7 +63,8 @@ uint64_t count_coarse_kicks(const Physics& physics, const std::array<const int64
     };
     const auto& pull = forces[i].acceleration;
     const bool is_pulled = all_are_pulled || std::abs(pull[0]) + std::abs(pull[1]) + std::abs(pull[2]) > 0;
-    count += is_pulled && squared_kick(0) + squared_kick(1) + squared_kick(2) < least * least ? 1 : 0;
+    count +=
+        (is_pulled && squared_kick(0) + squared_kick(1) + squared_kick(2) < least * least ? 1 : 0) | is_doubtful[i];
   }
   return count;
 }
@@ -86,7 +97,8 @@ double advised_time_step(double softening, double acceleration) {
 }
 
 Diagnostics Diagnostics::measure(const Physics& physics, const Particles& particles, size_t begin, size_t end,
-                                 std::span<const Force> all_forces, const Velocities& before) {
+                                 std::span<const Force> all_forces, const Velocities& before,
+                                 std::span<const uint32_t> doubtful) {
   const std::span<const Force> forces = all_forces.subspan(begin, end - begin);
   DW_CHECK(forces.size() <= kBlockParticles);
   Diagnostics measured;
@@ -116,7 +128,7 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
       terms[kAngularMomentum + 1][i] = mass * (z * vx - x * vz);
       terms[kAngularMomentum + 2][i] = mass * (x * vy - y * vx);
     }
-    measured.coarse_kicks_ = count_coarse_kicks(physics, after, before, forces);
+    measured.coarse_kicks_ = count_coarse_kicks(physics, after, before, forces, flags_of(doubtful, begin, end));
     return greatest_sharpness(physics, &particles.type[begin], forces);
   });
   if (!physics.external.empty()) {

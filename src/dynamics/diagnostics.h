@@ -18,7 +18,7 @@ struct Conserved {
   // The longest step that suits every particle, by GADGET's usual criterion. Infinite if nothing accelerates.
   double advised_dt = 0;
   // The particles whose kick was so weak that rounding it to the velocity grid took over half of the error allowed,
-  // plus those whose force is itself in doubt (ForcePass::doubtful_forces).
+  // or whose force is itself in doubt (ForcePass::doubtful_forces). Each counts once.
   uint64_t coarse_kicks = 0;
 };
 
@@ -32,12 +32,12 @@ class Diagnostics {
   using Velocities = std::array<std::array<int64_t, kBlockParticles>, 3>;
 
   // Of the particles in [begin, end), at most a block. `all_forces` are for the whole slice. They have just been kicked
-  // from the velocities `before`, and have not drifted since.
+  // from the velocities `before`, and have not drifted since. `doubtful` are places in the slice, rising.
   static Diagnostics measure(const Physics& physics, const Particles& particles, size_t begin, size_t end,
-                             std::span<const Force> all_forces, const Velocities& before);
+                             std::span<const Force> all_forces, const Velocities& before,
+                             std::span<const uint32_t> doubtful);
 
   Diagnostics& operator+=(const Diagnostics& other);
-  void add_doubtful_forces(uint64_t count) { coarse_kicks_ += count; }
   Conserved result(const Physics& physics) const;
 
   Bytes encode() const;

@@ -128,7 +128,8 @@ Bytes SliceStepper::encode_migration(const Undo& step) const {
   return out.take();
 }
 
-SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Record record) {
+SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Record record,
+                                            std::span<const uint32_t> doubtful) {
   DW_CHECK(unfinished_ && forces.size() == particles_.size());
   const Motion motion(physics_);
   Undo& undo = *unfinished_;
@@ -145,7 +146,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
       if (unfit) require_finite(forces[*unfit], particles_.id[*unfit]);
       require_on_grid(unfit, particles_, kTooFast);
       require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
-      sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, end, forces, before);
+      sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, end, forces, before, doubtful);
       require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);
       sum.tally += tally(particles_, begin, end);
       sum.box += bounds(particles_, begin, end);

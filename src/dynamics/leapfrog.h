@@ -54,8 +54,10 @@ class SliceStepper {
     Diagnostics diagnostics;
   };
   enum class Record { change, nothing };
-  // Kicks, and drifts the second half. Throws OffGridError, and is then of no further use.
-  Finished finish(std::span<const Force> forces, Record record = Record::change);
+  // Kicks, and drifts the second half. Throws OffGridError, and is then of no further use. `doubtful` is from
+  // ForcePass::doubtful_forces, and affects only the diagnostics.
+  Finished finish(std::span<const Force> forces, Record record = Record::change,
+                  std::span<const uint32_t> doubtful = {});
 
   // Between steps: the keys that about `share` of the particles will have after the next `depart`. They are picked by
   // ID, so they are the same ones in every step and on any server.

@@ -309,6 +309,21 @@ TEST(Leapfrog, ReportsTheKickThatItAppliesHoweverWeak) {
   }
 }
 
+TEST(Leapfrog, CountsAParticleOnceIfItsKickIsCoarseAndItsForceInDoubt) {
+  const Physics physics = unit_physics();
+  const auto force_of = [&](double kick_in_units) {
+    const double acceleration = kick_in_units * physics.grid.velocity_unit / physics.dt;
+    return Force{{static_cast<float>(acceleration / force_units(physics).acceleration), 0, 0}};
+  };
+  std::vector<Force> forces(1500, force_of(1e6));
+  forces[3] = forces[512] = forces[1400] = force_of(10);
+  SliceStepper stepper(physics, random_particles(forces.size(), 6));
+  stepper.depart(Cuts({Key{}}), 0);
+  const std::vector<uint32_t> doubtful{0, 511, 512, 1400, 1499};
+  EXPECT_EQ(stepper.finish(forces, SliceStepper::Record::nothing, doubtful).diagnostics.result(physics).coarse_kicks,
+            6U);
+}
+
 TEST(Leapfrog, NamesAParticleThatWouldLeaveTheGrid) {
   const auto step_with = [](int64_t position, int64_t velocity, float acceleration) {
     Particles particles = random_particles(100, 6);

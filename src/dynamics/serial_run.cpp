@@ -52,8 +52,8 @@ std::span<const Force> SerialRun::compute_forces() {
 }
 
 SliceStepper::Finished SerialRun::kick_and_drift() {
-  SliceStepper::Finished finished = stepper_.finish(pass_->forces(0), SliceStepper::Record::nothing);
-  finished.diagnostics.add_doubtful_forces(pass_->doubtful_forces());
+  SliceStepper::Finished finished =
+      stepper_.finish(pass_->forces(0), SliceStepper::Record::nothing, pass_->doubtful_forces(0));
   stepper_.forget(0);
   return finished;
 }

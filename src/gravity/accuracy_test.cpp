@@ -12,6 +12,9 @@ struct Errors {
   double worst_potential = 0;
 
   double quantile(double q) const { return force[static_cast<size_t>(q * static_cast<double>(force.size() - 1))]; }
+  bool meet(double accuracy) const {
+    return quantile(0.5) <= accuracy && quantile(0.99) <= 5 * accuracy && quantile(0.999) <= 20 * accuracy;
+  }
 };
 
 // Of the last particles, or of an even sample of all.
@@ -32,8 +35,8 @@ Errors errors_of(const Physics& physics, const Particles& particles, size_t last
     const auto& [a, potential] = forces[sample[i]];
     const auto& exact = truth[i].acceleration;
     const double unit = units.acceleration;
-    errors.force.push_back(std::hypot(a[0] * unit - exact[0], a[1] * unit - exact[1], a[2] * unit - exact[2]) /
-                           std::hypot(exact[0], exact[1], exact[2]));
+    const double error = std::hypot(a[0] * unit - exact[0], a[1] * unit - exact[1], a[2] * unit - exact[2]);
+    errors.force.push_back(error == 0 ? 0 : error / std::hypot(exact[0], exact[1], exact[2]));
     EXPECT_TRUE(std::isfinite(errors.force.back()) && std::isfinite(potential));
     errors.worst_potential =
         std::max(errors.worst_potential, std::abs(potential * units.potential / truth[i].potential - 1));
@@ -121,6 +124,54 @@ TEST(Accuracy, HoldsForALargeHeapOfPointMasses) {
       const Particles particles = World(1).halo(5000, 1, 200).halo(members, 1, 0, 60).particles;
       EXPECT_LE(errors_of(physics, particles).quantile(0.99), 5 * physics.accuracy);
     }
+  }
+}
+
+// Clumps with a radius of some grid steps, far inside a softening length of `softening` steps.
+std::map<std::string, Particles> tiny_clumps(double steps, double softening) {
+  const double radius = steps / kSoftening, wide = softening / kSoftening;
+  return {{"alone", World(1).halo(3000, 1, radius, 7.3 * wide).particles},
+          {"two", World(2).halo(5000, 1, radius).halo(5000, 1, radius, 1e5 * wide).particles},
+          {"two in one bucket", World(2).halo(300, 1, radius).halo(300, 1, radius, 900 * wide).particles},
+          {"in dust", World(3).halo(1000, 1, radius).halo(1000, 1e-9, 0.1 * wide).particles},
+          {"sharing leaves", World(5).halo(100, 1, radius).halo(100, 1e-2, 300 * wide, 50 * wide).particles},
+          {"tracers", World(6).add({0, 0, 0}, 1).halo(3000, 0, radius).halo(3000, 0, wide).particles}};
+}
+
+size_t doubtful_count(const Physics& physics, const Particles& particles) {
+  Gravity gravity(physics);
+  const auto whole = std::make_shared<const Decomposition>(Decomposition{Cuts({Key{}}), {1}});
+  const auto pass = gravity.begin(1, whole, {{0, &particles}}, {RangeForecast()});
+  finish_alone(*pass, particles.size());
+  return pass->doubtful_forces(0).size();
+}
+
+TEST(Accuracy, HoldsInTinyClumpsAndOlderVersionsDoubtWhereTheyMiss) {
+  for (const auto& [kernel, accuracy] :
+       {std::pair{Kernel::spline, 1e-3}, {Kernel::spline, 1e-5}, {Kernel::plummer, 1e-4}}) {
+    for (const auto& [steps, softening] : {std::pair{5.0, 0x1p15}, {340, 0x1p15}, {0.5, 0x1p40}, {2e4, 0x1p40}}) {
+      for (const auto& [name, particles] : tiny_clumps(steps, softening)) {
+        SCOPED_TRACE(fmt::format("{}, accuracy {}, radius {}, softening {}", name, accuracy, steps, softening));
+        Physics physics{.softening = {0, softening}, .kernel = kernel, .accuracy = accuracy};
+        EXPECT_TRUE(errors_of(physics, particles).meet(accuracy));
+        EXPECT_EQ(doubtful_count(physics, particles), 0U);
+        for (const uint32_t version : {4, 8}) {
+          physics.version = version;
+          EXPECT_TRUE(doubtful_count(physics, particles) > particles.size() / 1000 ||
+                      errors_of(physics, particles).meet(accuracy))
+              << version;
+        }
+      }
+    }
+  }
+}
+
+TEST(Accuracy, OlderVersionsDoNotDoubtAnOrdinaryHalo) {
+  for (const double accuracy : {1e-3, 1e-5}) {
+    Physics physics = plain_physics();
+    physics.accuracy = accuracy;
+    physics.version = 8;
+    EXPECT_LE(doubtful_count(physics, World(1).halo(20'000, 1, 20).particles), 20U);
   }
 }
 

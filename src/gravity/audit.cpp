@@ -91,19 +91,20 @@ class SampleWriter : public WalkObserver {
 
 class Auditor {
  public:
-  explicit Auditor(ByteView sample) : reader_(open_message(sample, Message::audit)), count_(reader_.get_number()) {
+  Auditor(const Rules& rules, ByteView sample)
+      : rules_(rules), reader_(open_message(sample, Message::audit)), count_(reader_.get_number()) {
     TreeMemory memory(arena_);
 
     tbb::concurrent_vector<Prefix> names;
-    SubtreeReader{reader_, memory, 0, 0, names}.get(&root_);
+    SubtreeReader{reader_, rules.keeps_remainders, memory, 0, 0, names}.get(&root_);
     get_targets(root_);
     claimed_checksum_ = reader_.get(64);
   }
 
-  bool agrees(const Rules& rules) const {
+  bool agrees() const {
     std::vector<Force> forces(slots_);
     const auto is_target = [this](const Cell& cell) { return targets_.contains(&cell); };
-    return walk_all({rules.for_tree(root_, count_), root_, forces, is_target}) &&
+    return walk_all({rules_.for_tree(root_, count_), root_, forces, is_target}) &&
            checksum_of(forces) == claimed_checksum_;
   }
 
@@ -130,6 +131,7 @@ class Auditor {
     }
   }
 
+  Rules rules_;
   BitReader reader_;
   uint64_t count_;
   Arena arena_;
@@ -152,7 +154,7 @@ namespace driftwell {
 
 bool audit(const Physics& physics, ByteView sample) {
   limit_simd_from_environment();
-  return sample.empty() || fmm::Auditor(sample).agrees(fmm::Rules(physics));
+  return sample.empty() || fmm::Auditor(fmm::Rules(physics), sample).agrees();
 }
 
 }  // namespace driftwell

@@ -105,9 +105,10 @@ class ForcePass {
   // Cost comes from interaction counts, never from a clock, in units of about a nanosecond of one fast core.
   virtual std::vector<Piece> profile(size_t i, size_t pieces) const = 0;
 
-  // Once finished: on how many of this server's particles the pulls cancel so well that their sum may miss the
-  // accuracy. Physics versions before 7 do not find out.
-  virtual uint64_t doubtful_forces() const = 0;
+  // Once finished: the places in the i-th OwnedRange, rising, of the particles whose forces may miss the accuracy.
+  // Either their pulls cancel too well, which physics versions before 7 do not find out, or the centres of their
+  // sources were rounded, which happens before version 9.
+  virtual std::vector<uint32_t> doubtful_forces(size_t i) const = 0;
 
   // Once finished: a rough description of where this server's particles are, for `GroupSummaries` in a later pass.
   virtual Bytes targets() const = 0;

@@ -154,6 +154,37 @@ TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWhereFloatsGiveOut) {
   }
 }
 
+// In version 9 cells carry their remainders from server to server. In version 8 the same particles are in doubt.
+TEST(ForcePass, GivesTheSameBitsAndDoubtsAndPassesAuditsInTinyClumps) {
+  for (const double softening : {kSoftening, 0x1p40}) {
+    const double wide = softening / kSoftening;
+    const Particles particles =
+        World(11).halo(5000, 1, 1e-3).halo(1000, 1, 1e-2, 1e5 * wide).halo(300, 1e-9, 0.1 * wide).particles;
+    for (const uint32_t version : {8, 9}) {
+      const Physics physics{.softening = {0, softening}, .version = version};
+      const std::vector<Force> expected = compute_forces(physics, particles);
+      std::set<std::set<uint64_t>> doubts;
+      for (const auto& [name, servers] : {std::pair{"portable", 1}, {"avx2", 2}, {"avx512", 25}}) {
+        limit_simd(name);
+        SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, 2 * servers, servers, 11));
+        simulated_pass.run(shuffled(servers));
+        ASSERT_TRUE(same_bits(simulated_pass.forces(), expected)) << name;
+        std::set<uint64_t> ids;
+        for (const SimulatedPass::Server& server : simulated_pass.servers()) {
+          EXPECT_TRUE(audit(physics, server.pass->audit_sample(1, 1)));
+          for (size_t i = 0; i < server.ranges.size(); ++i) {
+            for (const uint32_t place : server.pass->doubtful_forces(i))
+              EXPECT_TRUE(ids.insert(simulated_pass.part(server.ranges[i]).id[place]).second);
+          }
+        }
+        doubts.insert(ids);
+      }
+      ASSERT_EQ(doubts.size(), 1U);
+      EXPECT_EQ(doubts.begin()->empty(), version == 9);
+    }
+  }
+}
+
 TEST(ForcePass, FetchesLittleForAForceThatSymmetryMakesZero) {
   World world(9);
   world.halo(400'000, 1, 300);
@@ -187,7 +218,8 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {5, 0x60ceedf4c9578119U},
                                                            {6, 0x60ceedf4c957811aU},
                                                            {7, 0x70e8a8ff59129223U},
-                                                           {8, 0xfdf9f130d45e1af4U}}));
+                                                           {8, 0xfdf9f130d45e1af4U},
+                                                           {9, 0x6b4c6eb982bc5b69U}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {
@@ -305,7 +337,9 @@ TEST(Audit, UsesThePhysicsVersionOfTheRun) {
   simulated_pass.run(shuffled(5));
   const Bytes sample = simulated_pass.servers().front().pass->audit_sample(1, 1);
   EXPECT_TRUE(audit(old, sample));
-  EXPECT_FALSE(audit(menagerie_physics(), sample));
+  Physics newer = old;
+  newer.version = 8;  // The last whose cells have the same form.
+  EXPECT_FALSE(audit(newer, sample));
 }
 
 TEST(Audit, PassesHonestWorkAndCatchesFlippedBits) {

@@ -122,7 +122,7 @@ ForcePass::Output Pass::plant_top_tree() {
     finish();
     return {};
   }
-  const std::vector<Summary> foreign = decode_summaries(std::exchange(foreign_summaries_, {}));
+  const std::vector<Summary> foreign = decode_summaries(rules_, std::exchange(foreign_summaries_, {}));
   branch_nodes.insert(branch_nodes.end(), foreign.begin(), foreign.end());
   sort_summaries(branch_nodes);
   std::vector<uint32_t> own_branch_nodes;
@@ -175,6 +175,18 @@ void Pass::finish() {
 std::span<const Force> Pass::forces(size_t i) const {
   DW_CHECK(finished());
   return forces_.subspan(domain_.first_slot(i), domain_.ranges()[i].particles->size());
+}
+
+std::vector<uint32_t> Pass::doubtful_forces(size_t i) const {
+  DW_CHECK(finished());
+  std::vector<uint32_t> places;
+  if (!work_queue_) return places;
+  const uint32_t first = domain_.first_slot(i), end = domain_.first_slot(i + 1);
+  for (const uint32_t slot : work_queue_->doubtful_slots()) {
+    if (slot >= first && slot < end) places.push_back(slot - first);
+  }
+  std::ranges::sort(places);
+  return places;
 }
 
 std::vector<Piece> Pass::profile(size_t i, size_t pieces) const {

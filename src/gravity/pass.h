@@ -25,7 +25,7 @@ class Pass : public ForcePass {
   Bytes summaries() const override;
   std::vector<GridBox> boxes(size_t i) const override;
   std::span<const Force> forces(size_t i) const override;
-  uint64_t doubtful_forces() const override { return work_queue_ ? work_queue_->doubtful_forces() : 0; }
+  std::vector<uint32_t> doubtful_forces(size_t i) const override;
   std::vector<Piece> profile(size_t i, size_t pieces) const override;
   Bytes targets() const override;
   Bytes audit_sample(double share, uint64_t seed) const override;

@@ -30,6 +30,7 @@ struct VersionConstants {
   double min_share_for_small_runs;
   float most_cancellation = INFINITY;
   bool may_sum_directly = false;
+  bool keeps_remainders = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -62,6 +63,14 @@ constexpr VersionConstants kVersions[] = {
      .min_share_for_small_runs = 0.15,
      .most_cancellation = 12,
      .may_sum_directly = true},
+    // Version 9: see journal/bug-clumps-on-the-position-grid.md.
+    {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
+     .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
+     .opening_ratio_for_leaves = 1.2F,
+     .min_share_for_small_runs = 0.15,
+     .most_cancellation = 12,
+     .may_sum_directly = true,
+     .keeps_remainders = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -115,6 +124,7 @@ Rules::Rules(const Physics& physics)
   const auto fineness = static_cast<float>(kReferenceAccuracy) / this->accuracy;
   most_cells = static_cast<int>(kMostCells * std::sqrt(std::max(fineness, 1.F)));
   may_sum_directly = constants.may_sum_directly;
+  keeps_remainders = constants.keeps_remainders;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;

@@ -80,6 +80,8 @@ struct Rules {
   int most_cells;  // That such a walk may meet.
   // Whether a leaf that is still in doubt after those walks sums the pulls of all particles, in double precision.
   bool may_sum_directly;
+  // Whether a multipole acts from its centre of mass itself, and not from a point to which that was rounded.
+  bool keeps_remainders;
   float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 

@@ -73,7 +73,7 @@ JobResult WorkQueue::run(const Task& task) const {
 
 void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
   if (!task.job.target->is_upper) costs_[task.bucket] += result.cost;
-  doubtful_ += result.doubtful;
+  doubtful_.insert(doubtful_.end(), result.doubtful.begin(), result.doubtful.end());
   for (Job& job : result.spawned) add(std::move(job));
   for (StalledJob& stalled : result.stalled) {
     // A first miss is a near miss. Each further one shows the prediction to be more wrong.

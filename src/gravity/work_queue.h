@@ -24,7 +24,7 @@ class WorkQueue {
   bool has_work() const { return !upper_.empty() || !ready_.empty(); }
   bool finished() const { return !has_work() && stalled_.empty(); }
   double cost_so_far() const { return std::reduce(costs_.begin(), costs_.end()); }
-  uint64_t doubtful_forces() const { return doubtful_; }
+  std::span<const uint32_t> doubtful_slots() const { return doubtful_; }
 
   std::span<const uint32_t> own_branch_nodes() const { return own_branch_nodes_; }
   std::span<const double> bucket_costs() const { return costs_; }
@@ -52,7 +52,7 @@ class WorkQueue {
   size_t in_order_ = 0;      // How many of those have been sorted.
   std::vector<Task> stalled_;
   std::vector<double> costs_;
-  uint64_t doubtful_ = 0;
+  std::vector<uint32_t> doubtful_;
 };
 
 }  // namespace driftwell::fmm

@@ -88,10 +88,10 @@ bool has_diagnostics(const pb::Commit& commit) { return commit.step() > 0 && com
 std::optional<std::string> coarse_grid_warning(const pb::Commit& commit) {
   // The accuracy is promised up to the 99.9th percentile, so only a few far escapers do not count.
   if (commit.coarse_kicks() <= commit.tally().count() / 1000) return std::nullopt;
-  return "the forces on over 0.1% of the particles may miss --accuracy: either the velocity grid is too coarse for "
-         "them, "
-         "or their pulls cancel beyond what can be computed. If the system has spread out, go on from a snapshot or a "
-         "branch with --new-grid";
+  return "the forces on over 0.1% of the particles may miss --accuracy: the velocity grid is too coarse for them, or "
+         "their pulls cancel beyond what can be computed, or a physics version before 9 blurs a tiny clump. If the "
+         "system has spread out, go on from a snapshot or a branch with --new-grid, and for a tiny clump with "
+         "--physics-version 9";
 }
 
 std::vector<std::string> coarse_grid_alerts(const pb::ClusterConfig& config, const Histories& histories) {

@@ -347,7 +347,8 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     const SlicePlan& plan = layout.plan->slices[layout.owned[i]];
     Slice& slice = slices_.at(plan.id);
     const auto record = is_stored_whole(physics_) ? SliceStepper::Record::nothing : SliceStepper::Record::change;
-    SliceStepper::Finished& finished = slices[i].finished = slice.stepper.finish(pass_->forces(i), record);
+    SliceStepper::Finished& finished = slices[i].finished =
+        slice.stepper.finish(pass_->forces(i), record, pass_->doubtful_forces(i));
     add_substep(slice, std::move(finished.change));
     if (!is_last) return;
     slice.finished.push_back({plan.id, assignment.version, plan.from, finished.tally, finished.box});
@@ -360,7 +361,6 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
   if (is_last) {
     substeps_ = 0;
     output = {.diagnostics = Diagnostics(), .preview = preview(assignment)};
-    output.diagnostics->add_doubtful_forces(pass_->doubtful_forces());
     for (SliceOutput& slice : slices) {
       output.loads.push_back(std::move(slice.load));
       output.tally += slice.finished.tally;

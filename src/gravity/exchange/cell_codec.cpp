@@ -66,10 +66,11 @@ void put_particles(BitWriter& writer, const Cell& cell) {
   put_masses(writer, cell);
 }
 
-void get_particles(BitReader& reader, TreeMemory& memory, Cell* place) {
+void get_particles(BitReader& reader, bool keeps_remainder, TreeMemory& memory, Cell* place) {
   LeafParticles leaf;
   leaf.count = static_cast<int>(reader.get(kLaneBits)) + 1;
   leaf.softening = reader.get(kClassBits);
+  leaf.keeps_remainder = keeps_remainder;
   leaf.slot.fill(kNoSlot);
   const GridVector corner = reader.get_position();
   for (int axis = 0; axis < 3; ++axis) {
@@ -90,18 +91,21 @@ void put_moments(BitWriter& writer, const Cell& cell) {
   writer.put(cell.finest, kClassBits);
   writer.put(cell.widest, kClassBits);
   writer.put_position(cell.centre);
+  for (int axis = 0; cell.keeps_remainder && axis < 3; ++axis) writer.put_float(cell.remainder[axis]);
   writer.put_float(cell.mass);
   writer.put_float(cell.variance, kSizeBits);
   writer.put_float(cell.radius, kSizeBits);
   for (int i = 0; i < 5; ++i) writer.put_float(cell.quadrupole[i], kQuadrupoleBits);
 }
 
-Cell get_moments(BitReader& reader) {
+Cell get_moments(BitReader& reader, bool keeps_remainder) {
   Cell cell;
   cell.is_leaf = reader.get_flag();
   cell.finest = reader.get(kClassBits);
   cell.widest = reader.get(kClassBits);
   cell.centre = reader.get_position();
+  cell.keeps_remainder = keeps_remainder;
+  for (int axis = 0; keeps_remainder && axis < 3; ++axis) cell.remainder[axis] = reader.get_float();
   cell.mass = reader.get_float();
   cell.variance = reader.get_float(kSizeBits);
   set_radius(cell, reader.get_float(kSizeBits));
@@ -130,7 +134,7 @@ void put_foreign(BitWriter& writer, const Cell& cell, const Prefix& name) {
 void SubtreeReader::get(Cell* place, int depth) {
   if (depth > kDeepestTree) throw DataError("a tree is too deep");
   const auto form = static_cast<Form>(reader.get(kFormBits));
-  if (form == Form::leaf) return get_particles(reader, memory, place);
+  if (form == Form::leaf) return get_particles(reader, keeps_remainders, memory, place);
   if (form == Form::inner) {
     const float radius = reader.get_float(kSizeBits);
     Cell* children = memory.cells.take<Cell>(2);
@@ -138,7 +142,7 @@ void SubtreeReader::get(Cell* place, int depth) {
     get(children + 1, depth + 1);
     return set_radius(make_parent(children, place), radius);
   }
-  Cell& cell = *new (place) Cell(get_moments(reader));
+  Cell& cell = *new (place) Cell(get_moments(reader, keeps_remainders));
   cell.by_name = form == Form::foreign;
   cell.owner = cell.by_name ? reader.get_server() : writer;
   cell.handle = cell.by_name ? names.push_back(reader.get_name()) - names.begin() : next_handle++;

@@ -9,10 +9,11 @@
 
 namespace driftwell::fmm {
 
-// One cell as a source, with nothing below it.
+// One cell as a source, with nothing below it. A remainder is there only in the physics versions that keep one, so
+// the others' messages are those that older programs know.
 constexpr size_t kMinMomentBytes = 20;
 void put_moments(BitWriter& writer, const Cell& cell);
-Cell get_moments(BitReader& reader);
+Cell get_moments(BitReader& reader, bool keeps_remainder);
 
 // A subtree is one of these. An opened cell that is no leaf must be followed by the subtrees of its children.
 void put_opened(BitWriter& writer, const Cell& cell);
@@ -21,6 +22,7 @@ void put_foreign(BitWriter& writer, const Cell& cell, const Prefix& name);  // T
 
 struct SubtreeReader {
   BitReader& reader;
+  bool keeps_remainders;
   TreeMemory& memory;
   ServerId writer;
   uint32_t next_handle;

@@ -63,7 +63,7 @@ class GroupSummaries::Tree {
 
 GroupSummaries::GroupSummaries(const Physics& physics, const Decomposition& decomposition,
                                std::span<const ServerId> members, std::span<const Bytes> summaries) {
-  std::vector<Summary> all = fmm::decode_summaries(summaries);
+  std::vector<Summary> all = fmm::decode_summaries(fmm::Rules(physics), summaries);
   fmm::sort_summaries(all);
   if (!all.empty()) tree_ = std::make_unique<Tree>(physics, decomposition, members, all);
 }

@@ -185,7 +185,8 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
 
   deal(parts.size(), [&](size_t i) {
     BitReader reader(parts[i]);
-    SubtreeReader subtrees{reader, workspace_.threads.local().tree, from, first_handles[i], names_};
+    SubtreeReader subtrees{reader, rules_.keeps_remainders, workspace_.threads.local().tree,
+                           from,   first_handles[i],        names_};
     for (const Cell* stub : cells_of_part(cells, i)) {
       Cell whole;
       subtrees.get(&whole);

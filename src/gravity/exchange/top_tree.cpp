@@ -58,12 +58,13 @@ Bytes encode_summaries(std::span<const Summary> summaries, ServerId sender) {
   return writer.take();
 }
 
-std::vector<Summary> decode_summaries(ByteView bytes) {
+std::vector<Summary> decode_summaries(const Rules& rules, ByteView bytes) {
   BitReader reader = open_message(bytes, Message::summaries);
   std::vector<Summary> summaries(reader.get_count(kMinMomentBytes));
   float heaviest = 0;
   for (Summary& summary : summaries) {
-    summary = {reader.get_name(), reader.get_number(), QuantizedBox::get(reader), get_moments(reader)};
+    summary = {reader.get_name(), reader.get_number(), QuantizedBox::get(reader),
+               get_moments(reader, rules.keeps_remainders)};
     if (reader.get_flag()) heaviest = reader.get_float();
     summary.cell.heaviest = heaviest;
     summary.cell.owner = reader.get_server();
@@ -73,9 +74,9 @@ std::vector<Summary> decode_summaries(ByteView bytes) {
   return summaries;
 }
 
-std::vector<Summary> decode_summaries(std::span<const Bytes> messages) {
+std::vector<Summary> decode_summaries(const Rules& rules, std::span<const Bytes> messages) {
   std::vector<std::vector<Summary>> parts(messages.size());
-  deal(messages.size(), [&](size_t i) { parts[i] = decode_summaries(messages[i]); });
+  deal(messages.size(), [&](size_t i) { parts[i] = decode_summaries(rules, messages[i]); });
   std::vector<Summary> all;
   for (const std::vector<Summary>& part : parts) all.insert(all.end(), part.begin(), part.end());
   return all;

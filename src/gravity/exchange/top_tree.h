@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "gravity/exchange/bit_stream.h"
+#include "gravity/rules.h"
 #include "gravity/tree/cell.h"
 
 namespace driftwell::fmm {
@@ -32,9 +33,9 @@ struct Summary {
 
 // `sender` stands in where there is no owner.
 Bytes encode_summaries(std::span<const Summary> summaries, ServerId sender);
-std::vector<Summary> decode_summaries(ByteView bytes);
+std::vector<Summary> decode_summaries(const Rules& rules, ByteView bytes);
 // Those of several messages, one after another.
-std::vector<Summary> decode_summaries(std::span<const Bytes> messages);
+std::vector<Summary> decode_summaries(const Rules& rules, std::span<const Bytes> messages);
 
 // Puts them in the order of the curve. Of several with one name, the first stays. Throws DataError if others overlap.
 void sort_summaries(std::vector<Summary>& summaries);

@@ -47,7 +47,8 @@ struct WideLeaf : Leaf {
 };
 
 struct Cell {
-  GridVector centre{};  // Of mass, if there is any. Must come first.
+  GridVector centre{};  // A point of the grid at its centre of mass, if it has any mass. Must come first.
+  Float3 remainder{};   // From there to the centre of mass itself, in grid steps. Zero unless it `keeps_remainder`.
   float mass = 0;
   float radius = 0;      // Reaches every particle.
   float spread = 0;      // The size that sets the error of its expansion: about the rms radius.
@@ -64,7 +65,8 @@ struct Cell {
   uint8_t finest = 0;  // The range of its particles' softening classes. A leaf has only one.
   uint8_t widest = 0;
   bool is_leaf = false;
-  bool is_upper = false;  // Larger than a bucket.
+  bool is_upper = false;         // Larger than a bucket.
+  bool keeps_remainder = false;  // The same in all cells of a tree: see Rules::keeps_remainders.
 
   bool by_name = false;  // These say whom to ask for what lies below, and how: see RemoteCells.
   ServerId owner = 0;
@@ -92,6 +94,19 @@ inline float steps_between(int64_t from, int64_t to) {
 inline Float3 separation(const GridVector& from, const GridVector& to) {
   return {steps_between(from[0], to[0]) * kGridStep, steps_between(from[1], to[1]) * kGridStep,
           steps_between(from[2], to[2]) * kGridStep};
+}
+
+// The same as a double, less `rounded`. The halves of a coordinate are exact as doubles, so nothing is lost where
+// `rounded` is close.
+inline double steps_beyond(int64_t from, int64_t to, float rounded = 0) {
+  constexpr int64_t kLow = UINT32_MAX;
+  const double high = static_cast<double>(to & ~kLow) - static_cast<double>(from & ~kLow);
+  return (high - rounded) + static_cast<double>((to & kLow) - (from & kLow));
+}
+
+// What `separation` loses along one axis by rounding to a float, in grid steps.
+inline float lost_steps(int64_t from, int64_t to) {
+  return static_cast<float>(steps_beyond(from, to, steps_between(from, to)));
 }
 
 // Stops at the edge of the grid.
@@ -146,6 +161,23 @@ inline void add_second_moments(Cell& cell, const std::array<float, 6>& second) {
   cell.quadrupole[5] = -(cell.quadrupole[0] + cell.quadrupole[3]);
 }
 
+// Sets the centre and the remainder of the parent of these cells, and returns the separation of their centres of mass.
+// It starts from the heavier, so that a light cell far away cannot blur the place of a tiny heavy one.
+inline Float3 join_centres(const Cell& a, const Cell& b, Cell& parent) {
+  const Cell &heavy = a.mass >= b.mass ? a : b, &light = a.mass >= b.mass ? b : a;
+  const double share = parent.mass > 0 ? light.mass / (static_cast<double>(a.mass) + b.mass) : 0.5;
+  Float3 d;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double apart = steps_beyond(heavy.centre[axis], light.centre[axis]) +
+                         (static_cast<double>(light.remainder[axis]) - heavy.remainder[axis]);
+    const double shift = heavy.remainder[axis] + share * apart;
+    parent.centre[axis] = displaced(heavy.centre[axis], static_cast<float>(shift) * kGridStep);
+    parent.remainder[axis] = static_cast<float>(shift - steps_beyond(heavy.centre[axis], parent.centre[axis]));
+    d[axis] = static_cast<float>(apart) * kGridStep;
+  }
+  return d;
+}
+
 // Makes the parent of two adjacent cells in place, still without its radius.
 inline Cell& make_parent(const Cell* children, void* place) {
   const Cell &a = children[0], &b = children[1];
@@ -156,10 +188,16 @@ inline Cell& make_parent(const Cell* children, void* place) {
   cell.count = a.count + b.count;
   cell.finest = std::min(a.finest, b.finest);
   cell.widest = std::max(a.widest, b.widest);
+  cell.keeps_remainder = a.keeps_remainder;
 
   const float share_a = cell.mass > 0 ? a.mass / cell.mass : 0.5F, share_b = cell.mass > 0 ? b.mass / cell.mass : 0.5F;
-  const Float3 d = separation(a.centre, b.centre);
-  for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = displaced(a.centre[axis], share_b * d[axis]);
+  Float3 d;
+  if (cell.keeps_remainder) {
+    d = join_centres(a, b, cell);
+  } else {
+    d = separation(a.centre, b.centre);
+    for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = displaced(a.centre[axis], share_b * d[axis]);
+  }
   for (int i = 0; i < 6; ++i) cell.quadrupole[i] = share_a * a.quadrupole[i] + share_b * b.quadrupole[i];
   cell.variance = share_a * a.variance + share_b * b.variance;
   const float reduced = share_a * share_b, x = reduced * d[0], y = reduced * d[1], z = reduced * d[2];

@@ -245,6 +245,7 @@ class Builder {
     }
     leaf.count = plan.count;
     leaf.softening = plan.softening;
+    leaf.keeps_remainder = rules_.keeps_remainders;
   }
 
   [[gnu::flatten]] HWY_NOINLINE void make_leaves() const {

@@ -15,6 +15,7 @@ struct alignas(64) LeafParticles {
   Lanes<uint32_t> slot;
   int count;
   uint8_t softening;
+  bool keeps_remainder;
 };
 
 // Below this radius, a float holds every offset exactly.
@@ -87,6 +88,7 @@ inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* 
   cell.count = particles.count;
   cell.finest = cell.widest = particles.softening;
   cell.heaviest = largest(particles.mass);
+  cell.keeps_remainder = particles.keeps_remainder;
 
   static constexpr Lanes<float> kOnes{1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1};
   cell.mass = weighted_sum(kOnes, particles.mass);
@@ -99,12 +101,19 @@ inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* 
   Leaf& leaf = *new (memory.leaves.take<Leaf>()) Leaf;
   is_narrow(particles.position) ? fill_leaf<true>(particles, weight, leaf, cell)
                                 : fill_leaf<false>(particles, weight, leaf, cell);
-  const Lanes<float>&x = leaf.offset[0], &y = leaf.offset[1], &z = leaf.offset[2];
+  std::array<Lanes<float>, 3> from_centre_of_mass = leaf.offset;
+  for (int axis = 0; cell.keeps_remainder && axis < 3; ++axis) {
+    const float remainder = weighted_sum(weight, leaf.offset[axis]);
+    cell.remainder[axis] = remainder / kGridStep;
+    DW_VECTOR_LOOP for (float& offset : from_centre_of_mass[axis]) offset -= remainder;
+  }
+  const Lanes<float>&x = from_centre_of_mass[0], &y = from_centre_of_mass[1], &z = from_centre_of_mass[2];
   const Lanes<float> wx = product(weight, x), wy = product(weight, y), wz = product(weight, z);
   add_second_moments(cell, {weighted_sum(wx, x), weighted_sum(wx, y), weighted_sum(wx, z), weighted_sum(wy, y),
                             weighted_sum(wy, z), weighted_sum(wz, z)});
+  const std::array<Lanes<float>, 3>& d = leaf.offset;
   Lanes<float> square;
-  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) square[i] = x[i] * x[i] + y[i] * y[i] + z[i] * z[i];
+  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) square[i] = d[0][i] * d[0][i] + d[1][i] * d[1][i] + d[2][i] * d[2][i];
   set_radius(cell, std::sqrt(largest(square)));
   cell.leaf = &leaf;
   if (cell.radius >= kWideRadius) cell.leaf = new (memory.leaves.take<WideLeaf>()) WideLeaf{leaf, particles.position};

@@ -96,6 +96,7 @@ struct Products {
 struct Receivers {
   int first_lane;
   Floats3 offset;
+  Floats3 lost;  // See Sources::from_centre_of_mass.
   Floats kernel_size;
   float scale;
 };
@@ -140,12 +141,12 @@ class NewtonianM2L {
   };
 
   HWY_NOINLINE void aim(std::span<const int32_t> batch) {
-    const Floats3 offset = receivers_.offset;
+    const Floats3 offset = receivers_.offset, lost = receivers_.lost;
     const int first_lane = receivers_.first_lane;
     const bool precise = rules_.precise;
     Ray* ray = rays_.data();
     for (const int32_t i : batch) {
-      const Floats3 d = sources_.separation(i, offset, kGridStep);
+      const Floats3 d = sources_.from_centre_of_mass(i, offset, lost);
       const Floats w = hn::IfThenElseZero(mask_of(sources_.far[i] >> first_lane), inverse_root(dot(d, d), precise));
       ray->direction = scaled(d, w);
       ray++->inverse_distance = w;
@@ -224,7 +225,7 @@ HWY_NOINLINE inline void add_softened_m2l(const Rules& rules, const Receivers& r
   for (const int32_t i : list) {
     const Cell& cell = *sources.cell[i];
     const Floats size = hn::Max(receivers.kernel_size, all(rules.kernel_size[cell.widest]));
-    Radial radial = soften(rules, sources.separation(i, receivers.offset, kGridStep), size);
+    Radial radial = soften(rules, sources.from_centre_of_mass(i, receivers.offset, receivers.lost), size);
     radial.inverse_length = hn::IfThenElseZero(mask_of(sources.near[i] >> receivers.first_lane), radial.inverse_length);
     const Extended extended = extend(cell, radial);
     const Floats3 &u = radial.direction, &su = extended.second_times_direction;

@@ -6,6 +6,7 @@
 #define DRIFTWELL_GRAVITY_PACKET_INL_H
 #endif
 
+#include "gravity/tree/leaf.h"
 #include "gravity/walk/expansion-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -20,10 +21,13 @@ class Packet {
         scale_(std::max(target.radius, kMinScale)),
         lane_limit_(target.count > kLanes * kLanes ? kLanes * kLanes : kLanes) {
     gather(walk, target, 0);
+    const bool has_losses = rules_.keeps_remainders && target.radius >= kWideRadius;
     for (int lane = 0; lane < kLanes; ++lane) {
       const Cell& cell = *cell_[lane < count_ ? lane : 0];
       const Float3 offset = separation(target.centre, cell.centre);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) offset_[axis][lane] = offset[axis];
+      for (int axis = 0; has_losses && axis < 3; ++axis)
+        lost_[axis][lane] = lost_steps(target.centre[axis], cell.centre[axis]) * kGridStep;
       radius_[lane] = cell.radius;
       mass_[lane] = cell.mass;
       heaviest_[lane] = cell.heaviest;
@@ -36,6 +40,7 @@ class Packet {
   const Cell& cell(int lane) const { return *cell_[lane]; }
   float tolerance(int lane) const { return tolerance_[lane]; }
   float pulls(int lane) const { return pulls_[lane]; }
+  float misplacement(int lane) const { return stiffness_[lane] * rounding_of_places(target_.radius); }
   float scale() const { return scale_; }
 
   // Moves the inherited expansion to each lane, and sets its tolerance.
@@ -132,13 +137,14 @@ class Packet {
   }
 
   // Adds the accepted sources to the lanes' expansions.
-  HWY_NOINLINE void expand(const Sources& sources, DeferredList& deferred_list) const {
+  HWY_NOINLINE void expand(const Sources& sources, DeferredList& deferred_list) {
     for (int lane = 0; lane < count_; lane += kWidth) {
-      const Receivers receivers{lane, load(offset_, lane), load(&widest_[lane]), scale_};
+      const Receivers receivers{lane, load(offset_, lane), load(lost_, lane), load(&widest_[lane]), scale_};
       Terms terms;
       DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = load(&deferred_list.terms[k][lane]);
       if (sources.far_list.size > 0) NewtonianM2L(rules_, receivers, sources).add(sources.far_list, terms);
       if (sources.near_list.size > 0) add_softened_m2l(rules_, receivers, sources, sources.near_list, terms);
+      if (!rules_.keeps_remainders) set_stiffness(lane, terms, deferred_list);
       // A zero's sign would tell whether other lanes had sources.
       DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k] + all(0), &deferred_list.terms[k][lane]);
     }
@@ -181,6 +187,14 @@ class Packet {
     store(hn::Neg(pulls), &pulls_[lane]);
   }
 
+  // The greatest gradient of the field of the accepted sources, which is what they have added to the second degree.
+  HWY_INLINE void set_stiffness(int lane, const Terms& terms, const DeferredList& before) {
+    Floats greatest = all(0);
+    DW_UNROLL for (int k = first_term(2); k < first_term(3); ++k) greatest =
+        hn::Max(greatest, hn::Abs(terms[k] - load(&before.terms[k][lane])));
+    store(greatest / all(scale_), &stiffness_[lane]);
+  }
+
   // Lanes stop at the next tier: buckets, then cells of 16 leaves, then leaves.
   void gather(const Walk& walk, const Cell& cell, int level) {
     if (target_.is_upper && !walk.is_wanted(cell)) return;
@@ -212,8 +226,8 @@ class Packet {
   int lane_limit_;
   int count_ = 0;
   Lanes<const Cell*> cell_;
-  alignas(64) std::array<Lanes<float>, 3> offset_;
-  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, pulls_, error_factor_;
+  alignas(64) std::array<Lanes<float>, 3> offset_, lost_{};
+  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, pulls_, error_factor_, stiffness_{};
 };
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

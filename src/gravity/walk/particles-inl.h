@@ -22,7 +22,13 @@ class LeafTarget {
       : rules_(rules),
         target_(target),
         leaf_(*target.leaf),
-        error_factor_(1 / rough_two_fifths_power(kOctupoleShare * tolerance)) {}
+        tolerance_(tolerance),
+        error_factor_(1 / rough_two_fifths_power(kOctupoleShare * tolerance)) {
+    for (int axis = 0; rules.keeps_remainders && target.radius >= kWideRadius && axis < 3; ++axis) {
+      const Lanes<int64_t> position = exact_positions(target, axis);
+      for (int i = 0; i < kLanes; ++i) lost_[axis][i] = lost_steps(target.centre[axis], position[i]) * kGridStep;
+    }
+  }
 
   // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
@@ -74,7 +80,7 @@ class LeafTarget {
           __builtin_prefetch(reinterpret_cast<const char*>(cell.leaf) + 64 * line);
       const bool itself = cell.leaf == &leaf_;
       met_itself_ |= itself;
-      if (rules_.precise || is_blurred(cell)) [[unlikely]] {
+      if (rules_.precise || is_blurred(cell, sources.passed_list.size)) [[unlikely]] {
         sources.open_list.items[sources.open_list.size++] = i;
       } else {
         fast_self_ |= itself;
@@ -92,8 +98,8 @@ class LeafTarget {
     for (int lane = 0; lane < target_.count; lane += kWidth) {
       const Floats3 offset = load(leaf_.offset, lane);
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
-      add_far_cells(sources, offset, pull);
-      if (sources.near_list.size > 0) add_near_cells(sources, offset, pull);
+      add_far_cells(sources, lane, pull);
+      if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
       rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
       for (const int32_t i : std::span<const int32_t>(sources.open_list))
         add_exact_pairs(rules_, target_, *sources.cell[i], lane, pull);
@@ -109,7 +115,6 @@ class LeafTarget {
   HWY_NOINLINE Lanes<double> sum_in_doubles(const Sources& sources, LeafForces& result) const {
     Lanes<double> sizes{};
     for (int lane = 0; lane < target_.count; lane += kWidth) {
-      const Floats3 offset = load(leaf_.offset, lane);
       double total[3][kWidth] = {};
       const auto add = [&](const Pull& pull) {
         for (int axis = 0; axis < 3; ++axis) {
@@ -127,8 +132,8 @@ class LeafTarget {
         some.far_list = part_of(sources.far_list, first);
         some.near_list = part_of(sources.near_list, first);
         Pull pull = none;
-        add_far_cells(some, offset, pull);
-        add_near_cells(some, offset, pull);
+        add_far_cells(some, lane, pull);
+        add_near_cells(some, lane, pull);
         add(pull);
       }
       for (const int32_t i : std::span<const int32_t>(sources.open_list)) {
@@ -144,7 +149,34 @@ class LeafTarget {
     return sizes;
   }
 
+  // For rules without remainders: the error in each acceleration that may come from the rounded places of the sources.
+  HWY_NOINLINE Lanes<float> misplacement(const Sources& sources) const {
+    Lanes<float> errors{};
+    for (int lane = 0; lane < target_.count; lane += kWidth) {
+      const Floats3 offset = load(leaf_.offset, lane);
+      Floats sum = all(0);
+      const auto add = [&](std::span<const int32_t> list) {
+        for (const int32_t i : list) {
+          const Cell& cell = *sources.cell[i];
+          if (cell.radius == 0 && target_.radius < kWideRadius) continue;  // It lies on a point of the grid.
+          const float size = rules_.kernel_size[std::max(target_.widest, cell.widest)];
+          const float shift = rounding_of_places(target_.radius + cell.radius);
+          const Floats3 d = sources.separation(i, offset, kGridStep);
+          sum += times_inverse_root_cubed(all(cell.mass * shift * kInverseRootCubedUnit),
+                                          dot(d, d) + all(size * size * (rules_.plummer ? 1 : kSplineAsPlummer)));
+        }
+      };
+      add(sources.far_list);
+      add(sources.near_list);
+      if (target_.radius >= kWideRadius) add(sources.passed_list);
+      store(sum, &errors[lane]);
+    }
+    return errors;
+  }
+
  private:
+  static constexpr float kGreatestStiffness = 32.F / 3;  // The gradient of a kernel's force, for unit mass and size.
+
   static List part_of(const List& list, int first) {
     const int begin = std::min(first, list.size);
     return {list.items + begin, std::min(kLanes, list.size - begin)};
@@ -174,19 +206,27 @@ class LeafTarget {
     list.size += append(places, chosen, list.items + list.size);
   }
 
-  HWY_INLINE bool is_blurred(const Cell& source) const {
-    return kBlur * (target_.radius + source.radius) > rules_.kernel_size[std::max(target_.widest, source.widest)] &&
-           has_blurred_pair(target_, source, separation(source.centre, target_.centre));
+  // The softening hides the rounding of the offsets, unless the field is very weak beside the greatest pull of the
+  // source, as in a tiny clump. There are `peers` such sources, whose errors may add up.
+  HWY_INLINE bool is_blurred(const Cell& source, int peers) const {
+    const float radii = target_.radius + source.radius;
+    const float size = rules_.kernel_size[std::max(target_.widest, source.widest)];
+    const bool may_show = kBlur * radii > size ||
+                          (rules_.keeps_remainders && radii >= kWideRadius &&
+                           source.mass * static_cast<float>(peers) * kGreatestStiffness * (0x1p-24F * radii / size) >
+                               tolerance_ * size * size);
+    return may_show && has_blurred_pair(target_, source, separation(source.centre, target_.centre));
   }
 
   // With e = d / |d|^2, v = Q e and s = e.v:   psi = m (1 + s) / |d|,   a = m (2 v - (1 + 5 s) d) / |d|^3.
-  HWY_NOINLINE void add_far_cells(const Sources& sources, const Floats3 offset, Pull& total) const {
+  HWY_NOINLINE void add_far_cells(const Sources& sources, int lane, Pull& total) const {
+    const Floats3 offset = load(leaf_.offset, lane), lost = load(lost_, lane);
     Pull pull = total;
     Floats3 across{all(0), all(0), all(0)};
     const bool precise = rules_.precise;
     for (const int32_t i : std::span<const int32_t>(sources.far_list)) {
       const Cell& cell = *sources.cell[i];
-      const Floats3 d = sources.separation(i, offset, kGridStep);
+      const Floats3 d = sources.from_centre_of_mass(i, offset, lost);
       const Floats w = inverse_root(dot(d, d), precise), w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
       const Floats3 e = scaled(d, w2), v = quadrupole_times(cell, e);
       const Floats s = dot(e, v), along = fma(s, 5.F, 1.F) * m3;
@@ -200,12 +240,13 @@ class LeafTarget {
     total = pull;
   }
 
-  HWY_NOINLINE void add_near_cells(const Sources& sources, const Floats3 offset, Pull& total) const {
+  HWY_NOINLINE void add_near_cells(const Sources& sources, int lane, Pull& total) const {
+    const Floats3 offset = load(leaf_.offset, lane), lost = load(lost_, lane);
     Pull pull = total;
     for (const int32_t i : std::span<const int32_t>(sources.near_list)) {
       const Cell& cell = *sources.cell[i];
       const Floats size = all(rules_.kernel_size[std::max(target_.widest, cell.widest)]);
-      const Radial radial = soften(rules_, sources.separation(i, offset, kGridStep), size);
+      const Radial radial = soften(rules_, sources.from_centre_of_mass(i, offset, lost), size);
       const Extended extended = extend(cell, radial);
       const Floats m1 = radial.inverse_length * all(cell.mass), m2 = hn::Neg(m1 * radial.inverse_length);
       pull.psi = fma(m1, extended.f[0], pull.psi);
@@ -240,7 +281,9 @@ class LeafTarget {
   const Rules& rules_;
   const Cell& target_;
   const Leaf& leaf_;
+  float tolerance_;
   float error_factor_;
+  std::array<Lanes<float>, 3> lost_{};  // See Sources::from_centre_of_mass.
   bool met_itself_ = false;
   bool fast_self_ = false;
 };

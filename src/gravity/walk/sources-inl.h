@@ -25,7 +25,7 @@ struct List {
 class Sources {
  public:
   const Cell** cell;
-  std::array<float, 4>* steps;
+  std::array<float, 4>*steps, *remainder;
   int32_t *lanes, *far, *near, *small;
 
   List far_list{};     // Accepted outside the softening.
@@ -33,7 +33,8 @@ class Sources {
   List passed_list{};  // Left to the next stage: a packet's lanes, or a leaf's particles.
   List open_list{};    // To be replaced by their children.
 
-  Sources(const Rules& rules, SourceColumns& columns) : columns_(columns), compact_(rules.compact) {
+  Sources(const Rules& rules, SourceColumns& columns)
+      : columns_(columns), compact_(rules.compact), keeps_remainders_(rules.keeps_remainders) {
     point_at_columns();
   }
 
@@ -47,10 +48,14 @@ class Sources {
 
   HWY_INLINE void locate(int begin, int end, const GridVector origin) const {
     const Cell* const* cells = cell;
-    std::array<float, 4>* out = steps;
+    std::array<float, 4>*out = steps, *rest = remainder;
     if (!compact_) [[unlikely]] {
       for (int i = begin; i < end; ++i) {
-        for (int axis = 0; axis < 3; ++axis) out[i][axis] = steps_between(origin[axis], cells[i]->centre[axis]);
+        for (int axis = 0; axis < 3; ++axis) {
+          const int64_t centre = cells[i]->centre[axis];
+          out[i][axis] = steps_between(origin[axis], centre);
+          rest[i][axis] = keeps_remainders_ ? lost_steps(origin[axis], centre) + cells[i]->remainder[axis] : 0;
+        }
       }
       return;
     }
@@ -61,12 +66,20 @@ class Sources {
     constexpr double kCarrier = 0x1.8p52;
     constexpr auto kBits = std::bit_cast<uint64_t>(kCarrier);
     const Words shift{kBits - origin[0], kBits - origin[1], kBits - origin[2], kBits}, three{~0UL, ~0UL, ~0UL, 0};
+    const bool keeps_remainders = keeps_remainders_;
     for (int i = begin; i < end; ++i) {
       Words centre;
       std::memcpy(&centre, cells[i], sizeof centre);
-      const Quad rounded =
-          __builtin_convertvector(reinterpret_cast<Doubles>((centre & three) + shift) - kCarrier, Quad);
+      const Doubles exact = reinterpret_cast<Doubles>((centre & three) + shift) - kCarrier;
+      const Quad rounded = __builtin_convertvector(exact, Quad);
+      Quad lacking{};
+      if (keeps_remainders) {
+        static_assert(offsetof(Cell, mass) == offsetof(Cell, remainder) + sizeof(Float3));  // It fills the fourth.
+        std::memcpy(&lacking, reinterpret_cast<const char*>(cells[i]) + offsetof(Cell, remainder), sizeof lacking);
+        lacking += __builtin_convertvector(exact - __builtin_convertvector(rounded, Doubles), Quad);
+      }
       std::memcpy(&out[i], &rounded, sizeof rounded);
+      std::memcpy(&rest[i], &lacking, sizeof lacking);
     }
   }
 
@@ -75,6 +88,14 @@ class Sources {
     const std::array<float, 4>& source = steps[i];
     return {fma(all(source[0]), -step, offset[0]), fma(all(source[1]), -step, offset[1]),
             fma(all(source[2]), -step, offset[2])};
+  }
+
+  // From the centre of mass of source i to targets at these offsets, which lack `lost` through rounding. The small
+  // parts come last, so the result is as precise as a float can be however far both are from the target's centre.
+  HWY_INLINE Floats3 from_centre_of_mass(int i, const Floats3& offset, const Floats3& lost) const {
+    Floats3 d = separation(i, offset, kGridStep);
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += fma(all(remainder[i][axis]), -kGridStep, lost[axis]);
+    return d;
   }
 
   // Appends the children of the open list, for the lanes in `lanes`, and returns the new end.
@@ -105,6 +126,7 @@ class Sources {
   HWY_NOINLINE void grow(size_t size) {
     columns_.cell.resize(size);
     columns_.steps.resize(size);
+    columns_.remainder.resize(size);
     for (auto* column : {&columns_.lanes, &columns_.far, &columns_.near, &columns_.small}) column->resize(size);
     for (auto& list : columns_.lists) list.resize(size);
     point_at_columns();
@@ -113,6 +135,7 @@ class Sources {
   void point_at_columns() {
     cell = columns_.cell.data();
     steps = columns_.steps.data();
+    remainder = columns_.remainder.data();
     lanes = columns_.lanes.data();
     far = columns_.far.data();
     near = columns_.near.data();
@@ -125,12 +148,16 @@ class Sources {
 
   SourceColumns& columns_;
   bool compact_;
+  bool keeps_remainders_;
 };
 
 // Appends the places at which a mask has any bit.
 HWY_INLINE void append_nonzero(List& list, Ints places, Ints masks) {
   list.size += append(places, masks > all_ints(0), list.items + list.size);
 }
+
+// Without remainders: how far a source may be from where it acts, if floats of this length go into its separation.
+inline float rounding_of_places(float length) { return 0.5F * kGridStep + 0x1p-25F * length; }
 
 // The softened core of a source counts only if it outweighs the target's heaviest particle this many times. Otherwise
 // it might be mostly that particle, whose potential would then drown in its own.

@@ -65,11 +65,17 @@ double mean_change(const Cell& leaf, const LeafForces& before, const LeafForces&
 struct Errors {
   Lanes<double> rounding{};
   double multipoles = 0;
+  Lanes<float> misplacement{};  // In versions without remainders. It only ever leads to a warning.
 
   // An acceleration of exactly zero comes from a symmetry, and is right.
   bool is_doubtful(const LeafForces& forces, int i, float accuracy) const {
     const double size = length_at(forces, i);
     return size > 0 && rounding[i] + multipoles > accuracy * size;
+  }
+  // In a wide leaf, a zero may also come from two places that were rounded to one.
+  bool is_misplaced(const Cell& leaf, const LeafForces& forces, int i, float accuracy) const {
+    const double size = length_at(forces, i);
+    return (size > 0 || leaf.radius >= kWideRadius) && misplacement[i] > accuracy * size;
   }
 };
 
@@ -80,7 +86,8 @@ class Walker {
   JobResult run(const Job& job) {
     sources_.reserve(job.sources.size());
     std::copy(job.sources.begin(), job.sources.end(), sources_.cell);
-    visit(*job.target, {job.expansion, job.tolerance, job.pulls, static_cast<int>(job.sources.size())}, 0);
+    visit(*job.target,
+          {job.expansion, job.tolerance, job.pulls, job.misplacement, static_cast<int>(job.sources.size())}, 0);
     return std::move(result_);
   }
 
@@ -89,6 +96,7 @@ class Walker {
     const Expansion& expansion;
     float tolerance;
     float pulls;
+    float misplacement;
     int sources;  // They are at the start of the queue.
   };
 
@@ -122,6 +130,7 @@ class Walker {
       expansion.scale = packet.scale();
       DW_UNROLL for (int k = 0; k < kTerms; ++k) expansion.terms[k] = deferred_list.terms[k][lane];
       const ParentState share{expansion, packet.tolerance(lane), std::max(parent_state.pulls, packet.pulls(lane)),
+                              parent_state.misplacement + packet.misplacement(lane),
                               claim(deferred_list, passed, lane)};
       if (target.is_upper) {
         result_.spawned.push_back(job_for(packet.cell(lane), share));
@@ -144,23 +153,30 @@ class Walker {
     }
     LeafForces forces;
     leaf.finish(sources_, parent_state.expansion, forces);
+    Errors errors;
+    if (!walk_.rules.keeps_remainders) {
+      errors.misplacement = leaf.misplacement(sources_);
+      for (float& error : errors.misplacement) error += parent_state.misplacement;
+    }
     double cost = kLeafCost + end_leaf(target, end);
-    if (parent_state.pulls > walk_.rules.most_cancellation * typical_field(target, forces)) [[unlikely]] {
+    const bool pulls_cancel = parent_state.pulls > walk_.rules.most_cancellation * typical_field(target, forces);
+    const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
+    if (pulls_cancel) [[unlikely]] {
       Job job = job_for(target, parent_state);
-      Errors errors;
       cost += refine(target, parent_state.pulls, forces, errors);
-      const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
       bool has_doubt = false;
       for (int i = 0; i < target.count; ++i) has_doubt |= is_doubtful(i);
       if (has_doubt && walk_.rules.may_sum_directly && missing_.empty()) cost += sum_directly(target, forces, errors);
       if (!missing_.empty()) return result_.stalled.push_back({std::move(job), std::exchange(missing_, {}), true});
-      for (int i = 0; i < target.count; ++i)
-        result_.doubtful += target.leaf->slot[i] < walk_.forces.size() && is_doubtful(i) ? 1 : 0;
     }
     result_.cost += cost;
     for (int i = 0; i < target.count; ++i) {
       const uint32_t slot = target.leaf->slot[i];
-      if (slot < walk_.forces.size()) walk_.forces[slot] = {{forces[0][i], forces[1][i], forces[2][i]}, forces[3][i]};
+      if (slot >= walk_.forces.size()) continue;
+      walk_.forces[slot] = {{forces[0][i], forces[1][i], forces[2][i]}, forces[3][i]};
+      if ((pulls_cancel && is_doubtful(i)) ||
+          (!walk_.rules.keeps_remainders && errors.is_misplaced(target, forces, i, walk_.rules.accuracy)))
+        result_.doubtful.push_back(slot);
     }
   }
 
@@ -231,6 +247,7 @@ class Walker {
     if (missing_.empty()) {
       errors.rounding = leaf.sum_in_doubles(sources_, forces);
       for (double& error : errors.rounding) error *= kRoundingOfATerm;
+      if (!rules.keeps_remainders) errors.misplacement = leaf.misplacement(sources_);
     }
     cost += end_leaf(target, end);
     return true;
@@ -297,7 +314,8 @@ class Walker {
             {sources_.cell, sources_.cell + parent_state.sources},
             parent_state.expansion,
             parent_state.tolerance,
-            parent_state.pulls};
+            parent_state.pulls,
+            parent_state.misplacement};
   }
 
   void stall(const Cell& target, const ParentState& parent_state) {

@@ -20,8 +20,9 @@ struct Job {
   const Cell* target = nullptr;
   std::vector<const Cell*> sources;  // The mass that is not yet in the expansion.
   Expansion expansion;
-  float tolerance = 0;  // If the target is a leaf: the error in acceleration allowed to one interaction.
-  float pulls = 0;      // A rough lower bound of the sum of the sizes of all pulls on each of its particles.
+  float tolerance = 0;     // If the target is a leaf: the error in acceleration allowed to one interaction.
+  float pulls = 0;         // A rough lower bound of the sum of the sizes of all pulls on each of its particles.
+  float misplacement = 0;  // The error in acceleration that the expansion may have from rounded centres.
 };
 
 // A job that could not start, because these cells have to be opened and are hollow.
@@ -34,8 +35,8 @@ struct StalledJob {
 struct JobResult {
   std::vector<Job> spawned;  // A job above the buckets does one packet, and leaves a job for each lane.
   std::vector<StalledJob> stalled;
-  double cost = 0;        // In about nanoseconds of one fast core, from counts.
-  uint64_t doubtful = 0;  // See ForcePass::doubtful_forces.
+  double cost = 0;                 // In about nanoseconds of one fast core, from counts.
+  std::vector<uint32_t> doubtful;  // Slots: see ForcePass::doubtful_forces.
 };
 
 // Sees the decisions of a walk, for audits and proofs.
@@ -57,12 +58,13 @@ struct Walk {
 // The sources of one packet or leaf, in the order in which they come up. Masks have a bit for each lane.
 struct SourceColumns {
   std::vector<const Cell*> cell;
-  std::vector<std::array<float, 4>> steps;    // From the centre of the target, in grid steps.
-  std::vector<int32_t> lanes;                 // Which lanes have this source.
-  std::vector<int32_t> far;                   // Which accept it, outside the softening,
-  std::vector<int32_t> near;                  // or inside.
-  std::vector<int32_t> small;                 // Which would rather open it than be opened.
-  std::array<std::vector<int32_t>, 4> lists;  // Of places in these columns.
+  std::vector<std::array<float, 4>> steps;      // From the centre of the target, in grid steps.
+  std::vector<std::array<float, 4>> remainder;  // What that lacks to reach the centre of mass, if the rules keep it.
+  std::vector<int32_t> lanes;                   // Which lanes have this source.
+  std::vector<int32_t> far;                     // Which accept it, outside the softening,
+  std::vector<int32_t> near;                    // or inside.
+  std::vector<int32_t> small;                   // Which would rather open it than be opened.
+  std::array<std::vector<int32_t>, 4> lists;    // Of places in these columns.
 };
 
 // What a packet leaves for its lanes.

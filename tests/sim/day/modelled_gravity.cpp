@@ -72,7 +72,7 @@ class ModelledPass final : public ForcePass {
     if (kind == Kind::cells) --awaited_;
   }
 
-  uint64_t doubtful_forces() const override { return 0; }
+  std::vector<uint32_t> doubtful_forces(size_t) const override { return {}; }
 
   Output advance() override {
     Output output;
