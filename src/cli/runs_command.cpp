@@ -80,7 +80,7 @@ void delete_run(const Options& options) {
   if (options.name.empty()) throw InputError("name the run to delete");
   RemotePool pool(options.pool);
   if (const std::optional<pb::Run> replaced = find_recoverable_run(pool, options.name)) {
-    return spdlog::info("{}", delete_for_good(pool, replaced->id()));
+    return spdlog::info("{}", delete_for_good(pool, replaced->id(), replaced->replaced_by()));
   }
   const ListedRun run = pool.runs().to_discard(options.name);
   spdlog::info("deleting run {}: {}", run.name, describe_contents(run));

@@ -87,13 +87,14 @@ pb::Run start_from(RemotePool& pool, const InitialConditions& ic, const pb::Run&
   return run;
 }
 
-pb::Run branch_from(RemotePool& pool, RunId parent_id, const Options& options) {
+pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const Options& options) {
   const Step step{*options.branch};
   const pb::ClusterConfig config = pool.config();
   const pb::Run* parent = find_run(config, parent_id);
   if (!parent) throw InputError("the run to branch from has been deleted");
   pb::Run settings = branch_settings(*parent, step);
   options.run.apply(settings);
+  settings.set_replaces(makes_room);
   // The last step is inherited too, unless the branch would have nothing to compute.
   if (!options.run.steps && parent->last_step() > step.value) settings.set_last_step(parent->last_step());
   const pb::Run& source = run_with_step(config, *parent, step);
@@ -167,15 +168,17 @@ void check_name_is_free(const RunList& runs, const Options& options, const Liste
   }
 }
 
-// Returns the new run's ID.
-RunId add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, const Options& options) {
+// Returns the new run's ID. The pool counts the room of the runs that `makes_room` has replaced as free.
+RunId add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, RunId makes_room,
+              const Options& options) {
   pb::Command command;
   pb::Run& run = *command.mutable_submit()->mutable_run();
   if (options.branch) {
     const ListedRun& parent = runs.to_read(options.other_run);
-    run = branch_from(pool, parent.id, options);
+    run = branch_from(pool, parent.id, makes_room, options);
   } else {
-    const pb::Run settings = options.run.new_run();
+    pb::Run settings = options.run.new_run();
+    settings.set_replaces(makes_room);
     const InitialConditions ic = options.physics.resolve();
     run = start_from(pool, ic, settings, options);
   }
@@ -204,21 +207,10 @@ void submit(const Options& options) {
   const bool replaces = options.replace && !(runs.all().empty() && options.other_run.empty());
   const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;
   check_name_is_free(runs, options, replaced);
-  // The runs that the replaced one had replaced go only once the pool has accepted the new one, or needs their room.
-  std::vector<RunId> superseded = replaced ? runs_superseded_by(pool, *replaced) : std::vector<RunId>();
-  const auto delete_superseded_runs = [&] {
-    for (const RunId older : std::exchange(superseded, {})) spdlog::info("{}", delete_for_good(pool, older));
-  };
-  RunId id = 0;
-  try {
-    id = add_run(pool, runs, replaced, options);
-  } catch (const InputError& refusal) {
-    const bool asks_for_room = std::string_view(refusal.what()).find("frees what is left") != std::string_view::npos;
-    if (!asks_for_room || superseded.empty()) throw;
-    delete_superseded_runs();
-    id = add_run(pool, runs, replaced, options);
-  }
-  delete_superseded_runs();
+  // The runs that the replaced one had replaced go only once the pool has accepted the new one.
+  const std::vector<RunId> superseded = replaced ? runs_superseded_by(pool, *replaced) : std::vector<RunId>();
+  const RunId id = add_run(pool, runs, replaced, superseded.empty() ? 0 : replaced->id, options);
+  if (replaced) delete_superseded_runs(pool, superseded, replaced->id);
 
   const RunList after = pool.runs();
   if (const ListedRun* ahead = after.at_work(); ahead && ahead->id != id && (!replaced || ahead->id != replaced->id)) {

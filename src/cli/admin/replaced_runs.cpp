@@ -1,5 +1,7 @@
 #include "cli/admin/replaced_runs.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 #include "api/client.h"
@@ -33,9 +35,10 @@ void bring_back(RemotePool& pool, const pb::Run& run) {
   pool.command(command);
 }
 
-std::string delete_for_good(RemotePool& pool, RunId run) {
+std::string delete_for_good(RemotePool& pool, RunId run, RunId replaced_by) {
   pb::Command command;
   command.set_run(run);
+  if (replaced_by != 0) command.mutable_expected_settings()->set_replaced_by(replaced_by);
   command.set_delete_run(true);
   return pool.command(command);
 }
@@ -49,6 +52,18 @@ std::vector<RunId> runs_superseded_by(RemotePool& pool, const ListedRun& run) {
   const pb::Run* listed = find_run(config, run.id);
   if (superseded.empty() || !listed || run.step <= listed->first_step()) return {};
   return can_be_read(pool, run.id, {*run.step}) ? superseded : std::vector<RunId>();
+}
+
+void delete_superseded_runs(RemotePool& pool, const std::vector<RunId>& runs, RunId replacement) {
+  for (const RunId id : runs) {
+    const std::optional<pb::Run> run = find_recoverable_run(pool, run_id_text(id));
+    if (!run || run->replaced_by() != replacement) continue;
+    try {
+      spdlog::info("{}", delete_for_good(pool, id, replacement));
+    } catch (const InputError& refusal) {
+      spdlog::info("run {} stays: {}", run->name(), refusal.what());
+    }
+  }
 }
 
 }  // namespace driftwell

@@ -13,11 +13,13 @@ bool can_be_read(RemotePool& pool, RunId run, Step step);
 std::optional<pb::Run> find_recoverable_run(RemotePool& pool, const std::string& id);
 // Lists it again, as stopped.
 void bring_back(RemotePool& pool, const pb::Run& run);
-// Returns what the leader says.
-std::string delete_for_good(RemotePool& pool, RunId run);
+// Returns what the leader says. With `replaced_by`, it throws InputError if the run has been brought back meanwhile.
+std::string delete_for_good(RemotePool& pool, RunId run, RunId replaced_by = 0);
 
 // An operator who replaces a run has seen it in the place of the one that it replaced. These are the recoverable runs
 // that may therefore go with it. There are none if no step of its own can be read.
 std::vector<RunId> runs_superseded_by(RemotePool& pool, const ListedRun& run);
+// Deletes those of them that still wait behind `replacement`.
+void delete_superseded_runs(RemotePool& pool, const std::vector<RunId>& runs, RunId replacement);
 
 }  // namespace driftwell

@@ -32,6 +32,13 @@ bool is_order_about_a_run(const pb::Command& command) {
   return command.has_submit() || command.has_delete_run() || command.has_set_state() || command.has_set_last_step();
 }
 
+// Whether a deletion was meant for a replaced run that the operator has brought back since.
+bool has_come_back(const pb::ClusterConfig& config, const pb::Command& deletion) {
+  const RunId replacement = deletion.expected_settings().replaced_by();
+  const pb::Run* run = find_run(config, deletion.run());
+  return replacement != 0 && run && (!run->hidden() || (is_recoverable(*run) && run->replaced_by() != replacement));
+}
+
 // Whether the participants share one machine, although the pool has another.
 bool lacks_second_machine(const pb::ClusterConfig& config, const Participants& participants) {
   const std::string& machine = participants.begin()->second.server().machine();
@@ -324,6 +331,7 @@ pb::Reply Leader::amend(const pb::Command& command) {
     }
     case pb::Command::kDeleteRun:
       if (command.run() == 0) return refuse("name the run to delete");
+      if (has_come_back(config(), command)) return refuse("the run has been brought back meanwhile");
       return delete_run(replicator.amend(), inputs.histories, command.run(), command.signed_request());
     case pb::Command::kDrain:
     case pb::Command::kRemove:
