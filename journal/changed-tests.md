@@ -356,6 +356,8 @@ With files that crowded the disks for a few seconds, five of six trials got the 
 An independent review read the change, without running it, and found it justified but weaker. P70 and the guide allow this refusal, and what the test asserts about the owed step is unchanged. But the test no longer requires that the first `remove` succeeds,
 and the cause of its one failure was inferred, not shown. The review also remarked that this refusal has exit status 2, as bad input has, though the same command succeeds seconds later. By its own check, P89 counts that as a breach.
 
+This change has been undone. [`remove` now waits for such room](bug-removal-refused-for-a-moment.md), and the test allows no refusal again.
+
 ## Full uplinks are a known issue again
 
 `test_saturated_uplinks.py` had left the known issues with the send window, and then failed at 9f70910. The test is right, and the fix is incomplete. The test is unchanged, and is expected to fail again, as it was in version 0.3.0.

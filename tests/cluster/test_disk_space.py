@@ -1,5 +1,6 @@
 """Disk space is planned: a run never fills the disks by itself, and a pool with full disks still obeys its operator."""
 
+import concurrent.futures
 import contextlib
 import itertools
 import os
@@ -172,3 +173,37 @@ def test_a_server_that_leaves_beside_full_disks_neither_stops_the_run_nor_costs_
         wait_until(lambda: status_of(labs)["step"] >= step, "the run to go on", 100)
         kept = scheduled_steps(labs)
         assert kept == list(range(0, kept[-1] + 1, 4))
+
+
+def test_a_removal_waits_for_room_that_is_lacking_for_a_while(tmp_path):
+    with pool_of(tmp_path, "abcd", "--disk", "40MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=60000", "--steps", 0, "--balance", "fixed")
+        wait_for_step(labs, 0)
+
+        def shares():
+            labs.operate("stop")  # The servers report their disks when they acknowledge it.
+            return [server["disk_used_bytes"] / max(server["disk_usable_bytes"], 1) for server in status_of(labs)["servers"]]
+
+        fillers = [server.dir / "snapshots" / "filler" for server in labs.servers.values()]
+        for filler in fillers:
+            filler.parent.mkdir(exist_ok=True)
+            filler.write_bytes(os.urandom(39 * MEGABYTE))
+        wait_until(lambda: min(shares()) > 0.75, "the disks to be crowded")
+        labs.servers.pop("d").kill()
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            removal = threads.submit(labs.operate, "remove", "d")
+            wait_until(lambda: status_of(labs)["short_of_copies"]["bytes"] > 0, "copies to be missed")
+            concurrent.futures.wait([removal], timeout=4)
+            assert not removal.done(), removal.result()
+            for filler in fillers:
+                filler.unlink()
+            removal.result()
+        labs.wait_for_members(*"abc")
+
+
+def test_a_forced_removal_ends_although_no_second_machine_has_room(tmp_path):
+    with unequal_pool(tmp_path, "b", "ac") as labs:
+        room_for_kept_steps(labs)
+        wait_until(lambda: alerts_with(labs, "nearly full"), "the small disk to fill")
+        driftwell("remove", "--pool", labs.pool, "c", "--force", timeout_s=300)
+        assert "c" not in wait_until(labs.states, "a status")

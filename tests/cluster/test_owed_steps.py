@@ -75,18 +75,6 @@ def test_a_track_through_several_owed_steps_is_answered_while_the_run_advances(t
         assert final_answer(labs, f"/v1/tracks?ids=1&steps={','.join(map(str, steps))}")["steps"] == steps
 
 
-def remove_once_there_is_room(labs, name):
-    """A large run can crowd every disk until its recent steps expire. `remove` must then refuse, and change nothing."""
-    def attempt():
-        done = labs.operate("remove", name, check=False)
-        if done.returncode != 0:
-            assert done.returncode == 2 and "still be needed, since there is no room for more copies" in done.stderr, done.stderr
-            assert name in wait_until(labs.states, "a status")
-        return done.returncode == 0
-
-    wait_until(attempt, f"room for the copies of {name}")
-
-
 def test_a_shown_step_comes_back_beside_a_large_run_after_a_server_is_lost(tmp_path):
     with pool_of(tmp_path, "abcde", "--disk", "25MB") as labs:
         refused = labs.operate("submit", "--ic", "merger:n=900000", "--steps", 1900, check=False)
@@ -94,7 +82,7 @@ def test_a_shown_step_comes_back_beside_a_large_run_after_a_server_is_lost(tmp_p
         labs.operate("submit", "--ic", f"merger:n={9000 * 97 * room // needed}", "--accuracy", 0.01, "--steps", 1900)
         labs.advance(3)
         labs.servers.pop("e").kill()
-        remove_once_there_is_room(labs, "e")
+        labs.operate("remove", "e")
         labs.advance(3)
         shown = status_of(labs)
         wait_until(lambda: status_of(labs)["oldest"] > shown["step"], "the step to leave the disks")

@@ -489,7 +489,11 @@ void Leader::review_runs() {
 void Leader::review_disks(const Participants& participants) {
   next_disk_review_ = context_.now() + context_.options.timing.suspicion / 8;
   std::map<ServerId, std::string> machines;
-  for (const auto& [id, node_status] : participants) machines[id] = node_status.server().machine();
+  for (const auto& [id, node_status] : participants) {
+    // A server that is removed by force must not be kept for its disk, even if the run then has to wait for room.
+    const auto departure = departing_.find(id);
+    if (departure == departing_.end() || !departure->second.force) machines[id] = node_status.server().machine();
+  }
   const bool was_full = disks_.outlook().full;
   disks_.review(machines, config().members_size(), context_.now(), [&](std::set<ServerId> without) {
     // One that is leaving still counts, as it may only restart. Once it is away, the rule for absent servers applies.

@@ -86,9 +86,10 @@ class Leader {
     uint64_t incarnation = 0;
     pb::Command order;  // The server checks its signature before it exits.
     bool for_good = false;
-    bool force = false;    // It goes even if it may have the last copy of something.
-    bool copied = false;   // Nothing depends on what it stores, or that has been given up.
-    std::string given_up;  // Why it was still needed, if it was forced to go.
+    bool force = false;                       // It goes even if it may have the last copy of something.
+    bool copied = false;                      // Nothing depends on what it stores, or that has been given up.
+    std::string given_up;                     // Why it was still needed, if it was forced to go.
+    std::optional<Instant> lacks_room_since;  // For its copies, of which none has been made since.
   };
 
   // An audit has shown that a server computes wrongly.

@@ -432,15 +432,37 @@ void Leader::review_departures() {
     departure.copied &= !has_work;
   }
   storage.set_leaving(leaving);
+  const auto lacks_room_for_two_copies = [&] {
+    const std::set<ServerId> faulty = faulty_servers();
+    std::set<std::string_view> machines;
+    for (const auto& [id, node_status] : leader_epoch_->participants) {
+      if (departing_.contains(id) || faulty.contains(id) || disks_.is_relieved(id)) continue;
+      machines.insert(node_status.server().machine());
+    }
+    return machines.size() < 2;
+  };
 
   for (const auto& [id, state] : leaving) {
     using Kind = StorageManager::Verdict::Kind;
     Departure& departure = departing_.at(id);
-    const StorageManager::Verdict& verdict = storage.verdict_on(id);
+    // It would go on getting the second copies of new steps, so no inventory could ever judge it.
+    const bool is_second_machine = state.for_good && state.has_work && !departure.force && lacks_room_for_two_copies();
+    const StorageManager::Verdict verdict =
+        is_second_machine ? StorageManager::Verdict{.kind = Kind::needed,
+                                                    .why_needed = "no second machine has room for new steps",
+                                                    .lacks_only_room = true}
+                          : storage.verdict_on(id);
     const bool is_gone_for_now = !state.for_good && !state.takes_part;
+    if (verdict.is_being_copied) departure.lacks_room_since.reset();
     if (departure.copied || (verdict.kind == Kind::wait && !is_gone_for_now)) continue;
     // A server that will return takes nothing away for good.
     if (verdict.kind == Kind::needed && state.for_good && !departure.force) {
+      // Logs and promised steps fill the disks for a while, so a removal waits for room as long as a run would.
+      if (verdict.lacks_only_room) {
+        const Instant since = departure.lacks_room_since.value_or(context_.now());
+        departure.lacks_room_since = since;
+        if (context_.now() < since + 2 * context_.options.timing.retention) continue;
+      }
       refuse_departure(id, fmt::format("the server's copies may still be needed, since {}. Bring absent servers back, "
                                        "free some disk space, or give up its copies with --force",
                                        verdict.why_needed));

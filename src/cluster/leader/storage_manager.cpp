@@ -204,7 +204,7 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
     const bool depends_on_it = is_present ? plan.still_needed.contains({server, step})
                                           : wanted.is_promised && plan.short_of_copies.contains(step);
     if (!depends_on_it) continue;
-    if (plan.being_copied.contains(step)) return {Verdict::Kind::wait};
+    if (plan.being_copied.contains(step)) return {.is_being_copied = true};
     if (!wanted.is_promised) continue;
     if (!plan.unreadable.contains(step)) {
       without_room.insert(step);
@@ -219,7 +219,8 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
   if (!without_room.empty()) {
     reasons.push_back(fmt::format("there is no room for more copies of {}", name_steps(config, without_room)));
   }
-  return {reasons.empty() ? Verdict::Kind::free : Verdict::Kind::needed, fmt::to_string(fmt::join(reasons, "; "))};
+  return {reasons.empty() ? Verdict::Kind::free : Verdict::Kind::needed, fmt::to_string(fmt::join(reasons, "; ")),
+          false, unreadable.empty() && !without_room.empty()};
 }
 
 std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
@@ -396,7 +397,8 @@ void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, cons
 
   bool waits = !plan.orders.empty() || !summary.being_copied.empty() || parts_.ledger.is_sweeping() ||
                parts_.replicator.config().retention().shortfall().bytes() > 0;
-  for (const auto& entry : leaving_) waits |= entry.second.verdict.kind == Verdict::Kind::wait;
+  for (const auto& entry : leaving_)
+    waits |= entry.second.verdict.kind == Verdict::Kind::wait || entry.second.verdict.lacks_only_room;
   if (!waits) next_inventory_ = parts_.context.now() + std::max(rest(), parts_.context.options.timing.inventory_every);
 }
 

@@ -58,6 +58,8 @@ class StorageManager {
     };
     Kind kind = Kind::wait;
     std::string why_needed;
+    bool is_being_copied = false;  // It waits for copies that are on their way.
+    bool lacks_only_room = false;  // It is needed, but would not be if a disk had room.
   };
   // Replaces the list of servers that leave.
   void set_leaving(const std::map<ServerId, Leaving>& leaving);
