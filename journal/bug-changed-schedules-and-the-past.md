@@ -10,4 +10,4 @@
 
 **The test.** `tests/cluster/test_changed_schedules.py`, whose tests all fail with release 0.3.0.
 
-**The cost.** A revocation does not bring back steps of an earlier `--keep-every` that a hostile leader has dropped, and a replaced run that is brought back does not keep them again. They can be replayed. Schedules that older releases changed have no such labels.
+**The cost.** Steps of an earlier `--keep-every` were not held again, until [a later fix](bug-recovered-run-loses-earlier-kept-steps.md). Schedules that older releases changed have no such labels.

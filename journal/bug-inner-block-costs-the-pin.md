@@ -8,8 +8,8 @@ for pins. The remaining block's renewal was refused, and its step answered 410.
 **Cause.** The release gave the pin's room away at once, so the next renewal counted as a new pin.
 
 **Fix.** A pin that is released with `if_ending` keeps its room until it would have ended, and a request for it in that time is a renewal. A
-replayed step is an exception, since a script on small disks could otherwise read only a few of them a minute. If its renewal is refused,
-the package replays it when there is room.
+replayed step is an exception, since a script on small disks could otherwise read only a few of them a minute.
+[A later fix](bug-inner-block-costs-a-replayed-pin.md) covers those.
 
 **Test.** `RetentionPolicyTest.APinThatGivesUpItsPlaceKeepsItsRoomUntilItEnds`, and the tester's own case, which fails without the fix.
 

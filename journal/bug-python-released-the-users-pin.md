@@ -10,7 +10,7 @@ release](bug-python-replays-use-up-the-pins.md) ended both.
 
 **Fix.** The package releases with `if_ending=1`. That leaves a long pin alone. A short one gives up its place among the token's 32, while
 the step stays until the pin would have ended. The tester also pinned a step through a run and through its branch, and one explicit release
-ended both. That is unchanged, since it is one step with one pin, and the guide now says so.
+ended both. That has [a fix of its own](bug-release-through-a-branch.md).
 
 **Test.** `test_python_leaves_the_users_own_pin_alone` in `tests/cluster/test_late_releases.py`. It fails without the fix.
 

@@ -8,6 +8,10 @@ In another pool the only server of the second lab had the small disk. Once it wa
 **The cause.** Each server stores the kept steps that it has computed, and nothing moves them to a disk with more room. A full server gets no new steps, so the run goes on without it, and with no margin for a failure.
 
 **What was done.** `submit` no longer counts room that the run could reach only by giving up its second lab or a copy. Thinning as soon as one needed disk is full was not adopted, since another program's files on one disk would then cost kept steps.
-The real fix is for repair to move kept steps from full disks to empty ones. It has not been tried.
+
+A second attempt planned the kept and recent steps for the room that `submit` had stated. The second lab's disk then stayed below 75% through 2,500 steps, but the test still failed: that lab had only a quarter of the last step.
+The balancer gives a server at most one particle for each 1,400 bytes of its disk, and puts that limit before the second lab. The attempt was undone, since it kept 5 steps beside nearly empty disks and still broke the promise.
+
+Moving kept steps to emptier disks would mend neither case. In the second, no other disk is in that lab. In the first, once a large server is gone, every step needs a copy on a small disk, so the pool must either wait or give up kept steps.
 
 **The tests.** `tests/known_issues/test_small_disks_stay_full.py`, which is expected to fail.

@@ -72,3 +72,18 @@ def test_a_deleted_parents_snapshot_of_the_parting_step_is_written_again(changes
     for file in files:
         file.write_bytes(file.read_bytes()[:1000])
     wait_until(lambda: snapshots_of(runs, "b") == [0, 5, 10, 12], "the snapshot to be written again", 90)
+
+
+@pytest.mark.parametrize("every, later", [(3, [12]), (0, [])])
+def test_a_run_that_is_brought_back_has_the_kept_steps_of_all_its_schedules(every, later, start_pool, reference, tmp_path):
+    assert start_pool("--ic", IC, "--name", "a", "--steps", 10, "--keep-every", 2).wait() == 0
+    runs = Runs(start_pool("--steps", 14, "--keep-every", every, "--stay"))
+    old = runs.wait_for("a")["id"]
+    runs.operate("submit", "--replace", "--name", "new", "--ic", IC, "--steps", 2)
+    wait_until(lambda: "a" not in runs.listed(), "the replacement")
+    runs.wait_for("new")
+    runs.operate("resume", "--run", old, "--steps", 14)
+    runs.get("a", "status?current=1")
+    assert [kept["step"] for kept in runs.get("a", "steps")["kept"] if kept["scheduled"]] == [0, 2, 4, 6, 8, 10, *later]
+    runs.get("a", "steps/6")
+    assert runs.export(tmp_path / "out.hdf5", "--run", "a", "--step", 6) == reference(IC, 6)[6]

@@ -79,3 +79,35 @@ def test_a_pinned_block_gives_its_place_back(tmp_path):
         with package.connect(labs.servers["a"].url, labs.token, progress=False).at(2).pin() as step:
             step.sums()
         assert not any(entry["pinned"] for entry in get_json(labs, "/v1/steps")["kept"])
+
+
+@pytest.mark.parametrize("route, step", [("pin", 2), ("replay", 3)])
+def test_a_release_through_one_run_leaves_the_pin_through_another(tmp_path, route, step):
+    with pool_of(tmp_path, "abc", "--disk", "40MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--name", "parent", "--steps", 200, "--keep-every", 2)
+        wait_for_step(labs, 200)
+        wait_until(lambda: status_of(labs)["oldest"] > step, "the recent steps to go")
+        labs.operate("submit", "--branch", 200, "--name", "branch", "--steps", 201)
+        wait_for_step(labs, 201)
+
+        def insist(method, run, path):
+            url = f"{labs.servers['a'].url}/v1/runs/{run}/steps/{step}/{path}"
+            answer = wait_until(lambda: (now := ask(url, labs.token, None, 30, method)).status not in (429, 503) and now, url)
+            return answer.status, json.loads(answer.body)
+
+        def is_pinned():
+            get_json(labs, "/v1/runs?current=1")
+            return any(entry["step"] == step and entry["pinned"] for entry in get_json(labs, "/v1/steps")["kept"])
+
+        for stays, goes in ("parent", "branch"), ("branch", "parent"):
+            number = insist("POST", stays, f"{route}?seconds=3600")[1]["pin"]
+            assert insist("DELETE", goes, f"pin?pin={insist('POST', goes, route)[1]['pin']}")[0] == 200
+            assert insist("DELETE", goes, "pin")[0] == 200
+            wait_until(is_pinned, "the other pin to hold the step", 60)
+            assert insist("DELETE", goes, f"pin?pin={number}")[0] == 200  # A number finds its pin through any run.
+            assert not is_pinned()
+
+        insist("POST", "parent", f"{route}?seconds=3600")
+        labs.operate("delete", "parent")
+        assert insist("DELETE", "branch", "pin")[0] == 200
+        assert not is_pinned()

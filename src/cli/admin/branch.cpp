@@ -28,6 +28,7 @@ pb::Run branch_settings(const pb::Run& parent, Step step) {
   settings.clear_last_step_order();
   forget_earlier_snapshot_periods(settings);
   settings.mutable_labels()->erase(kKeepingBeginsLabel);
+  settings.mutable_labels()->erase(kKeptEarlierLabel);
   return settings;
 }
 

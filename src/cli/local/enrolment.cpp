@@ -149,6 +149,7 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
     run.clear_state_order();
     run.clear_last_step_order();
     if (run.has_replay()) continue;
+    note_earlier_schedules(config.retention(), run);
     pb::Command command;
     *command.mutable_submit()->mutable_run() = run;
     command.mutable_submit()->set_replace(run.replaces() != 0);

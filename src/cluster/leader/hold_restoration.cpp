@@ -68,12 +68,13 @@ bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
 
 // Each of these counts against the disks' room or the number of pins, even if another holds the same step.
 void drop_repeated_holds(pb::Retention& retention) {
-  std::set<std::tuple<RunId, Hold::Reason, uint64_t, std::string>> seen;
+  std::set<std::tuple<RunId, Hold::Reason, uint64_t, std::string, RunId>> seen;
   erase_holds(retention, [&](const Hold& hold) {
     const bool counts = rank_of(hold) == Rank::recovery && hold.reason() != Hold::BRANCH && !hold.has_expires_ms();
     const bool is_pin = hold.reason() == Hold::PIN;
-    return (counts || is_pin) &&
-           !seen.insert({hold.run(), hold.reason(), hold.first(), is_pin ? hold.owner() : ""}).second;
+    return (counts || is_pin) && !seen.insert({hold.run(), hold.reason(), hold.first(), is_pin ? hold.owner() : "",
+                                               is_clients_pin(hold) ? hold.through() : 0})
+                                      .second;
   });
 }
 
@@ -125,18 +126,20 @@ void restore_recent_steps(pb::Retention& retention, const pb::Run& run, const Hi
   (*retention.add_holds() = hold_on_step(Hold::RECENT, run.id(), newest, 0)).clear_last();
 }
 
-// Thinning doubles the stride, so an honest leader's holds either cover those that fit now, or are a part of them.
-void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use) {
+// The holds that the run's schedules ask for, thinned to the room that there is. An open one is for the coming steps.
+pb::Retention scheduled_holds(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                              Step end, Step end_of_use) {
+  pb::Retention wanted;
+  for (const StepRange& range : schedules_of(run)) {
+    if (range.first >= end_of_use) continue;
+    Hold& hold = *wanted.add_holds() = hold_on_step(Hold::KEPT, run.id(), range.first, 0);
+    const bool is_open = !run.hidden() && range.last == Step{UINT64_MAX};
+    is_open ? hold.clear_last() : hold.set_last(std::min(range.last, end_of_use - 1).value);
+    hold.set_stride(range.stride);
+    hold.set_reviewed_end(end.value);
+  }
+
   const History& history = history_of(inputs.histories, run.id());
-  const Step end = std::min(end_of_stored_steps(inputs, run), end_of_use);
-  const auto label = run.labels().find(kKeepingBeginsLabel);
-  const uint64_t first =
-      label == run.labels().end() ? run.first_step() : std::strtoull(label->second.c_str(), nullptr, 10);
-  if (Step{first} >= end_of_use) return;
-  Hold wanted = hold_on_step(Hold::KEPT, run.id(), {first}, 0);
-  run.hidden() ? wanted.set_last(end_of_use.value - 1) : wanted.clear_last();
-  wanted.set_stride(run.keep_every());
-  wanted.set_reviewed_end(end.value);
   const uint64_t fit =
       history.empty() ? 1 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
   // Beyond this number, a step that lost its hold may have lost its commit too, or an older version may have thinned it
@@ -144,11 +147,34 @@ void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs,
   constexpr uint64_t kServerStepsOfOlderVersions = 200'000;
   const uint64_t most =
       std::min({fit, kKeptStepsOfAFloor, kServerStepsOfOlderVersions / std::max(inputs.config.members_size(), 1)});
-  while (count_steps_of(wanted, end) > most && wanted.stride() <= UINT64_MAX / 2)
-    wanted.set_stride(2 * wanted.stride());
+  while (count_kept_steps(wanted, run.id(), end) > most) {
+    Hold& finest = *std::ranges::min_element(*wanted.mutable_holds(), {}, &Hold::stride);
+    if (finest.stride() > UINT64_MAX / 2) break;
+    finest.set_stride(2 * finest.stride());
+  }
+  return wanted;
+}
 
+// A step without a commit could be neither read nor restored. Where some lack theirs, only every second step of the
+// hold is taken, or every fourth, as the history itself is thinned.
+std::vector<Hold> with_commits_only(Hold hold, const History& history, Step end) {
+  std::vector<Hold> parts;
+  for (;; hold.set_stride(2 * hold.stride())) {
+    std::vector<Step> lacking = steps_of(hold, end);
+    std::erase_if(lacking, [&](Step step) { return history.find(step) != nullptr; });
+    parts.push_back(hold);
+    if (lacking.empty()) return parts;
+    parts.back().set_first(lacking.back().value + 1);
+    if (hold.stride() > UINT64_MAX / 2) return parts;
+    hold.set_last(lacking.back().value);
+  }
+}
+
+// Thinning doubles the stride, so an honest leader's holds either cover those that fit now, or are a part of them.
+void restore_schedule(pb::Retention& retention, const History& history, const pb::Run& run, const Hold& wanted,
+                      Step end) {
   std::set<Step> held;
-  bool holds_future_steps = run.hidden();
+  bool holds_future_steps = wanted.has_last();
   for (Hold& hold : *retention.mutable_holds()) {
     if (!is_lasting(hold, run.id(), Hold::KEPT)) continue;
     hold.set_reviewed_end(std::min(hold.reviewed_end(), end.value));
@@ -158,14 +184,27 @@ void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs,
   }
   if (holds_future_steps && std::ranges::includes(held, steps_of(wanted, end))) return;
   // The new hold decides about the coming steps. An old one stays for the committed steps that it alone covers.
+  const auto gives_way = [&](const Hold& hold) {
+    return is_lasting(hold, run.id(), Hold::KEPT) && (hold.has_last() || !wanted.has_last() || run.hidden());
+  };
   erase_holds(retention, [&](const Hold& hold) {
     const auto is_wanted = [&](Step step) { return range_of(wanted).contains(step); };
-    return is_lasting(hold, run.id(), Hold::KEPT) && std::ranges::all_of(steps_of(hold, history.end()), is_wanted);
+    return gives_way(hold) && std::ranges::all_of(steps_of(hold, history.end()), is_wanted);
   });
   for (Hold& hold : *retention.mutable_holds()) {
-    if (is_lasting(hold, run.id(), Hold::KEPT)) hold.set_last(std::min(range_of(hold).last, history.end() - 1).value);
+    if (gives_way(hold)) hold.set_last(std::min(range_of(hold).last, history.end() - 1).value);
   }
   *retention.add_holds() = wanted;
+}
+
+void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use) {
+  const History& history = history_of(inputs.histories, run.id());
+  const Step end = std::min(end_of_stored_steps(inputs, run), end_of_use);
+  const pb::Retention scheduled = scheduled_holds(retention, inputs, run, end, end_of_use);
+  for (const Hold& hold : scheduled.holds()) {
+    for (const Hold& wanted : with_commits_only(hold, history, end))
+      restore_schedule(retention, history, run, wanted, end);
+  }
 }
 
 // Returns the steps that are held for the operator to branch from.
@@ -204,7 +243,7 @@ void restore_holds_of_lineage(pb::Retention& retention, const RetentionInputs& i
     const Step end_of_use = ends.at(source->id());
     if (end_of_use <= Step{source->first_step()} || (source != &run && !source->hidden())) continue;
     restore_first_step(retention, *source);
-    if (source->keep_every() > 0) restore_kept_steps(retention, inputs, *source, end_of_use);
+    restore_kept_steps(retention, inputs, *source, end_of_use);
     for (Hold& hold : *retention.mutable_holds()) {
       if (hold.run() == source->id()) cut_back(hold, inputs);
     }
@@ -221,7 +260,7 @@ std::string restore_holds(pb::Retention& retention, const RetentionInputs& input
     const pb::Run* run = find_run(inputs.config, id);
     if (!run || end_of_use <= Step{run->first_step()}) continue;
     restore_first_step(retention, *run);
-    if (run->keep_every() > 0) restore_kept_steps(retention, inputs, *run, end_of_use);
+    restore_kept_steps(retention, inputs, *run, end_of_use);
     if (run->hidden()) continue;
     restore_recent_steps(retention, *run, history_of(inputs.histories, id));
     const std::vector<uint64_t> steps = restore_checkpoints(retention, inputs, *run, floor);

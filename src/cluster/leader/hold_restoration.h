@@ -9,9 +9,6 @@
 
 namespace driftwell {
 
-// A run has this label if its `keep_every` applies only from that step on.
-constexpr const char* kKeepingBeginsLabel = "keep_every_begins";
-
 // Gives every run the holds that its signed settings and the room allow, and cuts back those that no honest leader
 // makes. It also holds the checkpoints of `floor` for a while, and returns a sentence that lists them, or nothing.
 std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, pb::Floor floor);

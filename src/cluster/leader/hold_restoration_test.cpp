@@ -180,6 +180,54 @@ TEST_F(HoldRestorationTest, ADeletedParentKeepsTheStepsOfAnEarlierScheduleForIts
   for (const uint64_t step : {25, 50, 75, 100}) EXPECT_TRUE(is_held(config, kRun, {step})) << step;
 }
 
+TEST_F(HoldRestorationTest, ALongRunThatIsBroughtBackHasTheStepsAndCommitsOfItsEarlierSchedules) {
+  pb::Run& run = *config.mutable_runs(0);
+  for (const auto& [last, every] : {std::pair(2130, 77), std::pair(4001, 0), std::pair(4400, 101)}) {
+    commit_up_to(last);
+    const pb::Run before = run;
+    run.set_keep_every(every);
+    change_holds(config, before, run, histories[kRun].end());
+    (*run.mutable_labels())[kKeepingBeginsLabel] = std::to_string(last + 1);
+    note_earlier_schedules(config.retention(), run);
+  }
+  commit_up_to(9000);
+  const std::vector<uint64_t> before = kept();
+  restore();
+  EXPECT_EQ(kept(), before);
+  config.mutable_retention()->clear_holds();
+  histories[kRun].thin(config, kRun);
+  restore_holds_of_lineage(*config.mutable_retention(), inputs(), run);
+  EXPECT_EQ(kept(), before);
+  for (const uint64_t step : before) EXPECT_TRUE(histories[kRun].find({step})) << step;
+
+  config.mutable_retention()->clear_holds();
+  run.set_keep_bytes(40 * (kParticles + 1) * kPackedBytesPerParticle * 2);
+  restore_holds_of_lineage(*config.mutable_retention(), inputs(), run);
+  EXPECT_THAT(kept(), testing::AllOf(testing::IsSubsetOf(before),
+                                     testing::SizeIs(testing::AllOf(testing::Gt(20), testing::Le(40)))));
+}
+
+TEST_F(HoldRestorationTest, NoStepIsHeldAgainWithoutItsCommit) {
+  pb::Run& run = *config.mutable_runs(0);
+  run.set_keep_every(5);
+  for (uint64_t step = 0; step <= 15'000; ++step) {
+    pb::Commit commit;
+    commit.set_step(step);
+    histories[kRun].add(commit);
+  }
+  // An older version thinned the history as if the schedule had begun with the run.
+  for (const bool is_by_older_version : {false, true}) {
+    config.mutable_retention()->clear_holds();
+    (*run.mutable_labels())[kKeepingBeginsLabel] = is_by_older_version ? "0" : "10101";
+    histories[kRun].thin(config, kRun);
+    (*run.mutable_labels())[kKeepingBeginsLabel] = "10101";
+    restore_holds_of_lineage(*config.mutable_retention(), inputs(), run);
+    EXPECT_GE(kept().size(), is_by_older_version ? 490 : 980);
+    for (const uint64_t step : kept()) ASSERT_TRUE(histories[kRun].find({step})) << step;
+    EXPECT_TRUE(is_held(config, kRun, {15'005}));
+  }
+}
+
 TEST_F(HoldRestorationTest, StepsThatAreKeptBeyondTheBudgetStay) {
   commit_up_to(260);
   for (Hold& hold : *config.mutable_retention()->mutable_holds()) {

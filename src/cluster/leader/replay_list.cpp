@@ -256,6 +256,21 @@ void check_digests(pb::ClusterConfig& config, const Histories& histories, pb::Ru
   }
 }
 
+// Older versions know only the maps, which have one entry for each owner.
+void set_awaited_pins(Replay& replay, const std::vector<Replay::AwaitedPin>& pins) {
+  replay.clear_waiting();
+  replay.clear_asked_ms_of();
+  replay.clear_awaited_pins();
+  for (const Replay::AwaitedPin& pin : pins) {
+    uint32_t& seconds = (*replay.mutable_waiting())[pin.owner()];
+    seconds = std::max(seconds, pin.seconds());
+    if (pin.owner().empty()) continue;
+    uint64_t& asked_ms = (*replay.mutable_asked_ms_of())[pin.owner()];
+    asked_ms = std::max(asked_ms, pin.asked_ms());
+    *replay.add_awaited_pins() = pin;
+  }
+}
+
 void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run& run) {
   if (run.state() != pb::Run::FAILED) check_digests(config, inputs.histories, run);
   Replay& replay = *run.mutable_replay();
@@ -268,21 +283,21 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   });
   if (replay.stage() == Replay::FAILED) return;
 
-  // The order of a map's entries is not defined, and the simulator must repeat itself exactly.
-  for (const auto& [owner, seconds] : std::map(replay.waiting().begin(), replay.waiting().end())) {
+  for (const Replay::AwaitedPin& awaited : awaited_pins(replay)) {
     Hold& pin = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), {run.last_step()}, copies_of(run));
-    pin.set_owner(owner);
-    if (owner.empty()) pin.set_charged_to(replay.owed_to());
-    pin.set_expires_ms(expiry_after(std::chrono::seconds(seconds), inputs));
-    if (owner.empty()) continue;
+    pin.set_owner(awaited.owner());
+    if (awaited.owner().empty()) pin.set_charged_to(replay.owed_to());
+    pin.set_expires_ms(expiry_after(std::chrono::seconds(awaited.seconds()), inputs));
+    if (awaited.owner().empty()) continue;
+    pin.set_through(awaited.through());
+    pin.set_requests(awaited.is_asked_again() ? 1 : 0);
     pin.set_copies(copies_for_clients(config, run));
     pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
     // The pin keeps the number that its request got. It is promised at once, and an inventory still checks its copies.
-    pin.set_asked_ms(replay_asked_ms(replay, owner));
+    pin.set_asked_ms(awaited.asked_ms());
     pin.set_copies_seen_ms(pin.asked_ms());
   }
-  replay.clear_waiting();
-  replay.clear_asked_ms_of();
+  set_awaited_pins(replay, {});
 }
 
 // It must fit in the least room that `submit` leaves, so it keeps no copy of the step from which it starts. If it loses
@@ -315,7 +330,7 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
                            (run.has_suspended_at() ? is_unreadable(inputs, run.id(), newest)
                                                    : inputs.recovery_step.value_or(newest) < newest);
   if (!is_lost && !is_set_back && !is_worth_starting_again(run, inputs.histories, 0)) return;
-  Replay replay = run.replay();  // A copy, which outlasts the replay.
+  const Replay replay = run.replay();  // A copy, which outlasts the replay.
   std::set<Step> lost;
   for (const uint64_t step : replay.lost_steps()) lost.insert({step});
   const std::optional<ReplayRoute> route =
@@ -333,15 +348,24 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   if (!replay.owed_to().empty()) make_replay_of_owed_step(amend(), successor, replay.owed_to());
   Replay& state = *successor.mutable_replay();
   *state.mutable_expected() = replay.expected();
-  state.set_asked_ms(replay.asked_ms());
-  *state.mutable_asked_ms_of() = replay.asked_ms_of();
-  state.mutable_waiting()->swap(*replay.mutable_waiting());
+  set_awaited_pins(state, awaited_pins(replay));
+}
+
+bool is_asked_for_by(const pb::Command::Pin& request, const Replay::AwaitedPin& pin) {
+  return pin.owner() == request.owner() && (pin.owner().empty() || pin.through() == request.through());
 }
 
 pb::Reply wait_for_replay(const RetentionInputs& inputs, Replay& replay, const pb::Command::Pin& pin) {
-  if (!pin.owner().empty()) (*replay.mutable_asked_ms_of())[pin.owner()] = inputs.clock_ms;
-  uint32_t& seconds = (*replay.mutable_waiting())[pin.owner()];
-  seconds = std::max(seconds, pin.seconds());
+  std::vector<Replay::AwaitedPin> pins = awaited_pins(replay);
+  const auto found = std::ranges::find_if(pins, std::bind_front(is_asked_for_by, std::cref(pin)));
+  const bool is_asked_again = found != pins.end();
+  Replay::AwaitedPin& awaited = is_asked_again ? *found : pins.emplace_back();
+  awaited.set_owner(pin.owner());
+  awaited.set_through(pin.through());
+  awaited.set_asked_ms(inputs.clock_ms);
+  awaited.set_seconds(std::max(awaited.seconds(), pin.seconds()));
+  awaited.set_is_asked_again(is_asked_again);
+  set_awaited_pins(replay, pins);
   pb::Reply reply = accept();
   reply.set_pin_number(inputs.clock_ms);
   return reply;
@@ -481,7 +505,8 @@ std::vector<pb::Command> requests_for(const pb::Run& run) {
   const Replay& replay = run.replay();
   std::vector<pb::Command> requests;
   if (is_restoring(run) || replay.stage() != Replay::COMPUTING) return requests;
-  for (const auto& [owner, seconds] : std::map(replay.waiting().begin(), replay.waiting().end())) {
+  for (const Replay::AwaitedPin& awaited : awaited_pins(replay)) {
+    const std::string& owner = awaited.owner();
     if (owner.empty() || owner.size() > kMaxOwnerBytes || requests.size() >= kMaxWaitingForAReplay) continue;
     pb::Command& command = requests.emplace_back();
     command.set_run(replay.run());
@@ -489,7 +514,8 @@ std::vector<pb::Command> requests_for(const pb::Run& run) {
     pb::Command::Pin& pin = *command.mutable_replay()->mutable_pin();
     pin.set_step(run.last_step());
     pin.set_owner(owner);
-    pin.set_seconds(seconds);
+    pin.set_through(awaited.through());
+    pin.set_seconds(awaited.seconds());
   }
   return requests;
 }
@@ -502,7 +528,10 @@ void restart_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
   for (pb::Run& run : *config.mutable_runs()) {
     if (!run.has_replay()) continue;
     const bool is_within_limit = ++count <= 2 * kMaxReplays;  // For clients' replays, and for restoring ones.
-    if (is_within_limit && is_finished_and_needed(inputs, run)) continue;
+    if (is_within_limit && is_finished_and_needed(inputs, run)) {
+      run.mutable_replay()->clear_awaited_pins();
+      continue;
+    }
     if (is_within_limit) std::ranges::move(requests_for(run), std::back_inserter(requests));
     end_replay(config, run);
   }
@@ -565,7 +594,8 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   if (request.id() == 0 && !is_pools_own) return refuse("a replay needs an ID");
 
   const pb::Run* earlier = find_replay(config, run->id(), step);
-  const bool waits_already = earlier && earlier->replay().waiting().contains(pin.owner());
+  const bool waits_already =
+      earlier && std::ranges::any_of(awaited_pins(earlier->replay()), std::bind_front(is_asked_for_by, std::cref(pin)));
   if (!is_pools_own && !waits_already && !find_run(config, request.id())) {
     if (std::string why = check_one_more_pin(config.retention(), config, pin.owner()); !why.empty()) return refuse(why);
   }
@@ -603,8 +633,12 @@ bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin)
 void stop_waiting_for_replay(pb::ClusterConfig& config, const pb::Command& unpin) {
   for (pb::Run& run : *config.mutable_runs()) {
     if (!is_meant_by(run, unpin)) continue;
-    run.mutable_replay()->mutable_waiting()->erase(unpin.unpin().owner());
-    run.mutable_replay()->mutable_asked_ms_of()->erase(unpin.unpin().owner());
+    const pb::Command::Unpin& release = unpin.unpin();
+    std::vector<Replay::AwaitedPin> pins = awaited_pins(run.replay());
+    std::erase_if(pins, [&](const Replay::AwaitedPin& pin) {
+      return pin.owner() == release.owner() && (!release.has_step() || pin.through() == release.through());
+    });
+    set_awaited_pins(*run.mutable_replay(), pins);
   }
 }
 

@@ -60,8 +60,9 @@ class ReplayListTest : public testing::Test {
     }
   }
 
-  pb::Reply ask(uint64_t step, const std::string& owner = "ada") {
+  pb::Reply ask(uint64_t step, const std::string& owner = "ada", RunId through = 0) {
     pb::Command command;
+    command.mutable_replay()->mutable_pin()->set_through(through);
     command.set_run(kFirst);
     command.mutable_replay()->set_id(++last_id);
     command.mutable_replay()->mutable_pin()->set_step(step);
@@ -293,6 +294,42 @@ TEST_F(ReplayListTest, ReplayedStepsTakeTheRoomOfPins) {
   for (uint64_t step = 9999; step > 9980; --step, pass_seconds(4)) granted += ask(step).outcome() == pb::Reply::DONE;
   EXPECT_GE(granted, 1);
   EXPECT_LE(granted, 4);
+}
+
+TEST_F(ReplayListTest, AReplayedStepKeepsItsRoomAfterAReleaseOnlyIfAnotherProgramMayRenewThePin) {
+  disks.usable_bytes = 20 * bytes_of_a_step(0, 2);
+  const auto pin_and_release = [&](uint64_t step, int blocks) {
+    ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);
+    while (!is_ready(step)) pass_seconds(1);
+    for (int i = 0; i < blocks; ++i) ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);
+    pb::Command::Unpin release;
+    release.set_owner("ada");
+    release.set_is_ending(true);
+    remove_pins(*config.mutable_retention(), inputs(), 0, release);
+  };
+  pin_and_release(9999, 1);
+  EXPECT_EQ(DiskBudget(config.retention(), inputs()).taken(Rank::pinned), 0);
+  pass_seconds(120);
+  pin_and_release(9998, 2);
+  for (uint64_t step = 9997; step > 9988; --step, pass_seconds(6)) ask(step, "grace");
+  ASSERT_EQ(ask(9900, "grace").outcome(), pb::Reply::REFUSED);
+  EXPECT_EQ(ask(9998).outcome(), pb::Reply::DONE);
+}
+
+TEST_F(ReplayListTest, ATokenWaitsForAReplayThroughEachRunThatItHasNamed) {
+  for (const RunId through : {RunId{0}, kSecond}) {
+    ASSERT_EQ(ask(9990, "ada", through).outcome(), pb::Reply::DONE);
+    pass_seconds(1);
+  }
+  pb::Command release;
+  release.set_run(find_replay(config, kFirst, {9990})->id());
+  release.mutable_unpin()->set_owner("ada");
+  release.mutable_unpin()->set_step(9990);
+  stop_waiting_for_replay(config, release);
+  pass_seconds(60);
+  ASSERT_TRUE(is_ready(9990));
+  EXPECT_THAT(asked_pins(config, release.run(), {9990}, "ada"),
+              testing::ElementsAre(testing::Field(&AskedPin::through, kSecond)));
 }
 
 TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {

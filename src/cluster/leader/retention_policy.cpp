@@ -353,7 +353,13 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   }
   const Step step{pin.step()};
   pb::Retention draft = retention;
-  auto* hold = const_cast<Hold*>(find_pin(draft, run.id(), step, pin.owner()));
+  Hold* hold = nullptr;
+  for (Hold* other : holds_of(draft, run.id(), Hold::PIN)) {
+    if (other->first() != step.value || other->owner() != pin.owner()) continue;
+    const bool is_meant = hold ? other->through() == pin.through()
+                               : is_same_pin(inputs.config, run.id(), other->through(), pin.through());
+    if (is_meant) hold = other;
+  }
   const bool is_new = hold == nullptr;
   if (is_new) *(hold = draft.add_holds()) = hold_on_step(Hold::PIN, run.id(), step, copies_of(run));
   hold->set_owner(pin.owner());
@@ -363,6 +369,8 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   } else {
     hold->set_notice_ms(milliseconds_in(inputs.timing.retention));
     hold->set_asked_ms(inputs.clock_ms);
+    hold->set_through(pin.through());
+    hold->set_requests(hold->requests() + 1);
     hold->set_copies(copies_for_clients(inputs.config, run));
     term += kLongestWaitForCopies;  // The client counts from the confirmation.
   }
@@ -473,8 +481,9 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
   int64_t of_clients = std::ranges::count_if(retention.holds(), is_clients_pin);
   int64_t of_owner = std::ranges::count(retention.holds(), owner, &Hold::owner);
   for (const pb::Run& run : config.runs()) {
-    of_clients += run.replay().waiting_size();
-    of_owner += run.replay().waiting().contains(owner) ? 1 : 0;
+    const std::vector<pb::Replay::AwaitedPin> awaited = awaited_pins(run.replay());
+    of_clients += std::ssize(awaited);
+    of_owner += std::ranges::count(awaited, owner, &pb::Replay::AwaitedPin::owner);
   }
   if (std::cmp_greater_equal(of_owner, kMaxPinsOfAnOwner)) {
     return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
@@ -525,7 +534,7 @@ pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, 
   if (!reply.message().empty()) {
     reply.set_outcome(pb::Reply::REFUSED);
   } else if (!pin.owner().empty()) {
-    reply.set_pin_asked_ms(find_pin(retention, run.id(), {pin.step()}, pin.owner())->asked_ms());
+    reply.set_pin_asked_ms(inputs.clock_ms);
   }
   return reply;
 }
@@ -534,14 +543,16 @@ void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId 
   if (unpin.owner().empty()) return;  // The pool's own pins stand for promises to many clients.
   for (Hold& hold : *retention.mutable_holds()) {
     if (hold.reason() != Hold::PIN || hold.owner() != unpin.owner()) continue;
-    if (unpin.has_step() && (hold.run() != run || hold.first() != unpin.step())) continue;
+    const bool is_named = hold.run() == run && hold.first() == unpin.step() && hold.through() == unpin.through();
+    if (unpin.has_step() && !is_named) continue;
     hold.set_reason(Hold::UNPINNED);
     const uint64_t stay_ms = unpin.is_ending() ? longest_stay_after_release_ms(hold) : hold.notice_ms();
     hold.set_expires_ms(std::min(hold.expires_ms(), inputs.clock_ms + stay_ms));
     // Another program with this token may be about to renew it, so nobody else gets its room. A replayed step is spared
-    // that, or a script could read only one roomful of them in that time.
+    // that if no second program can have asked, or a script could read only one roomful of them in that time.
     const pb::Run* holder = find_run(inputs.config, hold.run());
-    if (unpin.is_ending() && holder && !holder->has_replay()) hold.set_charged_to(hold.owner());
+    if (unpin.is_ending() && holder && (!holder->has_replay() || hold.requests() > 1))
+      hold.set_charged_to(hold.owner());
     hold.clear_owner();
   }
   // Only the hold that lasts longest stays for each step, so that pinning and unpinning cannot swell the list.
@@ -565,11 +576,19 @@ void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId 
 
 std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles) {
   if (inputs.disks.usable_bytes == 0) return "";  // No disk has been reported yet.
-  const RoomForRun room = room_for_run(retention, inputs, run, particles);
+  const auto& runs = inputs.config.runs();
+  // A submission names the run that it `replaces` if its sender will delete the runs which that one replaced.
+  pb::Retention then = retention;
+  for (const pb::Run& old : runs) {
+    const bool is_superseded = is_recoverable(old) && old.replaced_by() == run.replaces();
+    if (!is_superseded || std::ranges::count(runs, old.id(), &pb::Run::parent) > 0) continue;
+    erase_holds(then, [&](const Hold& hold) { return hold.run() == old.id(); });
+  }
+  const RoomForRun room = room_for_run(then, inputs, run, particles);
   if (room.needed > room.left) {
-    const auto& runs = inputs.config.runs();
-    const auto replaced =
-        std::ranges::find_if(runs, [](auto& old) { return is_recoverable(old) && old.model().empty(); });
+    const auto replaced = std::ranges::find_if(runs, [&](const pb::Run& old) {
+      return is_recoverable(old) && old.model().empty() && std::ranges::count(then.holds(), old.id(), &Hold::run) > 0;
+    });
     return fmt::format(
         "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "
         "--disk, or delete a run{}",

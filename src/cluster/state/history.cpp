@@ -111,11 +111,15 @@ void History::thin(const pb::ClusterConfig& config, RunId run, const std::set<St
   const uint64_t last = end().value;
   const uint64_t whole_from = last - std::min(last, kRecentSteps);
   const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
-  const uint64_t keep_every = find_run(config, run) ? find_run(config, run)->keep_every() : 0;
-  // This depends on the step's own place in the run and not on the run's length, which a hostile leader can invent.
+  const pb::Run* listed = find_run(config, run);
+  const std::vector<StepRange> schedules = listed ? schedules_of(*listed) : std::vector<StepRange>();
+  // This depends on the step's place in its schedule and not on the run's length, which a hostile leader can invent.
   const auto may_be_kept = [&](uint64_t step) {
-    if (keep_every == 0 || step % keep_every != 0) return false;
-    return step / keep_every % std::bit_ceil((step - first) / keep_every / (2 * kKeptStepsOfAFloor) + 1) == 0;
+    return std::ranges::any_of(schedules, [&](const StepRange& schedule) {
+      if (!schedule.contains({step})) return false;
+      const uint64_t place = (step - schedule.first.value) / schedule.stride;
+      return step / schedule.stride % std::bit_ceil(place / (2 * kKeptStepsOfAFloor) + 1) == 0;
+    });
   };
   const auto may_be_stored = [&](uint64_t step) {
     return is_held(config, run, {step}) || checkpoints.contains({step}) || may_be_kept(step);

@@ -1,6 +1,9 @@
 #include "cluster/state/holds.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <sstream>
 
 #include "cluster/state/runs.h"
 #include "store/wire.h"
@@ -14,6 +17,10 @@ pb::Hold& add_open_hold(pb::ClusterConfig& config, pb::Hold::Reason reason, RunI
   hold.set_run(run);
   hold.set_first(first);
   return hold;
+}
+
+bool is_pin_on(const pb::Hold& hold, RunId run, Step step, const std::string& owner) {
+  return hold.reason() == pb::Hold::PIN && hold.run() == run && hold.first() == step.value && hold.owner() == owner;
 }
 
 void add_kept_hold(pb::ClusterConfig& config, const pb::Run& run, uint64_t first) {
@@ -50,6 +57,18 @@ void hold_legacy_kept_steps(pb::ClusterConfig& config, const pb::Run& run, Step 
   }
 }
 
+// The label has three numbers for each: the first step, the last, and the stride.
+std::vector<StepRange> earlier_schedules(const pb::Run& run) {
+  const auto label = run.labels().find(kKeptEarlierLabel);
+  if (label == run.labels().end()) return {};
+  std::vector<StepRange> schedules;
+  std::istringstream text(label->second);
+  for (StepRange range; text >> range.first.value >> range.last.value >> range.stride && range.stride > 0;) {
+    schedules.push_back(range);
+  }
+  return schedules;
+}
+
 }  // namespace
 
 const uint64_t kMaxKeptSteps = 10'000;
@@ -84,16 +103,25 @@ StepRange range_of(const pb::Hold& hold) {
 }
 
 const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, const std::string& owner) {
-  const auto found = std::ranges::find_if(retention.holds(), [&](const pb::Hold& hold) {
-    return hold.reason() == pb::Hold::PIN && hold.run() == run && hold.first() == step.value && hold.owner() == owner;
-  });
-  return found == retention.holds().end() ? nullptr : &*found;
+  const pb::Hold* longest = nullptr;
+  for (const pb::Hold& hold : retention.holds()) {
+    if (is_pin_on(hold, run, step, owner) && (!longest || hold.expires_ms() > longest->expires_ms())) longest = &hold;
+  }
+  return longest;
+}
+
+bool is_same_pin(const pb::ClusterConfig& config, RunId run, RunId taken, RunId asked) {
+  if (taken == asked) return true;
+  const pb::Run* named = find_run(config, taken != 0 ? taken : run);
+  if (named && named->has_replay()) named = find_run(config, named->replay().run());
+  return !named || named->hidden();
 }
 
 bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner,
                       uint64_t asked_ms) {
-  const pb::Hold* pin = find_pin(config.retention(), run, step, owner);
-  return pin && pin->copies_seen_ms() > asked_ms;
+  return std::ranges::any_of(config.retention().holds(), [&](const pb::Hold& hold) {
+    return is_pin_on(hold, run, step, owner) && hold.copies_seen_ms() > asked_ms;
+  });
 }
 
 bool is_readable(const pb::Hold& hold) {
@@ -276,6 +304,31 @@ void change_holds(pb::ClusterConfig& config, const pb::Run& before, const pb::Ru
   if (new_schedule) add_kept_hold(config, run, next.value);
 }
 
+std::vector<StepRange> schedules_of(const pb::Run& run) {
+  std::vector<StepRange> schedules = earlier_schedules(run);
+  if (run.keep_every() == 0) return schedules;
+  const auto label = run.labels().find(kKeepingBeginsLabel);
+  const Step first{label == run.labels().end() ? run.first_step() : std::strtoull(label->second.c_str(), nullptr, 10)};
+  schedules.insert(schedules.begin(), {.first = first, .stride = run.keep_every()});
+  return schedules;
+}
+
+void note_earlier_schedules(const pb::Retention& retention, pb::Run& run) {
+  constexpr size_t kMaxSchedules = 256;  // A hostile leader may have made up any number of holds.
+  std::vector<StepRange> schedules = earlier_schedules(run);
+  for (const pb::Hold& hold : retention.holds()) {
+    if (hold.run() != run.id() || hold.reason() != pb::Hold::KEPT || !hold.has_last()) continue;
+    const StepRange range = range_of(hold);
+    const auto covers_it = [&](const StepRange& known) {
+      return known.first <= range.first && range.last <= known.last && range.stride % known.stride == 0;
+    };
+    if (schedules.size() >= kMaxSchedules || std::ranges::any_of(schedules, covers_it)) continue;
+    schedules.push_back(range);
+    std::string& label = (*run.mutable_labels())[kKeptEarlierLabel];
+    label += fmt::format("{}{} {} {}", label.empty() ? "" : " ", range.first.value, range.last.value, range.stride);
+  }
+}
+
 void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
   if (config.runs().empty() || config.has_retention()) return;
   pb::Run& run = *config.mutable_runs(0);
@@ -297,33 +350,50 @@ void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
   config.clear_legacy_pins();
 }
 
-uint64_t replay_asked_ms(const pb::Replay& replay, const std::string& owner) {
-  const auto found = replay.asked_ms_of().find(owner);
-  return found == replay.asked_ms_of().end() ? replay.asked_ms() : found->second;
+std::vector<pb::Replay::AwaitedPin> awaited_pins(const pb::Replay& replay) {
+  std::multimap<std::string_view, const pb::Replay::AwaitedPin*> listed;
+  for (const pb::Replay::AwaitedPin& pin : replay.awaited_pins()) listed.emplace(pin.owner(), &pin);
+  std::vector<pb::Replay::AwaitedPin> pins;
+  // The order of a map's entries is not defined, and the simulator must repeat itself exactly.
+  for (const auto& [owner, seconds] : std::map(replay.waiting().begin(), replay.waiting().end())) {
+    const auto asked = replay.asked_ms_of().find(owner);
+    const uint64_t asked_ms = asked == replay.asked_ms_of().end() ? replay.asked_ms() : asked->second;
+    const auto [first, end] = listed.equal_range(owner);
+    // A leader of an older version may have noted a request since the list was made.
+    if (std::any_of(first, end, [&](const auto& entry) { return entry.second->asked_ms() == asked_ms; })) {
+      std::for_each(first, end, [&](const auto& entry) { pins.push_back(*entry.second); });
+      continue;
+    }
+    pb::Replay::AwaitedPin& pin = pins.emplace_back();
+    pin.set_owner(owner);
+    pin.set_asked_ms(asked_ms);
+    pin.set_seconds(seconds);
+  }
+  return pins;
 }
 
-std::optional<uint64_t> pin_asked_ms(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner) {
+std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner) {
+  std::vector<AskedPin> pins;
   for (const pb::Hold& hold : config.retention().holds()) {
-    const bool is_owners = hold.reason() == pb::Hold::PIN && hold.owner() == owner;
-    if (is_owners && hold.run() == run && Step{hold.first()} == step) return hold.asked_ms();
+    if (!is_pin_on(hold, run, step, owner)) continue;
+    const bool is_ending = hold.expires_ms() <= config.retention().clock_ms() + longest_stay_after_release_ms(hold);
+    pins.push_back({run, hold.through(), hold.asked_ms(), is_ending});
   }
-  for (const pb::Run& replay : config.runs()) {
-    if (replay.id() == run && replay.replay().waiting().contains(owner)) {
-      return replay_asked_ms(replay.replay(), owner);
+  if (const pb::Run* replay = find_run(config, run)) {
+    for (const pb::Replay::AwaitedPin& pin : awaited_pins(replay->replay())) {
+      if (pin.owner() == owner) pins.push_back({run, pin.through(), pin.asked_ms()});
     }
   }
-  return std::nullopt;
-}
-
-bool is_pin_ending(const pb::Retention& retention, RunId run, Step step, const std::string& owner) {
-  const pb::Hold* pin = find_pin(retention, run, step, owner);
-  return pin && pin->expires_ms() <= retention.clock_ms() + longest_stay_after_release_ms(*pin);
+  return pins;
 }
 
 bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command) {
   const pb::Command::Unpin& unpin = command.unpin();
+  const auto is_newer = [&](const AskedPin& pin) {
+    return pin.through == unpin.through() && pin.asked_ms > unpin.asked_until_ms();
+  };
   return unpin.has_asked_until_ms() &&
-         pin_asked_ms(config, command.run(), {unpin.step()}, unpin.owner()) > unpin.asked_until_ms();
+         std::ranges::any_of(asked_pins(config, command.run(), {unpin.step()}, unpin.owner()), is_newer);
 }
 
 }  // namespace driftwell

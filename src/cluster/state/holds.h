@@ -33,8 +33,12 @@ StepRange range_of(const pb::Hold& hold);
 
 // A pin that a client asked for, as opposed to the brief ones that the pool makes for itself.
 inline bool is_clients_pin(const pb::Hold& hold) { return hold.reason() == pb::Hold::PIN && !hold.owner().empty(); }
-// The pin that this owner has on the step, or null. The pool's own brief pins have an empty owner.
+// The pin that this owner has on the step, or null. The pool's own brief pins have an empty owner. A token has a pin of
+// its own through each run that shares the step, and this is the one that lasts longest.
 const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, const std::string& owner);
+// Whether a request through `asked` (pb::Hold::through) means a pin that was taken through `taken` on a step that `run`
+// stores. When a run is deleted, its pins pass to the runs that share the step.
+bool is_same_pin(const pb::ClusterConfig& config, RunId run, RunId taken, RunId asked);
 // Whether the pin that a command asked for at `asked_ms` (pb::Reply) has been found to have all of its copies.
 bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner,
                       uint64_t asked_ms);
@@ -97,18 +101,31 @@ uint32_t copies_of_first_step(const pb::Run& run);
 void add_first_holds(pb::ClusterConfig& config, const pb::Run& run, uint64_t particles = 0);
 // Makes the holds follow a change of the run's settings. Steps before `next` that are kept stay kept.
 void change_holds(pb::ClusterConfig& config, const pb::Run& before, const pb::Run& run, Step next);
+// A run has this label if its `keep_every` applies only from that step on.
+constexpr const char* kKeepingBeginsLabel = "keep_every_begins";
+// A run's holds go when it is replaced, so a label, which the operator signs, lists what its earlier schedules kept.
+constexpr const char* kKeptEarlierLabel = "kept_earlier";
+// Adds to that label what the holds keep by a schedule that has ended.
+void note_earlier_schedules(const pb::Retention& retention, pb::Run& run);
+// The steps that the run is to keep if there is room: by its present schedule, if it has one, and by the earlier ones.
+std::vector<StepRange> schedules_of(const pb::Run& run);
 // Turns what version 0.1 kept into holds. `floor` is its oldest recent step. Does nothing to a newer configuration.
 void upgrade_to_holds(pb::ClusterConfig& config, Step floor);
 
-// When the owner last asked for its pin on this step, or for the replay `run` that is to bring the step back, by the
-// pool's clock. Empty if it has neither.
-std::optional<uint64_t> pin_asked_ms(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner);
-// A token has one pin on a step, however many of its programs have asked. One of them can give the pin's place back
-// without harm to the others only if so little time is left that the step may stay for all of it without a pin.
+// A client's pin, or its request for a replay that will give it one.
+struct AskedPin {
+  RunId run = 0;  // That stores the step.
+  RunId through = 0;
+  uint64_t asked_ms = 0;  // By the pool's clock. Clients know it as the pin's number.
+  bool is_ending = false;
+};
+// Those of this owner on the step of `run`, which may be a replay.
+std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner);
+// A token has one pin on a step of a run, however many of its programs have asked. One of them can give the pin's place
+// back without harm to the others only if so little time is left that the step may stay for all of it without a pin.
 inline uint64_t longest_stay_after_release_ms(const pb::Hold& pin) { return 2 * uint64_t{pin.notice_ms()}; }
-bool is_pin_ending(const pb::Retention& retention, RunId run, Step step, const std::string& owner);
-// When this token, which waits for the replay, last asked for it.
-uint64_t replay_asked_ms(const pb::Replay& replay, const std::string& owner);
+// The pins that those who wait for the replay will get, in the order of their owners.
+std::vector<pb::Replay::AwaitedPin> awaited_pins(const pb::Replay& replay);
 // Whether a command to unpin would end a pin that is newer than the one that its sender meant.
 bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command);
 

@@ -135,8 +135,9 @@ pb::Reply Commands::send_pin(const StepKey& step, const pb::Command& command) {
   return reply;
 }
 
-uint64_t Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner) {
+uint64_t Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner, RunId through) {
   pb::Command command = pin_command(step, duration, "");
+  command.mutable_pin()->set_through(through);
   command.mutable_pin()->set_owner(owner);
   const pb::Reply reply = send_pin(step, command);
   await_copies(step, owner, reply);
@@ -164,12 +165,13 @@ void Commands::send_brief_pin(const StepKey& step, const pb::Command& command) {
   until = std::max<Instant>(until, asked + std::chrono::seconds(command.pin().seconds()));
 }
 
-void Commands::unpin(const StepKey& step, const std::string& owner, uint64_t asked_ms, bool is_ending) {
+void Commands::unpin(const AskedPin& pin, Step step, const std::string& owner, bool is_ending) {
   pb::Command command;
-  command.set_run(step.run);
-  command.mutable_unpin()->set_step(step.step.value);
+  command.set_run(pin.run);
+  command.mutable_unpin()->set_step(step.value);
+  command.mutable_unpin()->set_through(pin.through);
   command.mutable_unpin()->set_owner(owner);
-  command.mutable_unpin()->set_asked_until_ms(asked_ms);
+  command.mutable_unpin()->set_asked_until_ms(pin.asked_ms);
   command.mutable_unpin()->set_is_ending(is_ending);
   const pb::Reply reply = send(command);
   if (reply.outcome() == pb::Reply::REFUSED) throw HttpError(503, "the pin was not released: {}", reply.message());

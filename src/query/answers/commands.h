@@ -6,6 +6,7 @@
 #include <mutex>
 #include <random>
 
+#include "cluster/state/holds.h"
 #include "cluster/state/storage_params.h"
 #include "query/memo.h"
 #include "query/service.h"
@@ -43,7 +44,7 @@ class Commands {
 
   // Pins the step for a client, and returns the pin's number once it has all of its copies. Throws a 503 if that takes
   // long.
-  uint64_t pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner);
+  uint64_t pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner, RunId through);
   // Has the step stay while work on it is under way.
   void pin_briefly(const StepKey& step, std::chrono::seconds duration, const std::string& user = "");
   // Makes sure that a step can be asked for for 30 s more. A kept step usually needs no pin for that. Another is pinned
@@ -56,9 +57,8 @@ class Commands {
 
   // Returns once the pin that the leader has granted with this reply has all of its copies, or throws a 503.
   void await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const;
-  // Ends the pin that this owner asked for at that time of the pool's clock. Throws a 503 if there is no leader to ask,
-  // or if the owner has asked again since.
-  void unpin(const StepKey& step, const std::string& owner, uint64_t asked_ms, bool is_ending);
+  // Throws a 503 if there is no leader to ask, or if the owner has asked for that pin again since.
+  void unpin(const AskedPin& pin, Step step, const std::string& owner, bool is_ending);
   // Asks for a brief pin, and does not wait for it. Any thread.
   void pin_in_background(const StepKey& step, const std::string& user = "");
 

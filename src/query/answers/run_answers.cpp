@@ -217,6 +217,25 @@ HttpResponse about_step(Json json, const StepReader& reader) {
   return response;
 }
 
+// The owner's pins on the step that were taken through the selected run. But a number also finds a pin that was taken
+// through another run, since the default run may have changed in between.
+std::vector<AskedPin> pins_to_release(const PoolView& view, Step step, const std::string& owner,
+                                      std::optional<uint64_t> number) {
+  const pb::ClusterConfig& config = *view.config;
+  const RunId origin = view.for_step(step).selected;
+  std::vector<AskedPin> pins = asked_pins(config, origin, step, owner);
+  if (const pb::Run* replay = find_replay(config, origin, step)) {
+    std::ranges::copy(asked_pins(config, replay->id(), step, owner), std::back_inserter(pins));
+  }
+  RunId through = pin_through(view, step);
+  const auto is_meant = [&](const AskedPin& pin) { return is_same_pin(config, pin.run, pin.through, through); };
+  std::stable_partition(pins.begin(), pins.end(), is_meant);
+  const auto named = std::ranges::find_if(pins, [&](const AskedPin& pin) { return pin.asked_ms == number; });
+  if (named != pins.end() && !is_meant(*named)) through = named->through;
+  std::erase_if(pins, std::not_fn(is_meant));
+  return pins;
+}
+
 }  // namespace
 
 HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> signed_alerts) {
@@ -336,7 +355,8 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   if (std::ranges::none_of(pool.view().config->retention().holds(), is_its_pin)) {
     pool.engine.locate({reader.key()}, true, *request.cancellation);
   }
-  const uint64_t number = pool.commands.pin(reader.key(), duration, request.caller.name);
+  const uint64_t number =
+      pool.commands.pin(reader.key(), duration, request.caller.name, pin_through(pool.view(), reader.step()));
   reader.keep_askable();
   return about_step({{"pinned_s", duration.count()}, {"pin", number}}, reader);
 }
@@ -360,14 +380,9 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
   if (!request.is_awaited()) throw ClientGone();
 
-  std::vector<RunId> runs{view.for_step(step).selected};
-  if (const pb::Run* replay = find_replay(*view.config, runs.front(), step)) runs.push_back(replay->id());
-  std::map<RunId, uint64_t> pins;
+  const std::vector<AskedPin> pins = pins_to_release(view, step, request.caller.name, named);
   uint64_t newest = 0;
-  for (const RunId run : runs) {
-    const std::optional<uint64_t> asked_ms = pin_asked_ms(*view.config, run, step, request.caller.name);
-    if (asked_ms) newest = std::max(newest, pins[run] = *asked_ms);
-  }
+  for (const AskedPin& pin : pins) newest = std::max(newest, pin.asked_ms);
   if (!pins.empty()) {
     if (!named && !is_surely_before(newest, arrived, before) && !is_surely_before(newest, arrived, view)) {
       throw HttpError(503, "the pin was not released: the step may have been pinned again since this request arrived");
@@ -380,15 +395,11 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
       return json_response({{"step", step.value}, {"pin", newest}, {"note", note}}, 202);
     }
   }
-  const auto is_ending = [&](const auto& pin) {
-    return is_pin_ending(view.config->retention(), pin.first, step, request.caller.name);
-  };
-  if (only_if_ending && !std::ranges::all_of(pins, is_ending)) {
+  if (only_if_ending && !std::ranges::all_of(pins, &AskedPin::is_ending)) {
     const char* const note = "the pin stays, since another request has asked for it to last longer";
     return json_response({{"step", step.value}, {"pin", newest}, {"note", note}}, 202);
   }
-  for (const auto& [run, asked_ms] : pins)
-    pool.commands.unpin({run, step}, request.caller.name, asked_ms, only_if_ending);
+  for (const AskedPin& pin : pins) pool.commands.unpin(pin, step, request.caller.name, only_if_ending);
   return json_response({{"step", step.value}, {"pinned_s", 0}});
 }
 
