@@ -21,10 +21,20 @@ These are the median errors on 150 tracers, as multiples of their limit.
 | 20,000 masses that differ by 1e-5 | 1e-3 | 6.8 | 1.6 | The masses are floats |
 | 600,000 masses that differ by 1% | 1e-3 | | 8.3 | It is too large for a direct sum |
 
-**The tests.** The last two of `tests/cli/test_forces_that_all_but_vanish.py`. The first of them was the test of this known issue, and failed with release 0.3.0. `GivesTheSameBitsAndPassesAuditsWhereFloatsGiveOut` covers cuts, CPUs and audits.
+**The tests.** `test_tracers_inside_an_evenly_spaced_shell` and the last test of `tests/cli/test_forces_that_all_but_vanish.py`. The first of them was the test of this known issue, and failed with release 0.3.0. `GivesTheSameBitsAndPassesAuditsWhereFloatsGiveOut` covers cuts, CPUs and audits.
 
 **The cost.** New runs have physics version 8, which older servers lack. A leaf that sums directly meets every particle of the run, so where most leaves do, the cost grows as N². An independent tester measured 17 times that of version 7 with 60,000 particles. The warning now names two possible causes.
 
-**What stays open.** The last column of the table gives three limits, and the run warns at each. Every one could be moved, with more bits or more memory, but none can be removed: no finite precision gives a relative error for a force that symmetry takes toward zero.
+**A second fix, in version 9,** lifts the limit of the velocity grid. The grid was chosen from the sizes of the pulls, so the tracers inside a shell of 150,000 got kicks of 37 units, though 64 bits had room for far more.
+When a grid is chosen for a file of at most 262,144 particles, its forces are now computed once. If a step would warn of its kicks, the velocity grid is made finer, as far as that leaves room for the greatest speeds. Other inputs get the grid that they had.
+The median error in that shell fell from 12 times its limit to 0.07 times, and that of the table's third row to 0.014. `test_the_velocity_grid_resolves_the_kicks_inside_a_large_shell` was the test of this known issue, and fails without the fix.
+Opening such a file costs one more force calculation: 0.2 s of CPU time for 250,000 particles, and 5 s at an accuracy of 1e-5.
+
+**What stays open.** The last two rows of the table are much as they were, and the run warns at each. We have not tried to move those two limits, for these reasons.
+
+- **The masses are floats.** Doubles would make every leaf larger, in memory and on the wire, and would only move the limit. In the fourth row the error is 1.7e-3, and rounding the input to the position grid already changes the true force by 1.9e-3.
+  A force can be brought as near to zero as one likes, so no finite precision bounds its relative error.
+- **The run is too large for a direct sum.** The last row needs the pulls of nearly all particles one by one, so each server with such a leaf would have to hold the whole run. That was [a bug of its own](bug-zero-force-fetches-the-run.md).
+
 An independent tester also found 2.3 times the limit of 1e-5, with no warning, in a speck 2e-8 of a softening length wide. That had [another cause](bug-clumps-on-the-position-grid.md), which version 9 removes.
-Runs of versions before 7 do not warn, and nor does `--forces` by itself. `tests/known_issues/test_forces_below_the_rounding.py` has a shell of 150,000, and is expected to fail.
+Runs of versions before 7 do not warn of pulls that cancel, and nor does `--forces` by itself. `tests/known_issues/test_forces_below_the_rounding.py` has the shell of the fourth row at 1e-5, and is expected to fail.

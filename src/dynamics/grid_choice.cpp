@@ -189,7 +189,8 @@ double choose_velocity_unit(const InputExtent& extent, const Scales& scales, con
   const SpeedRange range = speed_range(extent, scales, gm, position_unit, external_fall_speed(physics, position_unit));
   if (!(range.deepest_fall > 0)) return power_of_two_above(position_unit / scales.step);
   const double fineness = std::min(1.0, physics.accuracy / kUsualAccuracy);
-  const double wanted = unit_for_first_kicks(extent, scales, physics.G) * fineness / kRoomToSpread;
+  const double wanted = std::min(unit_for_first_kicks(extent, scales, physics.G) * fineness / kRoomToSpread,
+                                 extent.cancelled_kick * fineness / kUnitsInWeakestKick);
   const std::vector<double> kicks = estimate_kicks(extent, scales, physics, Kick::own);
   if (kicks.empty()) return power_of_two_above(std::max(wanted, range.hardest_fling / kVelocityRoom));
 

@@ -27,7 +27,8 @@ struct InputExtent {
   static constexpr size_t kSampleSize = 256;
   // Of a file: its heaviest particle, and then about that many others that are drawn evenly. A model has none.
   std::vector<Body> sample;
-  double weak_kick = INFINITY;  // One that must be resolved besides the ordinary ones: see formats/weak_kicks.h.
+  double weak_kick = INFINITY;       // One that must be resolved besides the ordinary ones: see formats/weak_kicks.h.
+  double cancelled_kick = INFINITY;  // One that is resolved as far as that costs no range which the run may need.
 };
 
 // Rounding a kick to the velocity grid errs by about half a unit. From this size on, that is under half of the error

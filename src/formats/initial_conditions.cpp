@@ -26,6 +26,9 @@ constexpr double kGridKeptWithinFactor = 16;
 // Older versions keep the grids that they had, so that their runs can be repeated and verified.
 constexpr uint32_t kFirstVersionThatResolvesHeaps = 6;
 constexpr uint32_t kFirstVersionThatResolvesWeakKicks = 6;
+constexpr uint32_t kFirstVersionThatResolvesCancelledKicks = 9;
+// A larger input gets no direct sum at the usual accuracy, and floats give out before its velocity grid does.
+constexpr uint64_t kMostParticlesForTrialForces = 1 << 18;
 
 using TypeSet = std::array<bool, kTypes>;
 
@@ -255,6 +258,16 @@ Grid choose_grid_for_file(const SnapshotReader& reader, const InputExtent& exten
   return grid;
 }
 
+Particles load(const SnapshotReader& reader, const Grid& grid, const std::string& ic) {
+  Particles particles;
+  reader.read([&](const Batch& batch) {
+    const std::optional<Particles> part = put_on_grid(batch, grid, false);
+    if (!part) throw InputError("{}: it changed while it was being read", ic);
+    particles.append(*part);
+  });
+  return particles;
+}
+
 std::vector<Key> sample_keys(Survey& survey, const Grid& grid) {
   std::vector<Key> keys;
   for (const Survey::Specimen& specimen : survey.specimens()) {
@@ -293,6 +306,13 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
       initial.physics.grid != choices.recorded_grid) {
     if (const auto kick = unresolved_weak_kick(reader, found.survey.specimens(), extent, initial.physics)) {
       extent.weak_kick = *kick;
+      initial.physics.grid = choose_grid_for_file(reader, extent, initial.physics);
+    }
+  }
+  if (!restore && initial.physics.version >= kFirstVersionThatResolvesCancelledKicks &&
+      extent.count <= kMostParticlesForTrialForces) {
+    if (const auto kick = unresolved_cancelled_kick(load(reader, initial.physics.grid, ic), initial.physics)) {
+      extent.cancelled_kick = *kick;
       initial.physics.grid = choose_grid_for_file(reader, extent, initial.physics);
     }
   }

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "dynamics/external_field.h"
+#include "gravity/force_pass.h"
 
 namespace driftwell {
 namespace {
@@ -107,6 +108,22 @@ std::optional<double> unresolved_weak_kick(const SnapshotReader& reader, std::ve
     if (rank < kicks.size()) needed = std::min(needed, kicks[rank] * allowed_error / kRoundingError);
   }
   return needed < least_kick ? std::optional(needed) : std::nullopt;
+}
+
+std::optional<double> unresolved_cancelled_kick(const Particles& particles, const Physics& physics) {
+  const std::vector<Force> forces = compute_forces(physics, particles);
+  const double unit = force_units(physics).acceleration;
+  const double least_kick = least_kick_in_units(physics) * physics.grid.velocity_unit;
+  std::vector<double> weak;
+  for (size_t i = 0; i < forces.size(); ++i) {
+    Vector kick = external_force(physics, particles, i).acceleration;
+    for (int axis = 0; axis < 3; ++axis) kick[axis] = (kick[axis] + forces[i].acceleration[axis] * unit) * physics.dt;
+    const double size = std::sqrt(kick[0] * kick[0] + kick[1] * kick[1] + kick[2] * kick[2]);
+    if (size > 0 && size < least_kick) weak.push_back(size);
+  }
+  std::ranges::sort(weak);
+  const size_t exempt = particles.size() / 1000;
+  return exempt < weak.size() ? std::optional(weak[exempt]) : std::nullopt;
 }
 
 }  // namespace driftwell

@@ -14,4 +14,9 @@ namespace driftwell {
 std::optional<double> unresolved_weak_kick(const SnapshotReader& reader, std::vector<Survey::Specimen> specimens,
                                            const InputExtent& extent, const Physics& physics);
 
+// The estimates above go by the sizes of the pulls, so they cannot see pulls that cancel. This computes the forces. If
+// so many kicks are too weak for the grid that a step would warn, it gives the kick that a grid must resolve to end
+// that.
+std::optional<double> unresolved_cancelled_kick(const Particles& particles, const Physics& physics);
+
 }  // namespace driftwell
