@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
+#include <thread>
 
 #include "cli/admin/pool_folder.h"
 #include "cli/admin/remote_pool.h"
@@ -12,6 +14,9 @@ namespace {
 
 // A server on this machine that takes longer to say whether it can answer is passed over.
 constexpr auto kProbeTimeout = std::chrono::seconds(3);
+// Servers that restart, or that ask for another try, get as long as those of any other pool.
+constexpr auto kPatience = std::chrono::seconds(30);
+constexpr auto kPause = std::chrono::milliseconds(500);
 
 void ask(const HttpClient& client, const std::function<void(const HttpClient&)>& live) {
   try {
@@ -22,8 +27,9 @@ void ask(const HttpClient& client, const std::function<void(const HttpClient&)>&
   }
 }
 
+// `told` has the servers whose trouble has been logged.
 bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
-                       const std::function<void(const HttpClient&)>& live) {
+                       const std::function<void(const HttpClient&)>& live, std::set<std::string>& told) {
   for (const LocalServer& server : folder.read_servers()) {
     std::error_code missing;  // A copy that is still starting lists the original's servers.
     if (!std::filesystem::equivalent(server.dir.parent_path().parent_path(), folder.root(), missing)) continue;
@@ -35,7 +41,7 @@ bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
     } catch (const ConnectionError& error) {
       spdlog::debug("{}: {}", server.name, error.what());
     } catch (const HttpError& error) {
-      spdlog::info("{}: {}", server.name, error.what());
+      if (told.insert(server.name).second) spdlog::info("{}: {}", server.name, error.what());
     }
   }
   return false;
@@ -58,6 +64,15 @@ void ask_seeds(const std::string& folder, Knowledge needed, const std::function<
   }
 }
 
+// The servers may write meanwhile, so what seems to be missing proves no loss.
+void read_folders_in_use(const RunFolder& folder, const std::function<void(const RunFolder&)>& stopped) try {
+  spdlog::warn("no server answers for the pool, so their folders are read instead");
+  stopped(folder);
+} catch (const DataError& error) {
+  spdlog::debug("{}", error.what());
+  throw Error("the pool does not answer, and its folders are not whole while it runs: try again, or stop it first");
+}
+
 }  // namespace
 
 void read_pool(const std::string& from, const std::function<void(const HttpClient&)>& live,
@@ -66,9 +81,13 @@ void read_pool(const std::string& from, const std::function<void(const HttpClien
   if (PoolFolder::was_founded(from)) return ask_seeds(from, needed, live);
   const RunFolder folder(from);
   if (!folder.holds_run()) throw InputError("{} holds no run", from);
-  if (folder.in_use()) {
-    if (ask_local_servers(folder, PoolFolder(from).key(), live)) return;
-    spdlog::warn("no server answers for the pool, so their folders are read instead");
+  const auto deadline = std::chrono::steady_clock::now() + kPatience;
+  std::set<std::string> told;
+  while (folder.in_use()) {
+    if (ask_local_servers(folder, PoolFolder(from).key(), live, told)) return;
+    if (needed == Knowledge::last_known || std::chrono::steady_clock::now() > deadline)
+      return read_folders_in_use(folder, stopped);
+    std::this_thread::sleep_for(kPause);
   }
   stopped(folder);
 }

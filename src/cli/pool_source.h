@@ -13,7 +13,8 @@ namespace driftwell {
 enum class Knowledge { current, last_known };
 
 // Calls `live` with the URL, or with each of a live folder's servers until one answers. Calls `stopped` if there is a
-// folder and none does. A refusal that another server would repeat is an InputError.
+// folder and none does, which for current knowledge takes half a minute. A refusal that another server would repeat is
+// an InputError.
 void read_pool(const std::string& from, const std::function<void(const HttpClient&)>& live,
                const std::function<void(const RunFolder&)>& stopped, Knowledge needed = Knowledge::current);
 

@@ -117,7 +117,8 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
       throw Error("the answer broke off, so ask again: {}", error.what());
     }
   };
-  read_pool(options.from, live, [&](const RunFolder&) {
+  read_pool(options.from, live, [&](const RunFolder& folder) {
+    if (folder.in_use()) throw Error("the pool in {} does not answer", options.from);
     throw InputError("the run in {} is not live; start it with `driftwell run --stay`, or use `driftwell export`",
                      options.from);
   });

@@ -59,16 +59,16 @@ void check_units(const Units& units, const Physics& physics) {
   throw DataError("the run has G = {:g}, but in the record's units it would be {:g}", physics.G, units.G());
 }
 
+Units read_units(const Json& units) { return {units.at("length_cm"), units.at("mass_g"), units.at("velocity_cm_s")}; }
+
 Record read_record(const std::string& path) try {
   const Json json = Json::parse(read_file(path));
   if (json.at("format") != kRecordFormat) throw InputError("{} is a record of another format", path);
-  const Json& units = json.at("units");
-  Record record{.name = json.at("name"),
-                .count = json.at("n"),
-                .units = {units.at("length_cm"), units.at("mass_g"), units.at("velocity_cm_s")}};
+  Record record{.name = json.at("name"), .count = json.at("n"), .units = read_units(json.at("units"))};
   for (const Json& stretch : json.at("stretches")) {
     const auto physics = from_json<pb::Physics>(stretch.at("physics").dump());
     require_physics_version(physics.version());
+    if (stretch.contains("units")) check_units(read_units(stretch.at("units")), from_wire(physics));
     record.stretches.push_back({.first_step = stretch.at("first_step"),
                                 .time = stretch.at("time"),
                                 .model = stretch.at("model").is_null() ? "" : stretch.at("model"),

@@ -83,6 +83,17 @@ Units units_of(const pb::Run& run) {
   return run.physics().g() > 0 ? *stored.fitted_to(run.physics().g(), {}) : stored;
 }
 
+Json units_json(const Units& units) {
+  return {{"length_cm", units.length_cm}, {"mass_g", units.mass_g}, {"velocity_cm_s", units.velocity_cm_s}};
+}
+
+UnitChange::UnitChange(const pb::Run& from, const Units& to) {
+  const Units own = units_of(from);
+  length = own.length_cm / to.length_cm;
+  mass = own.mass_g / to.mass_g;
+  velocity = own.velocity_cm_s / to.velocity_cm_s;
+}
+
 bool has_diagnostics(const pb::Commit& commit) { return commit.step() > 0 && commit.momentum_size() == 3; }
 
 std::optional<std::string> coarse_grid_warning(const pb::Commit& commit) {
@@ -130,6 +141,17 @@ Json commit_json(const pb::Run& run, const pb::Commit& commit) {
   return commit_json(commit, time_of(run, Step{commit.step()}));
 }
 
+Json commit_json(const pb::Run& run, const pb::Commit& commit, const UnitChange& change) {
+  pb::Commit changed = commit;
+  const double momentum = change.mass * change.velocity;
+  changed.set_kinetic(commit.kinetic() * momentum * change.velocity);
+  changed.set_potential(commit.potential() * momentum * change.velocity);
+  for (double& value : *changed.mutable_momentum()) value *= momentum;
+  for (double& value : *changed.mutable_angular_momentum()) value *= momentum * change.length;
+  changed.set_advised_dt(commit.advised_dt() * change.time());
+  return commit_json(changed, time_of(run, Step{commit.step()}) * change.time());
+}
+
 uint64_t snapshot_period(const pb::Run& run) {
   const auto label = run.labels().find(kSnapshotEveryLabel);
   return label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
@@ -137,36 +159,34 @@ uint64_t snapshot_period(const pb::Run& run) {
 
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   if (run.id() == 0) return nullptr;
-  const Units units = units_of(run);
   const pb::Run* replaced = find_run(config, run.replaces());
-  return {
-      {"id", run_id_text(run.id())},
-      {"name", run.name()},
-      {"model", run.model()},
-      {"state", state_text(run)},
-      {"stage", stage_text(config, run, history_of(histories, run.id()))},
-      {"failure", run.failure()},
-      {"in_doubt", doubt_json(run)},
-      {"unconfirmed", unconfirmed_json(config, run)},
-      {"parent", parent_json(config, run)},
-      {"replaces", replaced && !replaced->hidden() ? Json(run_id_text(replaced->id())) : Json()},
-      {"first_step", run.first_step()},
-      {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},
-      {"start_time", run.start_time() - from_wire(run.physics()).time_since_start(run.start_time_step())},
-      {"dt", run.physics().dt()},
-      {"substeps", std::max(run.physics().substeps(), 1U)},
-      {"G", run.physics().g()},
-      {"softening", run.physics().softening()},
-      {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
-      {"accuracy", run.physics().accuracy()},
-      {"physics_version", run.physics().version()},
-      {"external", from_wire(run.physics()).external.texts()},
-      {"copies", copies_of(run)},
-      {"keep_every", run.keep_every()},
-      {"keep_bytes", run.keep_bytes()},
-      {"snapshot_every", snapshot_period(run)},
-      {"audit_share", run.audit_share()},
-      {"units", {{"length_cm", units.length_cm}, {"mass_g", units.mass_g}, {"velocity_cm_s", units.velocity_cm_s}}}};
+  return {{"id", run_id_text(run.id())},
+          {"name", run.name()},
+          {"model", run.model()},
+          {"state", state_text(run)},
+          {"stage", stage_text(config, run, history_of(histories, run.id()))},
+          {"failure", run.failure()},
+          {"in_doubt", doubt_json(run)},
+          {"unconfirmed", unconfirmed_json(config, run)},
+          {"parent", parent_json(config, run)},
+          {"replaces", replaced && !replaced->hidden() ? Json(run_id_text(replaced->id())) : Json()},
+          {"first_step", run.first_step()},
+          {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},
+          {"start_time", run.start_time() - from_wire(run.physics()).time_since_start(run.start_time_step())},
+          {"dt", run.physics().dt()},
+          {"substeps", std::max(run.physics().substeps(), 1U)},
+          {"G", run.physics().g()},
+          {"softening", run.physics().softening()},
+          {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
+          {"accuracy", run.physics().accuracy()},
+          {"physics_version", run.physics().version()},
+          {"external", from_wire(run.physics()).external.texts()},
+          {"copies", copies_of(run)},
+          {"keep_every", run.keep_every()},
+          {"keep_bytes", run.keep_bytes()},
+          {"snapshot_every", snapshot_period(run)},
+          {"audit_share", run.audit_share()},
+          {"units", units_json(units_of(run))}};
 }
 
 Json run_list_json(const pb::ClusterConfig& config, const Histories& histories) {

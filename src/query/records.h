@@ -16,6 +16,16 @@ uint64_t snapshot_period(const pb::Run& run);
 
 double time_of(const pb::Run& run, Step step);
 Units units_of(const pb::Run& run);
+Json units_json(const Units& units);
+
+// A branch may have other units than the run that computed its earlier steps. These factors take that run's numbers
+// into the units of an answer. They are exactly 1 if the units are the same.
+struct UnitChange {
+  UnitChange(const pb::Run& from, const Units& to);
+
+  double length, mass, velocity;
+  double time() const { return length / velocity; }
+};
 
 // Energies and momenta are those of mid-step, so step 0 has none.
 bool has_diagnostics(const pb::Commit& commit);
@@ -28,6 +38,7 @@ std::vector<std::string> coarse_grid_alerts(const pb::ClusterConfig& config, con
 // docs/files.md lists the fields.
 Json commit_json(const pb::Commit& commit, double time);
 Json commit_json(const pb::Run& run, const pb::Commit& commit);
+Json commit_json(const pb::Run& run, const pb::Commit& commit, const UnitChange& change);
 
 // docs/api.md lists the fields. The first is null for a run whose ID is 0.
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);

@@ -194,9 +194,11 @@ size_t length_of_page(const PoolView& view, const std::vector<const pb::Commit*>
 HttpResponse history_as_json(const PoolView& view, const std::vector<const pb::Commit*>& commits) {
   Bytes body = fmt::format(R"({{"run":{},"waiting":{},"commits":[)", json_text(describe_run(view)),
                            json_text(why_waiting(view)));
+  const Units units = units_of(view.run());
   for (const pb::Commit* commit : commits) {
     if (commit != commits.front()) body += ',';
-    body += json_text(commit_json(run_with_step(*view.config, view.run(), {commit->step()}), *commit));
+    const pb::Run& origin = run_with_step(*view.config, view.run(), {commit->step()});
+    body += json_text(commit_json(origin, *commit, {origin, units}));
   }
   body += "]}\n";
   return {.body = std::move(body)};
@@ -211,7 +213,7 @@ bool is_surely_before(uint64_t pool_ms, Instant instant, const PoolView& view) {
 }
 
 HttpResponse about_step(Json json, const StepReader& reader) {
-  json.update(commit_json(reader.run(), reader.commit()));
+  json.update(commit_json(reader.run(), reader.commit(), {reader.run(), units_of(reader.pool().view().run())}));
   HttpResponse response = json_response(json);
   response.headers[kStepHeader] = std::to_string(reader.step().value);
   return response;
@@ -323,10 +325,11 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
       const auto pins_it = [&](const pb::Hold& hold) { return hold.run() == replay && is_clients_pin(hold); };
       if (std::ranges::any_of(config.retention().holds(), pins_it)) pinned.insert(step);
     }
+    const UnitChange change(*run, units_of(view.run()));
     for (const Step step : lasting) {
       if (&run_with_step(config, view.run(), step) != run) continue;
       kept.push_back({{"step", step.value},
-                      {"time", time_of(*run, step)},
+                      {"time", time_of(*run, step) * change.time()},
                       {"scheduled", scheduled.contains(step)},
                       {"pinned", pinned.contains(step)}});
     }

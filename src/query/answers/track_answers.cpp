@@ -83,8 +83,8 @@ std::vector<Particles> pick_one_by_one(const PoolAccess& pool, Room& room, Track
   return found;
 }
 
-void append(std::vector<double>& all, const std::vector<double>& more) {
-  all.insert(all.end(), more.begin(), more.end());
+void append(std::vector<double>& all, const std::vector<double>& more, double factor) {
+  for (const double value : more) all.push_back(value * factor);
 }
 
 StepReader successor_of(const StepReader& reader) try {
@@ -176,14 +176,16 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   std::vector<double> times, coordinates, velocities;
   coordinates.reserve(3 * steps.size() * particles.size());
   velocities.reserve(coordinates.capacity());
+  const Units units = readers.back().units();  // The answer names these.
   for (size_t index = 0; index < steps.size(); ++index) {
     if (found[index].id != particles.id)
       throw HttpError(400, "the run does not have the same particles in all those steps");
     const pb::Run& origin = run_with_step(*view.config, view.run(), {steps[index]});
     const Grid grid = from_wire(origin.physics()).grid;
-    times.push_back(time_of(origin, {steps[index]}));
-    append(coordinates, coordinates_of(grid, found[index]));
-    append(velocities, velocities_of(grid, found[index]));
+    const UnitChange change(origin, units);
+    times.push_back(time_of(origin, {steps[index]}) * change.time());
+    append(coordinates, coordinates_of(grid, found[index]), change.length);
+    append(velocities, velocities_of(grid, found[index]), change.velocity);
   }
   readers.back().keep_askable();
   // A client may take the end of a track for the latest step, so no later answer may have an earlier one.

@@ -98,6 +98,8 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
   for (size_t i = 0; i < stretches.size(); ++i) {
     const uint64_t end = i + 1 < stretches.size() ? stretches[i + 1]->first_step() : history.end().value;
     record["stretches"].push_back(stretch_json(*stretches[i]));
+    if (units_of(*stretches[i]) != units_of(run))
+      record["stretches"].back()["units"] = units_json(units_of(*stretches[i]));
     add_digests(*stretches[i], {std::max(steps.from, stretches[i]->first_step())}, {std::min(end, steps.to + 1)}, steps,
                 source, record);
   }

@@ -1,0 +1,43 @@
+"""A step has the same physical values in every answer, also under the name of a branch with other units."""
+
+import json
+
+import numpy as np
+import pytest
+
+import driftwell as package
+from support.pool import Pool
+from support.program import driftwell
+from support.runs import Runs
+
+PHYSICAL = {"coordinates": "kpc", "velocities": "km/s", "time": "Myr", "times": "Myr", "kinetic_energy": "erg",
+            "potential_energy": "erg", "momentum": "g*cm/s", "angular_momentum": "g*cm**2/s"}
+
+
+def physical(answer, name):
+    return np.asarray(answer.quantity(name).to(PHYSICAL[name]))
+
+
+@pytest.mark.parametrize("flags", [("--G", 86000), ("--unit-length", 3.085678e18, "--unit-mass", 1.989e40)], ids=["G", "units"])
+def test_the_parents_steps_keep_their_physical_values(tmp_path, flags):
+    with Pool(tmp_path / "run", "--ic", "merger:n=2000", "--name", "a", "--steps", 20, "--keep-every", 10, "--stay", "--servers", 3) as pool:
+        pool.wait_for_step(20)
+        Runs(pool).operate("submit", "--branch", 20, "--name", "b", "--steps", 30, *flags)
+        parent, branch = (package.connect(pool.servers[0].url, pool.token, progress=False, run=name) for name in "ab")
+        branch.wait()
+
+        cutout, track = branch.at(10).particles(ids=[5]), branch.tracks([5], steps=[10, 30])
+        for name in "coordinates", "velocities":
+            assert physical(track, name)[0] == pytest.approx(physical(cutout, name))
+        assert physical(track, "times")[0] == pytest.approx(physical(cutout, "time"))
+
+        own, shared = parent.history(), branch.history()
+        for name in "time", "kinetic_energy", "potential_energy", "momentum", "angular_momentum":
+            assert physical(shared, name)[:19] == pytest.approx(physical(own, name)[:19])
+        listed = {entry["step"]: entry["time"] for entry in json.loads(pool.request("/v1/runs/b/steps").body)["kept"]}
+        assert listed[10] == json.loads(pool.request("/v1/runs/b/steps/10").body)["time"] == shared.time[9]
+
+        driftwell("record", "--from", pool.dir, "--run", "b", "--out", tmp_path / "record.json")
+    first, second = json.loads((tmp_path / "record.json").read_text())["stretches"]
+    assert first["units"] == {"length_cm": 3.085678e21, "mass_g": 1.989e43, "velocity_cm_s": 1e5} and "units" not in second
+    driftwell("verify", tmp_path / "record.json")
