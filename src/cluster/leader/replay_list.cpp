@@ -35,7 +35,11 @@ std::optional<uint64_t> released_until_ms(const pb::ClusterConfig& config, const
   uint64_t until_ms = 0;
   for (const Hold& hold : config.retention().holds()) {
     if (hold.run() != run.id()) continue;
-    if (hold.reason() != Hold::UNPINNED) return std::nullopt;
+    // A query about a client's released replay pins it briefly, and no token's limit on replays counts that pin.
+    // Names with an @ are the pool's own.
+    const bool is_for_a_query = hold.reason() == Hold::PIN && hold.owner().empty() && !hold.charged_to().empty() &&
+                                !hold.charged_to().starts_with('@') && run.replay().owed_to().empty();
+    if (hold.reason() != Hold::UNPINNED && !is_for_a_query) return std::nullopt;
     until_ms = std::max(until_ms, hold.expires_ms());
   }
   return until_ms;

@@ -308,6 +308,15 @@ TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {
     }
   }
   ASSERT_EQ(std::ranges::count_if(config.runs(), &pb::Run::has_replay), kMaxReplays);
+  const pb::ClusterConfig unread = config;
+  for (const pb::Run& run : unread.runs()) {
+    if (!run.has_replay()) continue;
+    pb::Hold& read = *config.mutable_retention()->add_holds();
+    (read = hold_on_step(pb::Hold::PIN, run.id(), {run.last_step()}, 0)).set_charged_to("ada");
+    read.set_expires_ms(clock_ms + 40'000);
+  }
+  EXPECT_EQ(ask(5, "bob").outcome(), pb::Reply::DONE) << "though the released steps are being read again";
+  config = unread;
   EXPECT_EQ(ask(5, "bob").outcome(), pb::Reply::DONE);
   EXPECT_EQ(std::ranges::count_if(config.runs(), &pb::Run::has_replay), kMaxReplays);
   for (uint64_t step = 9999; step >= 10'000 - kMaxReplays; --step)
