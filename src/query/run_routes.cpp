@@ -83,6 +83,11 @@ HttpResponse answer_or_retry_later(const PoolAccess& pool, const RunHandler& han
   throw HttpError(503, "this server has yet to learn the run's {} step", step->second);
 }
 
+void name_run(HttpResponse& response, const pb::Run& run) {
+  response.headers[kRunHeader] = run.name();
+  response.headers[kRunIdHeader] = run_id_text(run.id());
+}
+
 HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
   ViewPtr view;
   HttpResponse response;
@@ -96,10 +101,7 @@ HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler,
   } catch (const std::exception& error) {
     response = error_response(error);
   }
-  if (view && view->run().id() != 0) {
-    response.headers[kRunHeader] = view->run().name();
-    response.headers[kRunIdHeader] = run_id_text(view->selected);
-  }
+  if (view && view->run().id() != 0) name_run(response, view->run());
   return response;
 }
 
@@ -113,6 +115,18 @@ HttpResponse answer_about_run(const PoolAccess& pool, const RunHandler& handler,
   return unsure;
 }
 
+// Clients stay with the run that an answer names. So an old view may name it only if the request has given its ID,
+// since a name or the default may mean another run by now.
+HttpResponse refuse_from_an_old_view(const PoolAccess& pool, const HttpRequest& request, const HttpError& error) {
+  HttpResponse response = error_response(error);
+  const auto named = request.captures.find("run");
+  const ViewPtr view = pool.watch.view();
+  if (named == request.captures.end() || !view->config) return response;
+  const pb::Run* run = find_run_by_name_or_id(*view->config, named->second);
+  if (run && run_id_text(run->id()) == named->second) name_run(response, *run);
+  return response;
+}
+
 bool is_about_run(const std::string& path) {
   constexpr std::array kStarts{"/v1/status", "/v1/history", "/v1/record", "/v1/steps", "/v1/tracks", "/v1/snapshots"};
   return std::ranges::any_of(kStarts, [&](const char* start) { return path.starts_with(start); });
@@ -124,7 +138,11 @@ void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route rou
                    RunHandler handler) {
   DW_CHECK(route.pattern.starts_with(kApiRoot));
   route.handler = [&pool, freshness, handler = std::move(handler)](const HttpRequest& request) {
-    require_fresh_view(pool, freshness, request);
+    try {
+      require_fresh_view(pool, freshness, request);
+    } catch (const HttpError& error) {
+      return refuse_from_an_old_view(pool, request, error);
+    }
     return answer_about_run(pool, handler, request);
   };
   routes.push_back(route);

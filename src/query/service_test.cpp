@@ -237,6 +237,8 @@ TEST_F(QueryServiceTest, ACutOffServerShowsItsLastStepForAShortTimeAndThenNothin
   EXPECT_EQ(get("/v1/history", {.method = "GET", .parameters = {{"from", "1"}, {"wait", "15"}}}).status, 503);
   EXPECT_THAT(answering(), testing::IsEmpty());
   EXPECT_THAT(get("/v1/status").body, HasSubstr("there is no majority (it waits for north, south)"));
+  EXPECT_EQ(get("/v1/runs/" + run_id_text(SampleRun::kRun) + "/steps/0").headers["Driftwell-Run"], "first");
+  EXPECT_FALSE(get("/v1/runs/first/steps/0").headers.contains("Driftwell-Run-Id")) << "the name may have been reused";
 }
 
 TEST_F(QueryServiceTest, TracksDenyNoKeptStep) {
