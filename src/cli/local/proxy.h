@@ -1,6 +1,7 @@
 // One address for a whole local pool: passes each TCP connection on to a live server, unread.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -9,10 +10,17 @@
 
 namespace driftwell {
 
+// A server sends nothing until its answer is ready, so silence alone does not show that it hangs. The proxy then sends
+// it another request, and closes the silent connection only if that one meets silence too.
+struct ProxyPatience {
+  std::chrono::milliseconds before_probe = std::chrono::seconds(45);
+  std::chrono::milliseconds for_probe = std::chrono::seconds(45);
+};
+
 class Proxy {
  public:
   // Takes the port at once. Throws InputError if it cannot.
-  explicit Proxy(const Address& address);
+  explicit Proxy(const Address& address, ProxyPatience patience = {});
   // Cuts all connections.
   ~Proxy();
 
