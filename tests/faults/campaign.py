@@ -72,7 +72,7 @@ def staged_run(out, ic, seed, *flags, physics=(), servers=7, labs=3, queries_per
                 stage.expect_every_kind_of_answer()
                 stage.black_out()
         except TimeoutError as stall:
-            stage.note("stall", what=str(stall), status=pool.status())
+            stage.note("stall", what=str(stall), status=pool.status(), exit_status_of_run=pool.process.poll())
             raise
         finally:
             save_commits(pool, out)

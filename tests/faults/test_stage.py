@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 
 import pytest
 
@@ -25,6 +26,17 @@ def test_a_server_that_ended_by_itself_is_noticed_when_a_fault_kills_it(script, 
     machine.kill()
     machine.kill()
     assert noticed == crashes
+
+
+def test_a_dead_servers_number_is_not_signalled_once_another_process_has_it(tmp_path):
+    with subprocess.Popen(["sh", "-c", "echo; read line"], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          start_new_session=True) as stranger:
+        stranger.stdout.readline()
+        entry = {"name": "a", "lab": "a", "pid": stranger.pid, "url": "", "dir": tmp_path, "command": []}
+        server = Server(entry, tmp_path / "a.log")
+        assert not server.alive()
+        server.kill()
+        assert stranger.poll() is None
 
 
 def test_reports_of_sanitizers_and_assertions_are_found_in_the_logs(tmp_path):

@@ -58,7 +58,13 @@ class Server:
 
     def _has_lost_its_pid(self):
         """Once a server's end has been collected, another test's server may get its number, and with it its group's."""
-        return self._process is not None and self._process.returncode is not None and Path("/proc", str(self.pid)).exists()
+        if self._process is not None:
+            return self._process.returncode is not None and Path("/proc", str(self.pid)).exists()
+        # `run` has started it, and collects its end unseen. A process that is ending has an empty command line.
+        with contextlib.suppress(OSError):
+            words = Path(f"/proc/{self.pid}/cmdline").read_bytes().split(b"\0")
+            return words != [b""] and os.fsencode(self.dir) not in words
+        return False
 
     def alive(self):
         return not self._has_lost_its_pid() and self.pid in group_members(self.pid)
