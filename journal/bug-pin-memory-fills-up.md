@@ -10,7 +10,7 @@
 **Fix.** A full list drops the oldest entry of the owner that has the most. Each server also lists the pins that its own clients have asked for, which no member can add to. `revoke` restores those first. It believes the others only if
 their token has no more unreleased pins in all than it may hold.
 
-**What is left.** A pin that the revoked member has made in the name of a true token lasts until that token releases it, or for up to a day, and counts against the limits on pins. It looks just like a true pin that a researcher asked that member for, and to end it could cost that researcher a step. Only a signature by each client could tell them apart, and a token
+**What is left.** A pin that the revoked member has made in the name of a true token lasts until that token releases it, or for up to an hour, and counts against the limits on pins. It looks just like a true pin that a researcher asked that member for, and to end it could cost that researcher a step. Only a signature by each client could tell them apart, and a token
 cannot sign. That case is in `tests/known_issues/test_pins_in_a_tokens_name.py`.
 
 **Test.** `PinMemoryTest`, whose cases about one token fail with the old memory, and `test_invented_pins_are_not_restored_in_place_of_true_ones`, which fails on 0.3.0.

@@ -99,3 +99,21 @@ def test_the_steps_from_before_a_revocation_are_marked_as_unconfirmed(labs):
         labs.operate("submit", "--run", "main", "--branch", step, "--name", f"from-{step}", "--steps", step + 1)
         wait_for_step(labs, step + 1, f"from-{step}")
         assert last_unconfirmed(f"from-{step}") == expected
+
+
+def test_pins_that_no_token_can_have_asked_for_end_with_the_revocation(labs):
+    hour_ms = 3_600_000
+    labs.operate("submit", "--ic", IC, "--keep-every", 1, "--steps", 3)
+    wait_for_step(labs, 3)
+    wait_until(lambda: labs.request("a", "/v1/steps/3/pin?seconds=3600", b"").status == 200, "a pin")
+    with hostile_leader(labs) as leader:
+        for reason, owner in ("PIN", "nobody"), ("PIN", "founder"), ("PIN", ""), ("UNPINNED", ""):
+            leader.config.retention.holds.add(reason=reason, owner=owner, run=leader.run.id, first=1, last=1,
+                                              expires_ms=leader.config.retention.clock_ms + 20 * hour_ms)
+        leader.commit()
+    labs.operate("revoke", "lab", HOSTILE)
+    retention = get_json(labs, "/v1/admin/config?current=1")["retention"]
+    pins = [hold for hold in retention["holds"] if hold.get("reason") in ("PIN", "UNPINNED")]
+    assert {hold["owner"] for hold in pins if "owner" in hold} == {"founder"}
+    assert max(int(hold["expires_ms"]) for hold in pins) < int(retention["clock_ms"]) + 1.1 * hour_ms
+    assert ("3", "founder") in [(hold.get("first"), hold.get("owner")) for hold in pins]

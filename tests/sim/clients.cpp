@@ -65,9 +65,10 @@ std::string Clients::choose_step(const RunRecord& run) {
 
 void Clients::ask(Host& host, Question question, std::function<void(const HttpResponse&)> done) {
   const std::string prefix = question.run_text.empty() ? "/v1" : "/v1/runs/" + question.run_text;
-  HttpRequest request{.method = question.route == "/pin" || question.route == "/replay" ? "POST" : "GET",
-                      .path = fmt::format("{}/steps/{}{}", prefix, question.step, question.route),
-                      .caller = {fmt::format("client {}", chance_.below(3)), Role::researcher}};
+  HttpRequest request{
+      .method = question.route == "/pin" || question.route == "/replay" ? "POST" : "GET",
+      .path = fmt::format("{}/steps/{}{}", prefix, question.step, question.route),
+      .caller = {world_.signatures.token_for(fmt::format("client {}", chance_.below(3))), Role::researcher}};
   if (request.method == "POST") request.parameters["seconds"] = std::to_string(kPinTime.count());
   if (question.route == "/particles") request.parameters = {{"fields", "ids"}, {"format", "json"}};
   const std::string what = fmt::format("{} {}", request.method, request.path);

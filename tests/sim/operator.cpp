@@ -302,7 +302,7 @@ void Operator::pin() {
 }
 
 void Operator::pin(const RunRecord& run, uint64_t step, std::chrono::seconds length) {
-  const std::string owner = fmt::format("researcher {}", ++pins_);
+  const std::string owner = world_.signatures.token_for(fmt::format("researcher {}", ++pins_));
   world_.timeline.count("operator", "(operator) pins a step");
   pb::Command command;
   command.set_run(run.id());

@@ -40,7 +40,7 @@ void Replayer::ask(const Wish& wish) {
   *replay.mutable_expected() = to_wire(wish.run->expected(wish.step).tally);
   replay.mutable_pin()->set_step(wish.step);
   replay.mutable_pin()->set_seconds(kPinSeconds);
-  replay.mutable_pin()->set_owner("historian");
+  replay.mutable_pin()->set_owner(world_.signatures.token_for("historian"));
   referee_.runs().note_replay(replay.id());
   host.command(command, [](const pb::Reply&) {});
 }

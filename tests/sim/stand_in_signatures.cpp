@@ -15,7 +15,19 @@ std::string seal(int64_t time, const std::string& text) {
 
 std::string text_of(const pb::Server& server) { return server.name() + " " + server.lab() + " " + server.address(); }
 
-std::string key_of_revocation(const std::string& lab) { return "revoked/lab/" + lab; }
+std::string key_of(const pb::AccessRecord& record) {
+  return (record.kind() == pb::AccessRecord::TOKEN ? "token/" : "revoked/lab/") + record.name();
+}
+
+pb::Command::Note sealed_note(const pb::AccessRecord& record) {
+  pb::SignedRecord sealed;
+  sealed.set_record(record.SerializeAsString());
+  sealed.set_signature(seal(0, sealed.record()));
+  pb::Command::Note note;
+  note.set_key(key_of(record));
+  note.set_value(sealed.SerializeAsString());
+  return note;
+}
 
 pb::Enrolment enrolment_of(const pb::Server& server, int64_t signed_at) {
   pb::Enrolment enrolment;
@@ -44,13 +56,7 @@ pb::Command::Note revocation_of(const std::string& lab, const Timeline& timeline
   record.set_name(lab);
   record.set_serial(time_of(timeline));
   record.set_revoked(true);
-  pb::SignedRecord sealed;
-  sealed.set_record(record.SerializeAsString());
-  sealed.set_signature(seal(0, sealed.record()));
-  pb::Command::Note note;
-  note.set_key(key_of_revocation(lab));
-  note.set_value(sealed.SerializeAsString());
-  return note;
+  return sealed_note(record);
 }
 
 Order StandInSignatures::read_order(const pb::Command::SignedRequest& request) {
@@ -75,10 +81,27 @@ pb::Enrolment StandInSignatures::sign_enrolment(const pb::Server& self, int64_t 
 
 std::optional<pb::AccessRecord> StandInSignatures::read_note(const std::string& key, const std::string& value) {
   pb::SignedRecord sealed;
-  if (!key.starts_with(key_of_revocation("")) || !sealed.ParseFromString(value)) return std::nullopt;
+  const bool is_about_access = key.starts_with("revoked/lab/") || key.starts_with("token/");
+  if (!is_about_access || !sealed.ParseFromString(value)) return std::nullopt;
   if (sealed.signature() != seal(0, sealed.record())) return std::nullopt;
   auto record = parse<pb::AccessRecord>(sealed.record());
-  return key == key_of_revocation(record.name()) ? std::optional(record) : std::nullopt;
+  return key == key_of(record) ? std::optional(record) : std::nullopt;
+}
+
+std::vector<pb::Command::Note> StandInSignatures::notes_missing_from(const pb::ClusterConfig& config) const {
+  std::vector<pb::Command::Note> missing;
+  for (const auto& [name, note] : tokens_) {
+    if (!config.notes().contains(note.key())) missing.push_back(note);
+  }
+  return missing;
+}
+
+std::string StandInSignatures::token_for(const std::string& name) {
+  pb::AccessRecord record;
+  record.set_kind(pb::AccessRecord::TOKEN);
+  record.set_name(name);
+  if (!tokens_.contains(name)) tokens_[name] = sealed_note(record);
+  return name;
 }
 
 }  // namespace driftwell::sim

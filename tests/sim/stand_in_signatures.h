@@ -2,6 +2,8 @@
 // allowed to make. Times are the simulation's, in microseconds.
 #pragma once
 
+#include <map>
+
 #include "cluster/state/signatures.h"
 #include "tests/sim/timeline.h"
 
@@ -21,7 +23,13 @@ class StandInSignatures final : public Signatures {
   bool has_unsigned_past() const override { return false; }
 
   pb::Enrolment sign_enrolment(const pb::Server& self, int64_t last_removal) override;
-  std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig&) const override { return {}; }
+  std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig& config) const override;
+
+  // Tells every server of a token with this name, unless there is one. Returns the name.
+  std::string token_for(const std::string& name);
+
+ private:
+  std::map<std::string, pb::Command::Note> tokens_;
 };
 
 }  // namespace driftwell::sim

@@ -213,6 +213,43 @@ void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>
   }
 }
 
+// A hostile leader may have kept a token's record out of the configuration, so what this server has been told counts
+// too.
+std::set<std::string> possible_owners_of_pins(const Config& config, Signatures& signatures) {
+  std::set<std::string> owners{"", "@pool"};  // The pool's own pins, and those for requests that its key has signed.
+  const auto consider = [&](const std::string& key, const std::string& value) {
+    const auto record = signatures.read_note(key, value);
+    if (record && record->kind() == pb::AccessRecord::TOKEN && !record->revoked()) owners.insert(record->name());
+  };
+  for (const auto& note : config.notes()) consider(note.first, note.second);
+  for (const pb::Command::Note& note : signatures.notes_missing_from(config)) consider(note.key(), note.value());
+  return owners;
+}
+
+// Pins use up the pool's number of pins and its room. Nobody could release one whose owner has no token, and none that
+// an honest leader makes lasts longer than a client may ask for. But version 0.1 signed no tokens, and allowed a day.
+void end_impossible_pins(Config& config, const RetentionInputs& inputs, Signatures& signatures) {
+  if (signatures.has_unsigned_past()) return;
+  const std::set<std::string> owners = possible_owners_of_pins(config, signatures);
+  for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
+    if (hold.reason() != pb::Hold::PIN && hold.reason() != pb::Hold::UNPINNED) continue;
+    Duration longest = kLongestPin + kLongestWaitForCopies;
+    if (!owners.contains(hold.owner())) {
+      hold.set_reason(pb::Hold::UNPINNED);
+      hold.clear_owner();
+      longest = inputs.timing.retention;
+    }
+    hold.set_expires_ms(std::min(hold.expires_ms(), expiry_after(longest, inputs)));
+  }
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (!run.has_replay()) continue;
+    auto& waiting = *run.mutable_replay()->mutable_waiting();
+    for (auto entry = waiting.begin(); entry != waiting.end();) {
+      entry = owners.contains(entry->first) ? std::next(entry) : waiting.erase(entry);
+    }
+  }
+}
+
 // The leader replaces an etcd cluster that does not work, and forgets old cold starts and expired signatures.
 void copy_what_mends_itself(const Config& old, Config& config) {
   for (const pb::ColdStart& start : old.cold_starts()) add_cold_start(config, start);
@@ -283,6 +320,7 @@ std::string rebuild_config(Config& config, const RetentionInputs& inputs, const 
   copy_what_mends_itself(old, config);
 
   std::string message = restore_holds(*config.mutable_retention(), inputs, floor);
+  end_impossible_pins(config, inputs, signatures);
   restart_replays(config, inputs);
 
   const auto add_sentence = [&](std::string_view start, const std::vector<std::string>& names) {
