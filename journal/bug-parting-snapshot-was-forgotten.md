@@ -1,4 +1,4 @@
-# A deleted parent's snapshot of the parting step was not looked after (open in one case)
+# A deleted parent's snapshot of the parting step was not looked after
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -12,5 +12,6 @@
 
 **The cost.** None.
 
-**What stays open.** Another tester deleted a parent that itself began at the parting step, while the branch had a new grid. The parent then has no step to replay from, and a replay for a snapshot does not turn to its ancestors, as restoring does.
-That was not attempted. An alert names the snapshot, and the step can still be exported from the branch. `tests/known_issues/test_snapshot_before_a_new_grid.py` is expected to fail.
+**A second case.** Another tester deleted a parent that itself began at the parting step, while the branch had a new grid. The parent shared no step with the branch, so it kept none, and a replay had nothing to start from.
+Such a parent now keeps its first step for as long as a living run lists its snapshot of that step. If the step is lost, it is restored from the parent's ancestors when the snapshot needs it. That costs the room of one step.
+`test_so_is_that_of_a_parent_that_began_at_the_parting_step` shows it, and fails with release 0.4.0. A parent that an earlier version has deleted no longer has the step. An alert then names the snapshot, and the step can be exported from the branch.

@@ -130,11 +130,6 @@ Json commit_json(const pb::Run& run, const pb::Commit& commit) {
   return commit_json(commit, time_of(run, Step{commit.step()}));
 }
 
-uint64_t snapshot_period(const pb::Run& run) {
-  const auto label = run.labels().find(kSnapshotEveryLabel);
-  return label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
-}
-
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   if (run.id() == 0) return nullptr;
   const Units units = units_of(run);

@@ -3,16 +3,12 @@
 
 #include "base/ids.h"
 #include "cluster/state/history.h"
+#include "cluster/state/snapshot_schedule.h"
 #include "formats/units.h"
 #include "proto/pool.pb.h"
 #include "query/json.h"
 
 namespace driftwell {
-
-// The label of a run whose every k-th step is to be written as a snapshot, with k as its value.
-constexpr const char* kSnapshotEveryLabel = "snapshot_every";
-// That k, or 0.
-uint64_t snapshot_period(const pb::Run& run);
 
 double time_of(const pb::Run& run, Step step);
 Units units_of(const pb::Run& run);

@@ -72,3 +72,20 @@ def test_a_deleted_parents_snapshot_of_the_parting_step_is_written_again(changes
     for file in files:
         file.write_bytes(file.read_bytes()[:1000])
     wait_until(lambda: snapshots_of(runs, "b") == [0, 5, 10, 12], "the snapshot to be written again", 90)
+
+
+@pytest.mark.parametrize("grid_of_parent", [[], ["--new-grid"]], ids=["copied", "rounded"])
+def test_so_is_that_of_a_parent_that_began_at_the_parting_step(grid_of_parent, start_pool):
+    """The branch has a new grid, so it has no copy of the parent's step."""
+    runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 10, "--snapshot-every", 5, "--stay"))
+    runs.wait_for("a")
+    runs.operate("submit", "--branch", 10, "--name", "b", "--steps", 11, "--softening", 0.02, *grid_of_parent)
+    runs.wait_for("b")
+    runs.operate("submit", "--branch", 10, "--run", "b", "--name", "c", "--steps", 12, "--snapshot-every", 4,
+                 "--new-grid", "--accuracy", 1e-4)
+    runs.wait_for("c")
+    wait_until(lambda: snapshots_of(runs, "c") == [0, 5, 10, 12], "the snapshots")
+    runs.operate("delete", "b")
+    for file in runs.pool.dir.rglob("snapshot_000010.*.hdf5"):
+        file.write_bytes(file.read_bytes()[:1000])
+    wait_until(lambda: snapshots_of(runs, "c") == [0, 5, 10, 12], "the snapshot to be written again", 90)

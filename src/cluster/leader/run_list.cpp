@@ -6,6 +6,7 @@
 #include "cluster/leader/hold_restoration.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/run_order.h"
+#include "cluster/state/snapshot_schedule.h"
 #include "cluster/state/storage_params.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
@@ -164,6 +165,11 @@ class Leftovers {
       const auto end = shared.find(run.id());
       ends_[run.id()] = end == shared.end() ? Step{} : end->second;
       if (end == shared.end()) unneeded_.insert(run.id());
+      // A branch that shares no step with the run may still list its snapshot of the step at which they part.
+      const Step first{run.first_step()};
+      if (ends_[run.id()] == first && writes_first_step(run) && is_writer_for_a_living_run(config, run, first)) {
+        ends_[run.id()] = first + 1;
+      }
     }
     for (const Hold& hold : config.retention().holds()) {
       if (hold.reason() == Hold::BRANCH) unneeded_.erase(hold.run());

@@ -8,6 +8,7 @@
 
 #include "cluster/common/quorum.h"
 #include "cluster/state/replays.h"
+#include "cluster/state/snapshot_schedule.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
 #include "query/engine/step_map.h"
@@ -30,8 +31,6 @@ constexpr const char* kNextNote = "snapshot_next";
 constexpr const char* kLostNote = "snapshot_lost";
 // A run has this label if its snapshots before that step had another period.
 constexpr const char* kPeriodBeginsLabel = "snapshot_period_begins";
-// With it, this one says whether the period of that time covered the run's first step: "yes" or "no".
-constexpr const char* kFirstStepLabel = "snapshot_of_first_step";
 constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5", kReceiptSuffix = ".receipt";
 constexpr std::string_view kLastSkipped = " have been skipped, most recently that of step ";
 constexpr auto kWritingTime = 10min;
@@ -70,11 +69,6 @@ uint64_t start_of_period(const pb::Run& run) {
   const auto label = run.labels().find(kPeriodBeginsLabel);
   const uint64_t noted = label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
   return std::max(noted, run.first_step());
-}
-
-bool writes_first_step(const pb::Run& run) {
-  if (const auto label = run.labels().find(kFirstStepLabel); label != run.labels().end()) return label->second == "yes";
-  return snapshot_period(run) > 0 && run.first_step() % snapshot_period(run) == 0;
 }
 
 Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
@@ -117,30 +111,18 @@ std::map<RunId, std::string> alerts_by_run(const pb::ClusterConfig& config, cons
   return alerts;
 }
 
-// The run that wrote a snapshot of this run. A branch and its parent both have the step at which they part, but
-// they split it into different files, so only one of them may count.
-const pb::Run& writer_of(const pb::ClusterConfig& config, const pb::Run& listing, Step step) {
-  const std::vector<const pb::Run*> lineage = lineage_of(config, listing);
-  for (auto run = lineage.rbegin(); run != lineage.rend(); ++run) {
-    if (step.value > (*run)->first_step() || (step.value == (*run)->first_step() && writes_first_step(**run)))
-      return **run;
-  }
-  return *lineage.front();
+const pb::Run& writer_of(const PoolView& view, Step step) {
+  return driftwell::writer_of(*view.config, view.run(), step);
 }
-
-const pb::Run& writer_of(const PoolView& view, Step step) { return writer_of(*view.config, view.run(), step); }
 
 // A hidden run needs only the snapshots that its branches list. That may include the step at which they part from it.
 Step end_of_snapshots(const PoolView& view, const pb::Run& run) {
   const Step end = history_of(view.histories, run.id()).end();
   if (!run.hidden()) return end;
   const Step parting = shared_ends(*view.config)[run.id()];
-  const auto lists_it = [&](const pb::Run& other) {
-    return !other.hidden() && writer_of(*view.config, other, parting).id() == run.id();
-  };
   const bool is_due =
       snapshot_period(run) > 0 && (parting.value % snapshot_period(run) == 0 || parting.value < start_of_period(run));
-  return std::min(end, is_due && std::ranges::any_of(view.config->runs(), lists_it) ? parting + 1 : parting);
+  return std::min(end, is_due && is_writer_for_a_living_run(*view.config, run, parting) ? parting + 1 : parting);
 }
 
 bool is_pending(const PoolView& view, const pb::Run& run) {
@@ -237,7 +219,7 @@ Step end_of_skipped(const pb::ClusterConfig& config, const pb::Run& run) {
 
 bool snapshots_pending(const PoolView& view) {
   return std::ranges::any_of(lineage_of(*view.config, view.run()), [&](const pb::Run* run) {
-    const bool is_shared = run == &view.run() || next_due(*view.config, *run).value < view.run().first_step();
+    const bool is_shared = run == &view.run() || &writer_of(view, next_due(*view.config, *run)) == run;
     return is_shared && is_pending(view, *run);
   });
 }

@@ -1,0 +1,36 @@
+#include "query/answers/snapshots.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/state/snapshot_schedule.h"
+
+namespace driftwell {
+namespace {
+
+// The parent has committed step 10, and has yet to write its snapshot of that step. The branch begins there.
+bool is_pending_for_a_branch_with_period(const std::string& period) {
+  auto config = std::make_shared<pb::ClusterConfig>();
+  pb::Run& parent = *config->add_runs();
+  parent.set_id(1);
+  (*parent.mutable_labels())[kSnapshotEveryLabel] = "5";
+  (*config->mutable_notes())["snapshot_next"] = run_id_text(1) + " 6\n";
+  pb::Run& branch = *config->add_runs();
+  branch.set_id(2);
+  branch.set_parent(1);
+  branch.set_first_step(10);
+  (*branch.mutable_labels())[kSnapshotEveryLabel] = period;
+
+  PoolView view{.config = config, .selected = 2};
+  pb::Commit commit;
+  commit.set_step(10);
+  view.histories[1].add(commit);
+  return snapshots_pending(view);
+}
+
+TEST(Snapshots, ABranchWaitsForItsParentsSnapshotOfThePartingStepIfItListsThat) {
+  EXPECT_TRUE(is_pending_for_a_branch_with_period("4"));
+  EXPECT_FALSE(is_pending_for_a_branch_with_period("5"));
+}
+
+}  // namespace
+}  // namespace driftwell
