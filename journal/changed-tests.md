@@ -360,3 +360,8 @@ and the cause of its one failure was inferred, not shown. The review also remark
 
 `test_saturated_uplinks.py` had left the known issues with the send window, and then failed at 9f70910. The test is right, and the fix is incomplete. The test is unchanged, and is expected to fail again, as it was in version 0.3.0.
 So it no longer guards the part that was fixed. This move has had no independent review.
+
+## A wrong replay tries the other side before it fails
+
+`ReplayListTest.AStepWithAnotherDigestIsNotRestored` now has a kept step on the other side, and waits for both tries, since [a wrong replay begins again from there](bug-replay-past-a-spoiled-step.md). Its assertions are unchanged.
+The simulator's researchers now have tokens, which no referee looks at.

@@ -93,6 +93,10 @@ bool is_awaited(const RetentionInputs& inputs, const pb::Run& run, Step step) {
   });
 }
 
+bool may_give_up_steps(const pb::Run& replay) {
+  return replay.replay().stage() == pb::Replay::COMPUTING && !is_from_other_side(replay);
+}
+
 // Shares the lost steps out among restoring replays, so that no stretch of a run is computed twice. Each step belongs
 // to the replay that will reach it first, and a new replay begins only where none is ahead of it.
 class Restorer {
@@ -149,7 +153,7 @@ class Restorer {
 
   bool is_much_sooner(const ReplayRoute& route, const pb::Run& other) const {
     const uint64_t steps = steps_to_reach(other, inputs_.histories, route.steps.front());
-    return other.replay().stage() == pb::Replay::COMPUTING && route.length() < steps &&
+    return may_give_up_steps(other) && route.length() < steps &&
            seconds_for_steps(other, inputs_.histories, steps - route.length()) >= seconds(kTimeToBeginAReplay);
   }
 
@@ -187,15 +191,15 @@ class Restorer {
       const uint64_t steps = steps_to_reach(run, histories, *next);
       const pb::Run* other = steps == 0 ? &run : find_restoring_replay(config_, holder, *next);
       if (other == &run) continue;
-      const bool is_free = !other || (other->replay().stage() == pb::Replay::COMPUTING &&
-                                      steps < steps_to_reach(*other, histories, *next));
+      const bool is_free = !other || (may_give_up_steps(*other) && steps < steps_to_reach(*other, histories, *next));
       if (step_in_replay(run, *next).value > run.last_step()) {
         const bool is_near = next < end_of_demand || work.routes.is_within_a_stretch(steps);
+        if (is_from_other_side(run)) return;  // A spoiled step lies beyond its last.
         if (!is_free || !is_near || !work.routes.is_worth_going_on({*replay.lost_steps().rbegin()}, *next)) return;
       }
       if (!is_free) continue;
       if (other) forget_lost_step(amend_(), other->id(), *next);
-      add_lost_step(amend_(), histories, run.id(), *next);
+      add_lost_step(amend_(), run.id(), *next);
     }
   }
 

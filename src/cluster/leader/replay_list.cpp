@@ -4,6 +4,7 @@
 #include <random>
 
 #include "cluster/leader/disk_budget.h"
+#include "cluster/leader/lost_steps.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/replays.h"
 #include "cluster/state/storage_params.h"
@@ -27,6 +28,24 @@ RetentionInputs with_unreadable(RetentionInputs inputs, RunId run, const std::se
   for (const Step step : steps) all.insert({run, step});
   inputs.unreadable = std::make_shared<const std::set<RunStep>>(std::move(all));
   return inputs;
+}
+
+// The pool as it will be if it waits: absent servers have returned, and the lost steps that it can restore are back.
+RetentionInputs after_waiting(const RetentionInputs& inputs) {
+  const pb::ClusterConfig& config = inputs.config;
+  RetentionInputs later = inputs;
+  later.unreadable = nullptr;
+  if (!inputs.unreadable || !config.retention().losses().are_certain()) return later;
+  std::set<RunStep> beyond_help = *inputs.unreadable;
+  std::map<RunId, LostStepRoutes> routes;
+  for (const auto& [id, step] : unreadable_lasting_steps(inputs)) {
+    const LostStepRoutes& of_run =
+        routes.try_emplace(id, inputs, *find_run(config, id), Sources::lasting).first->second;
+    const bool has_a_replay = find_restoring_replay(config, id, step) != nullptr;
+    if (has_a_replay ? is_being_restored(config, id, step) : of_run.to(step).has_value()) beyond_help.erase({id, step});
+  }
+  later.unreadable = std::make_shared<const std::set<RunStep>>(std::move(beyond_help));
+  return later;
 }
 
 // If the replay has finished, and stays only because it may just have been shown to a client: until when.
@@ -94,10 +113,6 @@ RunId unused_run_id(const pb::ClusterConfig& config, uint64_t clock_ms) {
   return id;
 }
 
-uint64_t time_allowed_ms(const pb::Run& replay, const Histories& histories, uint64_t steps) {
-  return kReplayTimeOverEstimate * static_cast<uint64_t>(1000 * seconds_for_steps(replay, histories, steps));
-}
-
 pb::Run& begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route, RunId id) {
   const pb::Run& run = *route.run;
   const Step last = route.steps.back();
@@ -117,7 +132,7 @@ pb::Run& begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, 
   state.set_run(run.id());
   state.set_from_step(route.from.value);
   state.set_stage_began_ms(inputs.clock_ms);
-  state.set_allowed_ms(in_milliseconds(kReplaySlack) + time_allowed_ms(replay, inputs.histories, route.length()));
+  state.set_allowed_ms(uint64_t{1} << 62);  // A leader of version 0.4.0 or earlier fails the replay after this long.
 
   if (const pb::Run* source = route.stored_in) {
     *replay.mutable_initial() = history_of(inputs.histories, source->id()).find(route.from)->tally();
@@ -191,7 +206,7 @@ bool has_lost_its_start(const RetentionInputs& inputs, const pb::Run& run) {
          is_unreadable(inputs, run.id(), newest_or_first(run, history_of(inputs.histories, run.id())));
 }
 
-enum class Next { nothing, give_up_on_source, give_up, conclude, end };
+enum class Next { nothing, give_up_on_source, conclude, end };
 
 Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   const pb::ClusterConfig& config = inputs.config;
@@ -217,13 +232,15 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   if (is_only_for_a_debt && inputs.disks.full_for > kLongestWaitForReaders && does_a_run_advance(inputs)) {
     return Next::end;
   }
-  // There is no other step to start from, or the inventory would have had the replay begin again. Servers that are
-  // only absent are waited for.
-  if (age_ms > in_milliseconds(kWaitForSource) && config.retention().losses().are_certain() &&
-      has_lost_its_start(inputs, run)) {
+  // It begins again as soon as an inventory finds a step to start from. The inventory ends a restoring one by itself.
+  if (age_ms > in_milliseconds(kWaitForSource) && config.retention().losses().are_certain() && !is_restoring(run) &&
+      has_lost_its_start(inputs, run) &&
+      !route_to(after_waiting(inputs), *find_run(config, replay.run()), {run.last_step()}, Sources::lasting)) {
     return Next::give_up_on_source;
   }
-  return age_ms > replay.allowed_ms() ? Next::give_up : Next::nothing;
+  // There is no deadline. A failure costs branches and snapshots, and a long wait for servers, for room or for a turn
+  // says nothing against the step.
+  return Next::nothing;
 }
 
 void fail(pb::Run& replay, std::string why) {
@@ -256,8 +273,66 @@ void check_digests(pb::ClusterConfig& config, const Histories& histories, pb::Ru
   }
 }
 
+// It must fit in the least room that `submit` leaves, so it keeps no copy of the step from which it starts. If it loses
+// its newest step, it begins again.
+void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to) {
+  replay.mutable_replay()->set_owed_to(owed_to);
+  erase_holds(*config.mutable_retention(),
+              [&](const Hold& hold) { return hold.run() == replay.id() && hold.reason() == Hold::INITIAL; });
+}
+
+// Ends the replay, and begins one that has its purpose. That gets a new ID, since the commits and slices so far would
+// be wrong for another start.
+pb::Run& begin_again(pb::ClusterConfig& config, const RetentionInputs& inputs, RunId id, const ReplayRoute& route) {
+  const Replay replay = find_run(config, id)->replay();
+  end_replay(config, *find_run(config, id));
+  if (replay.restores() != 0) return begin_restoring(config, inputs, route, replay.restores());
+  pb::Run& successor = begin_replay(config, inputs, route, unused_run_id(config, inputs.clock_ms));
+  if (!replay.owed_to().empty()) make_replay_of_owed_step(config, successor, replay.owed_to());
+  Replay& state = *successor.mutable_replay();
+  *state.mutable_expected() = replay.expected();
+  state.set_asked_ms(replay.asked_ms());
+  *state.mutable_asked_ms_of() = replay.asked_ms_of();
+  *state.mutable_waiting() = replay.waiting();
+  return successor;
+}
+
+// For a replay that has come out with a wrong digest. If a faulty server has spoiled a step on its way, no sound one
+// gets past that step, but the recorded bits can still be reached from beyond. Returns whether that is tried.
+bool try_other_side(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Run& run) {
+  auto& alerts = *config.mutable_alerts();
+  const std::string key = fmt::format("replayed {:x}", run.replay().run());
+  const auto withdraw_alert = [&] {
+    const auto is_it = [&](const pb::Alert& alert) { return alert.key() == key; };
+    alerts.erase(std::remove_if(alerts.begin(), alerts.end(), is_it), alerts.end());
+  };
+  if (is_from_other_side(run)) {
+    withdraw_alert();  // The failed replay has its own.
+    return false;
+  }
+  std::vector<Step> wrong;
+  for (const uint64_t step : run.replay().lost_steps()) {
+    if (!has_recomputed(config, inputs.histories, run, {step})) wrong.push_back({step});
+  }
+  if (!is_restoring(run)) wrong.push_back({run.last_step()});
+  const std::optional<ReplayRoute> route = route_from_other_side(inputs, run, wrong);
+  if (!route) return false;
+
+  // The operator must still learn of the wrong digest, so the alert passes to the run, which keeps its latest.
+  if (!alerts.empty() && alerts.rbegin()->run() == run.id()) {
+    withdraw_alert();
+    alerts.rbegin()->set_key(key);
+    alerts.rbegin()->set_run(route->run->id());
+  }
+  begin_again(config, inputs, run.id(), *route).mutable_name()->append(kFromOtherSide);
+  return true;
+}
+
 void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run& run) {
-  if (run.state() != pb::Run::FAILED) check_digests(config, inputs.histories, run);
+  if (run.state() != pb::Run::FAILED) {
+    check_digests(config, inputs.histories, run);
+    if (run.state() == pb::Run::FAILED && try_other_side(config, inputs, run)) return;
+  }
   Replay& replay = *run.mutable_replay();
   replay.set_stage(run.state() == pb::Run::FAILED ? Replay::FAILED : Replay::FINISHED);
   replay.set_stage_began_ms(inputs.clock_ms);
@@ -285,14 +360,6 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   replay.clear_asked_ms_of();
 }
 
-// It must fit in the least room that `submit` leaves, so it keeps no copy of the step from which it starts. If it loses
-// its newest step, it begins again.
-void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to) {
-  replay.mutable_replay()->set_owed_to(owed_to);
-  erase_holds(*config.mutable_retention(),
-              [&](const Hold& hold) { return hold.run() == replay.id() && hold.reason() == Hold::INITIAL; });
-}
-
 // The step stays on the list until the holder has two copies of it, or until the replay's own copy is of no use.
 bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step step,
                          const std::map<RunStep, size_t>& copies) {
@@ -305,7 +372,6 @@ bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step
   return (found == copies.end() || found->second < 2) && !is_unreadable(inputs, run.id(), step_in_replay(run, step));
 }
 
-// The replay gets a new ID, since its commits and slices so far would be wrong for another start.
 void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::Run& run) {
   const pb::ClusterConfig& config = inputs.config;
   const bool is_lost = has_lost_its_start(inputs, run);
@@ -314,8 +380,9 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   const bool is_set_back = newest.value > run.first_step() && !is_asked_for(run) &&
                            (run.has_suspended_at() ? is_unreadable(inputs, run.id(), newest)
                                                    : inputs.recovery_step.value_or(newest) < newest);
-  if (!is_lost && !is_set_back && !is_worth_starting_again(run, inputs.histories, 0)) return;
-  Replay replay = run.replay();  // A copy, which outlasts the replay.
+  if (!is_lost && !is_set_back && (is_from_other_side(run) || !is_worth_starting_again(run, inputs.histories, 0)))
+    return;
+  const Replay& replay = run.replay();
   std::set<Step> lost;
   for (const uint64_t step : replay.lost_steps()) lost.insert({step});
   const std::optional<ReplayRoute> route =
@@ -326,16 +393,8 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
       route && route->steps.size() >= lost.size() && is_worth_starting_again(run, inputs.histories, route->length());
   if (is_lost ? !route && !is_restoring(run) : !is_much_nearer && !(is_set_back && route)) return;
 
-  end_replay(amend(), *find_run(amend(), run.id()));
-  if (!route) return;
-  if (replay.restores() != 0) return begin_restoring(amend(), inputs, *route, replay.restores());
-  pb::Run& successor = begin_replay(amend(), inputs, *route, unused_run_id(config, inputs.clock_ms));
-  if (!replay.owed_to().empty()) make_replay_of_owed_step(amend(), successor, replay.owed_to());
-  Replay& state = *successor.mutable_replay();
-  *state.mutable_expected() = replay.expected();
-  state.set_asked_ms(replay.asked_ms());
-  *state.mutable_asked_ms_of() = replay.asked_ms_of();
-  state.mutable_waiting()->swap(*replay.mutable_waiting());
+  if (!route) return end_replay(amend(), *find_run(amend(), run.id()));
+  begin_again(amend(), inputs, run.id(), *route);
 }
 
 pb::Reply wait_for_replay(const RetentionInputs& inputs, Replay& replay, const pb::Command::Pin& pin) {
@@ -375,7 +434,9 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
     if (route && known.disks.full) why_not = kNoRoom;
     if (route && !may_begin_restoring(config, kMaxRestoringReplays)) why_not = "too many lost steps are being restored";
     // The pool itself asks again and again, and is refused only when that is of no use.
-    const bool is_final = !route && config.retention().losses().are_certain();
+    const bool is_final =
+        !route && config.retention().losses().are_certain() &&
+        !route_to_lost_steps(with_unreadable(after_waiting(known), holder.id(), lost), holder, lost, Sources::lasting);
     if (!why_not.empty()) return is_pools_own && !is_final ? accept() : refuse(why_not);
   }
 
@@ -520,22 +581,22 @@ bool may_begin_restoring(const pb::ClusterConfig& config, int most) {
          std::ranges::count_if(config.runs(), is_restoring) < kMaxReplays;
 }
 
-void begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route, RunId holder) {
+pb::Run& begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route,
+                         RunId holder) {
   pb::Run& replay = begin_replay(config, inputs, route, unused_run_id(config, inputs.clock_ms));
   replay.mutable_replay()->set_restores(holder);
-  for (const Step step : route.steps) add_lost_step(config, inputs.histories, replay.id(), step);
+  for (const Step step : route.steps) add_lost_step(config, replay.id(), step);
+  return replay;
 }
 
-void add_lost_step(pb::ClusterConfig& config, const Histories& histories, RunId id, Step step) {
+void add_lost_step(pb::ClusterConfig& config, RunId id, Step step) {
   pb::Run& run = *find_run(config, id);
   Replay& replay = *run.mutable_replay();
   const Step number = step_in_replay(run, step);
   replay.add_lost_steps(step.value);
   std::ranges::sort(*replay.mutable_lost_steps(), {}, [&](uint64_t lost) { return step_in_replay(run, {lost}); });
   *config.mutable_retention()->add_holds() = hold_on_step(Hold::RESTORING, id, number, copies_of(run));
-  if (number.value <= run.last_step()) return;
-  replay.set_allowed_ms(replay.allowed_ms() + time_allowed_ms(run, histories, number.value - run.last_step()));
-  run.set_last_step(number.value);
+  run.set_last_step(std::max(run.last_step(), number.value));
 }
 
 void forget_lost_step(pb::ClusterConfig& config, RunId id, Step step) {
@@ -583,12 +644,8 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
     return refuse(why_not);
   make_way_for_a_replay(config, inputs);
   const std::optional<ReplayRoute> route = route_to(inputs, *run, step, Sources::any);
-  if (!route && is_pools_own && !config.retention().losses().are_certain()) {
-    // A refusal would cost a snapshot for good, and the holders of a source may only be absent.
-    RetentionInputs if_they_return = inputs;
-    if_they_return.unreadable = nullptr;
-    if (route_to(if_they_return, *run, step, Sources::lasting)) return accept();
-  }
+  // A refusal would cost a snapshot for good.
+  if (!route && is_pools_own && route_to(after_waiting(inputs), *run, step, Sources::lasting)) return accept();
   if (!route) return refuse("the pool has no step of this run from which to recompute it");
   const RunId id = is_pools_own ? unused_run_id(config, inputs.clock_ms) : request.id();
   Replay& replay = *begin_replay(config, inputs, *route, id).mutable_replay();
@@ -614,16 +671,15 @@ bool has_replays_to_review(const RetentionInputs& inputs) {
 }
 
 void review_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
-  for (pb::Run& run : *config.mutable_runs()) {
+  // The list may grow meanwhile.
+  for (int i = 0, count = config.runs_size(); i < count; ++i) {
+    pb::Run& run = *config.mutable_runs(i);
     switch (what_is_next(inputs, run)) {
       case Next::nothing:
         break;
       case Next::give_up_on_source:
         fail(run, fmt::format("step {}, from which it would start, cannot be read, and no other can",
                               run.replay().from_step()));
-        break;
-      case Next::give_up:
-        fail(run, "it took far longer than it should have");
         break;
       case Next::conclude:
         conclude(config, inputs, run);

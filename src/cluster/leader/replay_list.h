@@ -22,9 +22,10 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
 // Whether fewer than `most` restoring replays are under way, and those that have failed leave room for another.
 bool may_begin_restoring(const pb::ClusterConfig& config, int most);
 // Begins a replay whose steps will be stored again in the run `holder`.
-void begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route, RunId holder);
+pb::Run& begin_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route,
+                         RunId holder);
 // Puts the step on the list of the restoring replay `id`, which has not passed it yet, and goes that far if need be.
-void add_lost_step(pb::ClusterConfig& config, const Histories& histories, RunId id, Step step);
+void add_lost_step(pb::ClusterConfig& config, RunId id, Step step);
 // Takes the step off the list of the restoring replay `id`, which goes on only as far as its other steps.
 void forget_lost_step(pb::ClusterConfig& config, RunId id, Step step);
 

@@ -27,6 +27,7 @@ class ReplayListTest : public testing::Test {
       pb::Run& run = *config.add_runs();
       run.set_id(id);
       run.set_suspended_at(0);
+      run.mutable_physics()->set_dt(1);
       add_first_holds(config, run);
     }
     config.mutable_runs(0)->set_name("first");
@@ -50,7 +51,7 @@ class ReplayListTest : public testing::Test {
         pb::Commit commit;
         commit.set_step(std::max(histories[next].end().value, run.first_step()));
         commit.set_interval_s(1);
-        commit.mutable_tally()->set_state_low(wrong_bits);
+        commit.mutable_tally()->set_state_low(has_crossed_a_spoiled_step(run, commit.step()) ? 1 : wrong_bits);
         histories[next].add(commit);
         ++steps[next];
       }
@@ -58,6 +59,14 @@ class ReplayListTest : public testing::Test {
       sweep_runs(config, histories);
       review_holds(*config.mutable_retention(), inputs());
     }
+  }
+
+  bool has_crossed_a_spoiled_step(const pb::Run& run, uint64_t number) const {
+    if (!run.has_replay()) return false;
+    const uint64_t from = run.replay().from_step();
+    const uint64_t done = number - run.first_step();
+    const uint64_t lowest = std::signbit(run.physics().dt()) ? from - done : from;
+    return std::ranges::any_of(spoiled, [&](uint64_t step) { return lowest < step && step <= lowest + done; });
   }
 
   pb::Reply ask(uint64_t step, const std::string& owner = "ada") {
@@ -119,6 +128,7 @@ class ReplayListTest : public testing::Test {
   std::shared_ptr<std::set<std::pair<RunId, Step>>> unreadable = std::make_shared<std::set<std::pair<RunId, Step>>>();
   std::vector<std::string> silent;
   uint64_t wrong_bits = 0;
+  std::vector<uint64_t> spoiled;  // A faulty server made each of these from the step before.
   uint64_t clock_ms = 0;
   RunId last_id = 100;
   std::map<RunId, int> steps;
@@ -643,12 +653,102 @@ TEST_F(ReplayListTest, ShortReplaysCannotHoldBackALongerOne) {
   EXPECT_TRUE(is_ready(9960));
 }
 
-TEST_F(ReplayListTest, AStepWithAnotherDigestIsNotRestored) {
+TEST_F(ManyLostStepsTest, ThoseBeyondASpoiledStepComeBackFromTheOtherSide) {
+  spoiled = {35};
+  read(40);
+  restore_for(1200);
+  EXPECT_THAT(*unreadable, testing::IsEmpty());
+  EXPECT_LE(steps_of_replays(), 800);
+}
+
+TEST_F(ManyLostStepsTest, ThoseBetweenTwoSpoiledStepsAreGivenUp) {
+  spoiled = {35, 55};
+  restore_for(1500);
+  EXPECT_THAT(*unreadable, testing::ElementsAre(RunStep(kFirst, {40}), RunStep(kFirst, {50})));
+  const int computed = steps_of_replays();
+  restore_for(200);
+  EXPECT_EQ(steps_of_replays(), computed);
+}
+
+TEST_F(ReplayListTest, AClientsReplayGoesAroundASpoiledStep) {
+  keep({1000, 1100});
+  spoiled = {1005};
+  ask(1010);
+  for (int i = 0; i < 400 && !is_ready(1010); ++i) {
+    pass_seconds(1);
+    take_inventory();
+  }
+  ASSERT_TRUE(is_ready(1010));
+  EXPECT_NE(find_pin(config.retention(), find_replay(config, kFirst, {1010})->id(), {1010}, "ada"), nullptr);
+  EXPECT_THAT(alert_texts(config), testing::ElementsAre(HasSubstr("Step 1010 of run first is in doubt")));
+}
+
+TEST_F(ReplayListTest, ASnapshotWaitsForTheRestorationOfItsOnlySource) {
+  *unreadable = {{kFirst, {0}}};
+  take_inventory();
+  ASSERT_TRUE(is_being_restored(config, kFirst, {0}));
+  EXPECT_EQ(ask(5, "").outcome(), pb::Reply::DONE);
+}
+
+TEST_F(ReplayListTest, AReplayWaitsForTheRestorationOfItsOnlySource) {
+  ask(5);
+  *unreadable = {{kFirst, {0}}};
+  take_inventory();
+  pass_seconds(2 * kWaitForSource.count());
+  EXPECT_EQ(find_replay(config, kFirst, {5})->failure(), "");
+  unreadable->clear();
+  take_inventory({{{kFirst, {0}}, 2}});
+  pass_seconds(60);
+  EXPECT_TRUE(is_ready(5));
+}
+
+TEST_F(ReplayListTest, ALostSnapshotOfABranchWaitsForTheRestorationOfItsFirstStep) {
+  branch_from(40);
+  find_run(config, kBranch)->set_last_step(45);
+  find_run(config, kSecond)->set_state(pb::Run::PAUSED);
+  pass_seconds(10);
+  *unreadable = {{kBranch, {40}}, {kBranch, {45}}};
+  take_inventory();
+  ASSERT_TRUE(is_being_restored(config, kBranch, {40}));
+  pb::Command command;
+  command.set_run(kBranch);
+  command.mutable_replay()->mutable_pin()->set_step(45);
+  command.mutable_replay()->set_is_unreadable(true);
+  EXPECT_EQ(request_replay(config, inputs(), command).message(), "");
+}
+
+TEST_F(ReplayListTest, ReplaysOutlastALongOutage) {
   keep({6});
+  *unreadable = {{kFirst, {6}}};
+  branch_from(6);
+  take_inventory();
+  ask(3, "");
+  ask(4);
+  clock_ms += std::chrono::milliseconds(std::chrono::days(3)).count();
+  pass_seconds(60);
+  EXPECT_THAT(take_inventory().failed_branches, testing::IsEmpty());
+  EXPECT_EQ(find_restoring_replay(config, kFirst, {6})->replay().stage(), pb::Replay::FINISHED);
+  EXPECT_TRUE(is_ready(3));
+  EXPECT_TRUE(is_ready(4));
+}
+
+TEST_F(ReplayListTest, ABranchFromStep0OutlastsItsParentBeforeItsCopy) {
+  *unreadable = {{kFirst, {0}}};
+  branch_from(0);
+  take_inventory();
+  delete_run(config, histories, kFirst);
+  pass_seconds(60);
+  EXPECT_THAT(take_inventory().failed_branches, testing::IsEmpty());
+  EXPECT_TRUE(is_held(config, kFirst, {0}));
+  EXPECT_TRUE(is_being_restored(config, kFirst, {0}));
+}
+
+TEST_F(ReplayListTest, AStepWithAnotherDigestIsNotRestored) {
+  keep({6, 13});
   unreadable->insert({kFirst, {6}});
   take_inventory();
   wrong_bits = 1;
-  pass_seconds(20);
+  pass_seconds(40);
   EXPECT_THAT(take_inventory().alerts[kFirst], HasSubstr("its replay failed"));
   for (const pb::Hold& hold : config.retention().holds()) EXPECT_NE(hold.reason(), pb::Hold::RESTORING);
 }

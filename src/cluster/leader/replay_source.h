@@ -57,6 +57,14 @@ std::optional<ReplayRoute> route_to(const RetentionInputs& inputs, const pb::Run
 std::optional<ReplayRoute> route_to_lost_steps(const RetentionInputs& inputs, const pb::Run& holder,
                                                const std::set<Step>& lost, Sources sources);
 
+// For a replay that has reached the steps `wrong` with other digests than the run's, in that order: the way to them
+// from the nearest stored step on their other side. It leaves out those that lie beyond that step.
+std::optional<ReplayRoute> route_from_other_side(const RetentionInputs& inputs, const pb::Run& replay,
+                                                 const std::vector<Step>& wrong);
+// The name of a replay that takes such a way ends with this. No nearer start may take its steps over.
+constexpr std::string_view kFromOtherSide = ", from the other side";
+inline bool is_from_other_side(const pb::Run& replay) { return replay.name().ends_with(kFromOtherSide); }
+
 // Whether the run's steps can be recomputed from what can be read now, if need be by way of its ancestors' steps.
 bool can_be_recomputed(const RetentionInputs& inputs, const pb::Run& run);
 

@@ -110,11 +110,8 @@ constexpr std::chrono::seconds kLongestReplayTurn(15);
 // A replay that the pool has begun by itself pauses the run for two steps and this long, which includes the changes of
 // run. It leaves a margin to the two steps and 2 s that a worker's fault may cost.
 constexpr std::chrono::milliseconds kPauseForAShortTurn(1700);
-// A replay is given up if it has no readable step to start from after this long,
+// A replay is given up after this long if it has no step to start from, and none can come back.
 constexpr std::chrono::seconds kWaitForSource(60);
-// or if it has taken this many times its estimate, and this long on top.
-constexpr uint64_t kReplayTimeOverEstimate = 50;
-constexpr std::chrono::seconds kReplaySlack = std::chrono::hours(1);
 constexpr std::chrono::seconds kFailedReplayStays = std::chrono::hours(1);
 
 // A step that is owed stays so for this long after each request for it. Once recomputed, it stays long enough for the
