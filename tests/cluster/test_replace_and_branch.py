@@ -175,3 +175,19 @@ def test_the_steps_just_before_a_replacing_branch_can_be_replayed_from_the_branc
     progress = replayed(runs, "branch", 1999)
     assert (progress["stage"], progress["from_step"]) == ("ready", 2000)
     assert runs.get("branch", "steps/1999")["digest"] == reference(ic, 1999)[1999]
+
+
+def test_a_branch_that_waits_for_its_turn_has_its_parents_steps(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=100", "--name", "main", "--steps", 25, "--keep-every", 10, "--stay"))
+    runs.wait_for("main")
+    runs.operate("submit", "--ic", "plummer:n=100", "--name", "busy")
+    runs.operate("submit", "--branch", 20, "--run", "main", "--name", "branch", "--steps", 22)
+    assert runs.get("branch", "tracks?ids=5")["steps"] == [0, 10]
+    assert runs.get("branch", "tracks?ids=5&to=5")["steps"] == [0]
+    assert runs.get("branch", "record")["digests"] == runs.get("main", "record?to=19")["digests"]
+    assert runs.digests("branch") == runs.digests("main")[:11], "it must end with a step that stays"
+    assert {runs.ask("branch", route).status for route in ("tracks?ids=5&from=20", "record?from=20")} == {404}
+    runs.operate("stop", "--run", "busy")
+    runs.wait_for("branch")
+    assert runs.get("branch", "tracks?ids=5")["steps"] == [0, 10, 20, 22]
+    assert len(runs.digests("branch")) == 23

@@ -1,4 +1,5 @@
 #include "query/answers/replay_answers.h"
+#include "query/answers/run_answers.h"
 
 #include <cmath>
 
@@ -49,7 +50,9 @@ HttpResponse answer_record(const PoolAccess& pool, DigestLog& digests, const Htt
                           .every = parameters.whole("every", 1, UINT64_MAX)};
   parameters.finish();
   const PoolView view = pool.view();
-  if (view.history().empty()) throw HttpError(404, "no step has been committed yet");
+  if (view.history().empty() && (!end_of_waiting_branch(view) || steps.from >= view.run().first_step())) {
+    throw HttpError(404, "the run has yet to commit its first step");
+  }
   const Duration before = pool.engine.thread_cpu_time();
   HttpResponse response = json_response(
       record_json(*view.config, view.histories, view.run(), steps, std::bind_front(&DigestLog::find, &digests)));

@@ -177,13 +177,21 @@ std::vector<const pb::Commit*> thin_out(const std::vector<const pb::Commit*>& co
   return some;
 }
 
+// Those of the selected run that the pool stores for good, with the ones that it shares with its ancestors.
+std::set<uint64_t> kept_and_first_steps(const PoolView& view) {
+  const std::vector<uint64_t> kept = kept_step_numbers(*view.config, view.run(), view.histories);
+  std::set<uint64_t> steps(kept.begin(), kept.end());
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    if (&run_with_step(*view.config, view.run(), {run->first_step()}) == run) steps.insert(run->first_step());
+  }
+  return steps;
+}
+
 // The step with which a history ends can be asked for, so a full page goes on to the next that the pool stores for
 // good, or to the newest. A run has only about a page of commits besides those of its kept steps.
 size_t length_of_page(const PoolView& view, const std::vector<const pb::Commit*>& commits) {
   if (commits.size() <= kCommitsAPage) return commits.size();
-  const std::vector<uint64_t> kept = kept_step_numbers(*view.config, view.run(), view.histories);
-  std::set<uint64_t> lasting(kept.begin(), kept.end());
-  for (const pb::Run* run : lineage_of(*view.config, view.run())) lasting.insert(run->first_step());
+  const std::set<uint64_t> lasting = kept_and_first_steps(view);
   size_t length = kCommitsAPage;
   while (length < commits.size() && !lasting.contains(commits[length - 1]->step())) ++length;
   return length;
@@ -238,6 +246,13 @@ std::vector<AskedPin> pins_to_release(const PoolView& view, Step step, const std
 
 }  // namespace
 
+std::optional<Step> end_of_waiting_branch(const PoolView& view) {
+  if (!view.history().empty() || view.run().parent() == 0) return std::nullopt;
+  const std::set<uint64_t> lasting = kept_and_first_steps(view);
+  const auto own = lasting.lower_bound(view.run().first_step());
+  return own == lasting.begin() ? std::nullopt : std::optional(Step{*std::prev(own)});
+}
+
 HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> signed_alerts) {
   pool.watch.trusted_view();
   const auto reply = pool.commands.status(kStatusLasts);
@@ -281,12 +296,17 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request,
   const std::chrono::duration<double> longest(wait.empty() ? 0 : std::clamp(wait[0], 0.0, kLongestWaitSeconds));
   const auto has_news = [&](const PoolView& newest) {
     const PoolView now = newest.for_run(pool.run);
-    return has_shown(now.for_step(Step{from}), Step{from}) || has_changed(before, now);
+    if (has_changed(before, now)) return true;
+    return has_shown(now.for_step(Step{from}), Step{from}) &&
+           Step{from} <= end_of_waiting_branch(now).value_or(Step{from});
   };
   if (longest > 0s && !has_news(*pool.watch.view())) request.budget->end_turn();
   pool.watch.wait(std::chrono::duration_cast<Duration>(longest), has_news);
   const PoolView view = pool.view();
   std::vector<const pb::Commit*> commits = commits_since(*view.config, view.run(), view.histories, Step{from});
+  if (const std::optional<Step> end = end_of_waiting_branch(view)) {
+    std::erase_if(commits, [&](const pb::Commit* commit) { return Step{commit->step()} > *end; });
+  }
   if (points) commits = thin_out(commits, *points);
   commits.resize(length_of_page(view, commits));
 

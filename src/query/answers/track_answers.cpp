@@ -6,6 +6,7 @@
 #include "dynamics/external_field.h"
 #include "dynamics/motion.h"
 #include "query/answers/answers.h"
+#include "query/answers/run_answers.h"
 #include "query/answers/samples.h"
 #include "query/holder/fields.h"
 #include "query/records.h"
@@ -35,10 +36,13 @@ std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view, c
   if (first > last) throw HttpError(400, "from must not be greater than to");
   if (steps.empty()) {
     const Step lowest{std::max(first, view.run().first_step())};
-    if (!has_shown(view, lowest)) throw HttpError(404, "step {} has not been committed yet", lowest.value);
+    const std::optional<Step> inherited_end = end_of_waiting_branch(view);
+    if (!has_shown(view, lowest) && (!inherited_end || first >= view.run().first_step())) {
+      throw HttpError(404, "step {} has not been committed yet", lowest.value);
+    }
     steps = kept_step_numbers(*view.config, view.run(), view.histories);
     // A track ends with the latest step, unless the range asks for later ones.
-    const uint64_t end = latest().value;
+    const uint64_t end = inherited_end ? inherited_end->value : latest().value;
     if (first <= end && last == UINT64_MAX) std::erase_if(steps, [&](uint64_t step) { return step > end; });
     steps.push_back(end);
   }
@@ -134,6 +138,8 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   Parameters parameters(request);
   const pb::Selection selection = parameters.selection();
   const RunId run = pool.run;
+  // Another server may have shown the branch's first step already.
+  if (end_of_waiting_branch(pool.view())) pool.commands.require_current();
   const PoolView view = pool.view();
   std::optional<Step> latest;
   const std::vector<uint64_t> steps =

@@ -68,12 +68,15 @@ void add_digests(const pb::Run& run, Step first, Step end, const RecordSteps& st
 Json record_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, RecordSteps steps,
                  const DigestSource& source) {
   const History& history = history_of(histories, run.id());
-  if (history.empty()) throw InputError("the run has committed no step yet");
-  const std::vector<const pb::Run*> stretches = stretches_of(config, run);
+  std::vector<const pb::Run*> stretches = stretches_of(config, run);
+  // A branch that has yet to commit its first step has only the earlier ones.
+  while (history.empty() && !stretches.empty() && stretches.back()->first_step() >= run.first_step())
+    stretches.pop_back();
+  if (stretches.empty()) throw InputError("the run has committed no step yet");
+  const uint64_t newest = history.empty() ? run.first_step() - 1 : history.newest().step();
   steps.from = std::max(steps.from, stretches.front()->first_step());
-  steps.to = std::min(steps.to, history.newest().step());
-  if (steps.from > steps.to)
-    throw InputError("no step of that range is committed; the newest is {}", history.newest().step());
+  steps.to = std::min(steps.to, newest);
+  if (steps.from > steps.to) throw InputError("no step of that range is committed; the newest is {}", newest);
   uint64_t every = steps.every.value_or(1);
   while (!steps.every && (steps.to - steps.from) / every > kUsualDigests) every *= 10;
   if ((steps.to - steps.from) / every > kMaxDigests) {
@@ -88,7 +91,7 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
               {"name", run.name()},
               {"id", run_id_text(run.id())},
               {"software", software},
-              {"n", history.newest().tally().count()},
+              {"n", (history.empty() ? run.initial() : history.newest().tally()).count()},
               {"units", described["units"]},
               {"stretches", Json::array()},
               {"digests", Json::array()}};
@@ -96,7 +99,7 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
     if (!described[field].is_null()) record[field] = described[field];
   }
   for (size_t i = 0; i < stretches.size(); ++i) {
-    const uint64_t end = i + 1 < stretches.size() ? stretches[i + 1]->first_step() : history.end().value;
+    const uint64_t end = i + 1 < stretches.size() ? stretches[i + 1]->first_step() : newest + 1;
     record["stretches"].push_back(stretch_json(*stretches[i]));
     add_digests(*stretches[i], {std::max(steps.from, stretches[i]->first_step())}, {std::min(end, steps.to + 1)}, steps,
                 source, record);
