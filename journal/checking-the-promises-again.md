@@ -232,3 +232,29 @@ Seed 306 was not run, since its [known issue](bug-many-lost-steps-come-back-slow
 **`run` fell silent (P29).** The harness begins by killing and restarting all servers. At 565944c, `run --json` then printed the steps 5 to 8, and nothing more for 120 s, while the pool went on to step 1232.
 It logged no message, and the kernel logged no crash. The harness does not record whether the process had ended or hung. A signal from another program on the shared machine would look the same, but nothing proves that.
 The same start was tried 13 more times on that commit, and no other campaign showed it. The cause is not known, and no fix was made, so the pass of this seed at 9da5080 does not settle it.
+
+## At 03e6405 and bd49c2a
+
+A fifth check was made by another independent tester, in the same way. Two campaigns at a time shared five or six cores of a crowded machine, and for five minutes a stream of tests did too.
+Seed 941 is new, and has the arguments `--extra --patient --crowd --disk 200MB one clocks sectors restores limits hangs --particles 6000`.
+
+| Commit | Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|---|
+| 03e6405 | 213 | Several runs, `--disk 100MB` | 22 of 30 | 20,452 | **Failed:** lost kept steps were not back within 120 s |
+| 03e6405 | 306 | Several runs, three substeps, further clients and a crowd | 16 of 30 | 38,365 | **Failed:** the run did not make eight steps within 120 s |
+| 03e6405 | 302 | Overlapping faults, and long cuts and pauses | 9 | 24,587 | Passed |
+| 03e6405 | 303 | Several runs, further clients and overlapping faults | 31 | 54,152 | Passed |
+| 03e6405 | 307 | From a file, overlapping faults | 14 | 22,399 | Passed |
+| 03e6405 | 871 | The rare faults on small disks, with patient clients and a crowd | 15 | 27,395 | Passed |
+| 03e6405 | 941 | The same on smaller disks | 15 | 27,475 | Passed |
+| 03e6405 | 301 | One run, further clients and a crowd | 38 | 30,996 | Passed |
+| 03e6405 | 304 | The same with `--disk 300MB` | 20 | 21,957 | Passed |
+
+No answer was wrong, and no campaign that reached its end had lost a step. With seed 213, 33 of 55 lost kept steps were still lost after 160 s, which is [a known issue](bug-many-lost-steps-come-back-slowly.md).
+
+**A branch waited for a short restoration (P13, P66).** With seed 306, the step from which a new branch was to start was lost, and the operator paused the main run until that branch would end.
+The replay that was to restore the step needed 3 s, but had no turn for 61 s, since only a run's own newest step came first. 052f2f9 mends that. The last lost step was still being restored 124 s after the loss.
+
+**The guides against the list.** The tester also compared the guides with the list of promises, and staged five cases in which they promised less. Each broke its promise:
+[the run's share during a restoration](bug-run-crawls-during-a-restoration.md) (P67), [owed steps](bug-owed-steps-come-late.md) (P34), [invented holds](bug-revocation-leaves-work-to-do.md) (P100),
+a replay that began on the wrong side of a spoiled step (P75), and a revoked server that enrolled again with its valid invitation (P100). An attempt to stage a `remove` that ends with status 2 (P89) did not show that.
