@@ -152,11 +152,6 @@ Json commit_json(const pb::Run& run, const pb::Commit& commit, const UnitChange&
   return commit_json(changed, time_of(run, Step{commit.step()}) * change.time());
 }
 
-uint64_t snapshot_period(const pb::Run& run) {
-  const auto label = run.labels().find(kSnapshotEveryLabel);
-  return label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
-}
-
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   if (run.id() == 0) return nullptr;
   const pb::Run* replaced = find_run(config, run.replaces());
