@@ -40,7 +40,7 @@ We compared 284 cases with a direct sum: clumps from half a step to 1e8 steps in
 - A step of a Plummer sphere of a million particles takes about 7% more CPU time than in release 0.4.0, and about 6% more if it keeps version 8.
 - In version 9, each cell that is sent without its contents takes 12 more bytes. With 4 million particles on 16 servers, the cells took 11% more bytes, and the summaries 29% more. Audit samples grow likewise.
 - The wire version stays, since the messages of older physics versions are unchanged. A new run needs version 9 on every working server, or `--physics-version 8`.
-- The estimate of the older versions errs on the safe side. It also warned in 76 of those cases in which version 8 met its limits, as with a heap of coincident particles. Ordinary haloes did not warn.
+- The estimate of the older versions errs on the safe side. It also warned in 103 of those cases in which version 8 met its limits, as with a heap of coincident particles. Ordinary haloes did not warn.
 
 **What it does not change.** An input's positions are rounded to the grid, and the forces are those of the rounded positions, which an export shows.
 

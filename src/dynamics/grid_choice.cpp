@@ -19,6 +19,10 @@ constexpr double kLongestUnstableRunInSteps = 0x1p14;
 constexpr double kPointMassBendInSoftenings = 0x1p10;
 constexpr double kPointMassSizeInPromises = 4;
 constexpr double kPointMassRangeInSizes = 0x1p32;
+// The forces can hold a kernel of 2^64 units. This allows for the spline's reach, and for a softening that is later
+// made 16 times wider on the same grid. Older versions had no such limit.
+constexpr double kMaxUnitsInSoftening = 0x1p58;
+constexpr uint32_t kFirstVersionThatHoldsItsSoftening = 9;
 // An input is refused when its outliers leave a resolution worse than both of these.
 constexpr double kTolerableUnitsInSoftening = 0x1p8;
 constexpr double kTolerableUnitsInSize = 0x1p24;
@@ -241,6 +245,10 @@ Grid choose_grid(const InputExtent& extent, const Physics& physics) {
   scales.fall_speed = external_fall_speed(physics);
 
   grid.position_unit = choose_position_unit(extent, scales, physics.G * extent.total_mass);
+  if (physics.version >= kFirstVersionThatHoldsItsSoftening) {
+    grid.position_unit =
+        std::max(grid.position_unit, power_of_two_above(scales.widest_softening / kMaxUnitsInSoftening));
+  }
   grid.mass_scale = extent.total_mass > 0 ? power_of_two_above(extent.total_mass) : 1;
 
   require_normal(grid.position_unit);

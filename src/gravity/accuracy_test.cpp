@@ -166,6 +166,17 @@ TEST(Accuracy, HoldsInTinyClumpsAndOlderVersionsDoubtWhereTheyMiss) {
   }
 }
 
+// Each of the clump's particles adds the same tiny pull to that of the other star.
+TEST(Accuracy, HoldsForStarsThatMeetATinyClumpPairByPair) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    const double mass = 0.1 + 0.013 * static_cast<double>(seed);
+    const Particles particles =
+        World(seed).halo(1000, 2e-3, 1e-4, 0.01).add({0.6, 0.3, -0.2}, mass).add({-0.6, -0.3, 0.2}, mass).particles;
+    const Physics physics{.softening = {0, kSoftening}, .kernel = Kernel::plummer, .accuracy = 1e-5};
+    EXPECT_LE(errors_of(physics, particles, 2).quantile(1), 2e-6) << seed;
+  }
+}
+
 TEST(Accuracy, OlderVersionsDoNotDoubtAnOrdinaryHalo) {
   for (const double accuracy : {1e-3, 1e-5}) {
     Physics physics = plain_physics();

@@ -219,7 +219,7 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {6, 0x60ceedf4c957811aU},
                                                            {7, 0x70e8a8ff59129223U},
                                                            {8, 0xfdf9f130d45e1af4U},
-                                                           {9, 0x6b4c6eb982bc5b69U}}));
+                                                           {9, 0x2c34655a480c5444U}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {

@@ -104,6 +104,7 @@ Rules::Rules(const Physics& physics)
     const auto length = lengths.lower_bound(physics.softening[type]);
     class_of_type[type] = std::distance(lengths.begin(), length);
     const double steps = *length * (plummer ? 1 : kSplineReach) / physics.grid.position_unit;
+    is_too_soft |= steps > 0x1p64;
     kernel_size[class_of_type[type]] = static_cast<float>(std::clamp(steps, 1.0, 0x1p64)) * kGridStep;
     exact_kernel_size[class_of_type[type]] = std::clamp(steps, 1.0, 0x1p64) * kGridStep;
   }

@@ -56,8 +56,9 @@ struct Rules {
   explicit Rules(const Physics& physics);
 
   bool plummer;
-  bool precise;  // The fast approximations of 1/sqrt and of the spline are not good enough.
-  bool mixed;    // There is more than one softening length.
+  bool precise;              // The fast approximations of 1/sqrt and of the spline are not good enough.
+  bool is_too_soft = false;  // A kernel is wider than floats can hold, and was narrowed. No force is then sure.
+  bool mixed;                // There is more than one softening length.
 
   bool compact = false;               // No two particles are 2^51 grid steps apart, which allows a shortcut.
   float wide_kernel_mass = INFINITY;  // A kernel is wide where the field times its size squared is more than this.
@@ -80,7 +81,8 @@ struct Rules {
   int most_cells;  // That such a walk may meet.
   // Whether a leaf that is still in doubt after those walks sums the pulls of all particles, in double precision.
   bool may_sum_directly;
-  // Whether a multipole acts from its centre of mass itself, and not from a point to which that was rounded.
+  // Whether a multipole acts from its centre of mass itself, and not from a point to which that was rounded. Pulls
+  // that cancel inside the softening then give a leaf its own walk too.
   bool keeps_remainders;
   float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.

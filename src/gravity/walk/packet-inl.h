@@ -40,6 +40,7 @@ class Packet {
   const Cell& cell(int lane) const { return *cell_[lane]; }
   float tolerance(int lane) const { return tolerance_[lane]; }
   float pulls(int lane) const { return pulls_[lane]; }
+  float inner_pulls(int lane) const { return inner_pulls_[lane]; }
   float misplacement(int lane) const { return stiffness_[lane] * rounding_of_places(target_.radius); }
   float scale() const { return scale_; }
 
@@ -144,6 +145,7 @@ class Packet {
       DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = load(&deferred_list.terms[k][lane]);
       if (sources.far_list.size > 0) NewtonianM2L(rules_, receivers, sources).add(sources.far_list, terms);
       if (sources.near_list.size > 0) add_softened_m2l(rules_, receivers, sources, sources.near_list, terms);
+      if (sources.near_list.size > 0) set_inner_pulls(receivers, sources);
       if (!rules_.keeps_remainders) set_stiffness(lane, terms, deferred_list);
       // A zero's sign would tell whether other lanes had sources.
       DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k] + all(0), &deferred_list.terms[k][lane]);
@@ -187,6 +189,18 @@ class Packet {
     store(hn::Neg(pulls), &pulls_[lane]);
   }
 
+  HWY_INLINE void set_inner_pulls(const Receivers& receivers, const Sources& sources) {
+    Floats sum = all(0);
+    for (const int32_t i : std::span<const int32_t>(sources.near_list)) {
+      const Cell& cell = *sources.cell[i];
+      const Floats3 d = sources.separation(i, receivers.offset, kGridStep);
+      const Floats size = hn::Max(receivers.kernel_size, all(rules_.kernel_size[cell.widest])), square = dot(d, d);
+      const Mask counts = hn::And(mask_of(sources.near[i] >> receivers.first_lane), square < size * size);
+      sum += hn::IfThenElseZero(counts, inner_pulls_of(rules_, cell, square, size));
+    }
+    store(sum, &inner_pulls_[receivers.first_lane]);
+  }
+
   // The greatest gradient of the field of the accepted sources, which is what they have added to the second degree.
   HWY_INLINE void set_stiffness(int lane, const Terms& terms, const DeferredList& before) {
     Floats greatest = all(0);
@@ -227,7 +241,8 @@ class Packet {
   int count_ = 0;
   Lanes<const Cell*> cell_;
   alignas(64) std::array<Lanes<float>, 3> offset_, lost_{};
-  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, pulls_, error_factor_, stiffness_{};
+  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, pulls_, error_factor_, stiffness_{},
+      inner_pulls_{};
 };
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

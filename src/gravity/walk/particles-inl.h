@@ -101,8 +101,12 @@ class LeafTarget {
       add_far_cells(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
       rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
-      for (const int32_t i : std::span<const int32_t>(sources.open_list))
-        add_exact_pairs(rules_, target_, *sources.cell[i], lane, pull);
+      if (rules_.keeps_remainders) {
+        add_exact_leaves(sources, lane, pull);
+      } else {
+        for (const int32_t i : std::span<const int32_t>(sources.open_list))
+          add_exact_pairs(rules_, target_, *sources.cell[i], lane, pull);
+      }
 
       const Terms terms = shifted(expansion, offset);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) store(terms[1 + axis] - pull.outward[axis], &result[axis][lane]);
@@ -147,6 +151,26 @@ class LeafTarget {
     }
     for (double& size : sizes) size = std::sqrt(size);
     return sizes;
+  }
+
+  // The sum of the sizes of the pulls of these sources on the leaf's centre, as far as they lie inside the softening.
+  HWY_NOINLINE float inner_pulls(const Sources& sources, std::span<const int32_t> list) const {
+    Floats sum = all(0);
+    for (const int32_t i : list) {
+      const Cell& cell = *sources.cell[i];
+      const std::array<float, 4>& steps = sources.steps[i];
+      const float x = steps[0] * kGridStep, y = steps[1] * kGridStep, z = steps[2] * kGridStep;
+      const float square = x * x + y * y + z * z, size = rules_.kernel_size[std::max(target_.widest, cell.widest)];
+      if (square < size * size) sum += inner_pulls_of(rules_, cell, all(square), all(size));
+    }
+    return hn::GetLane(sum);
+  }
+
+  // The same for the leaves that get the fast kernel.
+  float inner_pulls_of_fast_pairs(const Sources& sources) const {
+    const Floats own = inner_pulls_of(rules_, target_, all(0), all(rules_.kernel_size[target_.widest]));
+    const bool is_inside = fast_self_ && target_.radius < rules_.kernel_size[target_.widest];
+    return inner_pulls(sources, sources.passed_list) + (is_inside ? hn::GetLane(own) : 0);
   }
 
   // For rules without remainders: the error in each acceleration that may come from the rounded places of the sources.
@@ -256,6 +280,22 @@ class LeafTarget {
       }
     }
     total = pull;
+  }
+
+  // The particles of a tiny clump all pull alike, so a plain sum would round each of them the same way. This is
+  // Kahan's.
+  HWY_INLINE void add_exact_leaves(const Sources& sources, int lane, Pull& total) const {
+    Floats3 excess{all(0), all(0), all(0)};
+    for (const int32_t i : std::span<const int32_t>(sources.open_list)) {
+      Pull part{all(0), {all(0), all(0), all(0)}};
+      add_exact_pairs(rules_, target_, *sources.cell[i], lane, part);
+      total.psi += part.psi;
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+        const Floats term = part.outward[axis] - excess[axis], sum = total.outward[axis] + term;
+        excess[axis] = (sum - total.outward[axis]) - term;
+        total.outward[axis] = sum;
+      }
+    }
   }
 
   template <bool kMixed>

@@ -159,6 +159,15 @@ HWY_INLINE void append_nonzero(List& list, Ints places, Ints masks) {
 // Without remainders: how far a source may be from where it acts, if floats of this length go into its separation.
 inline float rounding_of_places(float length) { return 0.5F * kGridStep + 0x1p-25F * length; }
 
+// The sum of the sizes of the pulls of a source's particles inside a kernel, roughly. Its monopole would not show those
+// that cancel about its centre. `square` is the squared distance to that.
+HWY_INLINE Floats inner_pulls_of(const Rules& rules, const Cell& source, Floats square, Floats size) {
+  const float extent = source.radius > 0 ? source.variance / source.radius : 0;  // At most the mean distance.
+  square += all(extent * extent);
+  const Floats softened = fma(size * size, rules.plummer ? 1 : kSplineAsPlummer, square);
+  return times_inverse_root_cubed(hn::Sqrt(square) * all(source.mass * kInverseRootCubedUnit), softened);
+}
+
 // The softened core of a source counts only if it outweighs the target's heaviest particle this many times. Otherwise
 // it might be mostly that particle, whose potential would then drown in its own.
 constexpr float kMinMassForCore = 4;

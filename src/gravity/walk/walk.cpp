@@ -37,6 +37,7 @@ constexpr float kCoarsening = 4;
 // terms, and that from its multipoles, over its tolerance.
 constexpr double kRoundingOfATerm = 0x1p-23;
 constexpr double kErrorOverTolerance = 12;
+constexpr double kErrorOfFastPairs = 1e-4;  // Over the sum of the sizes of their pulls.
 
 double length_at(const LeafForces& forces, int i) {
   const double x = forces[0][i], y = forces[1][i], z = forces[2][i];
@@ -87,7 +88,9 @@ class Walker {
     sources_.reserve(job.sources.size());
     std::copy(job.sources.begin(), job.sources.end(), sources_.cell);
     visit(*job.target,
-          {job.expansion, job.tolerance, job.pulls, job.misplacement, static_cast<int>(job.sources.size())}, 0);
+          {job.expansion, job.tolerance, job.pulls, job.inner_pulls, job.misplacement,
+           static_cast<int>(job.sources.size())},
+          0);
     return std::move(result_);
   }
 
@@ -96,6 +99,7 @@ class Walker {
     const Expansion& expansion;
     float tolerance;
     float pulls;
+    float inner_pulls;
     float misplacement;
     int sources;  // They are at the start of the queue.
   };
@@ -129,7 +133,10 @@ class Walker {
       Expansion expansion;
       expansion.scale = packet.scale();
       DW_UNROLL for (int k = 0; k < kTerms; ++k) expansion.terms[k] = deferred_list.terms[k][lane];
-      const ParentState share{expansion, packet.tolerance(lane), std::max(parent_state.pulls, packet.pulls(lane)),
+      const ParentState share{expansion,
+                              packet.tolerance(lane),
+                              std::max(parent_state.pulls, packet.pulls(lane)),
+                              parent_state.inner_pulls + packet.inner_pulls(lane),
                               parent_state.misplacement + packet.misplacement(lane),
                               claim(deferred_list, passed, lane)};
       if (target.is_upper) {
@@ -153,19 +160,29 @@ class Walker {
     }
     LeafForces forces;
     leaf.finish(sources_, parent_state.expansion, forces);
+    const float fast_pulls = leaf.inner_pulls_of_fast_pairs(sources_);
+    const float inner_pulls = parent_state.inner_pulls + fast_pulls + leaf.inner_pulls(sources_, sources_.near_list) +
+                              leaf.inner_pulls(sources_, sources_.open_list);
+    const float pulls = std::max(parent_state.pulls, walk_.rules.keeps_remainders ? inner_pulls : 0);
     Errors errors;
     if (!walk_.rules.keeps_remainders) {
+      const auto unseen = static_cast<float>(kRoundingOfATerm * inner_pulls + kErrorOfFastPairs * fast_pulls);
       errors.misplacement = leaf.misplacement(sources_);
-      for (float& error : errors.misplacement) error += parent_state.misplacement;
+      for (float& error : errors.misplacement) error += parent_state.misplacement + unseen;
     }
     double cost = kLeafCost + end_leaf(target, end);
-    const bool pulls_cancel = parent_state.pulls > walk_.rules.most_cancellation * typical_field(target, forces);
+    const bool pulls_cancel = pulls > walk_.rules.most_cancellation * typical_field(target, forces);
     const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
     if (pulls_cancel) [[unlikely]] {
       Job job = job_for(target, parent_state);
-      cost += refine(target, parent_state.pulls, forces, errors);
+      cost += refine(target, pulls, forces, errors);
       bool has_doubt = false;
-      for (int i = 0; i < target.count; ++i) has_doubt |= is_doubtful(i);
+      for (int i = 0; i < target.count; ++i) {
+        // From version 9 on, a zero must show that it is not one of rounding.
+        const bool is_suspect_zero =
+            walk_.rules.keeps_remainders && errors.rounding[i] > 0 && length_at(forces, i) == 0;
+        has_doubt |= is_doubtful(i) || is_suspect_zero;
+      }
       if (has_doubt && walk_.rules.may_sum_directly && missing_.empty()) cost += sum_directly(target, forces, errors);
       if (!missing_.empty()) return result_.stalled.push_back({std::move(job), std::exchange(missing_, {}), true});
     }
@@ -174,7 +191,7 @@ class Walker {
       const uint32_t slot = target.leaf->slot[i];
       if (slot >= walk_.forces.size()) continue;
       walk_.forces[slot] = {{forces[0][i], forces[1][i], forces[2][i]}, forces[3][i]};
-      if ((pulls_cancel && is_doubtful(i)) ||
+      if (walk_.rules.is_too_soft || (pulls_cancel && is_doubtful(i)) ||
           (!walk_.rules.keeps_remainders && errors.is_misplaced(target, forces, i, walk_.rules.accuracy)))
         result_.doubtful.push_back(slot);
     }
@@ -246,7 +263,11 @@ class Walker {
     leaf.pick_pairs(sources_, missing_);
     if (missing_.empty()) {
       errors.rounding = leaf.sum_in_doubles(sources_, forces);
-      for (double& error : errors.rounding) error *= kRoundingOfATerm;
+      // A multipole, or the sum for a leaf, is only as precise as the pulls that cancel within it.
+      const double hidden = rules.keeps_remainders ? leaf.inner_pulls(sources_, sources_.near_list) +
+                                                         leaf.inner_pulls(sources_, sources_.open_list)
+                                                   : 0;
+      for (double& error : errors.rounding) error = std::max(error, hidden) * kRoundingOfATerm;
       if (!rules.keeps_remainders) errors.misplacement = leaf.misplacement(sources_);
     }
     cost += end_leaf(target, end);
@@ -315,6 +336,7 @@ class Walker {
             parent_state.expansion,
             parent_state.tolerance,
             parent_state.pulls,
+            parent_state.inner_pulls,
             parent_state.misplacement};
   }
 

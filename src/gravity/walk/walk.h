@@ -22,6 +22,7 @@ struct Job {
   Expansion expansion;
   float tolerance = 0;     // If the target is a leaf: the error in acceleration allowed to one interaction.
   float pulls = 0;         // A rough lower bound of the sum of the sizes of all pulls on each of its particles.
+  float inner_pulls = 0;   // The sum of those that are in the expansion and come from inside the softening.
   float misplacement = 0;  // The error in acceleration that the expansion may have from rounded centres.
 };
 
