@@ -206,7 +206,7 @@ bool has_lost_its_start(const RetentionInputs& inputs, const pb::Run& run) {
          is_unreadable(inputs, run.id(), newest_or_first(run, history_of(inputs.histories, run.id())));
 }
 
-enum class Next { nothing, give_up_on_source, conclude, end };
+enum class Next { nothing, give_up_on_source, fail_with_its_restoration, conclude, end };
 
 Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   const pb::ClusterConfig& config = inputs.config;
@@ -224,6 +224,9 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   const bool is_only_for_a_debt =
       !replay.owed_to().empty() && replay.waiting_size() == 1 && replay.waiting().contains("");
   if (is_only_for_a_debt && !is_owed(config.retention(), replay.run(), {run.last_step()})) return Next::end;
+  if (const pb::Run* restoring = find_restoring_replay(config, run.id(), {run.last_step()})) {
+    return restoring->replay().stage() == Replay::FAILED ? Next::fail_with_its_restoration : Next::nothing;
+  }
   // Its holds must not change while steps may be under way.
   if (!wants_steps(run, history_of(inputs.histories, run.id()))) {
     return run.has_suspended_at() ? Next::conclude : Next::nothing;
@@ -310,6 +313,30 @@ pb::Run& begin_again(pb::ClusterConfig& config, const RetentionInputs& inputs, R
   return successor;
 }
 
+// A client's replay counts its steps up to the number of the one that is wanted, so it cannot take more steps than
+// that. For a longer way it becomes a replay of no steps, whose first step is missing. Returns the replay that restores
+// this.
+pb::Run& begin_again_by_restoring(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Run& run,
+                                  const ReplayRoute& route) {
+  const Step step{run.last_step()};
+  pb::Tally tally = history_of(inputs.histories, route.stored_in->id()).find(route.from)->tally();
+  tally.set_state_low(run.replay().expected().state_low());
+  tally.set_state_high(run.replay().expected().state_high());
+  pb::Run& holder = begin_again(config, inputs, run.id(), {route.run, step, nullptr, {step}});
+  holder.clear_model();
+  *holder.mutable_initial() = tally;
+  return begin_restoring(config, inputs, route, holder.id());
+}
+
+void fail_with_its_restoration(pb::ClusterConfig& config, pb::Run& run) {
+  pb::Run& restoring = *find_run(config, find_restoring_replay(config, run.id(), {run.last_step()})->id());
+  fail(run, restoring.failure());
+  for (pb::Alert& alert : *config.mutable_alerts()) {
+    if (alert.run() == restoring.id()) alert.set_run(run.id());
+  }
+  end_replay(config, restoring);
+}
+
 // For a replay that has come out with a wrong digest. If a faulty server has spoiled a step on its way, no sound one
 // gets past that step, but the recorded bits can still be reached from beyond. Returns whether that is tried.
 bool try_other_side(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Run& run) {
@@ -330,6 +357,11 @@ bool try_other_side(pb::ClusterConfig& config, const RetentionInputs& inputs, co
   if (!is_restoring(run)) wrong.push_back({run.last_step()});
   const std::optional<ReplayRoute> route = route_from_other_side(inputs, run, wrong);
   if (!route) return false;
+  const bool needs_restoring = !is_restoring(run) && route->length() > run.last_step();
+  if (needs_restoring &&
+      (!run.replay().owed_to().empty() || !may_begin_restoring(config, kMaxUnawaitedRestoringReplays))) {
+    return false;
+  }
 
   // The operator must still learn of the wrong digest, so the alert passes to the run, which keeps its latest.
   if (!alerts.empty() && alerts.rbegin()->run() == run.id()) {
@@ -337,7 +369,9 @@ bool try_other_side(pb::ClusterConfig& config, const RetentionInputs& inputs, co
     alerts.rbegin()->set_key(key);
     alerts.rbegin()->set_run(route->run->id());
   }
-  begin_again(config, inputs, run.id(), *route).mutable_name()->append(kFromOtherSide);
+  pb::Run& successor = needs_restoring ? begin_again_by_restoring(config, inputs, run, *route)
+                                       : begin_again(config, inputs, run.id(), *route);
+  successor.mutable_name()->append(kFromOtherSide);
   return true;
 }
 
@@ -387,6 +421,7 @@ bool is_still_to_restore(const RetentionInputs& inputs, const pb::Run& run, Step
 
 void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::Run& run) {
   const pb::ClusterConfig& config = inputs.config;
+  if (find_restoring_replay(config, run.id(), {run.last_step()})) return;
   const bool is_lost = has_lost_its_start(inputs, run);
   // A replay that has lost its newest step would redo all of its steps in one turn, even those that it has restored.
   const Step newest = newest_or_first(run, history_of(inputs.histories, run.id()));
@@ -714,6 +749,9 @@ void review_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
       case Next::give_up_on_source:
         fail(run, fmt::format("step {}, from which it would start, cannot be read, and no other can",
                               run.replay().from_step()));
+        break;
+      case Next::fail_with_its_restoration:
+        fail_with_its_restoration(config, run);
         break;
       case Next::conclude:
         conclude(config, inputs, run);

@@ -736,6 +736,29 @@ TEST_F(ReplayListTest, AClientsReplayGoesAroundASpoiledStep) {
   EXPECT_THAT(alert_texts(config), testing::ElementsAre(HasSubstr("Step 1010 of run first is in doubt")));
 }
 
+TEST_F(ReplayListTest, AClientsReplayHasItsStepRestoredIfTheOtherSideIsFarOff) {
+  keep({100});
+  spoiled = {5, 12};
+  ask(20);
+  ask(10);
+  pass_seconds(150);
+  const RunId holder = find_replay(config, kFirst, {20})->id();
+  ASSERT_TRUE(is_being_restored(config, holder, {20}));
+  unreadable->insert({holder, {20}});
+  for (int i = 0; i < 400; ++i) {
+    pass_seconds(1);
+    take_inventory();
+  }
+  EXPECT_FALSE(is_ready(20));
+  EXPECT_THAT(find_replay(config, kFirst, {10})->failure(), HasSubstr("recomputed from step 100"));
+  EXPECT_EQ(find_replay(config, kFirst, {10})->replay().stage(), pb::Replay::FAILED);
+
+  unreadable->clear();
+  take_inventory({{{holder, {20}}, 2}});
+  pass_seconds(40);
+  EXPECT_TRUE(is_ready(20));
+}
+
 TEST_F(ReplayListTest, ASnapshotWaitsForTheRestorationOfItsOnlySource) {
   *unreadable = {{kFirst, {0}}};
   take_inventory();

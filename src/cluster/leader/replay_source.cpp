@@ -61,11 +61,6 @@ size_t most_steps_to_restore(const RetentionInputs& inputs, const History& histo
   return std::clamp<uint64_t>(room / kMaxRestoringReplays / step_bytes, 1, kMaxStepsRestoredTogether);
 }
 
-// Clients read the step from the replay under its own number, and a replay that goes backward counts up to that.
-void drop_sources_out_of_reach(StoredSteps& sources, Step step) {
-  sources.erase(sources.upper_bound(step + step.value), sources.end());
-}
-
 std::optional<ReplayRoute> route_from(const StoredSteps& sources, const pb::Run* run, Step step) {
   if (sources.empty()) return std::nullopt;
   const auto source = nearest(sources, step);
@@ -80,7 +75,8 @@ bool is_unreadable(const RetentionInputs& inputs, RunId run, Step step) {
 
 std::optional<ReplayRoute> route_to(const RetentionInputs& inputs, const pb::Run& run, Step step, Sources kind) {
   StoredSteps sources = find_sources(inputs, run, kind);
-  drop_sources_out_of_reach(sources, step);
+  // Clients read the step from the replay under its own number, and a replay that goes backward counts up to that.
+  sources.erase(sources.upper_bound(step + step.value), sources.end());
   return route_from(sources, &run, step);
 }
 
@@ -150,7 +146,6 @@ std::optional<ReplayRoute> route_from_other_side(const RetentionInputs& inputs, 
   if (wrong.empty() || wrong.front() == from) return std::nullopt;
   const Step first = wrong.front();
   StoredSteps sources = find_sources(inputs, run, Sources::lasting);
-  if (!is_restoring(replay)) drop_sources_out_of_reach(sources, first);
   from < first ? sources.erase(sources.begin(), sources.upper_bound(first))
                : sources.erase(sources.lower_bound(first), sources.end());
   std::optional<ReplayRoute> route = route_from(sources, &run, first);
