@@ -3,6 +3,19 @@
 This entry records each long run of [the simulator](../docs/simulator.md): its commit, its seeds, and what failed. A seed names the same
 history only for the same code, so a seed that passes after a change does not show that its old failure is mended.
 
+## The planted bugs at 03e6405
+
+All 64 planted bugs were tried at 03e6405, and 61 were caught for a fitting reason. The table in [the simulator's guide](../docs/simulator.md#planted-bugs) has their seeds from that run.
+
+| Bug | What happened | What was done |
+|---|---|---|
+| `latest-from-one-server` | The first seed to fail was 226, and its error had nothing to do with `latest`. It had reached [a real bug](bug-new-leader-gives-slices-to-a-removed-server.md) | The new situation `latest-across-a-cut` catches it with each of ten seeds |
+| `gone-from-an-old-view` | `replay-in-absence` no longer caught it. A server that has not heard from a leader for a second now refuses the request before the planted line is reached | The new situation `replay-just-after-a-cut` asks within that second, and catches it with six of ten seeds |
+| `replaced-by-a-copied-step` | It did not build | It was mended, and seed 4 catches it |
+
+These three were run again on bd49c2a with the new situations. The situation that was written for the real bug found [a second one](bug-candidate-never-fetches-its-commits.md).
+Each of the two has become a planted bug, and was caught. The other 61 were not run again, but the text that each replaces still occurs once.
+
 ## After the fixes to storage, replays and revocation
 
 At 63e04de, six of the seeds from 1 to 10,000 failed. None of them showed a wrong step or lost one for good.

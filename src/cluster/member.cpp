@@ -444,6 +444,8 @@ void Member::take_redirect(const net::Path& path, const pb::Redirect& redirect) 
 
 // Join requests go out all the time, so only one at a time may ask for a piece.
 void Member::fetch_backlog(ServerId leader) {
+  // A join request and a pre-vote may begin in the same tick every time, so that no answer ever finds a follower.
+  if (role_ == Role::candidate && this->leader() == 0 && !trust_) become_follower();
   if (role_ != Role::follower) return;
   if (backlog_.source() != leader) {
     // The former source may count on the pieces that this server has stated in its promise.

@@ -77,6 +77,8 @@ BUGS = {
     "missing-commits-without-an-alert": [
         ("cluster/leader/leader_worker_set.cpp", "if (!has_changes_missing_from(config(), node_status))", "if (true)"),
     ],
+    "inherited-removal-ignored": [("cluster/leader/leader.cpp", "departing_.try_emplace(id, std::move(departure));", "")],
+    "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_", "false")],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
@@ -223,7 +225,10 @@ FLAGS = {
     "deleted-parent-forgotten": "--staged deleted-ancestors",
     "grandparent-forgotten": "--staged deleted-ancestors",
     "full-server-cannot-vote": "--staged suddenly-full",
-    "gone-from-an-old-view": "--staged replay-in-absence",
+    "gone-from-an-old-view": "--staged replay-just-after-a-cut",
+    "latest-from-one-server": "--staged latest-across-a-cut",
+    "candidate-fetches-no-commits": "--staged leader-dies-as-a-removal-ends",
+    "inherited-removal-ignored": "--staged leader-dies-as-a-removal-ends",
     "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
     "barrier-without-a-majority": "--staged replaced-leader",
 }

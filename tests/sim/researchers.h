@@ -18,9 +18,10 @@ class Researchers {
   void start();
   // In a pool that has healed, each of these servers must answer about its latest step.
   void require_answers(const std::vector<Host*>& hosts);
+  // Asks one server, which must be responsive.
+  void ask_latest(Host& host);
 
  private:
-  void ask_latest(Host& host);
   void ask_step(Host& host, const StepKey& step);
   void ask_halves(Host& host, const StepMaps& maps, const Tally& committed, const Particles& whole);
   void ask_ids(Host& host, const StepMaps& maps, const Particles& whole);

@@ -30,6 +30,8 @@ class Simulation {
     if (!options.staged.empty()) {
       replayer_.emplace(world_, referee_, seed);
       clients_.emplace(world_, referee_, seed);
+      researchers_.emplace(world_, referee_, seed);
+      world_.serves_requests = serves_requests_in(options.staged);
       return;
     }
     if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, referee_, seed);
@@ -63,8 +65,8 @@ class Simulation {
   Timeline& timeline() { return world_.timeline; }
 
   void suffer_and_recover() {
-    if (!options_.staged.empty() && replayer_ && clients_) {
-      stage_situation(options_.staged, {world_, referee_, faults_, operator_, *replayer_, *clients_});
+    if (!options_.staged.empty() && replayer_ && clients_ && researchers_) {
+      stage_situation(options_.staged, {world_, referee_, faults_, operator_, *replayer_, *clients_, *researchers_});
     } else {
       storm();
     }
@@ -82,8 +84,8 @@ class Simulation {
     const auto has_notes = [&](const Host* host) { return operator_.has_notes(*host->view()->config); };
     if (!std::ranges::all_of(members(), has_notes)) require_progress(*run, 1, "after a note was confirmed");
     for (const Host* host : members()) operator_.check_notes(*host->view()->config);
-    if (researchers_) researchers_->require_answers(members());
-    if (clients_) clients_->require_final_answers(members(), *run);
+    if (researchers_ && !world_.serves_requests) researchers_->require_answers(members());
+    if (clients_ && world_.serves_requests) clients_->require_final_answers(members(), *run);
     if (replayer_) await("replay the steps that were asked for", 1s, [&] { return replayer_->outstanding(); });
     revoke_stranger();
     require_repair(*run);

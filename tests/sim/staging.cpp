@@ -175,6 +175,46 @@ class Stage : Actors {
             "a removal begins again under the leader's successor");
   }
 
+  // The leader dies between the two appends that take a server off the list. Its successor makes the second at once, so
+  // it must give that server no slices.
+  void crash_leader_as_a_removal_ends() {
+    advance(run_, 12);
+    Host& leaver = *world.timeline.chance.among(followers(world.scenario.members));
+    struct Epochs {
+      std::optional<uint64_t> first_leaving;
+      std::set<uint64_t> inherit_the_removal;
+      std::set<uint64_t> give_it_slices;
+    };
+    const auto epochs = std::make_shared<Epochs>();
+    const auto watch = [this, epochs, &leaver](ServerId from, ServerId, Lane, Packet& packet) {
+      const auto frame = parse<pb::Frame>(packet.head);
+      if (!packet.body || !frame.has_channel() || !frame.channel().head().empty()) return;
+      const auto message = parse<pb::Message>(*packet.body);
+      for (const auto& slice : message.step_plan().plan().slices()) {
+        if (std::ranges::count(slice.holders(), leaver.id) > 0)
+          epochs->give_it_slices.insert(frame.channel().channel());
+      }
+      const pb::MemberEntry* entry = find_member(message.append().config(), leaver.id);
+      if (!entry || entry->state() != pb::MemberEntry::LEAVING) return;
+      if (!epochs->first_leaving) {
+        epochs->first_leaving = frame.channel().channel();
+        world.timeline.after({}, [host = &*std::ranges::find(world.hosts, from, &Host::id)] { host->crash(); });
+      }
+      if (frame.channel().channel() != epochs->first_leaving)
+        epochs->inherit_the_removal.insert(frame.channel().channel());
+    };
+    const auto earlier_tap = std::exchange(world.fabric.tap, watch);
+    admin.remove(leaver);
+    await("begin to take the server off its list", [&] {
+      if (!epochs->first_leaving) admin.ask(removal_of(leaver));
+      return epochs->first_leaving.has_value();
+    });
+    advance(run_, 2 * kStepsInFlight);
+    world.fabric.tap = earlier_tap;
+    for (const uint64_t epoch : epochs->inherit_the_removal)
+      require(!epochs->give_it_slices.contains(epoch), "a new leader gives slices to a server that it is removing");
+  }
+
   // The order for a slow removal is repeated far more often than the leader has places for commands.
   void repeat_slow_removal() {
     advance(run_, 12);
@@ -572,6 +612,37 @@ class Stage : Actors {
     clients.ask_about(absent, run_, kStep.value);
     absent.resume();
     world.timeline.run(10s);
+  }
+
+  // The same, but the server is asked so soon that it still believes that it follows a leader.
+  void replay_step_just_after_a_cut() {
+    constexpr Step kStep{3};
+    advance(run_, 10);
+    Host& cut_off = *world.timeline.chance.among(followers(world.scenario.members));
+    await("let a step go", [&] { return cut_off.view()->caught_up && !cut_off.view()->is_held(kStep); });
+    faults.isolate(cut_off);
+    replayer.ask_for(run_, kStep.value);
+    await("begin the replay", [&] {
+      const auto has_begun = [&] { return find_replay(referee.config(), run_.id(), kStep) != nullptr; };
+      return replayer.outstanding().empty() || world.timeline.run(1s, has_begun);
+    });
+    clients.ask_about(cut_off, run_, kStep.value);
+    world.timeline.run(10s);
+  }
+
+  // A server is cut off, and the others go on. Once one of them has given its latest step, it must give no older one.
+  void ask_latest_across_a_cut() {
+    advance(run_, 5);
+    Host& cut_off = world.hosts[world.timeline.chance.below(world.scenario.members)];
+    faults.isolate(cut_off);
+    const uint64_t end = run_.end() + 2 * kStepsInFlight;
+    await("go on without one server", [&] { return run_.end() >= end; });
+    for (int round = 0; round < 3; ++round) {
+      for (Host& host : world.hosts) {
+        if (host.responsive()) researchers.ask_latest(host);
+      }
+      world.timeline.run(5s);
+    }
   }
 
   // A revocation ends every replay, even the one that the servers are working on. None of them may miss its slices.
@@ -1083,6 +1154,7 @@ class Stage : Actors {
 struct Situation {
   void (Stage::*play)();
   void (*prepare)(Scenario&) = [](Scenario&) {};
+  bool serves_requests = true;
 };
 
 void keep_only_recent_steps(Scenario& scenario) {
@@ -1213,6 +1285,7 @@ const std::map<std::string, Situation>& situations() {
           scramble_recent_steps(scenario);
           scenario.slow_repair = false;
         }}},
+      {"leader-dies-as-a-removal-ends", {&Stage::crash_leader_as_a_removal_ends}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"epochs-during-a-removal", {&Stage::open_epochs_during_removal, keep_only_recent_steps}},
       {"drain-before-digests", {&Stage::drain_before_digests_are_fetched, keep_only_recent_steps}},
@@ -1239,6 +1312,8 @@ const std::map<std::string, Situation>& situations() {
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
       {"replay-in-absence", {&Stage::replay_step_in_absence}},
+      {"replay-just-after-a-cut", {&Stage::replay_step_just_after_a_cut}},
+      {"latest-across-a-cut", {.play = &Stage::ask_latest_across_a_cut, .serves_requests = false}},
       {"revoked-during-a-replay",
        {&Stage::revoke_during_replay, [](Scenario& scenario) { scenario.job.run.clear_keep_every(); }}},
       {"replaced-leader", {&Stage::wake_replaced_leader}}};
@@ -1270,6 +1345,8 @@ void prepare_situation(const std::string& name, Scenario& scenario) {
   scenario.timing.inventory_every = 1s;
   situations().at(name).prepare(scenario);
 }
+
+bool serves_requests_in(const std::string& name) { return situations().at(name).serves_requests; }
 
 void stage_situation(const std::string& name, const Actors& actors) { (Stage(actors).*situations().at(name).play)(); }
 

@@ -79,6 +79,19 @@ void Leader::open(Campaign::Outcome won) {
       departing_.erase(departure);
     }
   }
+  // An earlier leader found that nothing depends on such a member. The next append ends its removal, whatever it stores
+  // by then, so it must get nothing new.
+  for (const pb::MemberEntry& member : config().members()) {
+    const auto removal = config().removals().find(member.server().name());
+    if (member.state() != pb::MemberEntry::LEAVING || removal == config().removals().end()) continue;
+    const ServerId id = id_of(member.server());
+    Departure departure{.order = context_.signatures.read_order(removal->second).command, .for_good = true};
+    *departure.order.mutable_signed_request() = removal->second;
+    departure.force = departure.order.force();
+    departure.copied = true;
+    if (won.present.contains(id)) departure.incarnation = won.present.at(id).incarnation();
+    departing_.try_emplace(id, std::move(departure));
+  }
 
   health_.begin_epoch(config(), won.present);
   review_disks(won.present);
