@@ -86,13 +86,14 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
 
   std::set<std::string> software;
   for (const pb::MemberEntry& member : config.members()) software.insert(member.server().software());
+  const Units units = units_of(*stretches.back());
   const Json described = run_json(config, histories, run);
   Json record{{"format", kRecordFormat},
               {"name", run.name()},
               {"id", run_id_text(run.id())},
               {"software", software},
               {"n", (history.empty() ? run.initial() : history.newest().tally()).count()},
-              {"units", described["units"]},
+              {"units", units_json(units)},
               {"stretches", Json::array()},
               {"digests", Json::array()}};
   for (const char* field : {"in_doubt", "unconfirmed"}) {
@@ -101,6 +102,7 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
   for (size_t i = 0; i < stretches.size(); ++i) {
     const uint64_t end = i + 1 < stretches.size() ? stretches[i + 1]->first_step() : newest + 1;
     record["stretches"].push_back(stretch_json(*stretches[i]));
+    if (units_of(*stretches[i]) != units) record["stretches"].back()["units"] = units_json(units_of(*stretches[i]));
     add_digests(*stretches[i], {std::max(steps.from, stretches[i]->first_step())}, {std::min(end, steps.to + 1)}, steps,
                 source, record);
   }
