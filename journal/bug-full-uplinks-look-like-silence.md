@@ -19,7 +19,16 @@
 The first part alone left one or two false alarms a minute. An earlier attempt, commit 0bdd97c, limited only the unsent bytes. It was undone because [a server with a low `--bandwidth`](bug-low-bandwidth-keeps-a-server-out.md) was thrown out again.
 By a reading of the code, that server looked for held-back packets after a single frame to each peer, and a small frame did not use up its allowance.
 
-**What is left.** False alarms are now rare, but have not ended. The test passed 18 runs by itself and one run of the full tests. In the next, one epoch ended because the leader heard nothing from a sound server. The cause was not found.
+**What is left.** False alarms are now rare, but have not ended. The test passed 18 runs by itself and one run of the full tests. In the next, one epoch ended because the leader heard nothing from a sound server. On crowded cores it fails about once in twenty runs.
+A log of the kernel's state of every link, ten times a second, showed four causes.
+
+1. The kernel makes packets of up to 64 KiB. The sender's own queue, when nearly full, refused one for 1.4 s, while it took the smaller ones of other links. Probes waited behind it.
+2. A link keeps the window that it earned while it had the uplink to itself. One handed the kernel 370 KB at once, and then got a tenth of the uplink.
+3. The allowance for a queue ends as the queue empties, though the silence began while it was full.
+4. A server that got no CPU for most of a second was truly silent.
+
+**What was tried for those.** Frames were cut to a sixteenth of the window and written so that the kernel cannot join them, which ended the first cause. The window of an idle link shrank while its round trip showed a queue, and the allowance was kept for 2 s.
+With all three, none of 36 runs had a false silence. But in one of them a sound server was relieved for its delays, which is worse, and which none of the runs without the changes showed. The changes also touch every write of every link. So they were not kept.
 
 **The tests.** `tests/known_issues/test_saturated_uplinks.py`, which is unchanged and again expected to fail, and `send_window_test.cpp`, `ASilenceCountsOnlyBeyondWhatAFullQueueExplains` and `ManyBusyLinksCountAsSlow`.
 By hand, the run also went on without a false alarm with a queue of 20 ms, with one of 1 s, and with a million particles. All trials used the congestion control BBR, since the test machine allowed no other.

@@ -103,10 +103,7 @@ size_t Link::send(Frame frame) {
   return size_of(frame);
 }
 
-void Link::update_window() {
-  const TcpDelivery delivered = delivery(descriptor());
-  window_.observe(delivered.acknowledged_bytes, delivered.shortest_round_trip, clock_.now());
-}
+void Link::update_window() { window_.observe(delivery(descriptor()), clock_.now()); }
 
 void Link::flush() {
   std::vector<asio::const_buffer> buffers;

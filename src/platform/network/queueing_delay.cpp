@@ -39,7 +39,8 @@ TcpDelivery delivery(int socket) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_min_rtt == 0) return {};
-  return {info.tcpi_bytes_acked, std::chrono::microseconds(info.tcpi_min_rtt)};
+  return {info.tcpi_bytes_acked, std::chrono::microseconds(info.tcpi_min_rtt),
+          std::chrono::microseconds(info.tcpi_rtt)};
 }
 
 }  // namespace driftwell

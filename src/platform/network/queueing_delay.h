@@ -19,7 +19,8 @@ Duration expected_stall(int socket);
 
 struct TcpDelivery {
   uint64_t acknowledged_bytes = UINT64_MAX;  // A kernel that does not tell is taken to deliver everything at once.
-  Duration shortest_round_trip{};
+  Duration shortest_round_trip{};            // Of the last five minutes.
+  Duration present_round_trip{};
 };
 TcpDelivery delivery(int socket);
 

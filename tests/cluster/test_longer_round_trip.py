@@ -58,7 +58,7 @@ def lengthen_links_and_kill_a_worker(folder):
 
 def test_a_pool_recovers_after_its_round_trip_has_grown(tmp_path):
     if not os.environ.get("DRIFTWELL_LONG_TESTS"):
-        pytest.xfail("it takes root and four cores for a minute, so it runs only with DRIFTWELL_LONG_TESTS=1")
+        pytest.skip("it takes root and four cores for a minute, so it runs only with DRIFTWELL_LONG_TESTS=1")
     subprocess.run(["unshare", "--net", sys.executable, __file__, tmp_path], env={**os.environ, "PYTHONPATH": TESTS}, check=True)
 
 
