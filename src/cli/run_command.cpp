@@ -53,6 +53,7 @@ struct Options {
 struct Started {
   MetadataRecord record;
   RunId run = 0;
+  bool is_brought_back = false;
 };
 
 std::atomic<bool> interrupted = false;
@@ -142,6 +143,9 @@ void pause_replacements(MetadataRecord& metadata_record) {
   }
 }
 
+bool is_asked_to_go_on(const Options& options) { return options.run.steps || !options.resumed_run.empty(); }
+bool only_starts_the_pool(const Options& options) { return options.stay && !is_asked_to_go_on(options); }
+
 void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Options& all_options, size_t servers) {
   const RunOptions& options = all_options.run;
   const History& history = history_of(metadata_record.histories, run.id());
@@ -149,9 +153,7 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   if (namesake && namesake != &run) throw InputError("the pool has a run named {} already", *options.name);
   const pb::Run before = run;
   options.apply(run);
-  const bool is_asked_to_go_on = options.steps || !all_options.resumed_run.empty();
-  const bool only_starts_the_pool = all_options.stay && !is_asked_to_go_on;
-  if (only_starts_the_pool && before.has_last_step()) run.set_last_step(before.last_step());
+  if (only_starts_the_pool(all_options) && before.has_last_step()) run.set_last_step(before.last_step());
   if (snapshot_period(run) != snapshot_period(before)) begin_new_snapshot_period(metadata_record.config, before, run);
   const Step next = std::max(history.end(), Step{run.first_step()});
   change_holds(metadata_record.config, before, run, next);
@@ -159,16 +161,16 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
     (*run.mutable_labels())[kKeepingBeginsLabel] = std::to_string(next.value);
   check_copies(run, servers);
   if (!history.empty()) check_memory(history.newest().tally().count(), servers);
-  if (options.steps && !history.empty() && *options.steps < history.newest().step()) {
-    throw InputError("--steps {} is in the past: step {} is committed", *options.steps, history.newest().step());
+  if (const uint64_t newest = newest_or_first(run, history).value; options.steps && *options.steps < newest) {
+    throw InputError("--steps {} is in the past: step {} is committed", *options.steps, newest);
   }
   require_physics_version(run.physics().version());
-  if (only_starts_the_pool) return pause_replacements(metadata_record);
+  if (only_starts_the_pool(all_options)) return pause_replacements(metadata_record);
 
   if (const pb::Run* old = run_to_be_replaced(metadata_record, run)) {
     const bool would_go_on =
         before.state() == pb::Run::RUNNING && (!before.has_last_step() || before.last_step() > before.first_step());
-    if (!is_asked_to_go_on && !would_go_on) {
+    if (!is_asked_to_go_on(all_options) && !would_go_on) {
       throw InputError(
           "resuming run {} would delete run {}, which it is to replace. Give `--run {}` if that is meant, or --stay to "
           "start the pool and leave its runs as they are",
@@ -184,16 +186,18 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
 }
 
 // This command follows a run, so it cannot start a pool that has only replaced ones for `driftwell resume` to work on.
-void bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record, const std::string& id) {
+// Returns whether it has brought one back.
+bool bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record, const std::string& id) {
   pb::ClusterConfig& config = record.config;
-  if (!std::ranges::all_of(config.runs(), &pb::Run::hidden)) return;
+  if (!std::ranges::all_of(config.runs(), &pb::Run::hidden)) return false;
   std::string advice;
   for (pb::Run& run : *config.mutable_runs()) {
     if (!is_recoverable(run)) continue;
     if (run_id_text(run.id()) == id) {
       spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", run.name());
       const DiskOutlook disks{.usable_bytes = std::filesystem::space(folder.root()).available};
-      return recover_run(config, {config, record.histories, Timing(), config.retention().clock_ms(), disks}, run);
+      recover_run(config, {config, record.histories, Timing(), config.retention().clock_ms(), disks}, run);
+      return true;
     }
     advice += fmt::format("; `--run {}` brings back the replaced run {}", run_id_text(run.id()), run.name());
   }
@@ -204,8 +208,11 @@ void bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record,
 Started resume(const RunFolder& folder, const LocalPool& pool, const Options& options) {
   Started started;
   started.record = enrol_again(folder, pool.members(), [&](MetadataRecord& record) {
-    bring_back_if_no_other_run(folder, record, options.resumed_run);
-    started.run = RunList(run_list_json(record.config, record.histories)).to_halt(options.resumed_run).id;
+    started.is_brought_back = bring_back_if_no_other_run(folder, record, options.resumed_run);
+    const RunList runs(run_list_json(record.config, record.histories));
+    // If no run is to be resumed, there is nothing to choose among several paused ones.
+    const bool follows_any = only_starts_the_pool(options) && !runs.at_work() && runs.at_stage("paused").size() > 1;
+    started.run = (follows_any ? runs.to_read("") : runs.to_halt(options.resumed_run)).id;
     prepare_to_resume(record, *find_run(record.config, started.run), options, pool.members().size());
     return started.run;
   });
@@ -265,6 +272,11 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
   if (const pb::Commit* one = history.find(Step{run.first_step() + 1}))
     printing.first_energy = one->kinetic() + one->potential();
   RunWatch watch(folder, servers, *feed, log, printing);
+  if (started.is_brought_back) {
+    std::set<Step> steps = lasting_steps(started.record.config, run.id(), first);
+    steps.insert(first);
+    watch.await_steps(std::move(steps));
+  }
   watch_to_the_end(watch, options);
   // Other runs' snapshots count only if they were skipped under this command.
   pb::ClusterConfig before = started.record.config;

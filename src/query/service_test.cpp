@@ -237,6 +237,8 @@ TEST_F(QueryServiceTest, ACutOffServerShowsItsLastStepForAShortTimeAndThenNothin
   EXPECT_EQ(get("/v1/history", {.method = "GET", .parameters = {{"from", "1"}, {"wait", "15"}}}).status, 503);
   EXPECT_THAT(answering(), testing::IsEmpty());
   EXPECT_THAT(get("/v1/status").body, HasSubstr("there is no majority (it waits for north, south)"));
+  EXPECT_EQ(get("/v1/runs/" + run_id_text(SampleRun::kRun) + "/steps/0").headers["Driftwell-Run"], "first");
+  EXPECT_FALSE(get("/v1/runs/first/steps/0").headers.contains("Driftwell-Run-Id")) << "the name may have been reused";
 }
 
 TEST_F(QueryServiceTest, TracksDenyNoKeptStep) {
@@ -364,6 +366,14 @@ TEST_F(LargeAnswerTest, AFullDiskIsNoFaultOfTheRequest) {
   EXPECT_EQ(get("/v1/steps/0/particles").status, 503);
   quota.bytes = 16'000'000;  // Room for some large answers, but not for this one.
   EXPECT_EQ(get("/v1/steps/0/particles").status, 413);
+}
+
+TEST_F(LargeAnswerTest, RoomThatAnotherAnswerHoldsIsNoFaultOfTheRequest) {
+  quota.bytes = 100'000'000;
+  const HttpResponse being_sent = get("/v1/steps/0/particles");
+  ASSERT_EQ(being_sent.status, 200);
+  quota.bytes = 16'000'000;
+  EXPECT_EQ(get("/v1/steps/0/particles").status, 503);
 }
 
 class OldReplayTest : public QueryServiceTest {

@@ -82,6 +82,7 @@ void CommitFeed::follow(size_t first_server, size_t stride) {
 }
 
 bool CommitFeed::absorb(size_t server, const pb::HistoryPage& page) {
+  has_had_a_page_ = true;
   last_page_ = last_answer_ = Clock::now();
   const Step before = next_;
   for (const pb::Commit& commit : page.commits()) {
@@ -111,6 +112,14 @@ pb::HistoryPage CommitFeed::next(std::chrono::milliseconds timeout) {
   return page;
 }
 
+bool CommitFeed::is_settled(Step step) const try {
+  const std::string target = fmt::format("{}/steps/{}", run_path(run_id_text(run_)), step.value);
+  const auto status = clients_[by_freshness().front()].get(target).status;
+  return status == 200 || status == 404 || status == 410;
+} catch (const Error&) {
+  return false;
+}
+
 std::vector<size_t> CommitFeed::by_freshness() const {
   const std::lock_guard lock(mutex_);
   return order_;
@@ -119,6 +128,11 @@ std::vector<size_t> CommitFeed::by_freshness() const {
 CommitFeed::Clock::time_point CommitFeed::last_answer() const {
   const std::lock_guard lock(mutex_);
   return last_answer_;
+}
+
+bool CommitFeed::has_had_a_page() const {
+  const std::lock_guard lock(mutex_);
+  return has_had_a_page_;
 }
 
 }  // namespace driftwell

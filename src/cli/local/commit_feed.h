@@ -28,10 +28,15 @@ class CommitFeed {
   // The commits since the last call, and the latest that is known of the run. Waits a little if there is no commit.
   pb::HistoryPage next(std::chrono::milliseconds timeout);
 
+  // Whether a server gives the step, or says for certain that it is not kept.
+  bool is_settled(Step step) const;
+
   // Indices of the URLs, the best to ask first.
   std::vector<size_t> by_freshness() const;
   // When a server last answered.
   Clock::time_point last_answer() const;
+  // Whether a server has ever answered for the pool, which means that the pool has started.
+  bool has_had_a_page() const;
 
  private:
   void follow(size_t first_server, size_t stride);
@@ -43,6 +48,7 @@ class CommitFeed {
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   bool stopping_ = false;
+  bool has_had_a_page_ = false;
   Step next_;
   pb::HistoryPage pending_;
   std::vector<size_t> order_;

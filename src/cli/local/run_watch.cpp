@@ -42,7 +42,8 @@ void RunWatch::poll() {
 void RunWatch::report_exits() {
   for (const ServerProcesses::Exit& exit : servers_.reap()) {
     const std::filesystem::path log = folder_.log_file(exit.name);
-    if (exit.gave_up && !newest_) throw StartError("{} could not start: {}", exit.name, last_line_of(log));
+    if (exit.gave_up && !feed_.has_had_a_page())
+      throw StartError("{} could not start: {}", exit.name, last_line_of(log));
     printer_.clear_progress();
     spdlog::warn("{} {}; its log is {}", exit.name, exit.how, log.string());
   }
@@ -103,7 +104,9 @@ void RunWatch::judge_end(const pb::HistoryPage& page) {
                                                                                        ? "failed"
                                                                                        : "ended");
   }
-  finished_ = has_ended && !page.pool_has_work();
+  const bool is_idle = has_ended && !page.pool_has_work();
+  while (is_idle && !awaited_.empty() && feed_.is_settled(*awaited_.begin())) awaited_.erase(awaited_.begin());
+  finished_ = is_idle && awaited_.empty();
   if (finished_) printer_.clear_progress();
 }
 

@@ -12,7 +12,7 @@
 
 namespace driftwell {
 
-// A server gave up before the pool had shown any step.
+// A server gave up before the pool had answered for the first time, so nothing has been confirmed to anybody.
 struct StartError : Error {
   using Error::Error;
 };
@@ -21,6 +21,9 @@ class RunWatch {
  public:
   RunWatch(const RunFolder& folder, ServerProcesses& servers, CommitFeed& feed, StepLog& log,
            const StepPrinter::Options& printing);
+
+  // These are being computed again. The pool has work until they are back, even before it has found that out itself.
+  void await_steps(std::set<Step> steps) { awaited_ = std::move(steps); }
 
   // Takes in the news of a moment. Throws Error if the run has failed.
   void poll();
@@ -46,6 +49,7 @@ class RunWatch {
   StepPrinter printer_;
 
   std::optional<Step> newest_;
+  std::set<Step> awaited_;
   Clock::time_point progressed_ = Clock::now();
   Clock::time_point running_ = Clock::now();  // When the run last looked as if it could advance.
   Clock::time_point warned_;

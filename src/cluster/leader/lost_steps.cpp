@@ -84,13 +84,8 @@ bool is_recovering(const RetentionInputs& inputs, const pb::Run& run) {
   return !run.model().empty() && is_unreadable(inputs, run.id(), newest);
 }
 
-// Whether a branch, or the run itself, cannot go on without the step.
-bool is_awaited(const RetentionInputs& inputs, const pb::Run& run, Step step) {
-  const History& history = history_of(inputs.histories, run.id());
-  if (step == newest_or_first(run, history) && wants_steps(run, history)) return true;
-  return std::ranges::any_of(inputs.config.retention().holds(), [&](const Hold& hold) {
-    return hold.run() == run.id() && hold.first() == step.value && waiting_branch(inputs.config, hold);
-  });
+bool may_give_up_steps(const pb::Run& replay) {
+  return replay.replay().stage() == pb::Replay::COMPUTING && !is_from_other_side(replay);
 }
 
 // Shares the lost steps out among restoring replays, so that no stretch of a run is computed twice. Each step belongs
@@ -108,7 +103,7 @@ class Restorer {
       if (run.replay().restores() == holder.id()) take_along(work, run);
     }
     for (const Step step : due) {
-      const bool is_for_a_run = is_awaited(inputs_, holder, step);
+      const bool is_for_a_run = is_awaited(config_, inputs_.histories, holder, step);
       if (is_for_a_run) in_demand_.emplace(holder.id(), step);
       const int places = is_for_a_run                               ? kMaxRestoringReplays
                          : in_demand_.contains({holder.id(), step}) ? kMaxRestoringReplaysForClients
@@ -149,7 +144,7 @@ class Restorer {
 
   bool is_much_sooner(const ReplayRoute& route, const pb::Run& other) const {
     const uint64_t steps = steps_to_reach(other, inputs_.histories, route.steps.front());
-    return other.replay().stage() == pb::Replay::COMPUTING && route.length() < steps &&
+    return may_give_up_steps(other) && route.length() < steps &&
            seconds_for_steps(other, inputs_.histories, steps - route.length()) >= seconds(kTimeToBeginAReplay);
   }
 
@@ -187,15 +182,15 @@ class Restorer {
       const uint64_t steps = steps_to_reach(run, histories, *next);
       const pb::Run* other = steps == 0 ? &run : find_restoring_replay(config_, holder, *next);
       if (other == &run) continue;
-      const bool is_free = !other || (other->replay().stage() == pb::Replay::COMPUTING &&
-                                      steps < steps_to_reach(*other, histories, *next));
+      const bool is_free = !other || (may_give_up_steps(*other) && steps < steps_to_reach(*other, histories, *next));
       if (step_in_replay(run, *next).value > run.last_step()) {
         const bool is_near = next < end_of_demand || work.routes.is_within_a_stretch(steps);
+        if (is_from_other_side(run)) return;  // A spoiled step lies beyond its last.
         if (!is_free || !is_near || !work.routes.is_worth_going_on({*replay.lost_steps().rbegin()}, *next)) return;
       }
       if (!is_free) continue;
       if (other) forget_lost_step(amend_(), other->id(), *next);
-      add_lost_step(amend_(), histories, run.id(), *next);
+      add_lost_step(amend_(), run.id(), *next);
     }
   }
 
@@ -255,6 +250,14 @@ std::string describe(const RetentionInputs& inputs, const RunLoss& loss, const s
 
 }  // namespace
 
+bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step) {
+  const History& history = history_of(histories, run.id());
+  if (step == newest_or_first(run, history) && wants_steps(run, history)) return true;
+  return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
+    return hold.run() == run.id() && hold.first() == step.value && waiting_branch(config, hold);
+  });
+}
+
 std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs) {
   std::set<RunStep> steps;
   for (const RunLoss& loss : find_losses(inputs)) {
@@ -283,7 +286,8 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
       std::set<Step> due;
       for (const auto& entry : loss.steps) {
         const Step step = entry.first;
-        if (has_waited || is_certain(loss, step) || is_awaited(inputs, *loss.run, step)) due.insert(step);
+        if (has_waited || is_certain(loss, step) || is_awaited(inputs.config, inputs.histories, *loss.run, step))
+          due.insert(step);
       }
       restorer.add(*loss.run, due);
     }

@@ -177,13 +177,21 @@ std::vector<const pb::Commit*> thin_out(const std::vector<const pb::Commit*>& co
   return some;
 }
 
+// Those of the selected run that the pool stores for good, with the ones that it shares with its ancestors.
+std::set<uint64_t> kept_and_first_steps(const PoolView& view) {
+  const std::vector<uint64_t> kept = kept_step_numbers(*view.config, view.run(), view.histories);
+  std::set<uint64_t> steps(kept.begin(), kept.end());
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    if (&run_with_step(*view.config, view.run(), {run->first_step()}) == run) steps.insert(run->first_step());
+  }
+  return steps;
+}
+
 // The step with which a history ends can be asked for, so a full page goes on to the next that the pool stores for
 // good, or to the newest. A run has only about a page of commits besides those of its kept steps.
 size_t length_of_page(const PoolView& view, const std::vector<const pb::Commit*>& commits) {
   if (commits.size() <= kCommitsAPage) return commits.size();
-  const std::vector<uint64_t> kept = kept_step_numbers(*view.config, view.run(), view.histories);
-  std::set<uint64_t> lasting(kept.begin(), kept.end());
-  for (const pb::Run* run : lineage_of(*view.config, view.run())) lasting.insert(run->first_step());
+  const std::set<uint64_t> lasting = kept_and_first_steps(view);
   size_t length = kCommitsAPage;
   while (length < commits.size() && !lasting.contains(commits[length - 1]->step())) ++length;
   return length;
@@ -217,7 +225,33 @@ HttpResponse about_step(Json json, const StepReader& reader) {
   return response;
 }
 
+// The owner's pins on the step that were taken through the selected run. But a number also finds a pin that was taken
+// through another run, since the default run may have changed in between.
+std::vector<AskedPin> pins_to_release(const PoolView& view, Step step, const std::string& owner,
+                                      std::optional<uint64_t> number) {
+  const pb::ClusterConfig& config = *view.config;
+  const RunId origin = view.for_step(step).selected;
+  std::vector<AskedPin> pins = asked_pins(config, origin, step, owner);
+  if (const pb::Run* replay = find_replay(config, origin, step)) {
+    std::ranges::copy(asked_pins(config, replay->id(), step, owner), std::back_inserter(pins));
+  }
+  RunId through = pin_through(view, step);
+  const auto is_meant = [&](const AskedPin& pin) { return is_same_pin(config, pin.run, pin.through, through); };
+  std::stable_partition(pins.begin(), pins.end(), is_meant);
+  const auto named = std::ranges::find_if(pins, [&](const AskedPin& pin) { return pin.asked_ms == number; });
+  if (named != pins.end() && !is_meant(*named)) through = named->through;
+  std::erase_if(pins, std::not_fn(is_meant));
+  return pins;
+}
+
 }  // namespace
+
+std::optional<Step> end_of_waiting_branch(const PoolView& view) {
+  if (!view.history().empty() || view.run().parent() == 0) return std::nullopt;
+  const std::set<uint64_t> lasting = kept_and_first_steps(view);
+  const auto own = lasting.lower_bound(view.run().first_step());
+  return own == lasting.begin() ? std::nullopt : std::optional(Step{*std::prev(own)});
+}
 
 HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> signed_alerts) {
   pool.watch.trusted_view();
@@ -262,12 +296,17 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request,
   const std::chrono::duration<double> longest(wait.empty() ? 0 : std::clamp(wait[0], 0.0, kLongestWaitSeconds));
   const auto has_news = [&](const PoolView& newest) {
     const PoolView now = newest.for_run(pool.run);
-    return has_shown(now.for_step(Step{from}), Step{from}) || has_changed(before, now);
+    if (has_changed(before, now)) return true;
+    return has_shown(now.for_step(Step{from}), Step{from}) &&
+           Step{from} <= end_of_waiting_branch(now).value_or(Step{from});
   };
   if (longest > 0s && !has_news(*pool.watch.view())) request.budget->end_turn();
   pool.watch.wait(std::chrono::duration_cast<Duration>(longest), has_news);
   const PoolView view = pool.view();
   std::vector<const pb::Commit*> commits = commits_since(*view.config, view.run(), view.histories, Step{from});
+  if (const std::optional<Step> end = end_of_waiting_branch(view)) {
+    std::erase_if(commits, [&](const pb::Commit* commit) { return Step{commit->step()} > *end; });
+  }
   if (points) commits = thin_out(commits, *points);
   commits.resize(length_of_page(view, commits));
 
@@ -336,7 +375,8 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   if (std::ranges::none_of(pool.view().config->retention().holds(), is_its_pin)) {
     pool.engine.locate({reader.key()}, true, *request.cancellation);
   }
-  const uint64_t number = pool.commands.pin(reader.key(), duration, request.caller.name);
+  const uint64_t number =
+      pool.commands.pin(reader.key(), duration, request.caller.name, pin_through(pool.view(), reader.step()));
   reader.keep_askable();
   return about_step({{"pinned_s", duration.count()}, {"pin", number}}, reader);
 }
@@ -360,14 +400,9 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
   if (!request.is_awaited()) throw ClientGone();
 
-  std::vector<RunId> runs{view.for_step(step).selected};
-  if (const pb::Run* replay = find_replay(*view.config, runs.front(), step)) runs.push_back(replay->id());
-  std::map<RunId, uint64_t> pins;
+  const std::vector<AskedPin> pins = pins_to_release(view, step, request.caller.name, named);
   uint64_t newest = 0;
-  for (const RunId run : runs) {
-    const std::optional<uint64_t> asked_ms = pin_asked_ms(*view.config, run, step, request.caller.name);
-    if (asked_ms) newest = std::max(newest, pins[run] = *asked_ms);
-  }
+  for (const AskedPin& pin : pins) newest = std::max(newest, pin.asked_ms);
   if (!pins.empty()) {
     if (!named && !is_surely_before(newest, arrived, before) && !is_surely_before(newest, arrived, view)) {
       throw HttpError(503, "the pin was not released: the step may have been pinned again since this request arrived");
@@ -380,15 +415,11 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
       return json_response({{"step", step.value}, {"pin", newest}, {"note", note}}, 202);
     }
   }
-  const auto is_ending = [&](const auto& pin) {
-    return is_pin_ending(view.config->retention(), pin.first, step, request.caller.name);
-  };
-  if (only_if_ending && !std::ranges::all_of(pins, is_ending)) {
+  if (only_if_ending && !std::ranges::all_of(pins, &AskedPin::is_ending)) {
     const char* const note = "the pin stays, since another request has asked for it to last longer";
     return json_response({{"step", step.value}, {"pin", newest}, {"note", note}}, 202);
   }
-  for (const auto& [run, asked_ms] : pins)
-    pool.commands.unpin({run, step}, request.caller.name, asked_ms, only_if_ending);
+  for (const AskedPin& pin : pins) pool.commands.unpin(pin, step, request.caller.name, only_if_ending);
   return json_response({{"step", step.value}, {"pinned_s", 0}});
 }
 
