@@ -246,3 +246,20 @@ def test_a_barred_server_gets_no_work_when_the_only_sound_one_is_leaving(tmp_pat
         time.sleep(REQUEST_LAPSES_S)
         labs.servers.pop(sound).kill()
         require_right_steps_since(labs, start, tmp_path)
+
+
+def test_a_bar_outlasts_the_resumption_of_a_folder(start_pool):
+    pool = start_pool("--ic", IC, "--servers", 4)
+    pool.wait_for_step(3)
+    faulty = pool.servers[2].name
+    restart_with_flipped_bits(pool.servers[2])
+
+    def states():
+        return {server["name"]: server["state"] for server in wait_until(lambda: pool.status(pool.servers[0]), "a status")["servers"]}
+
+    wait_until(lambda: states()[faulty] == "barred", "a server to be barred")
+    pool.wait_for_step(pool.step + 20)
+    assert pool.stop() == 0
+
+    pool = start_pool("--servers", 4)
+    assert wait_until(lambda: (state := states().get(faulty)) in ("working", "barred") and state, "the pool to open") == "barred"

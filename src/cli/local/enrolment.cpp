@@ -9,6 +9,7 @@
 #include "cli/admin/pool_folder.h"
 #include "cli/local/recipients.h"
 #include "cli/new_run.h"
+#include "cluster/leader/config_rebuild.h"
 #include "cluster/leader/holdings.h"
 #include "cluster/leader/run_list.h"
 #include "cluster/state/config_check.h"
@@ -165,6 +166,17 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
   config.set_is_checked(true);
 }
 
+// Resuming is no pardon. As after a removal, the run waits for those whose bars would be too many to count.
+void keep_bars(const pb::ClusterConfig& earlier, pb::ClusterConfig& config) {
+  for (pb::MemberEntry& member : *config.mutable_members()) {
+    const pb::MemberEntry* before = find_member(earlier, server_id(member.server().name()));
+    if (before && !before->barred().empty() && !are_bars_ignored(earlier))
+      (*config.mutable_notes())[kBarNote + member.server().name()] = before->barred();
+    if (before) member.set_failed_audit(before->failed_audit());
+    restore_bar(config, member);
+  }
+}
+
 // Opens an epoch later than any before, with these members and no etcd cluster.
 void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Server>& members,
            MetadataRecord& metadata_record) {
@@ -183,6 +195,7 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
   for (const pb::Server& member : members) {
     driftwell::enrol(config, member, sign_enrolment(read_invitation(folder.invitation(member.lab())), member));
   }
+  keep_bars(earlier, config);
   sign_as_operator(Authority(folder.keys()).signer(), config);
   note_enrolment(folder, config, earlier);
   for (const pb::Server& member : members)
