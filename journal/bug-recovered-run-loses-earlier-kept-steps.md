@@ -11,4 +11,4 @@ older releases made. Servers keep the commits of those steps. Bringing a run bac
 
 **Tests.** `test_a_run_that_is_brought_back_has_the_kept_steps_of_all_its_schedules`, which fails with release 0.4.0, and `HoldRestorationTest.ALongRunThatIsBroughtBackHasTheStepsAndCommitsOfItsEarlierSchedules`.
 
-**Cost.** Runs have a new label. A run that an older release has already replaced has nothing to make it from. As before, at most 1,000 kept steps are held again, evenly spaced. All others can be replayed.
+**Cost.** Runs have a new label. A run that an older release has already replaced has nothing to make it from. Its steps can still be replayed.

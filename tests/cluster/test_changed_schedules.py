@@ -87,3 +87,11 @@ def test_a_run_that_is_brought_back_has_the_kept_steps_of_all_its_schedules(ever
     assert [kept["step"] for kept in runs.get("a", "steps")["kept"] if kept["scheduled"]] == [0, 2, 4, 6, 8, 10, *later]
     runs.get("a", "steps/6")
     assert runs.export(tmp_path / "out.hdf5", "--run", "a", "--step", 6) == reference(IC, 6)[6]
+
+
+@pytest.mark.parametrize("first_steps, steps", [(40, 300), (100, 101)], ids=["after the change", "before it"])
+def test_an_alert_says_that_the_steps_of_an_earlier_schedule_are_thinned(first_steps, steps, start_pool):
+    assert start_pool("--ic", "plummer:n=1000", "--steps", first_steps, "--keep-every", 2, "--keep-bytes", "2MB").wait() == 0
+    runs = Runs(start_pool("--steps", steps, "--keep-every", 20, "--stay"))
+    runs.wait_for("run-1")
+    wait_until(lambda: any("thinned" in alert for alert in runs.get("", "status")["alerts"]), "an alert", 30)

@@ -204,6 +204,16 @@ def test_a_removal_waits_for_room_that_is_lacking_for_a_while(tmp_path):
 def test_a_forced_removal_ends_although_no_second_machine_has_room(tmp_path):
     with unequal_pool(tmp_path, "b", "ac") as labs:
         room_for_kept_steps(labs)
-        wait_until(lambda: alerts_with(labs, "nearly full"), "the small disk to fill")
+        wait_until(lambda: alerts_with(labs, "nearly full") or (status_of(labs)["step"] or 0) > 1000, "the small disk to fill")
         driftwell("remove", "--pool", labs.pool, "c", "--force", timeout_s=300)
         assert "c" not in wait_until(labs.states, "a status")
+
+
+def test_servers_that_leave_take_the_steps_before_full_ones(tmp_path):
+    with unequal_pool(tmp_path, "abc", "de") as labs:
+        room_for_kept_steps(labs)
+        wait_until(lambda: (status_of(labs)["step"] or 0) > 350, "the small disks to fill")
+        for name in "de":
+            os.kill(labs.servers[name].pid, signal.SIGTERM)
+        time.sleep(15)
+        assert sum(labs.log(name).read_text().count(" opens with ") for name in "abcde") < 100

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults.disks import Disk
 from support.program import BINARY, wait_until
-from support.stored_steps import (exported_digest, pool_of, return_on_empty_disks, scheduled_steps, status_of,
+from support.stored_steps import (exported_digest, get_json, pool_of, return_on_empty_disks, scheduled_steps, status_of,
                                   survives_loss_of_any, wait_for_step)
 
 IC = "merger:n=4000,seed=21"
@@ -124,3 +124,26 @@ def test_an_upload_passes_over_a_server_that_is_being_removed(tmp_path, driftwel
         run = int(json.loads(done.stdout)["id"], 16)
         holders = {name for name in "abcd" if any(base.run == run for base in Disk(labs.servers[name].dir).bases)}
         assert holders == set("abcd") - {leaver}
+
+
+def test_a_departure_copies_the_checkpoint_that_a_revocation_holds(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        labs.operate("submit", "--ic", "plummer:n=16")
+
+        def checkpoints():
+            return [entry["step"] for entry in get_json(labs, "/v1/steps")["kept"] if entry["step"] >= 2000]
+
+        def held_by_a_revocation():
+            listed = labs.operate("revoke", "server", "stranger").stderr.partition("spoiled: ")[2].partition(" of run")[0]
+            return listed and int(listed.split(",")[0])
+
+        wait_until(checkpoints, "a checkpoint", 300)
+        held = wait_until(held_by_a_revocation, "the checkpoint to be complete")
+        wait_until(lambda: status_of(labs)["step"] > held + 2200, "the next checkpoint", 300)
+        labs.operate("pause")
+        for name in "de":
+            labs.start(name, labs.invite(name))
+        labs.wait_for_members(*"abcde")
+        for name in "ab":
+            labs.operate("leave", name)
+        assert survives_loss_of_any(0, [labs.servers[name] for name in "de"], [held])

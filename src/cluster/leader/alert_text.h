@@ -13,6 +13,8 @@ constexpr int kMaxAlerts = 256;
 
 // The key of the alert that says why a run has failed.
 inline std::string failure_alert(uint64_t run) { return fmt::format("failed {:x}", run); }
+// That of the alert about its kept steps.
+inline std::string thinning_alert(uint64_t run) { return fmt::format("thinned {:x}", run); }
 
 // The first few items, and how many more there are.
 template <class Item>

@@ -128,7 +128,7 @@ void restore_recent_steps(pb::Retention& retention, const pb::Run& run, const Hi
 
 // The holds that the run's schedules ask for, thinned to the room that there is. An open one is for the coming steps.
 pb::Retention scheduled_holds(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
-                              Step end, Step end_of_use) {
+                              Step end, Step end_of_use, uint64_t limit) {
   pb::Retention wanted;
   for (const StepRange& range : schedules_of(run)) {
     if (range.first >= end_of_use) continue;
@@ -142,12 +142,7 @@ pb::Retention scheduled_holds(const pb::Retention& retention, const RetentionInp
   const History& history = history_of(inputs.histories, run.id());
   const uint64_t fit =
       history.empty() ? 1 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
-  // Beyond this number, a step that lost its hold may have lost its commit too, or an older version may have thinned it
-  // out and deleted it. Those that are still held stay.
-  constexpr uint64_t kServerStepsOfOlderVersions = 200'000;
-  const uint64_t most =
-      std::min({fit, kKeptStepsOfAFloor, kServerStepsOfOlderVersions / std::max(inputs.config.members_size(), 1)});
-  while (count_kept_steps(wanted, run.id(), end) > most) {
+  while (count_kept_steps(wanted, run.id(), end) > std::min(fit, limit)) {
     Hold& finest = *std::ranges::min_element(*wanted.mutable_holds(), {}, &Hold::stride);
     if (finest.stride() > UINT64_MAX / 2) break;
     finest.set_stride(2 * finest.stride());
@@ -166,13 +161,16 @@ std::vector<Hold> with_commits_only(Hold hold, const History& history, Step end)
     if (lacking.empty()) return parts;
     parts.back().set_first(lacking.back().value + 1);
     if (hold.stride() > UINT64_MAX / 2) return parts;
-    hold.set_last(lacking.back().value);
   }
 }
 
 // Thinning doubles the stride, so an honest leader's holds either cover those that fit now, or are a part of them.
 void restore_schedule(pb::Retention& retention, const History& history, const pb::Run& run, const Hold& wanted,
                       Step end) {
+  const std::vector<Hold> parts = with_commits_only(wanted, history, end);
+  const auto is_wanted = [&](Step step) {
+    return std::ranges::any_of(parts, [&](const Hold& part) { return range_of(part).contains(step); });
+  };
   std::set<Step> held;
   bool holds_future_steps = wanted.has_last();
   for (Hold& hold : *retention.mutable_holds()) {
@@ -182,29 +180,27 @@ void restore_schedule(pb::Retention& retention, const History& history, const pb
     holds_future_steps |= !hold.has_last() && hold.first() <= std::max(end.value, run.first_step()) &&
                           wanted.stride() % range_of(hold).stride == 0;
   }
-  if (holds_future_steps && std::ranges::includes(held, steps_of(wanted, end))) return;
+  const auto is_held_already = [&](const Hold& part) { return std::ranges::includes(held, steps_of(part, end)); };
+  if (holds_future_steps && std::ranges::all_of(parts, is_held_already)) return;
   // The new hold decides about the coming steps. An old one stays for the committed steps that it alone covers.
   const auto gives_way = [&](const Hold& hold) {
     return is_lasting(hold, run.id(), Hold::KEPT) && (hold.has_last() || !wanted.has_last() || run.hidden());
   };
   erase_holds(retention, [&](const Hold& hold) {
-    const auto is_wanted = [&](Step step) { return range_of(wanted).contains(step); };
     return gives_way(hold) && std::ranges::all_of(steps_of(hold, history.end()), is_wanted);
   });
   for (Hold& hold : *retention.mutable_holds()) {
     if (gives_way(hold)) hold.set_last(std::min(range_of(hold).last, history.end() - 1).value);
   }
-  *retention.add_holds() = wanted;
+  for (const Hold& part : parts) *retention.add_holds() = part;
 }
 
-void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use) {
+void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use,
+                        uint64_t limit) {
   const History& history = history_of(inputs.histories, run.id());
   const Step end = std::min(end_of_stored_steps(inputs, run), end_of_use);
-  const pb::Retention scheduled = scheduled_holds(retention, inputs, run, end, end_of_use);
-  for (const Hold& hold : scheduled.holds()) {
-    for (const Hold& wanted : with_commits_only(hold, history, end))
-      restore_schedule(retention, history, run, wanted, end);
-  }
+  const pb::Retention scheduled = scheduled_holds(retention, inputs, run, end, end_of_use, limit);
+  for (const Hold& wanted : scheduled.holds()) restore_schedule(retention, history, run, wanted, end);
 }
 
 // Returns the steps that are held for the operator to branch from.
@@ -243,7 +239,7 @@ void restore_holds_of_lineage(pb::Retention& retention, const RetentionInputs& i
     const Step end_of_use = ends.at(source->id());
     if (end_of_use <= Step{source->first_step()} || (source != &run && !source->hidden())) continue;
     restore_first_step(retention, *source);
-    restore_kept_steps(retention, inputs, *source, end_of_use);
+    restore_kept_steps(retention, inputs, *source, end_of_use, kMaxKeptSteps);
     for (Hold& hold : *retention.mutable_holds()) {
       if (hold.run() == source->id()) cut_back(hold, inputs);
     }
@@ -255,12 +251,17 @@ std::string restore_holds(pb::Retention& retention, const RetentionInputs& input
   note_checkpoints(floor, inputs.config, inputs.histories, inputs.timing.checkpoint_every);
   erase_holds(retention, [&](const Hold& hold) { return is_senseless(hold, inputs); });
   drop_repeated_holds(retention);
+  // Beyond this number, a step that lost its hold may have lost its commit too, or an older version may have thinned it
+  // out and deleted it. Those that are still held stay.
+  constexpr uint64_t kServerStepsOfOlderVersions = 200'000;
+  const uint64_t most_kept =
+      std::min(kKeptStepsOfAFloor, kServerStepsOfOlderVersions / std::max(inputs.config.members_size(), 1));
   std::vector<std::string> lists;
   for (const auto& [id, end_of_use] : ends_of_use(inputs.config)) {
     const pb::Run* run = find_run(inputs.config, id);
     if (!run || end_of_use <= Step{run->first_step()}) continue;
     restore_first_step(retention, *run);
-    restore_kept_steps(retention, inputs, *run, end_of_use);
+    restore_kept_steps(retention, inputs, *run, end_of_use, most_kept);
     if (run->hidden()) continue;
     restore_recent_steps(retention, *run, history_of(inputs.histories, id));
     const std::vector<uint64_t> steps = restore_checkpoints(retention, inputs, *run, floor);

@@ -225,7 +225,34 @@ TEST_F(HoldRestorationTest, NoStepIsHeldAgainWithoutItsCommit) {
     EXPECT_GE(kept().size(), is_by_older_version ? 490 : 980);
     for (const uint64_t step : kept()) ASSERT_TRUE(histories[kRun].find({step})) << step;
     EXPECT_TRUE(is_held(config, kRun, {15'005}));
+    EXPECT_EQ(describe_thinning(config.retention(), run).empty(), !is_by_older_version);
   }
+}
+
+TEST_F(HoldRestorationTest, ARunComesBackWithThousandsOfKeptStepsOrWithAnAlert) {
+  pb::Run& run = *config.mutable_runs(0);
+  run.set_keep_every(3);
+  for (uint64_t step = 0; step <= 20'000; ++step) {
+    pb::Commit commit;
+    commit.set_step(step);
+    commit.mutable_tally()->set_count(kParticles);
+    histories[kRun].add(commit);
+  }
+  const auto replace_and_recover = [&] {
+    run.set_hidden(true);
+    config.mutable_retention()->clear_holds();
+    histories[kRun].thin(config, kRun);
+    RetentionInputs known = inputs();
+    known.disks.usable_bytes = uint64_t{1} << 40;
+    recover_run(config, known, run);
+  };
+  replace_and_recover();
+  EXPECT_EQ(kept().size(), 6667);
+  EXPECT_EQ(config.alerts_size(), 0);
+  run.set_keep_bytes(40 * (kParticles + 1) * kPackedBytesPerParticle * 2);
+  replace_and_recover();
+  ASSERT_EQ(config.alerts_size(), 1);
+  EXPECT_THAT(config.alerts(0).text(), testing::HasSubstr("thinned"));
 }
 
 TEST_F(HoldRestorationTest, StepsThatAreKeptBeyondTheBudgetStay) {

@@ -187,9 +187,12 @@ WorkerSet Leader::worker_set() const {
   if ((machines.empty() && !faulty.empty()) || (leader_epoch_->recovery_point.steps && lacks_memory())) {
     for (ServerTraits& server : worker_set.servers) server.draining = faulty.contains(server.id);
   }
-  // If one that is draining must take the second copies, a server that leaves comes before one that is out of room.
-  for (ServerTraits& server : worker_set.servers) {
-    if (machines.size() == 1 && server.draining && disks_.is_relieved(server.id)) server.disk_bytes = 1;
+  // If one that is draining must take copies, a server that leaves comes before one that is out of room.
+  const auto is_relieved = [&](const ServerTraits& server) { return disks_.is_relieved(server.id); };
+  if (machines.size() < 2 && !std::ranges::all_of(worker_set.servers, is_relieved)) {
+    for (ServerTraits& server : worker_set.servers) {
+      if (is_relieved(server) && (server.draining || machines.empty())) server.disk_bytes = 1;
+    }
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
   worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);

@@ -330,7 +330,8 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
                            (run.has_suspended_at() ? is_unreadable(inputs, run.id(), newest)
                                                    : inputs.recovery_step.value_or(newest) < newest);
   if (!is_lost && !is_set_back && !is_worth_starting_again(run, inputs.histories, 0)) return;
-  const Replay replay = run.replay();  // A copy, which outlasts the replay.
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the copy outlasts the replay.
+  const Replay replay = run.replay();
   std::set<Step> lost;
   for (const uint64_t step : replay.lost_steps()) lost.insert({step});
   const std::optional<ReplayRoute> route =

@@ -636,11 +636,23 @@ std::string describe_thinning(const pb::Retention& retention, const pb::Run& run
   for (const Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) {
     if (!hold->has_last()) stride = std::max(stride, hold->stride());
   }
-  if (stride <= run.keep_every()) return "";
+  const auto was_thinned = [&](const StepRange& schedule) {
+    if (schedule.last == Step{UINT64_MAX}) return false;
+    Hold all = hold_on_step(Hold::KEPT, run.id(), schedule.first, 0);
+    all.set_last(schedule.last.value);
+    all.set_stride(schedule.stride);
+    const Step end = schedule.last + 1;
+    return count_kept_steps(retention, run.id(), end) - count_kept_steps(retention, run.id(), schedule.first) <
+           count_steps_of(all, end);
+  };
+  std::string outcome = fmt::format("one step in {} is sure to stay, and not one in {}", stride, run.keep_every());
+  if (stride <= run.keep_every()) {
+    if (std::ranges::none_of(schedules_of(run), was_thinned)) return "";
+    outcome = "some that an earlier --keep-every kept are gone";
+  }
   return fmt::format(
-      "The kept steps of run {} outgrew their disk space or the limit of {}, and are being thinned out evenly: one "
-      "step in {} is sure to stay, and not one in {}",
-      run.name(), kMaxKeptSteps, stride, run.keep_every());
+      "The kept steps of run {} outgrew their disk space or the limit of {}, and are being thinned out evenly: {}",
+      run.name(), kMaxKeptSteps, outcome);
 }
 
 }  // namespace driftwell

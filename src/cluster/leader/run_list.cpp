@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/leader/alert_text.h"
 #include "cluster/leader/disk_budget.h"
 #include "cluster/leader/hold_restoration.h"
 #include "cluster/leader/lost_steps.h"
@@ -424,6 +425,13 @@ void recover_run(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::R
   run.clear_hidden();
   run.clear_replaced_by();
   restore_holds_of_lineage(*config.mutable_retention(), inputs, run);
+  // The leader reviews this alert only for the active run, which a finished one may never be.
+  if (const std::string text = describe_thinning(config.retention(), run); !text.empty()) {
+    pb::Alert& alert = *config.add_alerts();
+    alert.set_key(thinning_alert(run.id()));
+    alert.set_text(text);
+    alert.set_run(run.id());
+  }
 }
 
 // The submission stopped the old run. If the operator has set its state since, the old run is still wanted.

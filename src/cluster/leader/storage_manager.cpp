@@ -104,8 +104,8 @@ void StorageManager::review_holds() {
   // The alert is committed together with the thinning, so that neither a new leader nor another run can come between.
   const pb::Run& run = active_run(replicator.config());
   if (run.id() == 0 || run.hidden()) return;
-  if (replicator.set_alert(fmt::format("thinned {:x}", run.id()),
-                           describe_thinning(replicator.config().retention(), run), run.id())) {
+  if (replicator.set_alert(thinning_alert(run.id()), describe_thinning(replicator.config().retention(), run),
+                           run.id())) {
     parts_.context.event("kept steps thinned");
   }
 }
@@ -269,6 +269,10 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
       if (at_rest && !hold.has_expires_ms()) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
     } else if (is_brief(hold) && leaving_.empty() && !is_visited(hold)) {
       if (!hold.charged_to().empty()) want(*run, {hold.first()}, hold, 1);
+    } else if (hold.reason() == Hold::TRUSTED && hold.copies() == 0) {
+      // Nobody repairs a checkpoint that a revocation holds, but what there is of it must not go with a server.
+      if (!leaving_.empty())
+        want(*run, {hold.first()}, hold_on_step(Hold::UNPINNED, run->id(), {}, 0), copies_of(*run));
     } else if (hold.copies() > 0) {
       const Step end = hold.stride() > 0 ? history.end() : Step{hold.first() + 1};
       for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());

@@ -113,12 +113,14 @@ void History::thin(const pb::ClusterConfig& config, RunId run, const std::set<St
   const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
   const pb::Run* listed = find_run(config, run);
   const std::vector<StepRange> schedules = listed ? schedules_of(*listed) : std::vector<StepRange>();
+  // A replaced run has no holds, but may be brought back with all of its kept steps, and with those of its ancestors.
+  const uint64_t most = listed && is_deleted(*listed) ? kMaxKeptSteps : kKeptStepsOfAFloor;
   // This depends on the step's place in its schedule and not on the run's length, which a hostile leader can invent.
   const auto may_be_kept = [&](uint64_t step) {
     return std::ranges::any_of(schedules, [&](const StepRange& schedule) {
       if (!schedule.contains({step})) return false;
       const uint64_t place = (step - schedule.first.value) / schedule.stride;
-      return step / schedule.stride % std::bit_ceil(place / (2 * kKeptStepsOfAFloor) + 1) == 0;
+      return step / schedule.stride % std::bit_ceil(place / (2 * most) + 1) == 0;
     });
   };
   const auto may_be_stored = [&](uint64_t step) {
