@@ -249,6 +249,9 @@ Seed 941 is new, and has the arguments `--extra --patient --crowd --disk 200MB o
 | 03e6405 | 941 | The same on smaller disks | 15 | 27,475 | Passed |
 | 03e6405 | 301 | One run, further clients and a crowd | 38 | 30,996 | Passed |
 | 03e6405 | 304 | The same with `--disk 300MB` | 20 | 21,957 | Passed |
+| bd49c2a | 306 | Several runs, three substeps, further clients and a crowd | 30 | 89,366 | Passed, for the first time in an independent check |
+| bd49c2a | 942 | New: `--patient --crowd --disk 100MB one hangs losses overlap restores --particles 6000` | 13 | 16,071 | **Failed:** P15 (1 of 6), by [a hang at a change of run](bug-hang-at-a-change-of-run.md) |
+| bd49c2a | 943 | New: `--extra --patient several restores sectors clocks hangs` | 14 | 46,722 | **Failed:** P89 (1 of 4,119), by [a command to a server with a wrong clock](bug-command-to-a-wrong-clock.md) |
 
 No answer was wrong, and no campaign that reached its end had lost a step. With seed 213, 33 of 55 lost kept steps were still lost after 160 s, which is [a known issue](bug-many-lost-steps-come-back-slowly.md).
 
