@@ -79,6 +79,7 @@ BUGS = {
     ],
     "inherited-removal-ignored": [("cluster/leader/leader.cpp", "departing_.try_emplace(id, std::move(departure));", "")],
     "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_", "false")],
+    "one-machine-is-enough": [("cluster/leader/storage_manager.cpp", "machines_here.size() == 1", "false")],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
@@ -228,6 +229,7 @@ FLAGS = {
     "gone-from-an-old-view": "--staged replay-just-after-a-cut",
     "latest-from-one-server": "--staged latest-across-a-cut",
     "candidate-fetches-no-commits": "--staged leader-dies-as-a-removal-ends",
+    "one-machine-is-enough": "--staged removal-with-one-machine-here",
     "inherited-removal-ignored": "--staged leader-dies-as-a-removal-ends",
     "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
     "barrier-without-a-majority": "--staged replaced-leader",

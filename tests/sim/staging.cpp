@@ -215,6 +215,20 @@ class Stage : Actors {
       require(!epochs->give_it_slices.contains(epoch), "a new leader gives slices to a server that it is removing");
   }
 
+  // Three of seven servers are down, and the other four share a machine. No copy can be made, so none may be given up.
+  void remove_with_one_machine_here() {
+    advance(run_, 12);
+    await("copy its steps", [&] { return referee.unrepaired().empty(); });
+    for (const size_t absent : {4, 5, 6}) world.hosts[absent].crash();
+    Host& leaver = world.hosts[6];
+    admin.remove(leaver);
+    for (int i = 0; i < 20; ++i) {
+      admin.ask(removal_of(leaver));
+      world.timeline.run(1s);
+      require(referee.is_member(leaver), "a server is removed while only one machine has copies");
+    }
+  }
+
   // The order for a slow removal is repeated far more often than the leader has places for commands.
   void repeat_slow_removal() {
     advance(run_, 12);
@@ -1242,6 +1256,14 @@ void set_up_labs(Scenario& scenario, size_t members, size_t spares) {
   *run.mutable_physics() = to_wire(physics);
 }
 
+void put_majority_on_one_machine(Scenario& scenario) {
+  set_up_labs(scenario, 7, 0);
+  for (size_t i = 0; i < scenario.servers.size(); ++i) {
+    scenario.servers[i].set_lab(i < 4 ? "lab0" : "lab1");
+    if (i < 4) scenario.servers[i].set_machine("shared");
+  }
+}
+
 void make_short_steps(Scenario& scenario) {
   set_up_labs(scenario, 4, 1);
   keep_only_recent_steps(scenario);
@@ -1286,6 +1308,7 @@ const std::map<std::string, Situation>& situations() {
           scenario.slow_repair = false;
         }}},
       {"leader-dies-as-a-removal-ends", {&Stage::crash_leader_as_a_removal_ends}},
+      {"removal-with-one-machine-here", {&Stage::remove_with_one_machine_here, put_majority_on_one_machine}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"epochs-during-a-removal", {&Stage::open_epochs_during_removal, keep_only_recent_steps}},
       {"drain-before-digests", {&Stage::drain_before_digests_are_fetched, keep_only_recent_steps}},

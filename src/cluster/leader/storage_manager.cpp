@@ -200,7 +200,9 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
   const bool is_anyone_absent = !names_of_members(config, [&](ServerId id) { return !present.contains(id); }).empty();
   std::set<RunStep> unreadable;
   std::set<RunStep> without_room;
+  bool is_any_promised = false;
   for (const auto& [step, wanted] : wanted_steps()) {
+    is_any_promised |= wanted.is_promised;
     const bool depends_on_it = is_present ? plan.still_needed.contains({server, step})
                                           : wanted.is_promised && plan.short_of_copies.contains(step);
     if (!depends_on_it) continue;
@@ -212,7 +214,22 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
       unreadable.insert(step);
     }
   }
+  // Repair asks for no more copies than there are machines here, so on one machine it finds nothing lacking.
+  std::set<std::string_view> machines_here;
+  std::set<std::string_view> machines;
+  for (const pb::MemberEntry& member : config.members()) {
+    const ServerId id = id_of(member.server());
+    if (leaving_.contains(id)) continue;
+    const auto working = parts_.participants.find(id);
+    const bool is_here = present.contains(id) && working != parts_.participants.end();
+    const std::string& machine = (is_here ? working->second.server() : member.server()).machine();
+    machines.insert(machine);
+    if (is_here) machines_here.insert(machine);
+  }
+  const bool awaits_second_machine = is_any_promised && machines_here.size() == 1 && machines.size() > 1;
+
   std::vector<std::string> reasons;
+  if (awaits_second_machine) reasons.emplace_back("only one machine is here, so no second copies can be made");
   if (!unreadable.empty()) {
     reasons.push_back(fmt::format("the servers that are here lack some slices of {}", name_steps(config, unreadable)));
   }
@@ -220,7 +237,7 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
     reasons.push_back(fmt::format("there is no room for more copies of {}", name_steps(config, without_room)));
   }
   return {reasons.empty() ? Verdict::Kind::free : Verdict::Kind::needed, fmt::to_string(fmt::join(reasons, "; ")),
-          false, unreadable.empty() && !without_room.empty()};
+          false, unreadable.empty() && !without_room.empty() && !awaits_second_machine};
 }
 
 std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
