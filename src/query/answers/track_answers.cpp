@@ -6,6 +6,7 @@
 #include "dynamics/external_field.h"
 #include "dynamics/motion.h"
 #include "query/answers/answers.h"
+#include "query/answers/run_answers.h"
 #include "query/answers/samples.h"
 #include "query/holder/fields.h"
 #include "query/records.h"
@@ -35,10 +36,13 @@ std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view, c
   if (first > last) throw HttpError(400, "from must not be greater than to");
   if (steps.empty()) {
     const Step lowest{std::max(first, view.run().first_step())};
-    if (!has_shown(view, lowest)) throw HttpError(404, "step {} has not been committed yet", lowest.value);
+    const std::optional<Step> inherited_end = end_of_waiting_branch(view);
+    if (!has_shown(view, lowest) && (!inherited_end || first >= view.run().first_step())) {
+      throw HttpError(404, "step {} has not been committed yet", lowest.value);
+    }
     steps = kept_step_numbers(*view.config, view.run(), view.histories);
     // A track ends with the latest step, unless the range asks for later ones.
-    const uint64_t end = latest().value;
+    const uint64_t end = inherited_end ? inherited_end->value : latest().value;
     if (first <= end && last == UINT64_MAX) std::erase_if(steps, [&](uint64_t step) { return step > end; });
     steps.push_back(end);
   }
@@ -83,8 +87,8 @@ std::vector<Particles> pick_one_by_one(const PoolAccess& pool, Room& room, Track
   return found;
 }
 
-void append(std::vector<double>& all, const std::vector<double>& more) {
-  all.insert(all.end(), more.begin(), more.end());
+void append(std::vector<double>& all, const std::vector<double>& more, double factor) {
+  for (const double value : more) all.push_back(value * factor);
 }
 
 StepReader successor_of(const StepReader& reader) try {
@@ -134,6 +138,8 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   Parameters parameters(request);
   const pb::Selection selection = parameters.selection();
   const RunId run = pool.run;
+  // Another server may have shown the branch's first step already.
+  if (end_of_waiting_branch(pool.view())) pool.commands.require_current();
   const PoolView view = pool.view();
   std::optional<Step> latest;
   const std::vector<uint64_t> steps =
@@ -176,14 +182,16 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   std::vector<double> times, coordinates, velocities;
   coordinates.reserve(3 * steps.size() * particles.size());
   velocities.reserve(coordinates.capacity());
+  const Units units = readers.back().units();  // The answer names these.
   for (size_t index = 0; index < steps.size(); ++index) {
     if (found[index].id != particles.id)
       throw HttpError(400, "the run does not have the same particles in all those steps");
     const pb::Run& origin = run_with_step(*view.config, view.run(), {steps[index]});
     const Grid grid = from_wire(origin.physics()).grid;
-    times.push_back(time_of(origin, {steps[index]}));
-    append(coordinates, coordinates_of(grid, found[index]));
-    append(velocities, velocities_of(grid, found[index]));
+    const UnitChange change(origin, units);
+    times.push_back(time_of(origin, {steps[index]}) * change.time());
+    append(coordinates, coordinates_of(grid, found[index]), change.length);
+    append(velocities, velocities_of(grid, found[index]), change.velocity);
   }
   readers.back().keep_askable();
   // A client may take the end of a track for the latest step, so no later answer may have an earlier one.
