@@ -9,8 +9,9 @@ with 0 two seconds later. `export` then found no step.
 inventory.
 
 **Fix.** After bringing a run back, the command also waits until its newest step and its lasting steps can be read.
+A second tester found that the first fix left out the kept steps that a branch shares with a deleted parent. They are now awaited too.
 
-**Test.** The third test of `tests/cluster/test_resuming_one_of_several_runs.py`. The bug is a race, so without the fix the test fails only
+**Test.** The last two tests of `tests/cluster/test_resuming_one_of_several_runs.py`. The bug is a race, so without the fix they fail only
 in some runs.
 
 **Cost.** If those steps cannot be recomputed, the command prints the alert that says so, and waits until it is interrupted.

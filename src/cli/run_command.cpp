@@ -284,6 +284,8 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
   RunWatch watch(folder, servers, *feed, log, printing);
   if (started.is_brought_back) {
     std::set<Step> steps = lasting_steps(started.record.config, run.id(), first);
+    for (const uint64_t step : kept_step_numbers(started.record.config, run, started.record.histories))
+      steps.insert({step});  // With those that it shares with its ancestors.
     steps.insert(first);
     watch.await_steps(std::move(steps));
   }

@@ -45,3 +45,20 @@ def test_a_run_that_is_brought_back_at_its_last_step_has_its_steps_when_the_comm
     driftwell("run", "--dir", runs.pool.dir, "--run", old, "--steps", 100, "--threads", 1)
     for step in 50, 100:
         assert runs.export(tmp_path / f"{step}.hdf5", "--step", step) == evolve_digests(IC, step)[-1]
+
+
+def test_a_branch_that_is_brought_back_has_the_steps_of_its_deleted_parent_too(start_pool, tmp_path):
+    runs = Runs(start_pool("--ic", "plummer:n=5000", "--name", "parent", "--steps", 50, "--keep-every", 25, "--stay"))
+    runs.wait_for("parent")
+    runs.operate("submit", "--branch", 50, "--name", "old", "--steps", 52)
+    old = runs.wait_for("old")["id"]
+    runs.operate("delete", "parent")
+    runs.operate("submit", "--replace", "--name", "new", "--ic", IC, "--steps", 3)
+    runs.wait_for("new")
+    wait_until(lambda: list(runs.listed()) == ["new"], "the old run to go")
+    runs.operate("delete", "new")
+    time.sleep(3)  # For the servers to delete the old runs' steps.
+    runs.pool.stop()
+    driftwell("run", "--dir", runs.pool.dir, "--run", old, "--steps", 52, "--threads", 1)
+    for step in 0, 25, 50, 52:
+        runs.read("export", "--out", tmp_path / f"{step}.hdf5", "--step", step)
