@@ -14,7 +14,8 @@ All 64 planted bugs were tried at 03e6405, and 61 were caught for a fitting reas
 | `replaced-by-a-copied-step` | It did not build | It was mended, and seed 4 catches it |
 
 These three were run again on bd49c2a with the new situations. The situation that was written for the real bug found [a second one](bug-candidate-never-fetches-its-commits.md).
-Seed 51007 of ede7069 found [a third](bug-removal-with-one-machine-present.md). Each of the three has become a planted bug, and was caught. The other 61 were not run again, but the text that each replaces still occurs once.
+Of 2,000 new seeds at ede7069, two failed: 51007 found [a third](bug-removal-with-one-machine-present.md), and 51443 [a fourth](bug-handover-stops-the-run.md).
+Each of the four has become a planted bug, and was caught. The other 61 were not run again, but the text that each replaces still occurs once.
 
 ## After the fixes to storage, replays and revocation
 

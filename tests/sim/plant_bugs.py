@@ -80,6 +80,9 @@ BUGS = {
     "inherited-removal-ignored": [("cluster/leader/leader.cpp", "departing_.try_emplace(id, std::move(departure));", "")],
     "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_", "false")],
     "one-machine-is-enough": [("cluster/leader/storage_manager.cpp", "machines_here.size() == 1", "false")],
+    "handover-holds-for-ever": [
+        ("cluster/leader/leader_worker_set.cpp", "leader_epoch.winding_down = true;  // If the handover", "//"),
+    ],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
@@ -230,6 +233,7 @@ FLAGS = {
     "latest-from-one-server": "--staged latest-across-a-cut",
     "candidate-fetches-no-commits": "--staged leader-dies-as-a-removal-ends",
     "one-machine-is-enough": "--staged removal-with-one-machine-here",
+    "handover-holds-for-ever": "--staged removal-during-a-handover",
     "inherited-removal-ignored": "--staged leader-dies-as-a-removal-ends",
     "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
     "barrier-without-a-majority": "--staged replaced-leader",

@@ -229,6 +229,20 @@ class Stage : Actors {
     }
   }
 
+  // A second removal is ordered while the leader lets the last steps settle for its own. It then stays to go last.
+  void remove_follower_during_a_handover() {
+    advance(run_, 12);
+    const std::vector<Host*> leavers{&leader(), followers(1).front()};
+    admin.remove(*leavers[0]);
+    await("begin to hand the lead over", [&] {
+      admin.ask(removal_of(*leavers[0]));
+      return world.timeline.run(2s, [&] { return world.timeline.counts().contains("leader began to hand over"); });
+    });
+    admin.remove(*leavers[1]);
+    admin.ask(removal_of(*leavers[1]));
+    advance(run_, 2 * kStepsInFlight);
+  }
+
   // The order for a slow removal is repeated far more often than the leader has places for commands.
   void repeat_slow_removal() {
     advance(run_, 12);
@@ -1309,6 +1323,7 @@ const std::map<std::string, Situation>& situations() {
         }}},
       {"leader-dies-as-a-removal-ends", {&Stage::crash_leader_as_a_removal_ends}},
       {"removal-with-one-machine-here", {&Stage::remove_with_one_machine_here, put_majority_on_one_machine}},
+      {"removal-during-a-handover", {&Stage::remove_follower_during_a_handover}},
       {"repeated-removal", {&Stage::repeat_slow_removal, keep_only_recent_steps}},
       {"epochs-during-a-removal", {&Stage::open_epochs_during_removal, keep_only_recent_steps}},
       {"drain-before-digests", {&Stage::drain_before_digests_are_fetched, keep_only_recent_steps}},

@@ -515,7 +515,9 @@ void Leader::hand_over() {
     const std::vector<SlicePlan>& slices = coordinator->latest().plan->slices;
     const auto is_mine = [&](const SlicePlan& slice) { return holds(slice, context_.self); };
     if (stepping() && std::any_of(slices.begin(), slices.end(), is_mine)) return;
+    if (!coordinator->held()) context_.event("leader began to hand over");
     coordinator->hold();
+    leader_epoch.winding_down = true;  // If the handover is put off after all, only a new epoch takes steps again.
     if (!coordinator->quiet()) return;
   }
   if (!leader_epoch.replicator->idle()) return;
