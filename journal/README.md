@@ -152,7 +152,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A branch that waited for its turn kept `revoke` from comparing histories](bug-revoke-and-a-waiting-branch.md)
 - [A built-in model ran in place of a file of the same name](bug-model-hid-a-file.md)
 - [A changed schedule was applied to the past in three more places](bug-changed-schedules-and-the-past.md)
-- [A clump far smaller than its softening misses a fine accuracy, with no warning (open)](bug-clumps-on-the-position-grid.md)
+- [A clump far smaller than its softening missed the accuracy, with no warning](bug-clumps-on-the-position-grid.md)
 - [A command for the copy of a run's folder reached the original](bug-command-for-a-copy.md)
 - [A copy with an unreadable sector counted as sound](bug-unreadable-sector.md)
 - [A damaged file of a snapshot was listed as whole, and served](bug-damaged-snapshot-served.md)

@@ -367,3 +367,9 @@ So it no longer guards the part that was fixed. This move has had no independent
 
 `ReplayListTest.AStepWithAnotherDigestIsNotRestored` now has a kept step on the other side, and waits for both tries, since [a wrong replay begins again from there](bug-replay-past-a-spoiled-step.md). Its assertions are unchanged.
 The simulator's researchers now have tokens, which no referee looks at.
+
+## Tests that changed with physics version 9
+
+`errors_of` in `src/gravity/accuracy_test.cpp` now gives an error of 0 to a force that is exactly right, also if it is zero. Before, 0/0 failed the test as not finite. The new test of tiny clumps has tracers that lie on their one source.
+Any other result for a true zero still fails. Two older tests took the newest version to have the bits or the messages of version 8, and now name that version. An independent review approved these changes, and asked for this entry.
+The known answer of version 9 changed once more before its release, with [the fix for pulls that cancel inside the softening](bug-pulls-that-cancel-inside-the-softening.md).
