@@ -24,4 +24,4 @@ Of 300 new sets, 276 met the limits on a sample of 400 particles, 18 missed them
 
 **Tests.** `test_a_cluster_at_the_barycentre_of_a_binary` in `tests/cli/test_deep_inside_the_softening.py` fails without the fix. `HoldsForStarsThatMeetATinyClumpPairByPair` covers the sum, and was not run without the fix.
 
-**Cost.** By the counts of interactions, ordinary haloes cost under 1% more, and one whose scale radius is its softening 4% more. Tiny clumps often cost two or three times as much, and one of 40,000 particles on a few points of the grid cost 20 times as much at 1e-5.
+**Cost.** With this and [the fix for tiny clumps](bug-clumps-on-the-position-grid.md), a step of a Plummer sphere takes about 13% more CPU time than in release 0.4.0, measured on a busy machine. By the counts of interactions, ordinary haloes cost under 1% more, and one whose scale radius is its softening 4% more. Tiny clumps often cost two or three times as much, and one of 40,000 particles on a few points of the grid cost 20 times as much at 1e-5.
