@@ -23,7 +23,7 @@ export class Sky {
   #timeline = new Timeline(() => this.#changed());
   #photographer;
   #run = null;
-  #shown = null;  // {view, step, time, centre, width, layers}
+  #shown = null;  // {view, step, time, array_units, centre, width, layers}
   #aimedAt = 0;
   #liveRestMs = LIVE_REST_MS;
   #dirty = false;
@@ -109,7 +109,8 @@ export class Sky {
 
   async #refresh() {
     const run = this.#run, wanted = this.#timeline.step;
-    const {step, time} = wanted === this.#shown?.step ? this.#shown : await this.#api.json(`steps/${wanted}`);
+    const {step, time, array_units = run.units} =
+        wanted === this.#shown?.step ? this.#shown : await this.#api.json(`steps/${wanted}`);
     if (run !== this.#run) return;
     if (this.#types().length === 0) await this.#listTypes(step);
     if (run === this.#run && !this.#camera.centre) await this.#aim(step);
@@ -120,7 +121,7 @@ export class Sky {
       const picture = await this.#photographer.take(step, view);
       if (run !== this.#run) return;
       for (const layer of this.#shown?.layers ?? []) layer.bitmap.close();
-      this.#shown = {view, step, time, ...picture};
+      this.#shown = {view, step, time, array_units, ...picture};
       this.#draw();
     }
     this.#caption();
@@ -165,7 +166,8 @@ export class Sky {
       const height = width * bitmap.height / bitmap.width;
       context.drawImage(bitmap, x + (clientWidth - width) / 2, y + (clientHeight - height) / 2, width, height);
     }
-    const ruler = roundLength(LONGEST_RULER_REM * pixelsPerRem() * this.#camera.lengthPerPixel, this.#run.units);
+    const ruler = roundLength(LONGEST_RULER_REM * pixelsPerRem() * this.#camera.lengthPerPixel,
+                              this.#shown.array_units);
     showKey('#ruler', ruler.text, {width: `${ruler.length / this.#camera.lengthPerPixel}px`});
   }
 
@@ -175,7 +177,7 @@ export class Sky {
     find('#moment b').textContent = simulatedTime(time, units);
     find('#moment span').textContent = `step ${whole(step)}${sample < 1 ? ` · 1 particle in ${1 / sample}` : ''}`;
     const colours = look.colours.map((colour) => `rgb(${colour})`);
-    showKey('#colours', surfaceDensities(white / 10 ** look.decades, white, units),
+    showKey('#colours', surfaceDensities(white / 10 ** look.decades, white, this.#shown.array_units),
             {background: `linear-gradient(to right, ${colours})`});
   }
 }

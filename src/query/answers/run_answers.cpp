@@ -221,7 +221,9 @@ bool is_surely_before(uint64_t pool_ms, Instant instant, const PoolView& view) {
 }
 
 HttpResponse about_step(Json json, const StepReader& reader) {
-  json.update(commit_json(reader.run(), reader.commit(), {reader.run(), units_of(reader.pool().view().run())}));
+  const Units units = units_of(reader.pool().view().run());
+  json.update(commit_json(reader.run(), reader.commit(), {reader.run(), units}));
+  if (reader.units() != units) json["array_units"] = units_json(reader.units());
   HttpResponse response = json_response(json);
   response.headers[kStepHeader] = std::to_string(reader.step().value);
   return response;
