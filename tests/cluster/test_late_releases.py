@@ -107,6 +107,11 @@ def test_a_release_through_one_run_leaves_the_pin_through_another(tmp_path, rout
             assert insist("DELETE", goes, f"pin?pin={number}")[0] == 200  # A number finds its pin through any run.
             assert not is_pinned()
 
+        insist("POST", "parent", route)
+        wait_until(is_pinned, "the pin to hold the step")
+        driftwell("query", "unpin", "--step", step, "--from", labs.servers["a"].url, env={"DRIFTWELL_TOKEN": labs.token})
+        assert not is_pinned(), "the parent may have been the default run when the step was pinned"
+
         insist("POST", "parent", f"{route}?seconds=3600")
         labs.operate("delete", "parent")
         assert insist("DELETE", "branch", "pin")[0] == 200

@@ -460,12 +460,16 @@ pb::Reply wait_for_replay(const RetentionInputs& inputs, Replay& replay, const p
   Replay::AwaitedPin& awaited = is_asked_again ? *found : pins.emplace_back();
   awaited.set_owner(pin.owner());
   awaited.set_through(pin.through());
-  awaited.set_asked_ms(inputs.clock_ms);
+  uint64_t number = inputs.clock_ms;  // It must differ from those of the owner's pins through other runs.
+  for (const Replay::AwaitedPin& other : pins) {
+    if (other.owner() == pin.owner()) number = std::max(number, other.asked_ms() + (&other == &awaited ? 0 : 1));
+  }
+  awaited.set_asked_ms(number);
   awaited.set_seconds(std::max(awaited.seconds(), pin.seconds()));
   awaited.set_is_asked_again(is_asked_again);
   set_awaited_pins(replay, pins);
   pb::Reply reply = accept();
-  reply.set_pin_number(inputs.clock_ms);
+  reply.set_pin_number(number);
   return reply;
 }
 
@@ -694,8 +698,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   if (request.id() == 0 && !is_pools_own) return refuse("a replay needs an ID");
 
   const pb::Run* earlier = find_replay(config, run->id(), step);
-  const bool waits_already =
-      earlier && std::ranges::any_of(awaited_pins(earlier->replay()), std::bind_front(is_asked_for_by, std::cref(pin)));
+  const bool waits_already = earlier && earlier->replay().waiting().contains(pin.owner());
   if (!is_pools_own && !waits_already && !find_run(config, request.id())) {
     if (std::string why = check_one_more_pin(config.retention(), config, pin.owner()); !why.empty()) return refuse(why);
   }
@@ -732,7 +735,8 @@ void stop_waiting_for_replay(pb::ClusterConfig& config, const pb::Command& unpin
     const pb::Command::Unpin& release = unpin.unpin();
     std::vector<Replay::AwaitedPin> pins = awaited_pins(run.replay());
     std::erase_if(pins, [&](const Replay::AwaitedPin& pin) {
-      return pin.owner() == release.owner() && (!release.has_step() || pin.through() == release.through());
+      return pin.owner() == release.owner() &&
+             (!release.has_step() || is_released_by(release, pin.through(), pin.asked_ms()));
     });
     set_awaited_pins(*run.mutable_replay(), pins);
   }

@@ -342,6 +342,33 @@ TEST_F(ReplayListTest, ATokenWaitsForAReplayThroughEachRunThatItHasNamed) {
               testing::ElementsAre(testing::Field(&AskedPin::through, kSecond)));
 }
 
+TEST_F(ReplayListTest, PinsOfOneMomentHaveNumbersOfTheirOwnByWhichAnOlderServerReleasesThem) {
+  for (const uint64_t step : {0, 9990}) {
+    const uint64_t first = ask(step, "ada", kFirst).pin_number();
+    const uint64_t second = ask(step, "ada", kSecond).pin_number();
+    ASSERT_NE(first, second);
+    pb::Command release;
+    release.set_run(step == 0 ? kFirst : find_replay(config, kFirst, {step})->id());
+    release.mutable_unpin()->set_owner("ada");
+    release.mutable_unpin()->set_step(step);
+    release.mutable_unpin()->set_asked_until_ms(second);
+    remove_pins(*config.mutable_retention(), inputs(), release.run(), release.unpin());
+    stop_waiting_for_replay(config, release);
+    EXPECT_THAT(asked_pins(config, release.run(), {step}, "ada"),
+                testing::ElementsAre(testing::Field(&AskedPin::asked_ms, first)));
+  }
+}
+
+TEST_F(ReplayListTest, AStepTakesOnePlaceOfATokenThroughAnyNumberOfRuns) {
+  for (const RunId through : {kFirst, kSecond}) {
+    for (uint64_t step = 1; step <= kMaxPinsOfAnOwner; ++step) {
+      if (through == kFirst) keep({step});
+      ASSERT_EQ(ask(step, "ada", through).outcome(), pb::Reply::DONE);
+    }
+  }
+  EXPECT_THAT(ask(0, "ada", kSecond).message(), HasSubstr("which is the most"));
+}
+
 TEST_F(ReplayListTest, ReleasedReplaysMakeWayAndAreOwed) {
   for (uint64_t step = 9999; step >= 10'000 - kMaxReplays; --step) {
     ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);

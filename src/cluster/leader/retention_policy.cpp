@@ -356,8 +356,8 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   Hold* hold = nullptr;
   for (Hold* other : holds_of(draft, run.id(), Hold::PIN)) {
     if (other->first() != step.value || other->owner() != pin.owner()) continue;
-    const bool is_meant = hold ? other->through() == pin.through()
-                               : is_same_pin(inputs.config, run.id(), other->through(), pin.through());
+    const bool is_meant =
+        hold ? other->through() == pin.through() : is_same_pin(inputs.config, other->through(), pin.through());
     if (is_meant) hold = other;
   }
   const bool is_new = hold == nullptr;
@@ -368,8 +368,14 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
     hold->set_charged_to(pin.charged_to());
   } else {
     hold->set_notice_ms(milliseconds_in(inputs.timing.retention));
-    hold->set_asked_ms(inputs.clock_ms);
-    hold->set_through(pin.through());
+    // Pins through two runs may be asked for in the same millisecond, and each needs a number of its own.
+    uint64_t number = inputs.clock_ms;
+    for (const Hold* other : holds_of(draft, run.id(), Hold::PIN)) {
+      if (other->first() != step.value || other->owner() != pin.owner()) continue;
+      number = std::max(number, other->asked_ms() + (other == hold ? 0 : 1));
+    }
+    hold->set_asked_ms(number);
+    if (pin.through() != 0) hold->set_through(pin.through());
     hold->set_requests(hold->requests() + 1);
     hold->set_copies(copies_for_clients(inputs.config, run));
     term += kLongestWaitForCopies;  // The client counts from the confirmation.
@@ -382,7 +388,12 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   });
   const Hold wanted = *hold;
   if (is_new && !is_pin_for_latest(wanted)) {
-    if (std::string why = check_one_more_pin(retention, inputs.config, pin.owner()); !why.empty()) return why;
+    // If the token has pinned the step through another run, it has a place for it, and only the pool's limit counts.
+    const std::string nobody = "@nobody";
+    const bool has_a_place = find_pin(retention, run.id(), step, pin.owner()) != nullptr;
+    if (std::string why = check_one_more_pin(retention, inputs.config, has_a_place ? nobody : pin.owner());
+        !why.empty())
+      return why;
   }
   const uint64_t particles = history_of(inputs.histories, run.id()).newest().tally().count();
   std::string why_not;
@@ -479,11 +490,14 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
   if (owner.empty()) return std::ranges::count_if(retention.holds(), is_brief) >= kMaxBriefHolds ? too_many : "";
 
   int64_t of_clients = std::ranges::count_if(retention.holds(), is_clients_pin);
-  int64_t of_owner = std::ranges::count(retention.holds(), owner, &Hold::owner);
+  std::set<std::pair<RunId, uint64_t>> steps;  // A step takes one place, through however many runs it is pinned.
+  for (const Hold& hold : retention.holds()) {
+    if (hold.owner() == owner) steps.emplace(hold.run(), hold.first());
+  }
+  int64_t of_owner = std::ssize(steps);
   for (const pb::Run& run : config.runs()) {
-    const std::vector<pb::Replay::AwaitedPin> awaited = awaited_pins(run.replay());
-    of_clients += std::ssize(awaited);
-    of_owner += std::ranges::count(awaited, owner, &pb::Replay::AwaitedPin::owner);
+    of_clients += std::max(run.replay().waiting_size(), run.replay().awaited_pins_size());
+    of_owner += run.replay().waiting().contains(owner) ? 1 : 0;
   }
   if (std::cmp_greater_equal(of_owner, kMaxPinsOfAnOwner)) {
     return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
@@ -534,7 +548,10 @@ pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, 
   if (!reply.message().empty()) {
     reply.set_outcome(pb::Reply::REFUSED);
   } else if (!pin.owner().empty()) {
-    reply.set_pin_asked_ms(inputs.clock_ms);
+    for (const Hold* hold : holds_of(retention, run.id(), Hold::PIN)) {
+      if (hold->first() != pin.step() || hold->owner() != pin.owner()) continue;
+      reply.set_pin_asked_ms(std::max(reply.pin_asked_ms(), hold->asked_ms()));
+    }
   }
   return reply;
 }
@@ -543,7 +560,8 @@ void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId 
   if (unpin.owner().empty()) return;  // The pool's own pins stand for promises to many clients.
   for (Hold& hold : *retention.mutable_holds()) {
     if (hold.reason() != Hold::PIN || hold.owner() != unpin.owner()) continue;
-    const bool is_named = hold.run() == run && hold.first() == unpin.step() && hold.through() == unpin.through();
+    const bool is_named =
+        hold.run() == run && hold.first() == unpin.step() && is_released_by(unpin, hold.through(), hold.asked_ms());
     if (unpin.has_step() && !is_named) continue;
     hold.set_reason(Hold::UNPINNED);
     const uint64_t stay_ms = unpin.is_ending() ? longest_stay_after_release_ms(hold) : hold.notice_ms();

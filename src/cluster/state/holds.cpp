@@ -110,11 +110,14 @@ const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, c
   return longest;
 }
 
-bool is_same_pin(const pb::ClusterConfig& config, RunId run, RunId taken, RunId asked) {
-  if (taken == asked) return true;
-  const pb::Run* named = find_run(config, taken != 0 ? taken : run);
-  if (named && named->has_replay()) named = find_run(config, named->replay().run());
-  return !named || named->hidden();
+bool is_same_pin(const pb::ClusterConfig& config, RunId taken, RunId asked) {
+  const pb::Run* named = find_run(config, taken);
+  return taken == asked || asked == 0 || !named || named->hidden();
+}
+
+bool is_released_by(const pb::Command::Unpin& unpin, RunId through, uint64_t asked_ms) {
+  return through == unpin.through() ||
+         (unpin.through() == 0 && unpin.has_asked_until_ms() && asked_ms == unpin.asked_until_ms());
 }
 
 bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner,

@@ -36,9 +36,11 @@ inline bool is_clients_pin(const pb::Hold& hold) { return hold.reason() == pb::H
 // The pin that this owner has on the step, or null. The pool's own brief pins have an empty owner. A token has a pin of
 // its own through each run that shares the step, and this is the one that lasts longest.
 const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, const std::string& owner);
-// Whether a request through `asked` (pb::Hold::through) means a pin that was taken through `taken` on a step that `run`
-// stores. When a run is deleted, its pins pass to the runs that share the step.
-bool is_same_pin(const pb::ClusterConfig& config, RunId run, RunId taken, RunId asked);
+// Whether a request through the run `asked` means a pin that was taken through the run `taken` (pb::Hold::through).
+// When a run is deleted, its pins pass to the runs that share the step.
+bool is_same_pin(const pb::ClusterConfig& config, RunId taken, RunId asked);
+// Whether a release of one step means the pin that has this `through` and this number.
+bool is_released_by(const pb::Command::Unpin& unpin, RunId through, uint64_t asked_ms);
 // Whether the pin that a command asked for at `asked_ms` (pb::Reply) has been found to have all of its copies.
 bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner,
                       uint64_t asked_ms);

@@ -227,9 +227,9 @@ HttpResponse about_step(Json json, const StepReader& reader) {
   return response;
 }
 
-// The owner's pins on the step that were taken through the selected run. But a number also finds a pin that was taken
-// through another run, since the default run may have changed in between.
-std::vector<AskedPin> pins_to_release(const PoolView& view, Step step, const std::string& owner,
+// The owner's pins on the step that were taken through that run, or any if 0. But a number also finds a pin that was
+// taken through another run, since the default run may have changed in between.
+std::vector<AskedPin> pins_to_release(const PoolView& view, RunId through, Step step, const std::string& owner,
                                       std::optional<uint64_t> number) {
   const pb::ClusterConfig& config = *view.config;
   const RunId origin = view.for_step(step).selected;
@@ -237,8 +237,7 @@ std::vector<AskedPin> pins_to_release(const PoolView& view, Step step, const std
   if (const pb::Run* replay = find_replay(config, origin, step)) {
     std::ranges::copy(asked_pins(config, replay->id(), step, owner), std::back_inserter(pins));
   }
-  RunId through = pin_through(view, step);
-  const auto is_meant = [&](const AskedPin& pin) { return is_same_pin(config, pin.run, pin.through, through); };
+  const auto is_meant = [&](const AskedPin& pin) { return is_same_pin(config, pin.through, through); };
   std::stable_partition(pins.begin(), pins.end(), is_meant);
   const auto named = std::ranges::find_if(pins, [&](const AskedPin& pin) { return pin.asked_ms == number; });
   if (named != pins.end() && !is_meant(*named)) through = named->through;
@@ -378,8 +377,7 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   if (std::ranges::none_of(pool.view().config->retention().holds(), is_its_pin)) {
     pool.engine.locate({reader.key()}, true, *request.cancellation);
   }
-  const uint64_t number =
-      pool.commands.pin(reader.key(), duration, request.caller.name, pin_through(pool.view(), reader.step()));
+  const uint64_t number = pool.commands.pin(reader.key(), duration, request.caller.name, pool.run);
   reader.keep_askable();
   return about_step({{"pinned_s", duration.count()}, {"pin", number}}, reader);
 }
@@ -403,9 +401,16 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
   if (!request.is_awaited()) throw ClientGone();
 
-  const std::vector<AskedPin> pins = pins_to_release(view, step, request.caller.name, named);
+  const std::vector<AskedPin> pins = pins_to_release(view, view.selected, step, request.caller.name, named);
   uint64_t newest = 0;
   for (const AskedPin& pin : pins) newest = std::max(newest, pin.asked_ms);
+  // Whoever names no run may have pinned the step while another was the default, and must not be told that it is free.
+  if (pins.empty() && !request.captures.contains("run")) {
+    const std::vector<AskedPin> others = pins_to_release(view, 0, step, request.caller.name, {});
+    const char* const note = "the pin was taken through another run, and stays; to end it, give its number";
+    if (!others.empty())
+      return json_response({{"step", step.value}, {"pin", others.front().asked_ms}, {"note", note}}, 202);
+  }
   if (!pins.empty()) {
     if (!named && !is_surely_before(newest, arrived, before) && !is_surely_before(newest, arrived, view)) {
       throw HttpError(503, "the pin was not released: the step may have been pinned again since this request arrived");

@@ -31,11 +31,6 @@ struct PoolAccess {
   PoolView view() const { return watch.trusted_view()->for_run(run); }
 };
 
-// pb::Hold::through for a pin on this step of the selected run.
-inline RunId pin_through(const PoolView& view, Step step) {
-  return view.for_step(step).selected == view.selected ? 0 : view.selected;
-}
-
 // Throws a 400 unless the text is a step's number.
 Step parse_step(const std::string& text);
 
