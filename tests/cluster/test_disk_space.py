@@ -204,7 +204,11 @@ def test_a_removal_waits_for_room_that_is_lacking_for_a_while(tmp_path):
 def test_a_forced_removal_ends_although_no_second_machine_has_room(tmp_path):
     with unequal_pool(tmp_path, "b", "ac") as labs:
         room_for_kept_steps(labs)
-        wait_until(lambda: alerts_with(labs, "nearly full") or (status_of(labs)["step"] or 0) > 1000, "the small disk to fill")
+        labs.advance(3)
+        filler = labs.servers["b"].dir / "snapshots" / "filler"
+        filler.parent.mkdir(exist_ok=True)
+        filler.write_bytes(os.urandom(20 * MEGABYTE))
+        wait_until(lambda: alerts_with(labs, "b are nearly full"), "the small disk to be full")
         driftwell("remove", "--pool", labs.pool, "c", "--force", timeout_s=300)
         assert "c" not in wait_until(labs.states, "a status")
 

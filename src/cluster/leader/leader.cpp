@@ -55,7 +55,11 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
     const bool is_as_good = without.steps == recovery_point.steps && start_of(without) == start_of(recovery_point);
     // Those on whose word a restarted server is taken in must all learn of that, since it may replace a live process.
     const bool must_learn = spared.mapped().caught_up() && !knows_everything(config(), present);
-    if (!must_learn && (is_as_good || (without.steps && !recovery_point.steps))) {
+    // The run waits for room anyway if it has none but on a server that is removed by force.
+    const auto departure = departing_.find(id);
+    const bool is_given_up =
+        departure != departing_.end() && departure->second.force && departure->second.copied && disks_.outlook().full;
+    if (!must_learn && (is_as_good || is_given_up || (without.steps && !recovery_point.steps))) {
       recovery_point = std::move(without);
     } else {
       present.insert(std::move(spared));
