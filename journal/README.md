@@ -144,19 +144,24 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The unfinished redesign](the-unfinished-redesign.md): what was taken from it, and what was left.
 
 - [`--particles-per-file` replaced files that were not named](bug-split-output-replaced-other-files.md)
+- [A 503 from a server that was out of touch named no run (fixed where the run can be known)](bug-stale-refusal-names-no-run.md)
 - [A `trust-disks` that was signed with a fast clock outranked later ones](bug-trust-disks-from-the-future.md)
 - [A barred server got work again when sound servers left](bug-barred-server-works-again.md)
 - [A barred server that was removed came back unbarred](bug-removal-lifts-a-bar.md)
 - [A branch did not notice that it had lost a snapshot](bug-branch-inherits-the-start-of-a-period.md)
 - [A branch of a deleted branch at the same step was never restored](bug-branch-of-a-deleted-branch-stayed-lost.md)
 - [A branch that waited for its turn kept `revoke` from comparing histories](bug-revoke-and-a-waiting-branch.md)
+- [A branch that waited for its turn refused steps that it shares with its parent](bug-waiting-branch-refuses-its-past.md)
+- [A branch waited a minute for a restoration of twenty steps](bug-branch-waits-behind-other-restorations.md)
+- [A branch with other units gave its parent's steps wrong physical values](bug-units-of-a-branchs-shared-steps.md)
+- [A branch's list of snapshots did not wait for that of the parting step](bug-parting-snapshot-not-pending.md)
 - [A built-in model ran in place of a file of the same name](bug-model-hid-a-file.md)
 - [A changed schedule was applied to the past in three more places](bug-changed-schedules-and-the-past.md)
 - [A clump far smaller than its softening missed the accuracy, with no warning](bug-clumps-on-the-position-grid.md)
 - [A command for the copy of a run's folder reached the original](bug-command-for-a-copy.md)
 - [A copy with an unreadable sector counted as sound](bug-unreadable-sector.md)
 - [A damaged file of a snapshot was listed as whole, and served](bug-damaged-snapshot-served.md)
-- [A deleted parent's snapshot of the parting step was not looked after (open in one case)](bug-parting-snapshot-was-forgotten.md)
+- [A deleted parent's snapshot of the parting step was not looked after](bug-parting-snapshot-was-forgotten.md)
 - [A deleted run could lose kept steps that its branches share](bug-deleted-run-thinned.md)
 - [A disk that had hung before was waited for eight times as long](bug-disk-hangs-again.md)
 - [A disk whose reads hung stopped the pool without end](bug-hung-reads.md)
@@ -179,7 +184,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A leader whose etcd could not commit kept the lead](bug-leader-without-etcd.md)
 - [A leader's fast clock made a newcomer exit for good](bug-fast-clock-turns-newcomers-away.md)
 - [A light body round a heavy one was refused](bug-light-body-was-refused.md)
-- [A link whose round trip grows stays slow for minutes (open)](bug-longer-round-trip-narrows-the-window.md)
+- [A link whose round trip grew stayed slow for minutes](bug-longer-round-trip-narrows-the-window.md)
+- [A live run's folder was taken for a stopped one while its servers restarted](bug-live-folder-was-called-stopped.md)
 - [A logarithmic axis over negative values overflowed a signed integer](bug-logarithm-of-a-negative-value.md)
 - [A long history ended with a step that answered 410](bug-history-ended-with-a-missing-step.md)
 - [A longer history could replace a step that had been shown](bug-longer-history-with-another-digest.md)
@@ -191,8 +197,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A member could delete a run with a replacement](bug-member-deletes-a-run.md)
 - [A member could make a peer hold 2 GiB on each lane of each link](bug-unfinished-packets-take-memory.md)
 - [A nearly full disk stopped checkpoints, and the history grew without bound](bug-no-checkpoints-on-full-disks.md)
+- [A new leader gave slices to a server whose removal it was finishing](bug-new-leader-gives-slices-to-a-removed-server.md)
 - [A new period of snapshots was applied to the past](bug-new-snapshot-period-rewrote-the-past.md)
 - [A note from a second founding stopped the true pool](bug-note-of-another-founding.md)
+- [A particle could count twice in `coarse_kicks`](bug-coarse-kicks-counted-twice.md)
 - [A pause of three servers made a client's replay fail](bug-replay-failed-for-absent-servers.md)
 - [A picture without `centre` used one frame for `cut` and another for `mean`](bug-two-frames-in-one-picture.md)
 - [A pin could not be renewed while its step was being restored](bug-pin-ran-out-during-a-restoration.md)
@@ -202,10 +210,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A prepare round waited for the very lab whose links had ended the epoch](bug-prepare-round-through-a-lossy-lab.md)
 - [A query in Python ended its user's own long pin](bug-python-released-the-users-pin.md)
 - [A release that a proxy held up could end a newer pin (open without a number)](bug-release-held-up-by-the-network.md)
+- [A release through a branch ended the pin on its parent's step](bug-release-through-a-branch.md)
 - [A removal began again when the leader was removed with it](bug-removals-begin-again.md)
+- [A removal gave up second copies while only one machine was present](bug-removal-with-one-machine-present.md)
 - [A removed server came back by itself](bug-removed-server-returns.md)
+- [A replaced run that was brought back showed no doubt](bug-recovered-run-is-not-in-doubt.md)
+- [A replacement that was refused for room deleted a recoverable run](bug-replacement-without-room-deletes-a-run.md)
 - [A replacement with a bad input deleted a recoverable run](bug-refused-replacement-deletes-a-run.md)
 - [A replacement with a mistake in its flags deleted a recoverable run](bug-mistaken-replacement-deletes-a-run.md)
+- [A replay failed at a spoiled step, though the step could be reached from the other side](bug-replay-past-a-spoiled-step.md)
 - [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
 - [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)
 - [A resume forgot a revocation that was in force](bug-resume-forgets-a-revocation.md)
@@ -214,13 +227,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A resume on fewer servers deleted the only copies of old digests](bug-digests-lost-with-surplus-folders.md)
 - [A resumed `cp -al` copy overwrote the original's receipts of snapshots](bug-linked-copy-spoiled-receipts.md)
 - [A returning server waited for commits that were not coming](bug-piece-awaited-in-vain.md)
+- [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revocation dropped kept steps of an earlier schedule](bug-revocation-drops-kept-steps.md)
 - [A revocation ended confirmed pins in a pool that had very many](bug-too-many-pins.md)
 - [A revocation held a step that had long been deleted](bug-revocation-held-a-deleted-step.md)
 - [A revocation made a server with an old membership lead a pool of its own](bug-revocation-forks-the-pool.md)
+- [A revoked lab's steps were not marked if another lab had since used its server's name](bug-former-lab-is-forgotten.md)
 - [A revoked majority went on as a pool of its own](bug-revoked-majority-goes-on.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [A revoked server came back under a new name with its old references](bug-references-under-a-new-name.md)
+- [A revoked server can enrol again under another name while its invitation is valid (open)](bug-revoked-server-returns-by-its-invitation.md)
 - [A revoked server got tokens again under a new name](bug-revoked-server-renames-itself.md)
 - [A rightful member exited on the word of a server that was out of date](bug-outdated-refusal-ends-a-server.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
@@ -229,14 +245,22 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A run that `submit` accepted stood still for good](bug-accepted-run-never-ends.md)
 - [A run that began under a wrong date could not be resumed](bug-run-begun-under-a-wrong-date.md)
 - [A run that had just been paused or replaced could lose a kept step](bug-stopped-run-thinned.md)
+- [A run that was brought back during an upload was deleted when the upload ended](bug-upload-deletes-a-run-that-is-back.md)
+- [A run that was brought back got at most 1,000 kept steps, and no alert](bug-recovered-run-was-thinned.md)
+- [A run that was brought back listed kept steps that could never be read](bug-kept-steps-without-commits.md)
+- [A run that was brought back lost the kept steps of its earlier schedules](bug-recovered-run-loses-earlier-kept-steps.md)
 - [A run that was brought back took the name of another](bug-recovered-run-took-a-name.md)
 - [A run was accepted that took twice the owners' `--memory`](bug-run-exceeds-memory.md)
 - [A run's folder did not resume after a revocation](bug-revoked-folder-never-resumes.md)
+- [A second removal during the leader's handover stopped the run](bug-handover-stops-the-run.md)
+- [A second server with the same name and address stayed if it joined quickly](bug-namesake-joined-before-its-check.md)
 - [A server blamed its peers for the delays of its own limit on bandwidth](bug-own-limit-blamed-on-peers.md)
 - [A server could not start on a full disk](bug-no-start-on-a-full-disk.md)
 - [A server over its `--disk` could not vote after a long run](bug-lowered-disk-limit-stops-pool.md)
+- [A server that had dropped its history lent its rank to a false one](bug-emptied-history-kept-its-rank.md)
 - [A server that had missed some enrolments could not come back](bug-server-that-missed-enrolments.md)
 - [A server that knew steps which `trust-disks` had given up was never taken back](bug-given-up-steps-keep-a-server-out.md)
+- [A server that lacked many commits could stand for election for ever, and never fetch them](bug-candidate-never-fetches-its-commits.md)
 - [A server that lacked many commits never caught up over a slow link](bug-many-commits-in-one-append.md)
 - [A server that left beside a full disk set off a storm of epochs](bug-leave-beside-a-full-disk.md)
 - [A server that refused the pool's configuration won an election](bug-promise-without-its-commits.md)
@@ -245,11 +269,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server that was cut off called a valid token wrong](bug-valid-token-called-wrong.md)
 - [A server that was cut off went on serving a revoked token](bug-revoked-token-on-a-cut-off-server.md)
 - [A server with a low `--bandwidth` was thrown out for good](bug-low-bandwidth-keeps-a-server-out.md)
+- [A server with a wrong clock refuses a valid command that names its URL (open)](bug-command-to-a-wrong-clock.md)
 - [A server without a link to the leader stayed out for good](bug-call-dials-a-dead-link.md)
 - [A short turn of slow steps paused the run for too long](bug-short-turns-with-slow-steps.md)
+- [A shown step that lies past a spoiled one can get a 410 within its 30 s (open)](bug-owed-step-past-a-spoiled-one.md)
 - [A slow removal made the leader refuse all commands](bug-removals-crowd-out-commands.md)
 - [A snapshot that lost all of its files was not written again](bug-snapshot-lost-whole.md)
 - [A snapshot that needed a replay was skipped or held up for no good reason](bug-snapshot-replays-were-refused.md)
+- [A snapshot was skipped, and a replay failed, while their only source was being restored](bug-snapshot-skipped-during-a-restoration.md)
+- [A softening of over 2^64 grid steps was silently narrowed](bug-softening-wider-than-the-forces-hold.md)
 - [A sound lab was left out for another lab's slow uplink](bug-sound-lab-is-blamed.md)
 - [A split snapshot that mixed two runs was accepted](bug-split-snapshot-of-two-runs.md)
 - [A step that a status showed could be gone within seconds](bug-shown-step-is-gone.md)
@@ -258,6 +286,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stranger's idle connections used up a server's open files](bug-strangers-use-up-files.md)
 - [A stranger's unfinished TLS greetings took 465 MB](bug-greetings-take-memory.md)
 - [A table that was half written in one block is read with zeros (open)](bug-half-written-table.md)
+- [A thread that hangs while the pool changes runs costs 7 s (open)](bug-hang-at-a-change-of-run.md)
+- [A token that read its replayed steps again kept all others from replaying](bug-reread-replays-keep-others-out.md)
+- [A valid cutout got a final 413 while others were downloading](bug-busy-server-calls-a-cutout-too-large.md)
 - [A write-protected snapshot could not be downloaded](bug-write-protected-snapshot.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seed-blocks-a-restart.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seeds-block-a-restart.md)
@@ -267,6 +298,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An old `remove` sent away a server that had joined again](bug-stale-removal.md)
 - [An old snapshot file with a damaged header was served while other servers were down](bug-old-header-with-no-witness.md)
 - [An order that was signed with a fast clock could not be undone](bug-order-from-the-future.md)
+- [An outage of over an hour made every replay under way fail](bug-outage-fails-replays.md)
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](bug-uploads-and-branches-on-another-grid.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
 - [`centres` and `bound` missed a heavy body among light ones](bug-samples-miss-heavy-bodies.md)
@@ -292,7 +324,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)
 - [Interrupted uploads took room for a day, and were not counted](bug-abandoned-uploads.md)
 - [Invented bars on future servers outlasted a revocation](bug-invented-bars.md)
-- [Invented pins lasted a day after a revocation, and a false report of skipped snapshots for good (the pins are open)](bug-invented-pins-and-reports.md)
+- [Invented pins lasted a day after a revocation, and a false report of skipped snapshots for good](bug-invented-pins-and-reports.md)
 - [Invented slices made a step unreadable for good](bug-invented-slices-hide-a-step.md)
 - [Kept steps fill small disks for good (open)](bug-small-disks-stay-full.md)
 - [Kept steps were dropped even if that could not help](bug-kept-steps-dropped-in-vain.md)
@@ -300,6 +332,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`latest` lagged by a minute on small disks](bug-latest-lags-on-small-disks.md)
 - [`leave --dir` could signal an unrelated process](bug-leave-signals-a-stranger.md)
 - [Lists of IDs timed out in a run that began from a sample](bug-ids-of-a-sample-crowded-the-table.md)
+- [Mending a paused run dropped true steps whose commits had been thinned out](bug-mending-drops-thinned-true-steps.md)
 - [Moving a pool to new servers lost old digests](bug-removal-took-the-digests.md)
 - [`nearest` and long lists of IDs took servers beyond `--memory`](bug-wide-queries-exceed-memory.md)
 - [`newest`, and so `export`, gave an old step](bug-newest-was-old.md)
@@ -307,6 +340,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Old disks in two labs took the pool back](bug-old-disks-in-two-labs.md)
 - [On a disk with slow reads, old steps were never deleted](bug-scrub-starves-deletion.md)
 - [On a full disk `record` destroyed the earlier record, and lost output gave status 0](bug-output-lost-on-a-full-disk.md)
+- [On nearly full disks, a reader can make the run wait for room (open)](bug-readers-make-the-run-wait.md)
+- [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](bug-owed-steps-come-late.md)
 - [One client's hang-up cut another's download](bug-shared-download-was-cut.md)
 - [One command of a newer program left a pool dead after its upgrade](bug-new-order-to-an-old-pool.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
@@ -327,6 +362,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Point masses on one point got a wrong potential](bug-potential-of-coincident-point-masses.md)
 - [Point masses on one point got a wrong potential after a restart with a smaller softening](bug-kept-grid-hid-a-heap.md)
 - [Potentials were 0 if one type had a tiny softening](bug-potentials-with-a-tiny-softening.md)
+- [Pulls that cancelled inside the softening missed the accuracy, with no warning](bug-pulls-that-cancel-inside-the-softening.md)
 - [Python chose its run from a stale status](bug-python-trusted-a-stale-status.md)
 - [Python learnt the pool's servers only when it connected](bug-python-learnt-servers-once.md)
 - [Python lost a pinned step during one long call](bug-python-pin-runs-out.md)
@@ -339,7 +375,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Python's download gave up when one server died](bug-python-download-needs-one-server.md)
 - [Python's replays used up the token's pins](bug-python-replays-use-up-the-pins.md)
 - [`record` wrote the record of a deleted run](bug-record-of-a-deleted-run.md)
+- [`remove` lost the checkpoints that a revocation holds](bug-removal-loses-trusted-checkpoints.md)
+- [`remove` neither ended nor refused beside one full disk](bug-removal-beside-a-full-disk-never-ends.md)
 - [`remove` succeeded although the server was still a member](bug-removal-confirmed-too-early.md)
+- [`remove` was refused while room was lacking for a moment](bug-removal-refused-for-a-moment.md)
 - [Removing all seeds at once cut the operator off](bug-all-seeds-removed-at-once.md)
 - [Removing one server spoiled every scheduled snapshot](bug-snapshots-lost-with-a-server.md)
 - [Repeating `run` after skipped snapshots gave status 0](bug-repeated-run-hid-skipped-snapshots.md)
@@ -350,12 +389,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`resume --steps` succeeded, and the run went beyond that step](bug-last-step-overshot.md)
 - [Resuming a copy made of links changed the original](bug-linked-copy-changed-the-original.md)
 - [Resuming a folder dropped the checkpoints that `revoke` held](bug-resume-drops-held-checkpoints.md)
+- [Resuming a folder lifted every bar](bug-resume-lifts-a-bar.md)
 - [Resuming an incomplete copy of a run's folder emptied the original](bug-copy-emptied-the-original.md)
 - [`revoke token` did not wait for every server that could still serve the token](bug-revocation-did-not-wait.md)
 - [`revoke token` said that a token did not exist, and left it in force](bug-revocation-refused-by-an-old-view.md)
 - [`revoke` and `remove --force` waited for a recomputation](bug-forced-removal-waits.md)
 - [`revoke` could not restore a pin on a step of a deleted parent](bug-inherited-pin-not-restored.md)
 - [`revoke` gave a replaced run's pins to its replacement](bug-revoke-pins-a-replacement.md)
+- [`run --dir --stay` refused to start a pool with two paused runs](bug-stay-with-two-paused-runs.md)
+- [`run --dir` accepted a last step before the first step of a branch](bug-last-step-before-a-branch.md)
+- [`run --dir` brought a run back, and ended before any of its steps was stored](bug-run-ends-before-its-steps-are-back.md)
+- [`run --ic` erased a working pool when a server exited](bug-run-erases-a-working-pool.md)
+- [`run --json` once fell silent while its pool went on (cause not proven)](bug-run-fell-silent-once.md)
 - [`run` ended with status 0 and no word when its snapshots were skipped](bug-run-hid-skipped-snapshots.md)
 - [`run`, `doctor` and `server` deleted the owner's files](bug-owners-files-deleted.md)
 - [Samples were far too large in a run that began from a sample](bug-samples-of-a-sample.md)
@@ -370,13 +415,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Strangers and revoked labs could reach etcd](bug-strangers-reach-etcd.md)
 - [`submit` overstated the room for kept steps on unequal disks](bug-room-stated-for-unequal-disks.md)
 - [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
-- [The address of `run --listen` cuts a slow query after 90 s (open)](bug-proxy-cuts-slow-queries.md)
+- [The address of `run --listen` cut a slow query after 90 s](bug-proxy-cuts-slow-queries.md)
 - [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
 - [The cluster configuration grows with each deleted run (open)](bug-deletions-fill-the-configuration.md)
 - [The end of a track went backward](bug-tracks-went-backward.md)
+- [The end of one pinned block could cost another its replayed step](bug-inner-block-costs-a-replayed-pin.md)
 - [The end of one pinned block could cost another its step](bug-inner-block-costs-the-pin.md)
+- [The epochs stormed when all servers with room were leaving](bug-all-servers-with-room-leave.md)
 - [The fault harness passed campaigns in which servers crashed](bug-harness-missed-crashes.md)
 - [The guide's formula for a step's time left out the substeps](bug-time-of-a-step-with-substeps.md)
+- [The kept steps of an earlier schedule were thinned without an alert](bug-earlier-kept-steps-thinned-in-silence.md)
 - [The other servers could exceed `--memory` while one was leaving, barred or too slow](bug-memory-while-a-server-leaves.md)
 - [The page kept one run's charts under another run's name](bug-page-kept-another-runs-charts.md)
 - [The pool recomputed from step 0, and `pause` could not free it](bug-recomputation-holds-the-pool.md)
@@ -385,6 +433,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The referee checked only the newest of the steps that were shown together](bug-adopted-steps-not-checked.md)
 - [The removal of the leader began again under its successor](bug-removal-of-the-leader-begins-again.md)
 - [The restored server could exit in place of the old one that woke](bug-wrong-namesake-exits.md)
+- [The run gets far less than a third of the pool while lost steps are restored (open)](bug-run-crawls-during-a-restoration.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
 - [The whole pool hung while it recomputed a lost newest step](bug-recomputation-hangs-on-tight-disks.md)

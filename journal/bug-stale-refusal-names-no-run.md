@@ -13,3 +13,4 @@ which gives a name, still fails. Refusals of a token or of its rate come before 
 
 **Test.** The last lines of the test in `src/query/service_test.cpp` in which a server loses its majority. They were seen to fail without
 the fix.
+What is left is in `tests/known_issues/test_refusals_without_a_run.py`, which is expected to fail.

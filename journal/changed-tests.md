@@ -368,6 +368,14 @@ So it no longer guards the part that was fixed. This move has had no independent
 `ReplayListTest.AStepWithAnotherDigestIsNotRestored` now has a kept step on the other side, and waits for both tries, since [a wrong replay begins again from there](bug-replay-past-a-spoiled-step.md). Its assertions are unchanged.
 The simulator's researchers now have tokens, which no referee looks at.
 
+An independent review read these changes and found them justified. It found that test a little weaker, since it waits 40 s in place of 20 s, and no longer has the case in which the other side is far off. The change is in the commit of its fix, and not in one of its own.
+The review also noted that the proxy's test of 93 s has become unit tests, so that no test runs its true patience from end to end.
+
+## A forced removal beside a full disk
+
+For a short time, `test_a_forced_removal_ends_although_no_second_machine_has_room` also went on at step 1,000 if no disk had filled, so that it could pass without its case. An independent review found that.
+The test now fills the disk with a file and requires the alert. In that form it found that the removal could still hang, which was then fixed.
+
 ## Tests that changed with physics version 9
 
 `errors_of` in `src/gravity/accuracy_test.cpp` now gives an error of 0 to a force that is exactly right, also if it is zero. Before, 0/0 failed the test as not finite. The new test of tiny clumps has tracers that lie on their one source.

@@ -24,6 +24,8 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | be4f8e8 | One system test failed | It [read an alert too early](changed-tests.md#a-verdict-that-was-read-too-early) |
 | 9da5080 | The simulator and two system tests failed | [A fix ended the simulator's pins, and was undone](bug-invented-pins-and-reports.md). One staged case had too long a gap, [one test's history was not thinned yet](changed-tests.md#a-history-that-was-not-thinned-yet), and one new test's removal was refused |
 | 9f70910 | One system test failed | A sound server behind a full uplink was taken for silent, so [that bug is still open in part](bug-full-uplinks-look-like-silence.md) |
+| 03e6405 | Passed, and then failed one system test on another machine | A second server at a member's address had not exited. That was a race in the system, which [is fixed](bug-namesake-joined-before-its-check.md). The test failed again in a run of the cluster tests, and in 5 of 30 runs on crowded cores |
+| ede7069 | Passed | |
 
 ## The reviewers' scripts that no longer stage their case
 
