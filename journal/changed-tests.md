@@ -381,3 +381,8 @@ The test now fills the disk with a file and requires the alert. In that form it 
 `errors_of` in `src/gravity/accuracy_test.cpp` now gives an error of 0 to a force that is exactly right, also if it is zero. Before, 0/0 failed the test as not finite. The new test of tiny clumps has tracers that lie on their one source.
 Any other result for a true zero still fails. Two older tests took the newest version to have the bits or the messages of version 8, and now name that version. An independent review approved these changes, and asked for this entry.
 The known answer of version 9 changed once more before its release, with [the fix for pulls that cancel inside the softening](bug-pulls-that-cancel-inside-the-softening.md).
+
+## An alert whose names came in another order
+
+`test_a_server_that_leaves_beside_full_disks_neither_stops_the_run_nor_costs_a_kept_step` waited for an alert with the words "a, b, c are nearly full". The alert names servers in the order in which they joined, and nothing promises another.
+In two of nine trials c had joined before b, so the test would have timed out before it began its case. It now waits until the alert names exactly those three, in any order. So does one expected failure. Nothing else is changed.

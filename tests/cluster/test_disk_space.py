@@ -10,7 +10,7 @@ import time
 
 from support.consortium import Consortium
 from support.program import driftwell, wait_until
-from support.stored_steps import alerts_with, exported_digest, get_json, pool_of, scheduled_steps, status_of, wait_for_step
+from support.stored_steps import alerts_with, exported_digest, full_servers, get_json, pool_of, scheduled_steps, status_of, wait_for_step
 
 MEGABYTE = 10**6
 
@@ -167,7 +167,7 @@ def test_submit_counts_on_no_more_room_than_a_disk_that_the_run_needs_has(tmp_pa
 def test_a_server_that_leaves_beside_full_disks_neither_stops_the_run_nor_costs_a_kept_step(tmp_path):
     with unequal_pool(tmp_path, "abc", "de") as labs:
         room_for_kept_steps(labs, "--steps", 1200)
-        wait_until(lambda: alerts_with(labs, "a, b, c are nearly full"), "the small disks to fill")
+        wait_until(lambda: full_servers(labs) == set("abc"), "the small disks to fill")
         os.kill(labs.servers["e"].pid, signal.SIGTERM)
         step = min(status_of(labs)["step"] + 60, 1200)
         wait_until(lambda: status_of(labs)["step"] >= step, "the run to go on", 100)

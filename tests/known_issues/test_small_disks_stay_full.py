@@ -2,7 +2,7 @@
 
 from support.consortium import Consortium
 from support.program import wait_until
-from support.stored_steps import alerts_with, exported_digest, status_of, wait_for_step
+from support.stored_steps import exported_digest, full_servers, status_of, wait_for_step
 
 RUN = ("--ic", "plummer:n=30000", "--accuracy", 0.01, "--keep-every", 3)
 
@@ -13,7 +13,7 @@ def test_the_run_goes_on_after_the_crash_of_one_large_server(tmp_path):
             labs.start(name, labs.invite(name), "--disk", "20MB" if name in "abc" else "2GB", *(["--found"] if name == "a" else []))
         labs.wait_for_members(*"abcde")
         labs.operate("submit", *RUN)
-        wait_until(lambda: alerts_with(labs, "a, b, c are nearly full"), "the small disks to fill", 60)
+        wait_until(lambda: full_servers(labs) == set("abc"), "the small disks to fill", 60)
         labs.servers.pop("e").kill()
         step = status_of(labs)["step"]
         wait_until(lambda: status_of(labs)["step"] > step + 40, "the run to go on", 15)

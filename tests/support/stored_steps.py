@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import re
 import shutil
 import tempfile
 from pathlib import Path
@@ -48,6 +49,12 @@ def wait_for_step(labs, step, run=None):
 
 def alerts_with(labs, words):
     return [alert for alert in status_of(labs)["alerts"] if words in alert]
+
+
+def full_servers(labs):
+    """Those that the alert about full disks names. It has them in the order in which they joined."""
+    alerts = (re.match(r"The disks of (.*) are nearly full", alert) for alert in status_of(labs)["alerts"])
+    return {name for alert in alerts if alert for name in alert[1].split(", ")}
 
 
 def scheduled_steps(labs):
