@@ -204,6 +204,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A pause of three servers made a client's replay fail](bug-replay-failed-for-absent-servers.md)
 - [A picture without `centre` used one frame for `cut` and another for `mean`](bug-two-frames-in-one-picture.md)
 - [A pin could not be renewed while its step was being restored](bug-pin-ran-out-during-a-restoration.md)
+- [A pin that is renewed after a branch has become the default run needs two releases (open)](bug-pin-renewed-through-a-branch.md)
 - [A pinned replayed step had two copies in a run that asked for three](bug-replayed-step-has-two-copies.md)
 - [A point mass set velocities or kicks to zero](bug-point-mass-froze-particles.md)
 - [A power cut could lose digests](bug-digests-not-synced.md)
@@ -375,6 +376,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [Python's download gave up when one server died](bug-python-download-needs-one-server.md)
 - [Python's replays used up the token's pins](bug-python-replays-use-up-the-pins.md)
 - [`record` wrote the record of a deleted run](bug-record-of-a-deleted-run.md)
+- [`remove --force` was refused for lack of a majority while all servers were up](bug-forced-removal-behind-a-relief.md)
 - [`remove` lost the checkpoints that a revocation holds](bug-removal-loses-trusted-checkpoints.md)
 - [`remove` neither ended nor refused beside one full disk](bug-removal-beside-a-full-disk-never-ends.md)
 - [`remove` succeeded although the server was still a member](bug-removal-confirmed-too-early.md)
@@ -443,6 +445,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`trust-disks` was refused just after the pool had asked for it](bug-trust-disks-refused-too-early.md)
 - [Two containers counted as two machines](bug-containers-as-two-machines.md)
 - [Two live servers with one name stopped the run](bug-two-servers-with-one-name.md)
+- [Two removals at once left a pool on one machine](bug-two-removals-excuse-each-other.md)
 - [Two slow readers shut everyone out of bulk work](bug-slow-readers-block-bulk-work.md)
 - [Uploads went to a server that was being removed](bug-uploads-hold-up-a-removal.md)
 - [Values that were missing from an HDF5 input were read as zeros](bug-missing-values-read-as-zeros.md)

@@ -386,3 +386,4 @@ The known answer of version 9 changed once more before its release, with [the fi
 
 `test_a_server_that_leaves_beside_full_disks_neither_stops_the_run_nor_costs_a_kept_step` waited for an alert with the words "a, b, c are nearly full". The alert names servers in the order in which they joined, and nothing promises another.
 In two of nine trials c had joined before b, so the test would have timed out before it began its case. It now waits until the alert names exactly those three, in any order. So does one expected failure. Nothing else is changed.
+An independent review found the new form as strict. It also found the expected failure about forces below the rounding as strict as before. That now has unequal masses, and its old case has moved unchanged to `tests/cli`, where it must pass.

@@ -213,6 +213,24 @@ def test_a_forced_removal_ends_although_no_second_machine_has_room(tmp_path):
         assert "c" not in wait_until(labs.states, "a status")
 
 
+def test_a_forced_removal_goes_before_the_relief_of_another_server(tmp_path):
+    with unequal_pool(tmp_path, "a", "bc") as labs:
+        room_for_kept_steps(labs)
+        labs.advance(3)
+        filler = labs.servers["a"].dir / "snapshots" / "filler"
+        filler.parent.mkdir(exist_ok=True)
+        filler.write_bytes(os.urandom(20 * MEGABYTE))
+        wait_until(lambda: full_servers(labs) == {"a"}, "the small disk to be full")
+        for _ in range(2):  # This gets b relieved, though the run cannot do without it.
+            labs.servers["b"].signal(signal.SIGSTOP)
+            time.sleep(3)
+            labs.servers["b"].signal(signal.SIGCONT)
+            time.sleep(2)
+            labs.advance(5)
+        driftwell("remove", "--pool", labs.pool, "c", "--force", timeout_s=300)
+        assert "c" not in wait_until(labs.states, "a status")
+
+
 def test_servers_that_leave_take_the_steps_before_full_ones(tmp_path):
     with unequal_pool(tmp_path, "abc", "de") as labs:
         room_for_kept_steps(labs)

@@ -45,10 +45,14 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
     return o.found ? std::optional(o.found->version.step) : std::nullopt;
   };
   recovery_point = recovery_point_for(present);
-  for (const ServerId id : ids_of(present)) {
-    const bool unwanted = id != context_.self &&
-                          (!health_.eligibility().may_work(id) || lacks_commits(present.at(id), kPiecesInAnAppend) ||
-                           (departing_.contains(id) && departing_.at(id).copied));
+  // If not all can be spared, those go first that were told to. The others are only slow or behind.
+  const auto is_ready_to_go = [&](ServerId id) { return departing_.contains(id) && departing_.at(id).copied; };
+  std::vector<ServerId> ids;
+  for (const auto& entry : present) ids.push_back(entry.first);
+  std::stable_partition(ids.begin(), ids.end(), is_ready_to_go);
+  for (const ServerId id : ids) {
+    const bool unwanted = id != context_.self && (!health_.eligibility().may_work(id) || is_ready_to_go(id) ||
+                                                  lacks_commits(present.at(id), kPiecesInAnAppend));
     if (!unwanted || !can_spare(present, id)) continue;
     auto spared = present.extract(id);
     RecoveryPoint without = recovery_point_for(present);

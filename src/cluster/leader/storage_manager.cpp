@@ -219,9 +219,10 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
   std::set<std::string_view> machines;
   for (const pb::MemberEntry& member : config.members()) {
     const ServerId id = id_of(member.server());
-    if (leaving_.contains(id)) continue;
     const auto working = parts_.participants.find(id);
     const bool is_here = present.contains(id) && working != parts_.participants.end();
+    // Another absent server counts even if it is being removed too, or each of two removals would excuse the other.
+    if (id == server || (is_here && leaving_.contains(id))) continue;
     const std::string& machine = (is_here ? working->second.server() : member.server()).machine();
     machines.insert(machine);
     if (is_here) machines_here.insert(machine);
