@@ -190,6 +190,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A long history ended with a step that answered 410](bug-history-ended-with-a-missing-step.md)
 - [A longer history could replace a step that had been shown](bug-longer-history-with-another-digest.md)
 - [A loop of `with step.pin()` used up the token's pins](bug-pinned-blocks-use-up-the-pins.md)
+- [A lost step comes back slowly if only one step fits into a turn (open)](bug-one-step-a-turn.md)
 - [A lost step that a client wanted was never recomputed](bug-lost-step-that-a-client-wants.md)
 - [A lost step that a client was reading waited behind all other lost steps](bug-read-step-waits-behind-others.md)
 - [A machine that woke from a suspend took its old view for a fresh one](bug-suspend-kept-an-old-view-fresh.md)
