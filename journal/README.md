@@ -425,6 +425,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The end of one pinned block could cost another its replayed step](bug-inner-block-costs-a-replayed-pin.md)
 - [The end of one pinned block could cost another its step](bug-inner-block-costs-the-pin.md)
 - [The epochs stormed when all servers with room were leaving](bug-all-servers-with-room-leave.md)
+- [The epochs stormed when the last other disk filled while the servers with room were leaving](bug-full-server-keeps-its-slices.md)
 - [The fault harness passed campaigns in which servers crashed](bug-harness-missed-crashes.md)
 - [The guide's formula for a step's time left out the substeps](bug-time-of-a-step-with-substeps.md)
 - [The kept steps of an earlier schedule were thinned without an alert](bug-earlier-kept-steps-thinned-in-silence.md)

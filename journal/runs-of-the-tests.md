@@ -27,6 +27,7 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | 03e6405 | Passed, and then failed one system test on another machine | A second server at a member's address had not exited. That was a race in the system, which [is fixed](bug-namesake-joined-before-its-check.md). The test failed again in a run of the cluster tests, and in 5 of 30 runs on crowded cores |
 | ede7069 | Passed | |
 | e808f7b | Ended after two minutes | Repeating one test had shown that [it depended on the order in which servers join](changed-tests.md#an-alert-whose-names-came-in-another-order) |
+| 7a213f1 | Ended at about 60% of the system tests, with one failure | A fix for a storm of epochs was incomplete. [The rest is fixed](bug-full-server-keeps-its-slices.md) |
 
 ## The reviewers' scripts that no longer stage their case
 

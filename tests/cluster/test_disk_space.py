@@ -239,3 +239,18 @@ def test_servers_that_leave_take_the_steps_before_full_ones(tmp_path):
             os.kill(labs.servers[name].pid, signal.SIGTERM)
         time.sleep(15)
         assert sum(labs.log(name).read_text().count(" opens with ") for name in "abcde") < 100
+
+
+def test_so_they_do_if_the_last_other_disk_fills_while_they_are_leaving(tmp_path):
+    with unequal_pool(tmp_path, "abc", "de") as labs:
+        room_for_kept_steps(labs)
+        labs.advance(3)
+        for name in "ac":
+            filler = labs.servers[name].dir / "snapshots" / "filler"
+            filler.parent.mkdir(exist_ok=True)
+            filler.write_bytes(os.urandom(20 * MEGABYTE))
+        wait_until(lambda: full_servers(labs) >= set("ac"), "two of the small disks to be full")
+        for name in "de":
+            os.kill(labs.servers[name].pid, signal.SIGTERM)
+        time.sleep(15)
+        assert sum(labs.log(name).read_text().count(" opens with ") for name in "abcde") < 100

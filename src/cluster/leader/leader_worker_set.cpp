@@ -184,7 +184,8 @@ WorkerSet Leader::worker_set() const {
   }
   // If all are draining, the balancer gives work to all. The sound servers must then do it, even if they are leaving.
   // So they must if the others lack the memory, for the moment until the epoch ends.
-  if ((machines.empty() && !faulty.empty()) || (leader_epoch_->recovery_point.steps && lacks_memory())) {
+  const bool needs_their_memory = leader_epoch_->recovery_point.steps && lacks_memory();
+  if ((machines.empty() && !faulty.empty()) || needs_their_memory) {
     for (ServerTraits& server : worker_set.servers) server.draining = faulty.contains(server.id);
   }
   // If one that is draining must take copies, a server that leaves comes before one that is out of room.
@@ -193,6 +194,15 @@ WorkerSet Leader::worker_set() const {
     for (ServerTraits& server : worker_set.servers) {
       if (is_relieved(server) && (server.draining || machines.empty())) server.disk_bytes = 1;
     }
+  }
+  // The balancer takes slices from a server at once only if it is draining and others are not. So if none is left,
+  // those that leave stand in for the full ones, which would refuse to write their slices in epoch after epoch.
+  const auto can_stand_in = [&](const ServerTraits& server) {
+    return !is_relieved(server) && !faulty.contains(server.id);
+  };
+  if (machines.empty() && !needs_their_memory && std::ranges::any_of(worker_set.servers, is_relieved) &&
+      std::ranges::any_of(worker_set.servers, can_stand_in)) {
+    for (ServerTraits& server : worker_set.servers) server.draining = !can_stand_in(server);
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
   worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);
