@@ -55,15 +55,18 @@ Each time the median was lower, by 3 to 8%, so a real loss of that size is quite
 | [Most particles' pulls cancel beyond what floats can tell](bug-forces-that-all-but-vanish.md) | The same | They are summed directly, which took 11 to 17 times as long at 60,000 particles |
 | [A link's queue is full](bug-full-uplinks-look-like-silence.md) | Sound servers were left out | A hang is noticed up to 1.5 s later. Among servers with `--bandwidth`, a lossy one was relieved 10 to 25 s later |
 | [One server's disk stalls for over a second](bug-blocked-server-costs-seven-seconds.md) | The pool waited for it | It is left out, which costs an epoch |
+| [Lost steps are being restored](bug-run-crawls-during-a-restoration.md) | The run had a third of the pool's time | It keeps a tenth of its pace, or less |
+| [`remove` lacks room for copies](bug-removal-refused-for-a-moment.md) | It was refused at once | It waits for up to 90 s |
 | [A stopped run's folders are old, or mostly missing](bug-resume-from-a-stale-minority.md) | It resumed, and could drop a run | It waits for the operator's word |
 
 ## Formats and protocols
 
-- The program's version is 0.4.0, and its wire version is 12 in place of 9. Versions 0.2.0 and 0.3.0 had 10 and 11. Old and new servers refuse each other, and [a live pool is upgraded in turn](bug-no-test-of-an-upgrade.md).
-- New runs have physics version 8, and so other digests. Old runs keep their version and their bits, and their records still verify.
+- The program's version is 0.5.0, and its wire version is 12 in place of 9. Versions 0.2.0, 0.3.0 and 0.4.0 had 10, 11 and 12. Old and new servers refuse each other, and [a live pool is upgraded in turn](bug-no-test-of-an-upgrade.md).
+- New runs have physics version 9, and so other digests. A pool refuses such a run while a server of version 0.4.0 works in it. Old runs keep their version and their bits, and their records still verify.
 - The cluster configuration, commits, the journal's records, polls and the greeting on a link have new fields. Records without them are still read.
 - The receipts of snapshots have checksums, and the URL of a snapshot's file names its layout.
 - A server's credentials hold other members' references, and the operator's folder lists revoked labs and servers.
+- A pin records the run through which it was asked for.
 - A release can name its pin, and operators have a route that lists the pins which a server has seen.
 - A replaced run stays recoverable until it is deleted, and the folder of a local run has the file `last-config`.
 - etcd is reached through tunnels that admit only the present voters.

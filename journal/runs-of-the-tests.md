@@ -31,6 +31,8 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 
 ## The reviewers' scripts that no longer stage their case
 
+All 103 scripts were last run at 7a213f1. None showed its bug, 97 were sound, and six could not stage their case.
+
 - Two attacks are now refused at their first move: a commit far ahead, and a request to etcd without a voter's key.
 - The script about abandoned uploads no longer sees them pile up, probably because each upload now deletes the earlier ones. A copy that counts new files passes, and nobody has reviewed it.
-- Three scripts empty or restart a majority, after which the pool now waits for `trust-disks`. [Copies that give that command](changed-tests.md) show no bug.
+- Three scripts empty or restart a majority, after which the pool now waits for `trust-disks`. [Copies that give that command](changed-tests.md) showed no bug at an earlier commit.

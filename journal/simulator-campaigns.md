@@ -3,6 +3,16 @@
 This entry records each long run of [the simulator](../docs/simulator.md): its commit, its seeds, and what failed. A seed names the same
 history only for the same code, so a seed that passes after a change does not show that its old failure is mended.
 
+## New seeds on version 0.5.0
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| ede7069 | 50,001 to 52,000 | Two. Both had found bugs in removals, which were fixed (see below) |
+| c06f49e | 52,001 to 55,000 | None |
+| e808f7b | 60,001 to 70,000, and some more before the run was stopped | 68947, in which a lost step came back after 190 s, where 150 s are allowed. [That is open](bug-one-step-a-turn.md) |
+
+Three small fixes to the departure of servers came after e808f7b.
+
 ## The planted bugs at 03e6405
 
 All 64 planted bugs were tried at 03e6405, and 61 were caught for a fitting reason. The table in [the simulator's guide](../docs/simulator.md#planted-bugs) has their seeds from that run.
