@@ -261,3 +261,22 @@ The replay that was to restore the step needed 3 s, but had no turn for 61 s, si
 **The guides against the list.** The tester also compared the guides with the list of promises, and staged five cases in which they promised less. Each broke its promise:
 [the run's share during a restoration](bug-run-crawls-during-a-restoration.md) (P67), [owed steps](bug-owed-steps-come-late.md) (P34), [invented holds](bug-revocation-leaves-work-to-do.md) (P100),
 a replay that began on the wrong side of a spoiled step (P75), and a revoked server that enrolled again with its valid invitation (P100). An attempt to stage a `remove` that ends with status 2 (P89) did not show that.
+
+## At e808f7b
+
+A sixth check was made by another independent tester, in the same way. Three campaigns at a time shared eight cores of a crowded machine, and for three minutes four did.
+Seed 1051 is new, and has the arguments `--extra --patient --disk 300MB several restores sectors clocks hangs limits`. Seed 1052 is new too, and has those of seed 304.
+
+| Seed | Campaign | Faults | Requests | Result |
+|---|---|---|---|---|
+| 212 | Several runs, three substeps | 30 | 44,338 | Passed |
+| 301 | One run, further clients and a crowd | 38 | 28,639 | Passed |
+| 304 | The same with `--disk 300MB` | 20 | 23,346 | Passed |
+| 1051 | Several runs and the rare faults on small disks, with patient clients | 15 | 55,455 | **Failed:** P24 and P89 (1 of 4,197), by [a command to a server with a wrong clock](bug-command-to-a-wrong-clock.md) |
+| 1052 | As 304, under the address and undefined-behaviour sanitizers | 20 | | It reached its end with no report from a sanitizer. Its record was still being checked when this was written |
+| 223 | One run, `--disk 100MB` and a crowd | | | It had not ended when this was written |
+
+In the four records that were checked, no answer was wrong and no step was lost. None of these four campaigns judges gaps. Two fixes to removals, f6488cc and 7276cbd, are newer than this commit.
+
+**A command took effect and was then refused (P24, P89).** With seed 1051, a `pause` was under way when a server's clock was set twenty years ahead. It printed that the run was paused, then got a 401 for the date of its signature, and ended with status 2.
+The next attempt succeeded. The cause is that of the known issue, but this case shows that status 2 does not always mean that nothing has changed.
