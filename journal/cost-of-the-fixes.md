@@ -1,6 +1,6 @@
 # What the fixes to 951aeee cost together
 
-A healthy pool writes about 8% more bytes. It may be a few percent slower, but three runs cannot show that. The largest cost is availability: after an outage the pool waits for all of its members, or for the operator.
+A healthy pool writes about 8% more bytes. It is probably 3 to 8% slower, though the runs of one commit differ by more than that. The largest cost is availability: after an outage the pool waits for all of its members, or for the operator.
 
 ## Steps and bytes
 
@@ -35,6 +35,15 @@ And once more for version 0.4.0, at 9da5080.
 | Bytes written for each particle and step | 7.56, 7.44, 7.34 | 8.03, 8.11, 8.06 | +8% |
 | Bytes sent for each particle and step | 6.68, 6.37, 6.37 | 7.16, 7.23, 7.32 | +14% |
 | Peak memory for each particle, in bytes | 300, 285, 283 | 307, 282, 281 | -1% |
+
+And for version 0.5.0, at 7a213f1, whose physics version 9 has larger cells. The machine was noisier. In the quietest pair of runs, the second, the difference in pace was 1.4%.
+
+| | 951aeee | 7a213f1 | Change of the median |
+|---|---|---|---|
+| Committed steps an hour | 2,710, 3,242, 2,849 | 2,588, 3,198, 2,636 | -7.5%. It was slower in each pair |
+| Bytes written for each particle and step | 7.47, 7.27, 7.49 | 8.09, 8.05, 7.78 | +8% |
+| Bytes sent for each particle and step | 6.49, 6.45, 6.50 | 7.28, 7.53, 7.19 | +12% |
+| Peak memory for each particle, in bytes | 290, 292, 290 | 321, 318, 306 | +10% |
 
 Each time the median was lower, by 3 to 8%, so a real loss of that size is quite possible.
 
