@@ -436,6 +436,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The pool went on committing forces that it knew to be wrong](bug-known-wrong-forces-go-on.md)
 - [The program's own advice for keeping a replaced run deleted it](bug-keeping-a-replaced-run-deleted-it.md)
 - [The referee checked only the newest of the steps that were shown together](bug-adopted-steps-not-checked.md)
+- [The removal of a leader begins again if its successor gives it a copy (open)](bug-removed-leader-gets-a-copy.md)
 - [The removal of the leader began again under its successor](bug-removal-of-the-leader-begins-again.md)
 - [The restored server could exit in place of the old one that woke](bug-wrong-namesake-exits.md)
 - [The run gets far less than a third of the pool while lost steps are restored (open)](bug-run-crawls-during-a-restoration.md)
