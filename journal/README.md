@@ -181,7 +181,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
 - [A late append ends its epoch if a poll has brought its configuration first (open)](bug-append-overtaken-by-a-poll.md)
-- [After a revocation, a step that was thinned out is reported as lost (open)](bug-revocation-lists-a-thinned-step.md)
 - [A late release ended a newer pin](bug-late-release-of-a-pin.md)
 - [A leader whose etcd could not commit kept the lead](bug-leader-without-etcd.md)
 - [A leader's fast clock made a newcomer exit for good](bug-fast-clock-turns-newcomers-away.md)
@@ -294,6 +293,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A token that read its replayed steps again kept all others from replaying](bug-reread-replays-keep-others-out.md)
 - [A valid cutout got a final 413 while others were downloading](bug-busy-server-calls-a-cutout-too-large.md)
 - [A write-protected snapshot could not be downloaded](bug-write-protected-snapshot.md)
+- [After a revocation, a step that was thinned out is reported as lost (open)](bug-revocation-lists-a-thinned-step.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seed-blocks-a-restart.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seeds-block-a-restart.md)
 - [An expired invitation could still enrol a server](bug-expired-invitation-enrols.md)
