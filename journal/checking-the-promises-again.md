@@ -273,10 +273,15 @@ Seed 1051 is new, and has the arguments `--extra --patient --disk 300MB several 
 | 301 | One run, further clients and a crowd | 38 | 28,639 | Passed |
 | 304 | The same with `--disk 300MB` | 20 | 23,346 | Passed |
 | 1051 | Several runs and the rare faults on small disks, with patient clients | 15 | 55,455 | **Failed:** P24 and P89 (1 of 4,197), by [a command to a server with a wrong clock](bug-command-to-a-wrong-clock.md) |
-| 1052 | As 304, under the address and undefined-behaviour sanitizers | 20 | | It reached its end with no report from a sanitizer. Its record was still being checked when this was written |
-| 223 | One run, `--disk 100MB` and a crowd | | | It had not ended when this was written |
+| 1052 | As 304, under the address and undefined-behaviour sanitizers | 20 | | No sanitizer reported anything. **Failed:** P62 (1 of 52). The tester showed that the pin had expired, and that its step stayed because it was the checkpoint, for which the checker does not allow |
+| 223 | One run, `--disk 100MB` and a crowd | | | Passed, with its gaps within their bounds |
 
-In the four records that were checked, no answer was wrong and no step was lost. None of these four campaigns judges gaps. Two fixes to removals, f6488cc and 7276cbd, are newer than this commit.
+No answer was wrong and no step was lost. Only seed 223 judges gaps. Two fixes to removals, f6488cc and 7276cbd, are newer than this commit.
 
 **A command took effect and was then refused (P24, P89).** With seed 1051, a `pause` was under way when a server's clock was set twenty years ahead. It printed that the run was paused, then got a 401 for the date of its signature, and ended with status 2.
 The next attempt succeeded. The cause is that of the known issue, but this case shows that status 2 does not always mean that nothing has changed.
+
+## At 7276cbd
+
+This commit has the code of version 0.5.0. The same tester went on with it. Seeds 213 and 305 passed, the first of them after failing in several earlier checks. Seeds 306 and 201 had not ended when this was written, and 302, 303 and 307 were not run.
+Nor was the campaign on 72 servers.

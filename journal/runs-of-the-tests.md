@@ -28,6 +28,7 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | ede7069 | Passed | |
 | e808f7b | Ended after two minutes | Repeating one test had shown that [it depended on the order in which servers join](changed-tests.md#an-alert-whose-names-came-in-another-order) |
 | 7a213f1 | Ended at about 60% of the system tests, with one failure | A fix for a storm of epochs was incomplete. [The rest is fixed](bug-full-server-keeps-its-slices.md) |
+| 5da7b11 | Passed | It has the code of version 0.5.0 |
 
 ## The reviewers' scripts that no longer stage their case
 
