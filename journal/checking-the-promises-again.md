@@ -283,5 +283,5 @@ The next attempt succeeded. The cause is that of the known issue, but this case 
 
 ## At 7276cbd
 
-This commit has the code of version 0.5.0. The same tester went on with it. Seeds 213 and 305 passed, the first of them after failing in several earlier checks. Seeds 306 and 201 had not ended when this was written, and 302, 303 and 307 were not run.
+This commit has the code of version 0.5.0. The same tester went on with it. Seeds 213, 306, 305 and 201 passed, the first two after failing in several earlier checks. Seeds 302, 303 and 307 were not run.
 Nor was the campaign on 72 servers.

@@ -10,7 +10,7 @@ history only for the same code, so a seed that passes after a change does not sh
 | ede7069 | 50,001 to 52,000 | Two. Both had found bugs in removals, which were fixed (see below) |
 | c06f49e | 52,001 to 55,000 | None |
 | e808f7b | 60,001 to 75,000 | Two, and both are open. In 68947 [a lost step came back after 190 s](bug-one-step-a-turn.md), where 150 s are allowed. In 73703 [a late append ended an epoch](bug-append-overtaken-by-a-poll.md) |
-| 7276cbd, the code of the release | 80,001 to 100,000 | Three, and all are open. In 83685 [a revocation listed a thinned step again](bug-revocation-lists-a-thinned-step.md). In 89650 [the removal of a leader came late](bug-removed-leader-gets-a-copy.md). In 97432 [a recent step was gone](SEED) |
+| 7276cbd, the code of the release | 80,001 to 100,000 | Three, and all are open. In 83685 [a revocation listed a thinned step again](bug-revocation-lists-a-thinned-step.md). In 89650 [the removal of a leader came late](bug-removed-leader-gets-a-copy.md). In 97432 [a recent step was gone](bug-recent-step-gone-after-removals.md) |
 
 Three small fixes to the departure of servers came after e808f7b.
 
