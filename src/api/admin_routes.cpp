@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "cluster/state/former_members.h"
+#include "cluster/catalog/former_members.h"
 #include "platform/proto_json.h"
 #include "query/answers/parameters.h"
 #include "query/watch.h"

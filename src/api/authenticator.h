@@ -7,7 +7,7 @@
 
 #include <set>
 
-#include "cluster/view.h"
+#include "cluster/catalog/view.h"
 #include "platform/http/http_server.h"
 #include "platform/trust/access_list.h"
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/view.h"
+#include "cluster/catalog/view.h"
 
 namespace driftwell {
 

@@ -1,6 +1,6 @@
 #include "api/pin_memory.h"
 
-#include "cluster/state/storage_params.h"
+#include "cluster/retention/storage_params.h"
 #include "query/answers/parameters.h"
 #include "query/json.h"
 

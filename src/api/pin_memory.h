@@ -12,7 +12,7 @@
 #include <set>
 #include <tuple>
 
-#include "cluster/view.h"
+#include "cluster/catalog/view.h"
 #include "env/http.h"
 
 namespace driftwell {

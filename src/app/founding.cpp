@@ -4,8 +4,8 @@
 
 #include <set>
 
+#include "cluster/catalog/config_check.h"
 #include "cluster/node.h"
-#include "cluster/state/config_check.h"
 #include "platform/event_loop.h"
 #include "platform/files.h"
 #include "platform/trust/pool_signatures.h"

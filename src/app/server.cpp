@@ -15,7 +15,7 @@
 #include "api/pin_memory.h"
 #include "app/founding.h"
 #include "app/server_folder.h"
-#include "cluster/state/config_check.h"
+#include "cluster/catalog/config_check.h"
 #include "platform/etcd/etcd_consensus.h"
 #include "platform/etcd/grpc_setup.h"
 #include "platform/event_loop.h"

@@ -11,7 +11,7 @@
 #include "cli/admin/replaced_runs.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
 #include "platform/files.h"
 #include "query/answers/snapshots.h"
 

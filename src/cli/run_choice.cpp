@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
 
 namespace driftwell {
 namespace {

@@ -5,7 +5,7 @@
 #include "balance/balancer.h"
 #include "base/errors.h"
 #include "cli/flags.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
 #include "query/records.h"
 
 namespace driftwell {

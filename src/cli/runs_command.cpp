@@ -7,7 +7,7 @@
 #include "cli/commands.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
 #include "query/records.h"
 
 namespace driftwell {

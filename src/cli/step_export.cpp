@@ -5,7 +5,7 @@
 #include "api/client.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/scratch_folder.h"
-#include "cluster/state/replays.h"
+#include "cluster/catalog/replays.h"
 #include "formats/snapshot_writer.h"
 #include "query/records.h"
 #include "store/spilled_forces.h"

@@ -14,8 +14,8 @@
 #include "cli/run_options.h"
 #include "cli/scratch_folder.h"
 #include "cli/step_export.h"
-#include "cluster/state/runs.h"
-#include "cluster/state/storage_params.h"
+#include "cluster/catalog/runs.h"
+#include "cluster/retention/storage_params.h"
 #include "store/wire.h"
 
 namespace driftwell {

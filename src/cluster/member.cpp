@@ -2,11 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/common/log_text.h"
-#include "cluster/common/member_key.h"
-#include "cluster/leader/holdings.h"
-#include "cluster/state/cold_starts.h"
-#include "cluster/state/config_check.h"
+#include "cluster/catalog/config_check.h"
+#include "cluster/consensus/cold_starts.h"
+#include "cluster/consensus/log_text.h"
+#include "cluster/consensus/member_key.h"
+#include "cluster/repair/holdings.h"
 #include "store/wire.h"
 
 namespace driftwell {

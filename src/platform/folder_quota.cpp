@@ -5,7 +5,7 @@
 
 #include <condition_variable>
 
-#include "cluster/state/storage_params.h"
+#include "cluster/retention/storage_params.h"
 
 namespace driftwell {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "cluster/state/former_members.h"
-#include "cluster/state/holds.h"
-#include "cluster/state/run_order.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/former_members.h"
+#include "cluster/catalog/run_order.h"
+#include "cluster/catalog/runs.h"
+#include "cluster/retention/holds.h"
 #include "store/wire.h"
 
 namespace driftwell {

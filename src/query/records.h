@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/ids.h"
-#include "cluster/state/history.h"
-#include "cluster/state/snapshot_schedule.h"
+#include "cluster/catalog/history.h"
+#include "cluster/catalog/snapshot_schedule.h"
 #include "formats/units.h"
 #include "proto/pool.pb.h"
 #include "query/json.h"

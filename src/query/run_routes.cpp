@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "cluster/state/replays.h"
+#include "cluster/catalog/replays.h"
 #include "query/answers/parameters.h"
 
 namespace driftwell {

@@ -8,7 +8,7 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/view.h"
+#include "cluster/catalog/view.h"
 #include "env/disk_quota.h"
 #include "env/http.h"
 #include "env/threads.h"

@@ -118,7 +118,7 @@ def test_an_old_signed_order_makes_no_server_exit(labs, order):
 # ---- Having servers barred ----
 
 def sign_audit(labs, audit):
-    """Signs a dispute with the hostile member's key, as src/cluster/common/audit_signatures.cpp does."""
+    """Signs a dispute with the hostile member's key, as src/cluster/health/audit_signatures.cpp does."""
     key = serialization.load_pem_private_key((labs.folder / f"{HOSTILE}.credentials/server.key").read_bytes(), None)
     numbers = config_of(labs)["pool"], audit.stage, audit.run, audit.step, audit.subject, audit.auditor, 0
     text = f"driftwell audit\n{' '.join(map(str, numbers))}\n".encode() + audit.sample

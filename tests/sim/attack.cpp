@@ -1,6 +1,6 @@
 #include "tests/sim/attack.h"
 
-#include "cluster/common/quorum.h"
+#include "cluster/consensus/quorum.h"
 #include "store/wire.h"
 #include "tests/sim/hostile_member.h"
 

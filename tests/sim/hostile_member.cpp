@@ -1,7 +1,7 @@
 #include "tests/sim/hostile_member.h"
 
-#include "cluster/common/audit_signatures.h"
-#include "cluster/election/params.h"
+#include "cluster/consensus/params.h"
+#include "cluster/health/audit_signatures.h"
 #include "gravity/force_pass.h"
 #include "store/wire.h"
 #include "tests/sim/garble.h"

@@ -1,6 +1,6 @@
 #include "tests/sim/operator.h"
 
-#include "cluster/state/config_check.h"
+#include "cluster/catalog/config_check.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {

@@ -31,7 +31,7 @@ BUGS = {
          "is_durable = [&](SliceId slice) { if (layout.find(slice)->owner != context_.self) return true;"),
     ],
     "adopted-on-one-copy": [
-        ("cluster/leader/recovery_point.cpp", "return machines.size() >= 2;", "return machines.size() >= 1;"),
+        ("cluster/driver/recovery_point.cpp", "return machines.size() >= 2;", "return machines.size() >= 1;"),
     ],
     "copies-on-one-machine": [
         ("balance/draft.cpp", "workers[holder].machine == workers[worker].machine", "holder == worker"),
@@ -41,47 +41,47 @@ BUGS = {
         ("net/channel.cpp", "DW_CHECK(head.channel() == number_);", ""),
     ],
     "no-majority-rule": [
-        ("cluster/common/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),
-        ("cluster/common/quorum.cpp", "return sound + majority > members.size();", "return sound + majority > 0;"),
+        ("cluster/consensus/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),
+        ("cluster/consensus/quorum.cpp", "return sound + majority > members.size();", "return sound + majority > 0;"),
     ],
-    "no-catch-up-rule": [("cluster/common/quorum.cpp", " && status.caught_up()", "")],
+    "no-catch-up-rule": [("cluster/consensus/quorum.cpp", " && status.caught_up()", "")],
     "only-one-lab-doubted": [
-        ("cluster/common/quorum.cpp", " && status.caught_up()",
+        ("cluster/consensus/quorum.cpp", " && status.caught_up()",
          " && (status.caught_up() || status.server().lab() != present.begin()->second.server().lab())"),
     ],
-    "unlisted-seeds-ignored": [("cluster/common/quorum.cpp", "if (!is_listed_or_removed(config, seed))", "if (seed.empty())")],
+    "unlisted-seeds-ignored": [("cluster/consensus/quorum.cpp", "if (!is_listed_or_removed(config, seed))", "if (seed.empty())")],
     "promise-without-its-commits": [
-        ("cluster/server/polls.cpp", "server.set_willing(false);", "server.clear_slices();"),
+        ("cluster/consensus/polls.cpp", "server.set_willing(false);", "server.clear_slices();"),
         # A second rule stops the staged case too.
-        ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
+        ("cluster/consensus/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
     ],
     "promise-at-the-ceiling-outbid": [
-        ("cluster/election/vote.cpp", "promised.value >> kEpochRandomBits < ceiling.value >> kEpochRandomBits", "promised < ceiling"),
+        ("cluster/consensus/vote.cpp", "promised.value >> kEpochRandomBits < ceiling.value >> kEpochRandomBits", "promised < ceiling"),
     ],
     "disputes-by-the-commits-epoch": [
-        ("cluster/state/disputes.cpp", "std::pair(news.history_epoch(), commit.epoch()) > std::pair(history_epoch.value, known->epoch())",
+        ("cluster/consensus/disputes.cpp", "std::pair(news.history_epoch(), commit.epoch()) > std::pair(history_epoch.value, known->epoch())",
          "commit.epoch() > known->epoch()"),
     ],
     "forced-removal-waits": [
-        ("cluster/leader/leader_worker_set.cpp", "is_recomputing && !departure.force)", "is_recomputing)"),
+        ("cluster/leader_worker_set.cpp", "is_recomputing && !departure.force)", "is_recomputing)"),
     ],
     "removals-crowd-out-commands": [
-        ("cluster/leader/leader_commands.cpp", "return is_departure(entry.second.command()) == is_departure(command);", "return true;"),
+        ("cluster/leader_commands.cpp", "return is_departure(entry.second.command()) == is_departure(command);", "return true;"),
     ],
     "removed-leader-gets-slices": [("cluster/member.cpp", "if (lost.leaves)", "if (false)")],
     "trust-disks-undone": [
-        ("cluster/state/config_check.cpp", "    rules.check_trust(next);", ""),
-        ("cluster/common/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
+        ("cluster/catalog/config_check.cpp", "    rules.check_trust(next);", ""),
+        ("cluster/consensus/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
     ],
-    "fork-goes-on": [("cluster/common/quorum.cpp", "if (!status.forgotten_member().empty() &&", "if (false &&")],
+    "fork-goes-on": [("cluster/consensus/quorum.cpp", "if (!status.forgotten_member().empty() &&", "if (false &&")],
     "missing-commits-without-an-alert": [
-        ("cluster/leader/leader_worker_set.cpp", "if (!has_changes_missing_from(config(), node_status))", "if (true)"),
+        ("cluster/leader_worker_set.cpp", "if (!has_changes_missing_from(config(), node_status))", "if (true)"),
     ],
-    "inherited-removal-ignored": [("cluster/leader/leader.cpp", "departing_.try_emplace(id, std::move(departure));", "")],
+    "inherited-removal-ignored": [("cluster/leader.cpp", "departing_.try_emplace(id, std::move(departure));", "")],
     "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_", "false")],
-    "one-machine-is-enough": [("cluster/leader/storage_manager.cpp", "machines_here.size() == 1", "false")],
+    "one-machine-is-enough": [("cluster/repair/storage_manager.cpp", "machines_here.size() == 1", "false")],
     "handover-holds-for-ever": [
-        ("cluster/leader/leader_worker_set.cpp", "leader_epoch.winding_down = true;  // If the handover", "//"),
+        ("cluster/leader_worker_set.cpp", "leader_epoch.winding_down = true;  // If the handover", "//"),
     ],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
@@ -95,85 +95,85 @@ BUGS = {
          "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, metadata_.history().end()); publish(); }"),
     ],
     "pins-ignored": [
-        ("cluster/state/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
+        ("cluster/retention/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
          "if (hold.reason() == pb::Hold::PIN) continue; Retention::OfRun& run = retention.runs[hold.run()];"),
     ],
     "kept-steps-not-repaired": [
-        ("cluster/leader/storage_manager.cpp", "} else if (hold.copies() > 0) {",
+        ("cluster/repair/storage_manager.cpp", "} else if (hold.copies() > 0) {",
          "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
     ],
     "pins-not-repaired": [
-        ("cluster/leader/storage_manager.cpp", "if (is_brief(hold) && leaving_", "if (rank_of(hold) >= Rank::pinned && leaving_"),
+        ("cluster/repair/storage_manager.cpp", "if (is_brief(hold) && leaving_", "if (rank_of(hold) >= Rank::pinned && leaving_"),
     ],
     "pin-confirmed-before-its-copies": [
-        ("cluster/leader/storage_manager.cpp", "    if (!plan.complete.contains(step)) continue;",
+        ("cluster/repair/storage_manager.cpp", "    if (!plan.complete.contains(step)) continue;",
          "    if (awaits_confirmation(hold)) hold.set_copies_seen_ms(inventory_began_ms_);\n"
          "    if (!plan.complete.contains(step)) continue;"),
     ],
     "suspended-run-not-repaired": [
-        ("cluster/leader/storage_manager.cpp", "at_rest = run->has_suspended_at() || !stepping_;",
+        ("cluster/repair/storage_manager.cpp", "at_rest = run->has_suspended_at() || !stepping_;",
          "at_rest = !run->has_suspended_at() && !stepping_;"),
     ],
-    "third-copy-ignored": [("cluster/leader/repair_plan.cpp", "machines = std::min<size_t>(wanted.copies,",
+    "third-copy-ignored": [("cluster/repair/repair_plan.cpp", "machines = std::min<size_t>(wanted.copies,",
                             "machines = std::min<size_t>(2,"),
-                           ("cluster/leader/repair_plan.cpp", "labs = std::min<size_t>(wanted.copies,", "labs = std::min<size_t>(2,")],
-    "removal-does-not-wait": [("cluster/leader/repair_plan.cpp", "plan_.still_needed.emplace(holder, step);", "continue;")],
+                           ("cluster/repair/repair_plan.cpp", "labs = std::min<size_t>(wanted.copies,", "labs = std::min<size_t>(2,")],
+    "removal-does-not-wait": [("cluster/repair/repair_plan.cpp", "plan_.still_needed.emplace(holder, step);", "continue;")],
     "copies-fetched-again": [
-        ("cluster/server/slice_copies.cpp", "fetches_.contains(name) || context_.store.holds(name.second, name.first)",
+        ("cluster/repair/slice_copies.cpp", "fetches_.contains(name) || context_.store.holds(name.second, name.first)",
          "fetches_.contains(name)"),
     ],
     "needed-copy-dropped": [
-        ("cluster/leader/repair_plan.cpp", "rest.machines.size() >= wanted.copies &&", "!rest.machines.empty() &&"),
-        ("cluster/leader/repair_plan.cpp", "rest.labs.size() >= labs", "true"),
+        ("cluster/repair/repair_plan.cpp", "rest.machines.size() >= wanted.copies &&", "!rest.machines.empty() &&"),
+        ("cluster/repair/repair_plan.cpp", "rest.labs.size() >= labs", "true"),
     ],
     "loss-without-an-alert": [
-        ("cluster/leader/lost_steps.cpp", "if (!loss.steps.empty()) report.alerts", "if (loss.steps.size() + 1 == 0) report.alerts"),
+        ("cluster/repair/lost_steps.cpp", "if (!loss.steps.empty()) report.alerts", "if (loss.steps.size() + 1 == 0) report.alerts"),
     ],
-    "lost-steps-not-restored": [("cluster/leader/lost_steps.cpp", "has_waited || is_certain(loss, step)", "has_waited && step + 1 == step")],
-    "restored-steps-not-stored": [("cluster/leader/storage_manager.cpp", "if (is_checked && result", "if (!is_checked && is_checked && result")],
-    "restoring-never-ends": [("cluster/leader/replay_list.cpp", "found->second < 2)", "found->second < 200)")],
-    "absent-servers-called-empty": [("cluster/leader/storage_manager.cpp", "return !trusted.contains(id);", "return id == 0;")],
+    "lost-steps-not-restored": [("cluster/repair/lost_steps.cpp", "has_waited || is_certain(loss, step)", "has_waited && step + 1 == step")],
+    "restored-steps-not-stored": [("cluster/repair/storage_manager.cpp", "if (is_checked && result", "if (!is_checked && is_checked && result")],
+    "restoring-never-ends": [("cluster/repair/replay_list.cpp", "found->second < 2)", "found->second < 200)")],
+    "absent-servers-called-empty": [("cluster/repair/storage_manager.cpp", "return !trusted.contains(id);", "return id == 0;")],
     "left-out-servers-list-nothing": [("cluster/member.cpp", "if (own.lists_holdings()) list_holdings", "if (willing) list_holdings")],
-    "every-lost-step-called-kept": [("cluster/leader/lost_steps.cpp", "return kind.second;", "return kKindsOfStep[0].second;")],
+    "every-lost-step-called-kept": [("cluster/repair/lost_steps.cpp", "return kind.second;", "return kKindsOfStep[0].second;")],
     "replay-waits-for-a-lost-source": [
-        ("cluster/leader/replay_list.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
+        ("cluster/repair/replay_list.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
     ],
-    "slices-dropped-under-a-replay": [("cluster/leader/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
+    "slices-dropped-under-a-replay": [("cluster/repair/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
     "alerts-never-end": [
-        ("cluster/leader/log_replicator.cpp", "  auto& alerts = *amend()",
+        ("cluster/consensus/log_replicator.cpp", "  auto& alerts = *amend()",
          "  if (text.empty()) return false;\n  auto& alerts = *amend()"),
     ],
-    "thinning-without-an-alert": [("cluster/leader/retention_policy.cpp", "if (stride <= run.keep_every())", "if (stride)")],
+    "thinning-without-an-alert": [("cluster/retention/retention_policy.cpp", "if (stride <= run.keep_every())", "if (stride)")],
     "thinning-drops-the-oldest": [
-        ("cluster/leader/retention_policy.cpp", "  const std::vector<Step> steps = steps_of(fine, end);",
+        ("cluster/retention/retention_policy.cpp", "  const std::vector<Step> steps = steps_of(fine, end);",
          "  for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) { hold->set_first(hold->first() + 1); }"
          " if (end.value > 0) { return; } const std::vector<Step> steps = steps_of(fine, end);"),
     ],
     "thinning-goes-on-with-room": [
-        ("cluster/leader/retention_policy.cpp", "size_t allowed = is_crowded ? 0",
+        ("cluster/retention/retention_policy.cpp", "size_t allowed = is_crowded ? 0",
          "size_t allowed = is_crowded || (run.keep_bytes() == 0 && !describe_thinning(retention, run).empty()) ? 0"),
     ],
     "promised-steps-dropped": [
-        ("cluster/leader/retention_policy.cpp", "promised.set_expires_ms(inputs.clock_ms + window.notice_ms());",
+        ("cluster/retention/retention_policy.cpp", "promised.set_expires_ms(inputs.clock_ms + window.notice_ms());",
          "promised.set_expires_ms(inputs.clock_ms);"),
     ],
     "replaced-before-the-start": [
-        ("cluster/leader/run_list.cpp", "has_advanced(run, history_of(histories, run.id()))", "!histories.empty()"),
+        ("cluster/catalog/run_list.cpp", "has_advanced(run, history_of(histories, run.id()))", "!histories.empty()"),
     ],
     "replaced-by-a-copied-step": [
-        ("cluster/leader/run_list.cpp", "has_advanced(run, history_of(histories, run.id()))",
+        ("cluster/catalog/run_list.cpp", "has_advanced(run, history_of(histories, run.id()))",
          "(history_of(histories, run.id()).end() > Step{run.first_step()})"),
     ],
-    "branch-loses-earlier-steps": [("cluster/leader/run_list.cpp", "? Step{} : end->second;", "? Step{} : Step{};")],
+    "branch-loses-earlier-steps": [("cluster/catalog/run_list.cpp", "? Step{} : end->second;", "? Step{} : Step{};")],
     "deleted-parent-forgotten": [
-        ("cluster/leader/run_list.cpp", "  hide(config, *run);",
+        ("cluster/catalog/run_list.cpp", "  hide(config, *run);",
          "  hide(config, *run); for (auto& other : *config.mutable_runs()) { if (other.parent() == id) other.clear_parent(); }"),
     ],
-    "grandparent-forgotten": [("cluster/state/runs.cpp", "(run->hidden() && !ends.contains(run->id()))", "run->hidden()")],
+    "grandparent-forgotten": [("cluster/catalog/runs.cpp", "(run->hidden() && !ends.contains(run->id()))", "run->hidden()")],
     "full-server-cannot-vote": [("cluster/member.cpp", "} catch (const DiskFullError&) {\n    if (session_) session_->fail(failure);",
                                  "} catch (const DiskFullError&) {\n    disk_failed(failure);")],
     "plan-for-an-earlier-incarnation": [
-        ("cluster/epoch/session.cpp", "contact.incarnation() != context.incarnation;", "false;"),
+        ("cluster/driver/session.cpp", "contact.incarnation() != context.incarnation;", "false;"),
     ],
     "kick-depends-on-the-split": [
         ("dynamics/leapfrog.cpp", "  Undo& undo = *unfinished_;",
@@ -196,7 +196,7 @@ BUGS = {
     "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],
     "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
     "barrier-without-a-majority": [
-        ("cluster/leader/leader_commands.cpp", "leader_epoch_->replicator->when_committed(answer);", "answer();"),
+        ("cluster/leader_commands.cpp", "leader_epoch_->replicator->when_committed(answer);", "answer();"),
     ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [

@@ -1,6 +1,6 @@
 #include "tests/sim/replayer.h"
 
-#include "cluster/state/replays.h"
+#include "cluster/catalog/replays.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "cluster/state/signatures.h"
+#include "cluster/consensus/signatures.h"
 #include "tests/sim/timeline.h"
 
 namespace driftwell::sim {

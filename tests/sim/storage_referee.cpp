@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <regex>
 
-#include "cluster/state/replays.h"
+#include "cluster/catalog/replays.h"
 
 namespace driftwell::sim {
 namespace {

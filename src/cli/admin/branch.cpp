@@ -4,8 +4,8 @@
 
 #include "cli/new_run.h"
 #include "cli/physics_options.h"
-#include "cluster/leader/hold_restoration.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
+#include "cluster/retention/hold_restoration.h"
 #include "query/answers/snapshots.h"
 #include "query/records.h"
 #include "store/wire.h"

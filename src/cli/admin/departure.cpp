@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/common/quorum.h"
+#include "cluster/consensus/quorum.h"
 #include "query/json.h"
 
 namespace driftwell {

@@ -8,9 +8,9 @@
 #include "api/pin_memory.h"
 #include "cli/admin/branch.h"
 #include "cli/admin/in_parallel.h"
-#include "cluster/state/replays.h"
-#include "cluster/state/run_order.h"
-#include "cluster/state/storage_params.h"
+#include "cluster/catalog/replays.h"
+#include "cluster/catalog/run_order.h"
+#include "cluster/retention/storage_params.h"
 #include "platform/trust/signed_request.h"
 #include "store/wire.h"
 

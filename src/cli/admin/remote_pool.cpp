@@ -8,8 +8,8 @@
 
 #include "api/admin_routes.h"
 #include "cli/local/run_folder.h"
-#include "cluster/state/runs.h"
-#include "cluster/state/storage_params.h"
+#include "cluster/catalog/runs.h"
+#include "cluster/retention/storage_params.h"
 #include "platform/files.h"
 #include "platform/proto_json.h"
 #include "platform/trust/pool_signatures.h"

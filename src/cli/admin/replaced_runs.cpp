@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "api/client.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
 
 namespace driftwell {
 

@@ -1,4 +1,4 @@
-// The operator's part in the fate of a replaced run, which stays recoverable (cluster/state/runs.h) until an operator
+// The operator's part in the fate of a replaced run, which stays recoverable (cluster/catalog/runs.h) until an operator
 // deletes it for good or brings it back.
 #pragma once
 

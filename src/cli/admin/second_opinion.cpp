@@ -5,7 +5,7 @@
 #include "api/client.h"
 #include "balance/params.h"
 #include "cli/admin/branch.h"
-#include "cluster/state/replays.h"
+#include "cluster/catalog/replays.h"
 #include "dynamics/serial_run.h"
 #include "platform/machine.h"
 #include "store/wire.h"

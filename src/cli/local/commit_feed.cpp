@@ -5,7 +5,7 @@
 
 #include "api/client.h"
 #include "cli/admin/remote_pool.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
 
 namespace driftwell {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
 #include "query/records.h"
 
 namespace driftwell {

@@ -2,8 +2,8 @@
 // servers, or hand the lead to another lab. It sends nothing, and never calls back into the leader.
 #pragma once
 
-#include "cluster/common/context.h"
-#include "cluster/common/quorum.h"
+#include "cluster/consensus/context.h"
+#include "cluster/consensus/quorum.h"
 #include "cluster/health/delay_ledger.h"
 #include "cluster/health/eligibility.h"
 #include "cluster/health/suspicion_timeout.h"

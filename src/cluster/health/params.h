@@ -66,7 +66,7 @@ constexpr Duration kMinTermAfterTransfers = 15s;
 constexpr unsigned kFreeTransfers = 2;
 constexpr Duration kQuickTransferWithin = 30s;
 
-// ---- Work that makes no progress (server/progress_watch.h and commit_watch.h) ----
+// ---- Work that makes no progress (health/progress_watch.h and commit_watch.h) ----
 
 // In units of Timing::suspicion: how long a job may be blocked, or the disk may take for one operation. That is 7 s.
 constexpr int kLongestWaitUnits = 8;

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "cluster/view.h"
+#include "cluster/catalog/view.h"
 
 namespace driftwell {
 

@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "cluster/common/quorum.h"
+#include "cluster/consensus/quorum.h"
 #include "platform/files.h"
 
 namespace driftwell {

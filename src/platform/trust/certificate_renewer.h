@@ -6,7 +6,7 @@
 #include <atomic>
 #include <map>
 
-#include "cluster/view.h"
+#include "cluster/catalog/view.h"
 #include "platform/event_loop.h"
 #include "platform/trust/credentials.h"
 

@@ -3,8 +3,8 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/common/log_text.h"
-#include "cluster/common/quorum.h"
+#include "cluster/consensus/log_text.h"
+#include "cluster/consensus/quorum.h"
 #include "platform/proto_json.h"
 #include "platform/trust/signed_request.h"
 

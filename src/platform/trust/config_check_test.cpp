@@ -1,10 +1,10 @@
-// The check of a cluster configuration (cluster/state/config_check.h), with real signatures.
-#include "cluster/state/config_check.h"
+// The check of a cluster configuration (cluster/catalog/config_check.h), with real signatures.
+#include "cluster/catalog/config_check.h"
 
 #include <gmock/gmock.h>
 
-#include "cluster/state/config_size.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/config_size.h"
+#include "cluster/catalog/runs.h"
 #include "platform/proto_json.h"
 #include "platform/test_bed.h"
 #include "platform/trust/command_authorizer.h"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/common/member_key.h"
-#include "cluster/state/config_check.h"
+#include "cluster/catalog/config_check.h"
+#include "cluster/consensus/member_key.h"
 #include "platform/trust/references.h"
 
 namespace driftwell {

@@ -8,7 +8,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "cluster/view.h"
+#include "cluster/catalog/view.h"
 #include "platform/trust/access_list.h"
 
 namespace driftwell {

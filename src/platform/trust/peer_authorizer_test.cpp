@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/common/member_key.h"
+#include "cluster/consensus/member_key.h"
 #include "platform/files.h"
 #include "platform/test_bed.h"
 #include "platform/trust/references.h"

@@ -4,7 +4,7 @@
 
 #include <unordered_map>
 
-#include "cluster/state/signatures.h"
+#include "cluster/consensus/signatures.h"
 #include "platform/trust/access_list.h"
 
 namespace driftwell {

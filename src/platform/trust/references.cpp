@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/common/member_key.h"
-#include "cluster/common/quorum.h"
+#include "cluster/consensus/member_key.h"
+#include "cluster/consensus/quorum.h"
 
 namespace driftwell {
 namespace {

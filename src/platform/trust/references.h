@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "cluster/view.h"
+#include "cluster/catalog/view.h"
 #include "net/rpc.h"
 #include "platform/event_loop.h"
 #include "platform/trust/credentials.h"

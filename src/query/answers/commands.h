@@ -6,8 +6,8 @@
 #include <mutex>
 #include <random>
 
-#include "cluster/state/holds.h"
-#include "cluster/state/storage_params.h"
+#include "cluster/retention/holds.h"
+#include "cluster/retention/storage_params.h"
 #include "query/memo.h"
 #include "query/service.h"
 

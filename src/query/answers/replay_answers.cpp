@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "cluster/state/replays.h"
+#include "cluster/catalog/replays.h"
 #include "query/answers/parameters.h"
 #include "query/digests/run_record.h"
 #include "store/wire.h"

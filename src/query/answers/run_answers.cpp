@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "cluster/common/quorum.h"
-#include "cluster/state/replays.h"
+#include "cluster/catalog/replays.h"
+#include "cluster/consensus/quorum.h"
 #include "proto/query.pb.h"
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"

@@ -6,9 +6,9 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "cluster/common/quorum.h"
-#include "cluster/state/replays.h"
-#include "cluster/state/snapshot_schedule.h"
+#include "cluster/catalog/replays.h"
+#include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/consensus/quorum.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
 #include "query/engine/step_map.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/state/snapshot_schedule.h"
+#include "cluster/catalog/snapshot_schedule.h"
 
 namespace driftwell {
 namespace {

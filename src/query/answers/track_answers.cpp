@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/state/replays.h"
+#include "cluster/catalog/replays.h"
 #include "dynamics/external_field.h"
 #include "dynamics/motion.h"
 #include "query/answers/answers.h"

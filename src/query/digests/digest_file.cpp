@@ -9,7 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/errors.h"
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
 
 namespace driftwell {
 namespace {

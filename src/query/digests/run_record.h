@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "cluster/state/runs.h"
+#include "cluster/catalog/runs.h"
 #include "query/digests/digest_file.h"
 #include "query/json.h"
 

@@ -4,7 +4,7 @@
 
 #include <variant>
 
-#include "cluster/view.h"
+#include "cluster/catalog/view.h"
 #include "net/endpoint.h"
 #include "proto/query_tasks.pb.h"
 

@@ -1,0 +1,335 @@
+#include "cluster/catalog/config_rebuild.h"
+
+#include <algorithm>
+
+#include "cluster/catalog/alert_text.h"
+#include "cluster/catalog/config_size.h"
+#include "cluster/catalog/former_members.h"
+#include "cluster/consensus/cold_starts.h"
+#include "cluster/consensus/context.h"
+#include "cluster/consensus/quorum.h"
+#include "cluster/repair/replay_list.h"
+#include "cluster/retention/hold_restoration.h"
+#include "cluster/retention/storage_params.h"
+
+namespace driftwell {
+namespace {
+
+using Config = pb::ClusterConfig;
+
+// Each of these is several times what honest leaders need.
+constexpr size_t kMaxTextBytes = 2048;
+constexpr size_t kMaxHoldBytes = 512;
+constexpr size_t kMaxUnsignedNoteBytes = 256 << 10;  // For all of them together.
+constexpr size_t kMaxEtcdClusterBytes = 32 << 10;
+constexpr size_t kMaxUsedSignatures = 1 << 14;
+constexpr int kMaxRangesOfAKind = 8;  // Holds on more than one step, for one run and one reason.
+
+// The cut must not split a character, since Protocol Buffers refuses text that is not UTF-8.
+std::string shortened(const std::string& text) {
+  size_t length = std::min(text.size(), kMaxTextBytes);
+  while (length > 0 && (static_cast<unsigned char>(text[length]) & 0xC0) == 0x80) --length;
+  return text.substr(0, length);
+}
+
+Config signed_part(const Config& old, Signatures& signatures) {
+  Config config;
+  config.set_pool(old.pool());
+  config.set_founding(old.founding());
+  config.set_epoch(old.epoch());
+  config.set_revision(old.revision());
+  config.set_is_checked(old.is_checked());
+  config.set_follows_whole_orders(old.follows_whole_orders());
+  config.set_runs_submitted(old.runs_submitted());
+  *config.mutable_deletions() = old.deletions();
+  *config.mutable_removals() = old.removals();
+  if (old.has_disks_trusted()) *config.mutable_disks_trusted() = old.disks_trusted();
+  if (old.has_reenrolment()) *config.mutable_reenrolment() = old.reenrolment();
+  for (const auto& note : old.notes()) {
+    if (signatures.read_note(note.first, note.second)) config.mutable_notes()->insert(note);
+  }
+  return config;
+}
+
+// An honest leader writes these notes only as it removes a server, which takes a signed order. A bar is moved back to
+// the member's entry if the server returns. Returns the names of the removed servers that are still barred.
+std::vector<std::string> copy_notes_about_former_members(const Config& old, Config& config) {
+  const auto copy = [&](const std::string& key, size_t most_bytes) {
+    const auto note = old.notes().find(key);
+    if (note != old.notes().end() && note->second.size() <= most_bytes) config.mutable_notes()->insert(*note);
+  };
+  copy(kUnconfirmedNote, kMaxUnconfirmedNoteBytes);
+  std::vector<std::string> barred;
+  for (const auto& removal : old.removals()) {
+    const std::string& name = removal.first;
+    copy(kFormerMemberNote + name, kMaxFormerMemberNoteBytes);
+    if (find_member(old, server_id(name))) continue;
+    const auto bar = old.notes().find(kBarNote + name);
+    if (bar == old.notes().end()) continue;
+    (*config.mutable_notes())[bar->first] = bar->second.substr(0, kMaxFormerMemberNoteBytes);
+    barred.push_back(name);
+  }
+  std::ranges::sort(barred);
+  return barred;
+}
+
+// The leader's own notes are short, and so were the revocations of version 0.1. The shortest are kept.
+void copy_unsigned_notes(const Config& old, Config& config) {
+  std::vector<std::pair<size_t, std::string>> keys_by_size;
+  for (const auto& note : old.notes()) {
+    if (config.notes().contains(note.first)) continue;
+    if (note.first.starts_with(kBarNote) || note.first.starts_with(kFormerMemberNote)) continue;
+    keys_by_size.emplace_back(note.first.size() + note.second.size(), note.first);
+  }
+  std::ranges::sort(keys_by_size);
+  size_t bytes = 0;
+  for (const auto& [size, key] : keys_by_size) {
+    if ((bytes += size) > kMaxUnsignedNoteBytes) return;
+    (*config.mutable_notes())[key] = old.notes().at(key);
+  }
+}
+
+// A true bar keeps faulty hardware out of work, so bars stay unless no honest leader can have made them. Returns the
+// names of those who are still barred.
+std::vector<std::string> copy_members(const Config& old, Config& config) {
+  *config.mutable_members() = old.members();
+  *config.mutable_lab_certificates() = old.lab_certificates();
+  drop_unused_certificates(config);
+  const bool are_false = are_bars_ignored(old);
+  std::vector<std::string> barred;
+  for (pb::MemberEntry& member : *config.mutable_members()) {
+    member.set_barred(are_false ? "" : shortened(member.barred()));
+    member.set_failed_audit(shortened(member.failed_audit()));
+    if (!member.barred().empty() || !member.failed_audit().empty()) barred.push_back(member.server().name());
+  }
+  // The limit on bars is there for the hostile members that have now been revoked, so the run need not wait any more.
+  if (std::cmp_greater_equal(2 * barred.size(), config.members_size())) return barred;
+  for (pb::MemberEntry& member : *config.mutable_members()) {
+    if (member.barred().empty()) member.set_barred(member.failed_audit());
+    member.clear_failed_audit();
+  }
+  return barred;
+}
+
+// Any member can report that a step has failed. If that is true, the step fails again.
+bool may_try_again(const Config& config, const Histories& histories, const pb::Run& run) {
+  const auto replaces_it = [&](const pb::Run& other) { return other.replaces() == run.id(); };
+  const bool has_a_start = run.parent() == 0 || !history_of(histories, run.id()).empty();
+  return run.state() == pb::Run::FAILED && !run.hidden() && run.has_submission() && has_a_start &&
+         std::ranges::none_of(config.runs(), replaces_it);
+}
+
+pb::Run::State signed_state(const pb::Run& run, Signatures& signatures) {
+  if (!run.has_state_order()) return signatures.read_order(run.submission()).command.submit().run().state();
+  const pb::Command order = signatures.read_order(run.state_order()).command;
+  return order.has_set_state() ? order.set_state() : pb::Run::STOPPED;  // The other kind of order is a replacement.
+}
+
+// Returns the names of the failed runs that try again.
+std::vector<std::string> copy_runs(const Config& old, Config& config, const Histories& histories,
+                                   Signatures& signatures) {
+  std::set<ServerId> known;
+  for (const pb::MemberEntry& member : old.members()) known.insert(id_of(member.server()));
+  for (const auto& removal : old.removals()) known.insert(server_id(removal.first));
+
+  const std::map<RunId, Step> in_use = ends_of_use(old);
+  std::vector<std::string> retried;
+  for (const pb::Run& old_run : old.runs()) {
+    pb::Run& run = *config.add_runs() = old_run;
+    if (may_try_again(old, histories, run)) {
+      run.set_state(signed_state(run, signatures));
+      retried.push_back(run.name());
+    }
+    run.set_failure(run.state() == pb::Run::FAILED ? shortened(run.failure()) : "");
+    run.set_parent_name(shortened(run.parent_name()));
+    // The pool turns to another run only when the steps under way have ended, and those of an invented run may not.
+    const bool may_be_active = run.id() == active_run(old).id() && in_use.contains(run.id());
+    if (!run.has_suspended_at() && !may_be_active) run.set_suspended_at(history_of(histories, run.id()).end().value);
+    // A server that is not listed counts as one that may have worked on every step.
+    for (const auto& joined : old_run.joined_after()) {
+      if (!known.contains(joined.first)) run.mutable_joined_after()->erase(joined.first);
+    }
+    if (!run.hidden() || is_recoverable(run)) continue;
+    run.clear_state_order();
+    run.clear_last_step_order();
+  }
+  // Only the order of the runs depends on this.
+  if (active_run(old).hidden()) config.mutable_turn()->set_interrupted(old.turn().interrupted());
+  return retried;
+}
+
+// The next leader cannot tell a true alert from a false one, and a true one must not get lost.
+void copy_alerts(const Config& old, Config& config) {
+  for (int i = std::max(0, old.alerts_size() - kMaxAlerts); i < old.alerts_size(); ++i) {
+    const pb::Alert& old_alert = old.alerts(i);
+    const pb::Run* run = find_run(config, old_alert.run());
+    if (run && old_alert.key() == failure_alert(run->id()) && run->state() != pb::Run::FAILED) continue;
+    pb::Alert& alert = *config.add_alerts();
+    alert.set_key(shortened(old_alert.key()));
+    alert.set_text(shortened(old_alert.text()));
+    alert.set_run(old_alert.run());
+  }
+}
+
+// Leaves out the holds that would keep steps off the signed schedule, and those that repeat a range so often that a
+// leader would do nothing but count steps. Only `driftwell run` can change a schedule, which leaves several ranges.
+std::vector<const pb::Hold*> plausible_holds(const Config& config, Signatures& signatures) {
+  const bool is_local = config.has_reenrolment() && signatures.read_order(config.reenrolment()).command.reenrol() != 0;
+  std::map<std::pair<RunId, pb::Hold::Reason>, int> ranges;
+  const auto is_plausible = [&](const pb::Hold& hold) {
+    const bool is_range = range_of(hold).last != Step{hold.first()} && hold.reason() != pb::Hold::RECENT;
+    if (is_local || (!is_range && hold.reason() != pb::Hold::KEPT)) return true;
+    const pb::Run* run = find_run(config, hold.run());
+    if (!run || (!run->has_submission() && !run->hidden())) return true;  // An upload, or a run of an older version.
+    const bool is_on_schedule = run->keep_every() > 0 && range_of(hold).stride % run->keep_every() == 0;
+    if (hold.reason() == pb::Hold::KEPT && run->has_submission() && !is_on_schedule) return false;
+    return ++ranges[{hold.run(), hold.reason()}] <= kMaxRangesOfAKind;
+  };
+  std::vector<const pb::Hold*> holds;
+  for (const pb::Hold& hold : config.retention().holds()) {
+    if (is_plausible(hold)) holds.push_back(&hold);
+  }
+  return holds;
+}
+
+// Leaves room for the holds that `restore_holds` adds.
+void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>& holds, pb::Retention& retention) {
+  retention.set_clock_ms(old.clock_ms());
+  retention.set_lacks_recent_steps(old.lacks_recent_steps());
+  *retention.mutable_shortfall() = old.shortfall();
+  if (old.losses().ByteSizeLong() <= kMaxTextBytes) *retention.mutable_losses() = old.losses();
+  for (const pb::Hold& owed : old.owed()) {
+    constexpr std::chrono::milliseconds kLongestOwed = std::chrono::minutes(2);  // No answer promises more.
+    if (owed.ByteSizeLong() > kMaxHoldBytes || std::cmp_greater(retention.owed_size(), kMaxOwedSteps)) continue;
+    (*retention.add_owed() = owed).set_expires_ms(std::min(owed.expires_ms(), old.clock_ms() + kLongestOwed.count()));
+  }
+  size_t bytes = retention.ByteSizeLong();
+  std::set<RunId> branches;  // Each has one source.
+  for (const pb::Hold* hold : holds) {
+    if (hold->ByteSizeLong() > kMaxHoldBytes) continue;
+    if (hold->reason() == pb::Hold::BRANCH && !branches.insert(hold->branch()).second) continue;
+    if ((bytes += hold->ByteSizeLong()) > kMaxRetentionBytes / 3 || retention.holds_size() >= kMaxHolds / 3) return;
+    *retention.add_holds() = *hold;
+  }
+}
+
+// A hostile leader may have kept a token's record out of the configuration, so what this server has been told counts
+// too.
+std::set<std::string> possible_owners_of_pins(const Config& config, Signatures& signatures) {
+  std::set<std::string> owners{"", "@pool"};  // The pool's own pins, and those for requests that its key has signed.
+  const auto consider = [&](const std::string& key, const std::string& value) {
+    const auto record = signatures.read_note(key, value);
+    if (record && record->kind() == pb::AccessRecord::TOKEN && !record->revoked()) owners.insert(record->name());
+  };
+  for (const auto& note : config.notes()) consider(note.first, note.second);
+  for (const pb::Command::Note& note : signatures.notes_missing_from(config)) consider(note.key(), note.value());
+  return owners;
+}
+
+// Pins use up the pool's number of pins and its room. Nobody could release one whose owner has no token, and none that
+// an honest leader makes lasts longer than a client may ask for. But version 0.1 signed no tokens, and allowed a day.
+void end_impossible_pins(Config& config, const RetentionInputs& inputs, Signatures& signatures) {
+  if (signatures.has_unsigned_past()) return;
+  const std::set<std::string> owners = possible_owners_of_pins(config, signatures);
+  for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
+    if (hold.reason() != pb::Hold::PIN && hold.reason() != pb::Hold::UNPINNED) continue;
+    Duration longest = kLongestPin + kLongestWaitForCopies;
+    if (!owners.contains(hold.owner())) {
+      hold.set_reason(pb::Hold::UNPINNED);
+      hold.clear_owner();
+      longest = inputs.timing.retention;
+    }
+    hold.set_expires_ms(std::min(hold.expires_ms(), expiry_after(longest, inputs)));
+  }
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (!run.has_replay()) continue;
+    auto& waiting = *run.mutable_replay()->mutable_waiting();
+    for (auto entry = waiting.begin(); entry != waiting.end();) {
+      entry = owners.contains(entry->first) ? std::next(entry) : waiting.erase(entry);
+    }
+  }
+}
+
+// The leader replaces an etcd cluster that does not work, and forgets old cold starts and expired signatures.
+void copy_what_mends_itself(const Config& old, Config& config) {
+  for (const pb::ColdStart& start : old.cold_starts()) add_cold_start(config, start);
+  if (old.has_etcd_cluster() && old.etcd_cluster().ByteSizeLong() <= kMaxEtcdClusterBytes) {
+    *config.mutable_etcd_cluster() = old.etcd_cluster();
+  }
+  if (old.has_next_etcd_cluster() && old.next_etcd_cluster().ByteSizeLong() <= kMaxEtcdClusterBytes) {
+    *config.mutable_next_etcd_cluster() = old.next_etcd_cluster();
+  }
+  if (old.used_signatures().size() <= kMaxUsedSignatures) *config.mutable_used_signatures() = old.used_signatures();
+}
+
+}  // namespace
+
+bool are_bars_ignored(const Config& config) {
+  const auto barred = std::ranges::count_if(config.members(), [](auto& member) { return !member.barred().empty(); });
+  return barred > 1 && 2 * barred >= config.members_size();
+}
+
+void drop_leaving_members(Config& config) {
+  const bool were_ignored = are_bars_ignored(config);
+  auto& members = *config.mutable_members();
+  const auto is_leaving = [](const pb::MemberEntry& member) { return member.state() == pb::MemberEntry::LEAVING; };
+  for (const pb::MemberEntry& member : members) {
+    const std::string& why = member.barred().empty() ? member.failed_audit() : member.barred();
+    if (!is_leaving(member)) continue;
+    note_former_member(config, member.server());
+    if (!why.empty() && !were_ignored) (*config.mutable_notes())[kBarNote + member.server().name()] = why;
+  }
+  members.erase(std::remove_if(members.begin(), members.end(), is_leaving), members.end());
+  if (were_ignored) return;
+  for (pb::MemberEntry& member : members) {
+    if (member.barred().empty() || !are_bars_ignored(config)) continue;
+    member.set_failed_audit(member.barred());
+    member.clear_barred();
+  }
+}
+
+void restore_bar(Config& config, pb::MemberEntry& member) {
+  const auto note = config.mutable_notes()->find(kBarNote + member.server().name());
+  if (note == config.mutable_notes()->end()) return;
+  // A note may hold any bytes, and a text must be UTF-8.
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~'; };
+  const bool is_text = !note->second.empty() && std::ranges::all_of(note->second, is_plain);
+  member.set_barred(is_text ? shortened(note->second) : "it was barred when it was removed");
+  config.mutable_notes()->erase(note);
+  if (!are_bars_ignored(config)) return;
+  member.set_failed_audit(member.barred());
+  member.clear_barred();
+}
+
+bool needs_rebuilding(const Config& config, Signatures& signatures) {
+  return is_half_full(config, signatures) ||
+         std::cmp_less(plausible_holds(config, signatures).size(), config.retention().holds_size());
+}
+
+std::string rebuild_config(Config& config, const RetentionInputs& inputs, const pb::Floor& floor,
+                           Signatures& signatures) {
+  Config old = config;
+  old.DiscardUnknownFields();
+  config = signed_part(old, signatures);
+  const std::vector<std::string> barred_and_removed = copy_notes_about_former_members(old, config);
+  copy_unsigned_notes(old, config);
+  const std::vector<std::string> barred = copy_members(old, config);
+  const std::vector<std::string> retried = copy_runs(old, config, inputs.histories, signatures);
+  copy_alerts(old, config);
+  copy_retention(old.retention(), plausible_holds(old, signatures), *config.mutable_retention());
+  copy_what_mends_itself(old, config);
+
+  std::string message = restore_holds(*config.mutable_retention(), inputs, floor);
+  end_impossible_pins(config, inputs, signatures);
+  restart_replays(config, inputs);
+
+  const auto add_sentence = [&](std::string_view start, const std::vector<std::string>& names) {
+    if (!names.empty()) message += fmt::format("{}{}: {}.", message.empty() ? "" : " ", start, list_some(names));
+  };
+  add_sentence("These runs had failed, and try again", retried);
+  add_sentence("These servers stay barred until you pardon them", barred);
+  add_sentence("These removed servers are barred if they return, until you pardon them", barred_and_removed);
+  return message;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,34 @@
+// Rebuilds the cluster configuration after a hostile leader may have written it. What the operator or a lab has signed
+// stays as it is. Of everything else, only what this file names is carried over, and only within bounds. The leader
+// does this whenever a lab or a server is revoked, and when it inherits a configuration that needs it.
+//
+// It loses nothing that honest leaders have promised. Replays under way start again, and a failed run tries its step
+// again.
+#pragma once
+
+#include "cluster/consensus/signatures.h"
+#include "cluster/retention/retention_policy.h"
+#include "proto/cluster.pb.h"
+
+namespace driftwell {
+
+// Whether the configuration is half full (config_size.h), or has holds on ranges of steps that no honest leader makes.
+// A leader might not last long enough with it to carry out a revocation.
+bool needs_rebuilding(const pb::ClusterConfig& config, Signatures& signatures);
+
+// `config` is `inputs.config`. Returns some sentences for the operator, or nothing.
+std::string rebuild_config(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Floor& floor,
+                           Signatures& signatures);
+
+// Only a hostile leader bars half of the pool. Such bars are ignored, or the pool could not even remove that leader.
+bool are_bars_ignored(const pb::ClusterConfig& config);
+
+// Takes the members that are leaving off the list. If that would leave half of the pool barred, some bars become failed
+// audits, for which the run waits, so that no true bar is ever ignored.
+void drop_leaving_members(pb::ClusterConfig& config);
+// A removal is no pardon. The bar of a removed server is kept in a note, whose key is this and the server's name.
+constexpr const char* kBarNote = "barred/";
+// For a member that has just been enrolled.
+void restore_bar(pb::ClusterConfig& config, pb::MemberEntry& member);
+
+}  // namespace driftwell

@@ -1,0 +1,70 @@
+#include "cluster/catalog/config_size.h"
+
+#include <map>
+#include <set>
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMaxUnsignedBytes = 8 << 20;  // Without the retention.
+constexpr int kMaxListedRuns = 2048;           // With replays, and with deleted runs.
+
+size_t signed_bytes(const pb::Command::SignedRequest& order) {
+  constexpr size_t kSignatureBytes = 1024;  // With the record of its signer.
+  return std::min(order.ByteSizeLong(), order.body().size() + kSignatureBytes);
+}
+
+// Only what the check of a configuration verifies, or limits in size, may be counted here.
+size_t signed_bytes(const pb::ClusterConfig& config, Signatures& signatures) {
+  size_t bytes = 0;
+  for (const auto& note : config.notes()) {
+    if (signatures.read_note(note.first, note.second)) bytes += note.first.size() + note.second.size();
+  }
+  for (const auto& deletion : config.deletions()) bytes += signed_bytes(deletion.second);
+  for (const auto& removal : config.removals()) bytes += signed_bytes(removal.second);
+  // The run repeats the settings that were submitted.
+  for (const pb::Run& run : config.runs()) bytes += 2 * run.submission().body().size();
+  std::set<uint32_t> certificates;
+  for (const pb::MemberEntry& member : config.members()) {
+    const uint32_t index = member.enrolment().certificate_index();
+    if (!member.has_enrolment() || std::cmp_greater_equal(index, config.lab_certificates_size())) continue;
+    bytes += member.server().ByteSizeLong();
+    if (certificates.insert(index).second) bytes += config.lab_certificates(static_cast<int>(index)).size();
+  }
+  return bytes;
+}
+
+// These two compare with the limits divided by `parts`.
+bool exceeds(const pb::Retention& retention, int parts) {
+  return retention.holds_size() > kMaxHolds / parts || retention.ByteSizeLong() > kMaxRetentionBytes / parts;
+}
+
+bool exceeds(const pb::ClusterConfig& config, Signatures& signatures, int parts) {
+  if (exceeds(config.retention(), parts) || config.runs_size() > kMaxListedRuns / parts) return true;
+  const size_t bytes = config.ByteSizeLong() - config.retention().ByteSizeLong();
+  const size_t limit = kMaxUnsignedBytes / parts;
+  return bytes > limit && bytes > limit + signed_bytes(config, signatures);
+}
+
+}  // namespace
+
+bool is_oversized(const pb::Retention& retention) { return exceeds(retention, 1); }
+
+bool is_oversized(const pb::ClusterConfig& config, Signatures& signatures) { return exceeds(config, signatures, 1); }
+
+bool is_half_full(const pb::ClusterConfig& config, Signatures& signatures) { return exceeds(config, signatures, 2); }
+
+void drop_unused_certificates(pb::ClusterConfig& config) {
+  google::protobuf::RepeatedPtrField<std::string> listed;
+  listed.Swap(config.mutable_lab_certificates());
+  std::map<int, uint32_t> new_indices;
+  for (pb::MemberEntry& member : *config.mutable_members()) {
+    const auto index = static_cast<int>(member.enrolment().certificate_index());
+    if (!member.has_enrolment() || index < 0 || index >= listed.size()) continue;
+    const auto [entry, is_new] = new_indices.try_emplace(index, config.lab_certificates_size());
+    if (is_new) config.add_lab_certificates(listed[index]);
+    member.mutable_enrolment()->set_certificate_index(entry->second);
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,70 @@
+#include "cluster/catalog/former_members.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/runs.h"
+
+namespace driftwell {
+
+void note_former_member(pb::ClusterConfig& config, const pb::Server& server) {
+  pb::AccessReport::Member member;
+  member.set_lab(server.lab());
+  member.set_url(server.url());
+  member.set_address(server.address());
+  const auto earlier = find_former_member(config, server.name());
+  member.set_had_other_labs(earlier && (earlier->had_other_labs() || earlier->lab() != server.lab()));
+  (*config.mutable_notes())[kFormerMemberNote + server.name()] = member.SerializeAsString();
+}
+
+std::optional<pb::AccessReport::Member> find_former_member(const pb::ClusterConfig& config, const std::string& name) {
+  const auto note = config.notes().find(kFormerMemberNote + name);
+  pb::AccessReport::Member member;
+  if (note == config.notes().end() || !member.ParseFromString(note->second) || member.lab().empty()) return {};
+  member.set_name(name);
+  return member;
+}
+
+bool may_have_dropped_members(const pb::ClusterConfig& config, const pb::AccessRecord& record) {
+  const std::string prefix = dropped_member_note("");
+  const auto is_of_a_dropped_member = [&](const auto& note) { return note.first.starts_with(prefix); };
+  return record.other_members_size() > 0 &&
+         std::any_of(config.notes().begin(), config.notes().end(), is_of_a_dropped_member);
+}
+
+bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record) {
+  const bool is_lab = record.kind() == pb::AccessRecord::LAB;
+  const auto is_enrolled = [&](const pb::MemberEntry& member) {
+    return (is_lab ? member.server().lab() : member.server().name()) == record.name();
+  };
+  const auto was_removed = [&](const auto& removal) {
+    if (!is_lab) return removal.first == record.name();
+    const auto former = find_former_member(config, removal.first);
+    return !former || former->had_other_labs() || former->lab() == record.name();
+  };
+  return may_have_dropped_members(config, record) || std::ranges::any_of(config.members(), is_enrolled) ||
+         std::any_of(config.removals().begin(), config.removals().end(), was_removed);
+}
+
+void note_unconfirmed_steps(pb::ClusterConfig& config, const std::map<uint64_t, uint64_t>& newest_step_by_run) {
+  std::string& note = (*config.mutable_notes())[kUnconfirmedNote] = "";
+  for (const auto& [run, step] : newest_step_by_run) note += fmt::format("{} {}\n", run, step);
+}
+
+uint64_t last_unconfirmed_step(const pb::ClusterConfig& config, const pb::Run& run) {
+  const auto note = config.notes().find(kUnconfirmedNote);
+  if (note == config.notes().end()) return 0;
+  std::map<RunId, uint64_t> noted;
+  std::istringstream lines(note->second.substr(0, kMaxUnconfirmedNoteBytes));
+  for (uint64_t id = 0, step = 0; lines >> id >> step;) noted[id] = step;
+  uint64_t last = 0;
+  for (const pb::Run* source : lineage_of(config, run)) {
+    last = noted.contains(source->id()) ? noted.at(source->id()) : std::min(last, source->first_step());
+  }
+  return last;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,48 @@
+#include "cluster/catalog/physics_support.h"
+
+#include <gtest/gtest.h>
+
+#include "gravity/force_pass.h"
+
+namespace driftwell {
+namespace {
+
+pb::NodeStatus server_with(std::initializer_list<uint32_t> versions) {
+  pb::NodeStatus node_status;
+  node_status.mutable_server()->set_name("a");
+  for (const uint32_t version : versions)
+    (*node_status.mutable_known_answers())[version] =
+        known_answers().contains(version) ? known_answers().at(version) : 1;
+  return node_status;
+}
+
+pb::ClusterConfig pool_with_runs_of(std::initializer_list<uint32_t> versions) {
+  pb::ClusterConfig config;
+  for (const uint32_t version : versions) config.add_runs()->mutable_physics()->set_version(version);
+  return config;
+}
+
+TEST(PhysicsSupport, AServerNeedsTheVersionOfEveryRunAndNoOther) {
+  EXPECT_EQ(physics_mismatch(pool_with_runs_of({4}), server_with({4})), "");
+  EXPECT_EQ(physics_mismatch(pool_with_runs_of({4, 5}), server_with({4, 5, 99})), "");
+  EXPECT_NE(physics_mismatch(pool_with_runs_of({4, 5}), server_with({4})), "");
+  EXPECT_NE(physics_mismatch(pool_with_runs_of({4, 5}), server_with({5})), "");
+  EXPECT_NE(physics_mismatch(pool_with_runs_of({99}), server_with({4, 5})), "");
+}
+
+TEST(PhysicsSupport, AWrongAnswerForAnyVersionKeepsAServerOut) {
+  for (const uint32_t version : {4, 5}) {
+    pb::NodeStatus node_status = server_with({4, 5});
+    node_status.mutable_known_answers()->at(version) ^= 1;
+    EXPECT_NE(physics_mismatch(pool_with_runs_of({5}), node_status), "");
+  }
+}
+
+TEST(PhysicsSupport, ANewRunNeedsAVersionThatEveryServerHas) {
+  const Participants participants{{1, server_with({4, 5})}, {2, server_with({4})}};
+  EXPECT_EQ(lack_of_version(participants, 4), "");
+  EXPECT_NE(lack_of_version(participants, 5), "");
+}
+
+}  // namespace
+}  // namespace driftwell

@@ -1,0 +1,65 @@
+#include "cluster/catalog/view_publisher.h"
+
+namespace driftwell {
+
+ViewPublisher::ViewPublisher(Context& context, const MetadataLog& metadata) : context_(context), metadata_(metadata) {
+  draft_.self = context_.self;
+  draft_.config = metadata_.config();
+  draft_.plan = std::make_shared<const Plan>();
+  view_ = std::make_shared<const PoolView>(draft_);
+}
+
+std::shared_ptr<const PoolView> ViewPublisher::view() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+void ViewPublisher::take_commit(uint64_t append_number, Step end) {
+  if (!std::exchange(draft_.caught_up, true)) context_.event("caught up");
+  draft_.config = metadata_.config();
+  draft_.last_append = {draft_.config->epoch(), append_number};
+  draft_.config_received = metadata_.config_received();
+  draft_.histories = metadata_.histories();
+  const RunId active = active_run(*draft_.config).id();
+  // This server may know of a later commit, from an epoch that ended before a majority had it.
+  draft_.histories[active] = metadata_.history().before(end);
+  if (std::exchange(sighted_run_, active) != active) draft_.sightings.clear();
+}
+
+std::map<RunId, Step> ViewPublisher::logged_ends() const {
+  std::map<RunId, Step> ends;
+  for (const auto& [run, history] : metadata_.histories()) ends[run] = history.end();
+  return ends;
+}
+
+void ViewPublisher::note_sighting() {
+  constexpr int kSightingsKept = 64;
+  const History& history = history_of(draft_.histories, sighted_run_);
+  std::vector<PoolView::Sighting>& sightings = draft_.sightings;
+  const Duration interval = context_.options.timing.retention / (4 * kSightingsKept);
+  if (history.empty() || (!sightings.empty() && draft_.last_heard < sightings.back().time + interval)) return;
+  if (sightings.size() >= kSightingsKept) sightings.erase(sightings.begin());
+  sightings.push_back({draft_.last_heard, history.end() - 1});
+}
+
+void ViewPublisher::publish(Status status) {
+  published_ = context_.now();
+  if (!draft_.caught_up) draft_.config = metadata_.config();
+  draft_.logged_ends = logged_ends();
+  draft_.leader = status.leader;
+  if (status.plan) draft_.plan = std::move(status.plan);
+  draft_.last_heard = std::max(draft_.last_heard, status.last_heard);
+  note_sighting();
+  draft_.selected = default_run(*draft_.config, draft_.histories).id();
+  draft_.waiting = std::move(status.blocked_reason.why);
+  draft_.waiting_for = std::move(status.blocked_reason.servers);
+
+  const auto view = std::make_shared<const PoolView>(draft_);
+  {
+    const std::lock_guard lock(mutex_);
+    view_ = view;
+  }
+  if (context_.options.on_view) context_.options.on_view(view);
+}
+
+}  // namespace driftwell

@@ -1,0 +1,75 @@
+#include "cluster/consensus/commit_backlog.h"
+
+#include "cluster/consensus/disputes.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMaxBacklogBytes = 512 << 20;  // A hundred runs with the longest histories take 300 MB.
+
+uint64_t end_in(const MetadataLog::HistoryEnds& ends, RunId run) { return ends.contains(run) ? ends.at(run) : 0; }
+
+}  // namespace
+
+uint64_t count_lacking(const MetadataLog& metadata, const MetadataLog::HistoryEnds& ends) {
+  uint64_t count = 0;
+  for (const pb::Run& run : metadata.config()->runs()) {
+    const uint64_t end = metadata.history(run.id()).end().value;
+    count += end - std::min(end, std::max(run.first_step(), end_in(ends, run.id())));
+  }
+  return count;
+}
+
+pb::BacklogPiece next_piece(const Histories& histories, const MetadataLog::HistoryEnds& ends, uint64_t commits) {
+  pb::BacklogPiece piece;
+  for (const auto& [run, history] : histories) {
+    const uint64_t end = end_in(ends, run);
+    if (commits == 0 || history.end().value <= end) continue;
+    (*piece.mutable_history_ends())[run] = end;
+    for (const pb::Commit* commit : history.since(overlap_before({end}))) {
+      *piece.add_commits() = *commit;
+      if (commit->step() >= end && --commits == 0) break;
+    }
+  }
+  return piece;
+}
+
+void CommitBacklog::reset(ServerId source) {
+  source_ = source;
+  Commits().Swap(&commits_);
+  ends_.clear();
+  bytes_ = 0;
+}
+
+bool CommitBacklog::add(pb::BacklogPiece piece) {
+  const MetadataLog::HistoryEnds ends = history_ends();
+  const auto follows_on = [&](const pb::Commit& commit) {
+    return piece.history_ends().contains(commit.run()) &&
+           piece.history_ends().at(commit.run()) <= end_in(ends, commit.run());
+  };
+  const auto is_new = [&](const pb::Commit& commit) { return commit.step() >= end_in(ends, commit.run()); };
+  if (!std::ranges::all_of(piece.commits(), follows_on) || std::ranges::none_of(piece.commits(), is_new)) return false;
+  if (bytes_ + piece.ByteSizeLong() > kMaxBacklogBytes) return false;
+  bytes_ += piece.ByteSizeLong();
+  for (pb::Commit& commit : *piece.mutable_commits()) {
+    ends_[commit.run()] = std::max(ends_[commit.run()], commit.step() + 1);
+    *commits_.Add() = std::move(commit);
+  }
+  return true;
+}
+
+MetadataLog::HistoryEnds CommitBacklog::history_ends() const {
+  MetadataLog::HistoryEnds ends = metadata_.history_ends();
+  for (const auto& [run, end] : ends_) ends[run] = std::max(ends[run], end);
+  return ends;
+}
+
+void CommitBacklog::put_before(Commits& commits) {
+  if (!commits_.empty()) {
+    commits_.MergeFrom(commits);
+    commits.Swap(&commits_);
+  }
+  reset();
+}
+
+}  // namespace driftwell

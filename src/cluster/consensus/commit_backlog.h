@@ -1,0 +1,38 @@
+// A server that has been away, or is new, may lack many megabytes of commits. An append with all of them would go to
+// every server, and no step could be committed until the slowest link had carried it. So such a server first fetches
+// them from the leader in pieces, while the run goes on. They stay in memory and count for nothing, until the first
+// append of that leader takes them into the journal together with the few that have come since.
+#pragma once
+
+#include "cluster/consensus/metadata_log.h"
+
+namespace driftwell {
+
+// The leader's side. The count is of steps, so it includes those whose commits have been thinned out.
+uint64_t count_lacking(const MetadataLog& metadata, const MetadataLog::HistoryEnds& ends);
+pb::BacklogPiece next_piece(const Histories& histories, const MetadataLog::HistoryEnds& ends, uint64_t commits);
+
+class CommitBacklog {
+ public:
+  explicit CommitBacklog(const MetadataLog& metadata) : metadata_(metadata) {}
+
+  // The leader from which the pieces come, or 0. Another leader may have another history, so they go when it changes.
+  ServerId source() const { return source_; }
+  void reset(ServerId source = 0);
+
+  // Returns whether the piece has brought anything.
+  bool add(pb::BacklogPiece piece);
+  // Those of the journal, with the pieces.
+  MetadataLog::HistoryEnds history_ends() const;
+  // Puts the pieces before the commits of an append, and forgets them.
+  void put_before(Commits& commits);
+
+ private:
+  const MetadataLog& metadata_;
+  ServerId source_ = 0;
+  Commits commits_;
+  std::map<RunId, uint64_t> ends_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace driftwell

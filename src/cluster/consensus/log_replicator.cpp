@@ -1,0 +1,250 @@
+#include "cluster/consensus/log_replicator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/catalog/alert_text.h"
+#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/config_rebuild.h"
+#include "cluster/catalog/config_size.h"
+#include "cluster/catalog/run_list.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kServersForEachExcused = 5;
+constexpr int64_t kLongestSilenceSeconds = 60;
+
+}  // namespace
+
+LogReplicator::LogReplicator(Context& context, const MetadataLog& metadata, Session& session,
+                             const Participants& participants, Step step, std::shared_ptr<const Plan> plan,
+                             Handlers handlers)
+    : context_(context),
+      metadata_(metadata),
+      session_(session),
+      participants_(participants),
+      handlers_(std::move(handlers)),
+      draft_(*metadata.config()),
+      run_(active_run(draft_).id()),
+      tree_step_(step),
+      tree_plan_(std::move(plan)) {
+  draft_.set_epoch(session.epoch().value);
+  draft_.set_revision(0);
+  draft_.set_is_checked(true);
+  draft_.set_follows_whole_orders(true);
+  schedule();
+}
+
+pb::ClusterConfig& LogReplicator::amend() {
+  amended_ = true;
+  schedule();
+  return draft_;
+}
+
+void LogReplicator::set_retention(pb::Retention retention) {
+  if (retention.SerializeAsString() == draft_.retention().SerializeAsString()) return;
+  *draft_.mutable_retention() = std::move(retention);
+  retention_changed_ = true;
+  schedule();
+}
+
+bool LogReplicator::set_alert(const std::string& key, const std::string& text, RunId run) {
+  const auto old = std::ranges::find(draft_.alerts(), key, &pb::Alert::key);
+  const bool was_raised = old != draft_.alerts().end();
+  if (was_raised ? old->text() == text : text.empty()) return false;
+  auto& alerts = *amend().mutable_alerts();
+  if (was_raised) alerts.erase(old);
+  if (text.empty()) return true;
+  spdlog::warn("{}", text);
+  if (alerts.size() >= kMaxAlerts) alerts.erase(alerts.begin());
+  pb::Alert& alert = *alerts.Add();
+  alert.set_key(key);
+  alert.set_text(text);
+  alert.set_run(run);
+  return true;
+}
+
+void LogReplicator::when_committed(Task done) {
+  waiters_.push_back(std::move(done));
+  schedule();
+}
+
+void LogReplicator::strike(const pb::Command& order) {
+  const ServerId server = server_id(order.remove());
+  if (striking_.contains(server) || !may_strike(order)) return;
+  striking_[server] = order;
+  schedule();
+}
+
+bool LogReplicator::may_strike(const pb::Command& order) const {
+  return check_removal(draft_, order.remove(), order.signed_request(), context_.signatures).empty();
+}
+
+// A server whose lab has no room for it is not listed. The others then close their links to it.
+void LogReplicator::enrol_participant(ServerId server) {
+  const pb::NodeStatus& status = participants_.at(server);
+  if (is_enrolled_as(draft_, status.server())) return;
+  if (!check_enrolment(draft_, status.server(), status.enrolment(), context_.signatures).empty()) return;
+  const bool is_new = !find_member(draft_, server);
+  pb::MemberEntry& member = enrol(amend(), status.server(), status.enrolment());
+  if (!is_new) return;
+  member.set_state(pb::MemberEntry::JOINING);
+  restore_bar(draft_, member);
+  member.set_taken_in_epoch(draft_.epoch());
+}
+
+void LogReplicator::record(StoredStep step) {
+  if (refuses_steps_) return;
+  std::ranges::move(step.commits, std::back_inserter(commits_));
+  tree_step_ = step.version.step;
+  tree_plan_ = std::move(step.plan);
+  stored_ = step.version;
+  schedule();
+}
+
+std::optional<Step> LogReplicator::newest_shown() const {
+  return committed_end_ == Step{} ? std::nullopt : std::optional(committed_end_ - 1);
+}
+
+void LogReplicator::schedule() {
+  if (!std::exchange(due_, true) && !in_flight_) context_.clock.after({}, lifetime_.guard([this] { issue(); }));
+}
+
+// A change of membership takes two appends. The first makes it pending, so that any later leader needs a majority both
+// with and without it. Only when a majority has that can the second make it final.
+void LogReplicator::update_membership(const std::set<ServerId>& tree) {
+  auto& members = *draft_.mutable_members();
+  const auto is_pending = [](const pb::MemberEntry& member) { return member.state() != pb::MemberEntry::ENROLLED; };
+  if (std::any_of(members.begin(), members.end(), is_pending)) {
+    drop_leaving_members(draft_);
+    for (pb::MemberEntry& member : members) member.set_state(pb::MemberEntry::ENROLLED);
+    drop_unused_certificates(draft_);
+    context_.event("membership changed");
+    amend();
+    waiters_.push_back([this] { schedule(); });
+    return;
+  }
+
+  for (const ServerId id : tree) {
+    if (enrolled_.insert(id).second) enrol_participant(id);
+  }
+  std::erase_if(striking_, [&](const auto& entry) {
+    const auto& [id, order] = entry;
+    if (tree.contains(id)) return false;
+    if (pb::MemberEntry* member = find_member(draft_, id); member && may_strike(order)) {
+      member->set_state(pb::MemberEntry::LEAVING);
+      (*draft_.mutable_removals())[order.remove()] = order.signed_request();
+      note_removal(amend(), id);
+    }
+    return true;
+  });
+  if (std::any_of(members.begin(), members.end(), is_pending)) waiters_.push_back([this] { schedule(); });
+}
+
+// A server that has had no append in this epoch gets the whole configuration, and the commits that it lacks.
+void LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append) {
+  MetadataLog::HistoryEnds lacking;
+  for (const ServerId id : tree) {
+    if (!caught_up_.insert(id).second) continue;
+    amended_ = true;
+    const pb::NodeStatus& status = participants_.at(id);
+    pb::MemberEntry* member = find_member(draft_, id);
+    if (member && (!status.caught_up() || is_replaced(draft_, status))) member->set_taken_in_epoch(draft_.epoch());
+    const MetadataLog::HistoryEnds& ends = status.history_ends();
+    for (const pb::Run& run : draft_.runs()) {
+      const uint64_t end = ends.contains(run.id()) ? ends.at(run.id()) : 0;
+      lacking[run.id()] = lacking.contains(run.id()) ? std::min(lacking.at(run.id()), end) : end;
+    }
+  }
+  metadata_.add_commits_after(lacking, *append.mutable_commits());
+}
+
+// A commit needs only a majority of synced logs, but each further one helps the next election. So most are waited for.
+// Like a step, the commit must also be on two machines and in two labs, if the tree has that many.
+void LogReplicator::excuse_slow_disks(std::set<ServerId> tree, pb::Append& append) const {
+  const size_t most = (tree.size() + 2) / kServersForEachExcused;
+  const auto spread = [&] {
+    std::set<std::string> machines;
+    std::set<std::string> labs;
+    for (const auto& [id, status] : participants_) {
+      if (!tree.contains(id)) continue;
+      if (machines.size() < 2) machines.insert(status.server().machine());
+      if (labs.size() < 2) labs.insert(status.server().lab());
+    }
+    return std::pair(machines.size(), labs.size());
+  };
+  const auto whole_spread = spread();
+  std::vector<ServerId> slow;
+  for (const ServerId server : handlers_.slow_to_sync()) {
+    if (slow.size() < most && tree.erase(server) > 0) slow.push_back(server);
+  }
+  for (; !slow.empty() && (!is_majority(draft_, tree) || spread() != whole_spread); slow.pop_back()) {
+    tree.insert(slow.back());
+  }
+  append.mutable_excused()->Add(slow.begin(), slow.end());
+}
+
+void LogReplicator::issue() {
+  if (in_flight_ || !due_) return;
+  const std::set<ServerId> tree = ids_of(tree_plan_->parents);
+  in_flight_ = InFlight{stored_, tree_plan_};
+  if (number_ > 0) update_membership(tree);  // The first append only confirms what the prepare round found.
+  handlers_.before_append();
+  // Nothing may be committed by less than a majority. The leader never plans so, and this is the last guard.
+  if (!is_majority(draft_, tree))
+    return session_.fail(std::make_exception_ptr(DataError("the worker set is no majority")));
+
+  pb::Message message;
+  pb::Append& append = *message.mutable_append();
+  append.set_number(++number_);
+  append.set_step(tree_step_.value);
+  append.set_date(handlers_.date());
+  issued_on_ = context_.options.date();
+  catch_up_newcomers(tree, append);
+  excuse_slow_disks(tree, append);
+  const RunId active = active_run(draft_).id();
+  append.set_history_end(metadata_.history(active).end().value);
+  // Once another run is active, this epoch's steps are of no more use.
+  if (active == run_) {
+    if (!commits_.empty()) append.set_history_end(commits_.back().step() + 1);
+    for (pb::Commit& commit : commits_) *append.add_commits() = std::move(commit);
+    if (stored_) *append.mutable_stored() = to_wire(*stored_);
+  }
+  if (amended_ || retention_changed_) {
+    draft_.set_revision(draft_.revision() + 1);
+    draft_.mutable_retention()->set_clock_ms(metadata_.clock_ms());
+  }
+  if (amended_) {
+    *append.mutable_config() = draft_;
+  } else if (retention_changed_) {
+    append.mutable_update()->set_revision(draft_.revision());
+    *append.mutable_update()->mutable_retention() = draft_.retention();
+  }
+  amended_ = retention_changed_ = false;
+  commits_.clear();
+  in_flight_->history_end = {append.history_end()};
+  in_flight_->waiters = std::exchange(waiters_, {});
+  due_ = number_ == 1;
+  session_.announce(std::move(message));
+}
+
+void LogReplicator::tick() {
+  if (std::abs(context_.options.date() - issued_on_) >= kLongestSilenceSeconds) schedule();
+}
+
+void LogReplicator::acked(uint64_t number) {
+  if (!in_flight_ || number != number_) return;
+  const InFlight committed = *std::exchange(in_flight_, std::nullopt);
+  committed_version_ = committed.stored;
+  committed_plan_ = committed.plan;
+  committed_end_ = committed.history_end;
+  pb::Message message;
+  message.set_committed(number);
+  session_.announce(std::move(message));
+  if (std::exchange(due_, false)) schedule();
+  for (const Task& waiter : committed.waiters) waiter();
+  handlers_.committed();
+}
+
+}  // namespace driftwell

@@ -1,0 +1,114 @@
+// Replicates commits and changes of the cluster configuration to every server, in order, for one epoch. It keeps the
+// leader's draft of the configuration, and sends one append at a time. An append is committed when all the servers of
+// its tree, which are always a majority, have it, and a majority has synced it to their metadata logs.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/consensus/quorum.h"
+#include "cluster/driver/session.h"
+
+namespace driftwell {
+
+// A step that is on all of its holders.
+struct StoredStep {
+  Version version;
+  std::shared_ptr<const Plan> plan;
+  std::vector<pb::Commit> commits;  // Its own, after those of any adopted steps. None if it had been committed before.
+};
+
+class LogReplicator {
+ public:
+  struct Handlers {
+    Task before_append;  // May change the draft.
+    // The servers whose metadata logs are slow to sync, the slowest first.
+    std::function<std::vector<ServerId>()> slow_to_sync;
+    Task committed;
+    std::function<int64_t()> date;  // For Append.date.
+  };
+  // The first append travels on `plan`, the plan of `step`.
+  LogReplicator(Context& context, const MetadataLog& metadata, Session& session, const Participants& participants,
+                Step step, std::shared_ptr<const Plan> plan, Handlers handlers);
+
+  const pb::ClusterConfig& config() const { return draft_; }
+  pb::ClusterConfig& amend();
+  // Changes only the holds, which is much cheaper to send. Does nothing if they are the same.
+  void set_retention(pb::Retention retention);
+  // Raises, rewords or, with no text, ends the alert of this key. Returns whether that changed anything.
+  bool set_alert(const std::string& key, const std::string& text, RunId run = 0);
+  // Runs `done` once all amendments so far are committed, or never if the epoch ends first.
+  void when_committed(Task done);
+  // Strikes an absent server from the membership. Does nothing if the others would not accept the signed `order` to
+  // remove it, so that it takes a new one.
+  void strike(const pb::Command& order);
+
+  void record(StoredStep step);
+  // From now on `record` does nothing. Amendments are still committed.
+  void refuse_further_steps() { refuses_steps_ = true; }
+  void acked(uint64_t number);
+  // Even an idle pool gets an append now and then, so that the date in the servers' logs stays recent.
+  void tick();
+
+  // The newest version that is on all of its holders, which the next append will name.
+  const std::optional<Version>& stored_version() const { return stored_; }
+  // Of the last committed append.
+  const std::optional<Version>& committed_version() const { return committed_version_; }
+  uint64_t committed_number() const { return in_flight_ ? number_ - 1 : number_; }
+  Step committed_end() const { return committed_end_; }
+  std::optional<Step> newest_shown() const;
+  const Plan* committed_plan() const { return committed_plan_.get(); }
+  bool has_caught_up(ServerId server) const { return enrolled_.contains(server); }
+  // Whether the next append will go to this server.
+  bool reaches(ServerId server) const { return tree_plan_->parents.contains(server); }
+  bool idle() const { return !in_flight_ && !due_; }
+  // The run that the epoch opened with.
+  RunId opening_run() const { return run_; }
+
+ private:
+  void schedule();
+  void issue();
+  void excuse_slow_disks(std::set<ServerId> tree, pb::Append& append) const;
+  void update_membership(const std::set<ServerId>& tree);
+  void enrol_participant(ServerId server);
+  bool may_strike(const pb::Command& order) const;
+  void catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
+
+  Context& context_;
+  const MetadataLog& metadata_;
+  Session& session_;
+  const Participants& participants_;
+  Handlers handlers_;
+
+  pb::ClusterConfig draft_;
+  const RunId run_;
+  bool amended_ = true;
+  bool retention_changed_ = false;
+  bool due_ = false;
+  bool refuses_steps_ = false;
+  std::map<ServerId, pb::Command> striking_;
+  std::vector<Task> waiters_;
+  std::vector<pb::Commit> commits_;
+  Step tree_step_;
+  std::shared_ptr<const Plan> tree_plan_;
+  std::optional<Version> stored_;
+  std::set<ServerId> caught_up_;  // Have been sent the cluster configuration and the commits that they lacked.
+  std::set<ServerId> enrolled_;   // Are in the draft as they describe themselves.
+
+  struct InFlight {
+    std::optional<Version> stored;
+    std::shared_ptr<const Plan> plan;
+    std::vector<Task> waiters;
+    Step history_end;
+  };
+  uint64_t number_ = 0;
+  int64_t issued_on_ = 0;  // The date of the last append, by this server's clock.
+  std::optional<InFlight> in_flight_;
+  std::optional<Version> committed_version_;
+  std::shared_ptr<const Plan> committed_plan_;
+  Step committed_end_;
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

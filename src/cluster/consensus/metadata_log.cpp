@@ -1,0 +1,421 @@
+#include "cluster/consensus/metadata_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/catalog/commit_check.h"
+#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/config_size.h"
+#include "cluster/consensus/disputes.h"
+#include "cluster/consensus/quorum.h"
+#include "cluster/retention/floor.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr const char* kJournalName = "witness";
+constexpr uint64_t kRewriteAfterBytes = 8 << 20;
+constexpr uint64_t kThinEverySteps = 512;
+// For an enrolment to reach a server, and for the difference between its clock and the leader's.
+constexpr Duration kEnrolmentDelay = std::chrono::seconds(3);
+
+// A suspended run's later commits, if there are any, never reached a majority. A run that is gone needs none.
+void trim_histories(MetadataLog::State& state, std::map<RunId, Step>& fixed) {
+  std::erase_if(state.histories, [&](const auto& entry) { return !find_run(*state.config, entry.first); });
+  for (auto& [id, history] : state.histories) {
+    const pb::Run& run = *find_run(*state.config, id);
+    const Step end = std::max(Step{run.suspended_at()}, fixed[id]);
+    if (run.has_suspended_at() && history.end() > end) history = history.before(end);
+  }
+}
+
+// For each run, the step before which no commit is replaced: those of the floor, and a first step that was submitted.
+std::map<RunId, Step> irreplaceable_ends(std::map<RunId, Step> fixed, const pb::ClusterConfig& config) {
+  for (const pb::Run& run : config.runs()) {
+    if (run.has_initial()) fixed[run.id()] = std::max(fixed[run.id()], Step{run.first_step() + 1});
+  }
+  return fixed;
+}
+
+void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
+  state.promised = std::max(state.promised, Epoch{record.promised()});
+  if (record.has_config() || record.has_update()) {
+    auto config = std::make_shared<pb::ClusterConfig>(record.has_config() ? record.config() : *state.config);
+    if (record.has_update()) {
+      config->set_revision(record.update().revision());
+      *config->mutable_retention() = record.update().retention();
+    }
+    state.config = std::move(config);
+  }
+  if (record.has_committed_config()) state.committed = std::make_shared<pb::ClusterConfig>(record.committed_config());
+  if (record.config_is_committed()) state.committed = state.config;
+  std::map<RunId, Step> fixed = fixed_ends(state.floor, *state.config);
+  std::map<RunId, Step> irreplaceable = irreplaceable_ends(fixed, *state.config);
+  for (pb::Commit commit : record.commits()) {
+    if (commit.run() == 0) commit.set_run(active_run(*state.config).id());  // As version 0.1 wrote it.
+    const RunId run = commit.run();
+    state.histories[run].add(std::move(commit), irreplaceable[run]);
+  }
+  state.history_epoch = std::max(state.history_epoch, Epoch{record.history_epoch()});
+  trim_histories(state, fixed);
+  if (record.has_floor()) state.floor = record.floor();
+  if (record.up_to_date_on() != 0) state.up_to_date_on = record.up_to_date_on();
+  state.incomplete = record.incomplete();
+}
+
+MetadataLog::State read_state(Disk& disk) {
+  Journal::Contents contents = Journal::read(disk, kJournalName);
+  MetadataLog::State state;
+  Step legacy_floor;
+  bool knows_committed = false;
+  try {
+    for (const Bytes& bytes : contents.records) {
+      const auto record = parse<pb::MetadataRecord>(bytes);
+      if (record.has_legacy_floor()) legacy_floor = {record.legacy_floor()};
+      knows_committed |= record.committed_case() != pb::MetadataRecord::COMMITTED_NOT_SET;
+      absorb(state, record);
+    }
+  } catch (const DataError&) {
+    contents.damaged = true;
+  }
+  auto config = std::make_shared<pb::ClusterConfig>(*state.config);
+  upgrade_to_holds(*config, legacy_floor);
+  state.config = std::move(config);
+  if (!knows_committed) state.committed = state.config;  // An older version wrote it, and it is not checked.
+  if (state.history_epoch == Epoch{}) state.history_epoch = {state.config->epoch()};  // It is the best guess.
+  state.incomplete |= contents.damaged;
+  return state;
+}
+
+void add_committed_config(const MetadataLog::State& state, pb::MetadataRecord& record) {
+  if (state.committed == state.config) return record.set_config_is_committed(true);
+  *record.mutable_committed_config() = *state.committed;
+}
+
+// Whether the operator has forced the revocation of one of these members, and saw the same ones remain. Otherwise the
+// membership may be an old one, while the true pool goes on with a majority.
+bool is_forced(const pb::ClusterConfig& config, Signatures& signatures) {
+  const std::vector<const pb::MemberEntry*> revoked = revoked_members(config, signatures);
+  std::set<ServerId> remaining;
+  for (const pb::MemberEntry& member : config.members()) remaining.insert(id_of(member.server()));
+  for (const pb::MemberEntry* member : revoked) remaining.erase(id_of(member->server()));
+  return std::any_of(config.notes().begin(), config.notes().end(), [&](const auto& note) {
+    const std::optional<pb::AccessRecord> record = signatures.read_note(note.first, note.second);
+    if (!record || record->other_members().empty()) return false;
+    std::set<ServerId> seen(record->other_members().begin(), record->other_members().end());
+    bool names_a_member = false;
+    for (const pb::MemberEntry* member : revoked) {
+      const pb::Server& server = member->server();
+      names_a_member |= record->name() == (record->kind() == pb::AccessRecord::LAB ? server.lab() : server.name());
+      seen.erase(id_of(server));
+    }
+    return names_a_member && seen == remaining;
+  });
+}
+
+Bytes whole_record(const MetadataLog::State& state) {
+  pb::MetadataRecord record;
+  record.set_promised(state.promised.value);
+  *record.mutable_config() = *state.config;
+  for (const auto& entry : state.histories) {
+    for (const pb::Commit* commit : entry.second.since({})) *record.add_commits() = *commit;
+  }
+  record.set_history_epoch(state.history_epoch.value);
+  record.set_incomplete(state.incomplete);
+  add_committed_config(state, record);
+  *record.mutable_floor() = state.floor;
+  record.set_up_to_date_on(state.up_to_date_on);
+  return record.SerializeAsString();
+}
+
+}  // namespace
+
+std::optional<MetadataRecord> read_metadata_record(Disk& disk) {
+  const MetadataLog::State state = read_state(disk);
+  if (state.config->members().empty()) return std::nullopt;
+  return MetadataRecord{state.promised, *state.config, state.histories};
+}
+
+void write_metadata_record(Disk& disk, const MetadataRecord& metadata_record) {
+  const Epoch promised = std::max(metadata_record.promised, Epoch{metadata_record.config.epoch()});
+  Journal(disk, kJournalName)
+      .rewrite(whole_record(
+          {promised, std::make_shared<const pb::ClusterConfig>(metadata_record.config), metadata_record.histories}));
+}
+
+MetadataLog::MetadataLog(Context& context, std::function<void(const std::exception_ptr&)> on_disk_error)
+    : context_(context),
+      on_disk_error_(std::move(on_disk_error)),
+      journal_(context.disk, kJournalName),
+      config_received_(context.now()) {
+  try {
+    state_ = read_state(context.disk);
+  } catch (const DiskError&) {
+    state_.incomplete = true;
+  }
+  if (state_.config->members_size() > 0 && state_.config->pool() != context.options.pool) {
+    throw InputError("this server's folder belongs to another pool; give it an empty one, or its own");
+  }
+  is_amended_ = state_.committed != state_.config;
+  if (state_.incomplete) context_.event("journal damaged");
+  announce_members();
+}
+
+// Tells the network layer who is in the pool.
+void MetadataLog::announce_members() {
+  for (const pb::MemberEntry& member : state_.config->members()) {
+    // An address that has not changed here may be older than one that the server has given itself.
+    const pb::Contact contact = contact_of(member.server());
+    std::string& announced = announced_addresses_[contact.server()];
+    if (std::exchange(announced, contact.address()) != contact.address()) context_.meet(contact);
+  }
+  context_.net.overlay.set_founding(state_.config->founding());
+  context_.net.overlay.set_members(members_of(*state_.config));
+}
+
+Epoch MetadataLog::epoch_ceiling() { return epoch_limiter_.ceiling(promised(), context_.now()); }
+
+void MetadataLog::promise(Epoch epoch) {
+  if (epoch <= state_.promised) return;
+  state_.promised = epoch;
+  changed_ = true;
+}
+
+uint64_t MetadataLog::clock_ms() const {
+  const auto elapsed = std::chrono::duration_cast<std::chrono::milliseconds>(context_.now() - config_received_);
+  return state_.config->retention().clock_ms() + elapsed.count();
+}
+
+MetadataLog::HistoryEnds MetadataLog::history_ends() const {
+  HistoryEnds ends;
+  for (const pb::Run& run : state_.config->runs()) ends[run.id()] = history(run.id()).end().value;
+  return ends;
+}
+
+void MetadataLog::add_commits_after(const HistoryEnds& ends, Commits& commits) const {
+  for (const auto& [run, history] : state_.histories) {
+    const auto end = ends.find(run);
+    if (end == ends.end()) continue;
+    for (const pb::Commit* commit : history.since(overlap_before({end->second}))) *commits.Add() = *commit;
+  }
+}
+
+Retention MetadataLog::retention(const pb::ClusterConfig& committed, const Version& stored) const {
+  Retention retention = store_retention(committed, stored);
+  add_floors(retention, state_.floor, committed, state_.histories);
+  return retention;
+}
+
+std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
+  if (config.pool() != context_.options.pool) return "it is of another pool";
+  // An older one is only ever passed on, and whoever it is news to checks it.
+  if (config_version(config) <= config_version(*state_.committed)) return "";
+  return check_config(*state_.committed, config, context_.signatures);
+}
+
+// A date that is too late would make this server refuse true members after a restart, so it takes two clocks to advance
+// it. A leader cannot put it back.
+void MetadataLog::note_date(int64_t date) {
+  const auto& starts = state_.config->cold_starts();
+  const bool is_cold_start = !starts.empty() && starts.rbegin()->epoch() == state_.config->epoch();
+  if (is_cold_start && !up_to_date_at_ && !date_before_cold_start_) date_before_cold_start_ = state_.up_to_date_on;
+  date = std::min(context_.options.date(), std::max(date, state_.up_to_date_on));
+  if (date <= 0 || std::exchange(state_.up_to_date_on, date) == date) return;
+  unsaved_.set_up_to_date_on(date);
+  changed_ = true;
+}
+
+// A hostile member can stage a fork, so only a cold start that this process has seen for itself counts.
+void MetadataLog::note_fork() {
+  if (!date_before_cold_start_) return;
+  up_to_date_at_.reset();
+  state_.up_to_date_on = *date_before_cold_start_;
+  must_rewrite_ = true;
+}
+
+std::optional<Duration> MetadataLog::time_since_up_to_date() const {
+  if (up_to_date_at_) return context_.now() - *up_to_date_at_;
+  const int64_t today = context_.options.date();
+  if (state_.incomplete || state_.up_to_date_on == 0 || state_.up_to_date_on > today) return std::nullopt;
+  return std::chrono::seconds(today + 1 - state_.up_to_date_on);
+}
+
+std::string MetadataLog::doubt_about(const pb::ClusterConfig* config, const Commits& commits) const {
+  const KnownHistory known{*state_.committed, state_.histories, time_since_up_to_date()};
+  const bool is_news = config && config_version(*config) > config_version(*state_.config);
+  if (is_news && known.age) {
+    std::string why =
+        check_deadlines(*state_.committed, *state_.config, *config, *known.age + kEnrolmentDelay, context_.signatures);
+    if (!why.empty()) return why;
+  }
+  return check_commits(known, is_news ? *config : *state_.config, commits);
+}
+
+void MetadataLog::learn(pb::MetadataRecord news) {
+  if (config_version(news.config()) <= config_version(*state_.config)) news.clear_config();
+  if (const std::string why = news.has_config() ? objection_to(news.config()) : ""; !why.empty()) {
+    throw DataError("a cluster configuration is refused: {}", why);
+  }
+  const uint64_t revision = (news.has_config() ? news.config() : *state_.config).revision();
+  if (news.update().revision() <= revision) news.clear_update();
+  if (is_oversized(news.update().retention())) throw DataError("a list of holds is refused: it is too large");
+  if (news.has_config() && (news.config().members_size() < state_.config->members_size() ||
+                            revocations_checksum(news.config()) != revocations_checksum(*state_.config))) {
+    forget_finished();
+  }
+  withdrawn_.review(state_.histories, *state_.config, news);
+  is_amended_ |= news.has_config();
+  news.set_promised(news.config().epoch());
+  news.set_incomplete(state_.incomplete);
+  // A forged one must not outrank the leaders to come.
+  const uint64_t history_epoch = std::min(news.history_epoch(), std::max(state_.promised.value, news.promised()));
+  news.set_history_epoch(history_epoch);
+  const pb::ClusterConfig& next = news.has_config() ? news.config() : *state_.config;
+  const auto irreplaceable = irreplaceable_ends(fixed_ends(state_.floor, next), next);
+  must_rewrite_ |= settle_disputes(state_.histories, state_.history_epoch, irreplaceable, news);
+  absorb(state_, news);
+  news.set_history_epoch(state_.history_epoch.value);
+  if (news.has_config()) announce_members();
+
+  if (news.has_config()) unsaved_.clear_config();
+  if (news.has_config() || news.has_update()) {
+    unsaved_.clear_update();
+    config_received_ = context_.now();
+  }
+  unsaved_.MergeFrom(news);
+  changed_ = true;
+
+  commits_since_thinning_ += news.commits_size();
+  if (commits_since_thinning_ > kThinEverySteps) {
+    for (auto& [run, history] : state_.histories)
+      history.thin(*state_.config, run, floor_checkpoints(state_.floor, run));
+    commits_since_thinning_ = 0;
+  }
+}
+
+void MetadataLog::mark_committed() {
+  if (state_.committed == state_.config) return;
+  state_.committed = state_.config;
+  const auto elapsed = std::chrono::duration_cast<std::chrono::milliseconds>(context_.now() - floor_clock_read_);
+  floor_clock_read_ += elapsed;
+  state_.floor.set_clock_ms(state_.floor.clock_ms() + elapsed.count());
+  floor_is_unsaved_ |=
+      note_checkpoints(state_.floor, *state_.config, state_.histories, context_.options.timing.checkpoint_every);
+  committed_is_unsaved_ |= std::exchange(is_amended_, false);
+  if (!floor_is_unsaved_ && !committed_is_unsaved_) return;
+  changed_ = true;
+  save([] {});
+}
+
+void MetadataLog::forget_revoked_majority() {
+  auto config = std::make_shared<pb::ClusterConfig>(*state_.config);
+  for (const pb::Command::Note& note : context_.signatures.notes_missing_from(*config)) {
+    // The configuration may have a newer record, which this server has not yet shown to anyone.
+    const auto listed = context_.signatures.read_note(note.key(), (*config->mutable_notes())[note.key()]);
+    const auto known = context_.signatures.read_note(note.key(), note.value());
+    if (!listed || (known && known->serial() > listed->serial())) (*config->mutable_notes())[note.key()] = note.value();
+  }
+  std::set<ServerId> others;
+  for (const pb::MemberEntry& member : config->members()) others.insert(id_of(member.server()));
+  for (const pb::MemberEntry* member : revoked_members(*config, context_.signatures))
+    others.erase(id_of(member->server()));
+  if (!others.contains(context_.self) || is_majority(*config, others)) return;
+  // The operator has seen a committed membership, and a hostile leader may have left a change of it unfinished.
+  pb::ClusterConfig committed = *state_.committed;
+  *committed.mutable_notes() = config->notes();
+  if (!is_forced(*config, context_.signatures) && !is_forced(committed, context_.signatures)) return;
+
+  spdlog::warn("{} of {} members are revoked, and no longer count towards a majority",
+               config->members().size() - others.size(), config->members_size());
+  auto& members = *config->mutable_members();
+  const auto is_revoked = [&](const pb::MemberEntry& member) { return !others.contains(id_of(member.server())); };
+  for (const pb::MemberEntry& member : members) {
+    if (is_revoked(member)) (*config->mutable_notes())[dropped_member_note(member.server().name())] = "";
+  }
+  members.erase(std::remove_if(members.begin(), members.end(), is_revoked), members.end());
+  drop_unused_certificates(*config);
+  state_.config = std::move(config);
+  must_rewrite_ = true;
+  announce_members();
+}
+
+void MetadataLog::mark_complete() {
+  changed_ |= state_.incomplete;
+  state_.incomplete = false;
+}
+
+void MetadataLog::drop_given_up_commits(Step active_end) {
+  for (auto& [id, history] : state_.histories) {
+    const pb::Run& run = *find_run(*state_.config, id);
+    const bool is_active = id == active_run(*state_.config).id();
+    const Step end = is_active ? active_end : run.has_suspended_at() ? Step{run.suspended_at()} : history.end();
+    if (history.end() <= end) continue;
+    spdlog::warn("This server drops its commits of steps {} to {} of run {}, which `trust-disks` has given up",
+                 end.value, history.newest().step(), run.name());
+    history = history.before(end);
+    const std::set<Step> checkpoints = floor_checkpoints(state_.floor, id);
+    if (checkpoints.lower_bound(end) != checkpoints.end()) state_.floor.mutable_runs()->erase(id);
+    must_rewrite_ = true;
+  }
+}
+
+void MetadataLog::forget_histories() {
+  state_.histories.clear();
+  state_.history_epoch = {1};  // It outranks none. With 0, a restart would take the journal for an older version's.
+  withdrawn_ = {};
+  state_.incomplete = true;
+  up_to_date_at_.reset();
+  forget_finished();
+  must_rewrite_ = true;
+}
+
+void MetadataLog::save(Task done) {
+  waiters_.push_back(std::move(done));
+  if (!writing_since_) write();
+}
+
+void MetadataLog::tick(bool was_paused) {
+  if (was_paused && writing_since_) writing_since_ = context_.now();  // The disk is not to blame.
+}
+
+Duration MetadataLog::sync_time() const {
+  return std::max(recent_write_time_, context_.now() - writing_since_.value_or(context_.now()));
+}
+
+void MetadataLog::write() {
+  unsaved_.set_promised(state_.promised.value);
+  unsaved_.set_incomplete(state_.incomplete);
+  if (std::exchange(committed_is_unsaved_, false)) add_committed_config(state_, unsaved_);
+  if (std::exchange(floor_is_unsaved_, false)) *unsaved_.mutable_floor() = state_.floor;
+  const auto too_long = std::make_shared<bool>();
+  // The old file and the new one must fit in the disk's reserve together.
+  const uint64_t max_bytes = std::min(kRewriteAfterBytes, context_.disk.space().reserve() / 4);
+  auto job = [this, too_long, max_bytes, whole = must_rewrite_ ? std::optional(state_) : std::nullopt,
+              record = changed_ ? unsaved_.SerializeAsString() : Bytes()] {
+    if (whole) {
+      journal_.rewrite(whole_record(*whole));
+    } else if (!record.empty()) {
+      journal_.append(record);
+    }
+    *too_long = journal_.appended_bytes() > max_bytes;
+  };
+  auto done = [this, too_long, waiters = std::exchange(waiters_, {})](const std::exception_ptr& failure) {
+    must_rewrite_ |= *too_long || failure;
+    if (failure) {
+      on_disk_error_(failure);
+    } else {
+      for (const Task& waiter : waiters) waiter();
+    }
+    constexpr int kRecentWrites = 8;
+    recent_write_time_ -= recent_write_time_ / kRecentWrites;
+    recent_write_time_ = sync_time();
+    writing_since_.reset();
+    if (!waiters_.empty()) write();
+  };
+  unsaved_.Clear();
+  changed_ = must_rewrite_ = false;
+  writing_since_ = context_.now();
+  context_.attempt(Queue::metadata, std::move(job), std::move(done));
+}
+
+}  // namespace driftwell

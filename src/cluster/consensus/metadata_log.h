@@ -1,0 +1,127 @@
+// What a server must remember across a restart: the latest epoch that it has promised, the newest cluster
+// configuration and the newest committed one, the commits of every run, and the checkpoints of its floor. Changes take
+// effect in memory at once, and must be saved before anyone is told of them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "cluster/consensus/context.h"
+#include "cluster/consensus/epoch_limiter.h"
+#include "cluster/consensus/finished_steps.h"
+#include "cluster/consensus/withdrawn_commits.h"
+#include "store/journal.h"
+
+namespace driftwell {
+
+class MetadataLog {
+ public:
+  // Blocks, to read the disk. Throws InputError if the disk belongs to another pool.
+  MetadataLog(Context& context, std::function<void(const std::exception_ptr&)> on_disk_error);
+
+  Epoch promised() const { return state_.promised; }
+  // The latest epoch that this server may promise now. Whatever names a later one is to be ignored.
+  Epoch epoch_ceiling();
+  const std::shared_ptr<const pb::ClusterConfig>& config() const { return state_.config; }
+  const pb::ClusterConfig& committed_config() const { return *state_.committed; }
+  const pb::Floor& floor() const { return state_.floor; }
+  // What the store must keep under a committed configuration: its holds, and this server's floor.
+  Retention retention(const pb::ClusterConfig& committed, const Version& stored) const;
+  const Histories& histories() const { return state_.histories; }
+  Epoch history_epoch() const { return state_.history_epoch; }  // See consensus/disputes.h.
+  const History& history(RunId run) const { return history_of(state_.histories, run); }
+  // Of the active run.
+  const History& history() const { return history(active_run(*state_.config).id()); }
+  // Those of the active run that would continue its history. They are not written to the journal.
+  std::vector<pb::Commit> finished_steps() const { return finished_.after(active_run(*state_.config), history()); }
+  void note_finished(const pb::Commit& commit) { finished_.add(commit); }
+  // Nobody signs them, so they must not outlast a revocation.
+  void forget_finished() { finished_.clear(); }
+  // When the configuration came, and what the pool's clock (pb::Retention) has at least reached by now.
+  Instant config_received() const { return config_received_; }
+  uint64_t clock_ms() const;
+
+  // For each run, the first step whose commit this server lacks.
+  using HistoryEnds = google::protobuf::Map<uint64_t, uint64_t>;
+  HistoryEnds history_ends() const;
+  // Adds the commits that a server with these ends may lack, for the runs that it names.
+  void add_commits_after(const HistoryEnds& ends, Commits& commits) const;
+  // Whether the journal was ever filled by a leader, and nothing of it has been lost since.
+  bool informed() const { return !state_.incomplete && state_.config->members_size() > 0; }
+
+  void promise(Epoch epoch);
+  // Why this server will not take the configuration (catalog/config_check.h), or nothing.
+  std::string objection_to(const pb::ClusterConfig& config) const;
+  // This server knew all that was committed at that time.
+  void note_up_to_date(Instant time) { up_to_date_at_ = time; }
+  // The same for the date of a committed append, which outlasts a restart.
+  void note_date(int64_t date);
+  // This server has been part of a fork, so it has not been up to date since the cold start in which it took part.
+  void note_fork();
+  // Why it does not believe that the pool has made this configuration, which may be null, and these commits since then,
+  // or nothing. A wrong clock can make it doubt the truth, so it must not go on as if it had heard the sender out.
+  std::string doubt_about(const pb::ClusterConfig* config, const Commits& commits) const;
+  // Takes what is new, and ignores the rest. Throws DataError, and changes nothing, if it objects to the configuration.
+  void learn(pb::MetadataRecord news);
+  // The present configuration is committed.
+  void mark_committed();
+  // If the members that are not revoked could never be a majority, this takes the revoked ones out of the present
+  // configuration. No leader could do that, as none could be elected. It takes the operator's word that the pool has no
+  // other members than this server knows.
+  void forget_revoked_majority();
+  // A leader has told this server all that it knows.
+  void mark_complete();
+  // The operator has given up, with `trust-disks`, whatever this server alone knew. Drops the commits that the pool
+  // lacks. `active_end` is where the pool's history of the active run ends.
+  void drop_given_up_commits(Step active_end);
+  // Drops all commits, as if that part of the journal had been lost. The next leader fills them in.
+  void forget_histories();
+
+  // Runs `done` once everything so far is durable, or never if the disk fails.
+  void save(Task done);
+  // How long a write takes at present.
+  Duration sync_time() const;
+  void tick(bool was_paused);
+
+  struct State {
+    Epoch promised;
+    std::shared_ptr<const pb::ClusterConfig> config = std::make_shared<pb::ClusterConfig>();
+    Histories histories;
+    bool incomplete = false;
+    std::shared_ptr<const pb::ClusterConfig> committed = config;
+    pb::Floor floor;
+    Epoch history_epoch;
+    int64_t up_to_date_on = 0;
+  };
+
+ private:
+  std::optional<Duration> time_since_up_to_date() const;
+  void announce_members();
+  void write();
+
+  Context& context_;
+  std::function<void(const std::exception_ptr&)> on_disk_error_;
+  State state_;
+  FinishedSteps finished_;
+  WithdrawnCommits withdrawn_;
+  Journal journal_;  // Used on Queue::metadata.
+  pb::MetadataRecord unsaved_;
+  bool changed_ = false;
+  bool must_rewrite_ = true;
+  bool is_amended_ = false;  // The configuration may differ from the committed one in more than its holds.
+  bool committed_is_unsaved_ = false;
+  bool floor_is_unsaved_ = false;
+  Instant floor_clock_read_ = context_.now();
+  std::optional<Instant> writing_since_;
+  Duration recent_write_time_{};  // The longest of the last few.
+  Instant config_received_;
+  std::optional<Instant> up_to_date_at_;
+  std::optional<int64_t> date_before_cold_start_;  // Set if this process came up in a cold start.
+  uint64_t commits_since_thinning_ = 0;
+  std::vector<Task> waiters_;
+  EpochLimiter epoch_limiter_;
+  std::unordered_map<ServerId, std::string> announced_addresses_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,59 @@
+#include "cluster/consensus/metadata_log.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/consensus/disputes.h"
+#include "cluster/consensus/test_environment.h"
+#include "env/memory_disk.h"
+#include "net/test_pool.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kShownDigest = 100;
+constexpr uint64_t kSpoiledDigest = 666;
+
+pb::Answers answer_with(uint64_t epoch, uint64_t digest) {
+  pb::Answers answer;
+  answer.set_history_epoch(epoch);
+  pb::Commit& commit = *answer.add_commits();
+  commit.set_run(1);
+  commit.set_epoch(epoch);
+  commit.mutable_tally()->set_state_low(digest);
+  return answer;
+}
+
+// The digest that a candidate keeps if this log, which has no commits, answers first.
+uint64_t digest_after_poll(const MetadataLog& log) {
+  pb::Answers merged;
+  merged.set_history_epoch(log.history_epoch().value);
+  for (pb::Answers answer : {answer_with(5, kSpoiledDigest), answer_with(6, kShownDigest)})
+    merge_histories(merged, answer);
+  return merged.commits(0).tally().state_low();
+}
+
+TEST(MetadataLog, ThatHasForgottenItsHistoriesLendsItsEpochToNoOtherHistory) {
+  net::TestPool pool{{1}};
+  SlowExecutor executor{pool};
+  NoConsensus consensus;
+  NoSignatures signatures;
+  MemoryDisk disk;
+  Store store{disk, {}};
+  Context context{{pool, executor, pool[1], consensus, disk, store, signatures}, {}};
+  MetadataRecord of_epoch_7;
+  of_epoch_7.config.set_epoch(7);
+  write_metadata_record(disk, of_epoch_7);
+  MetadataLog log(context, {});
+  ASSERT_EQ(log.history_epoch(), Epoch{7});
+
+  log.forget_histories();
+  EXPECT_EQ(digest_after_poll(log), kShownDigest);
+  log.save([] {});
+  pool.run(3s);
+  EXPECT_EQ(digest_after_poll(MetadataLog(context, {})), kShownDigest) << "after a restart";
+}
+
+}  // namespace
+}  // namespace driftwell

@@ -1,0 +1,54 @@
+// One epoch's messages between servers, on a net::Channel that bears the epoch's number. This adds the messages' type,
+// counts their bytes, and decides when a peer that keeps this server waiting is reported to the leader.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "cluster/consensus/context.h"
+#include "net/channel.h"
+
+namespace driftwell {
+
+class Links {
+ public:
+  using Handler = std::function<void(ServerId from, pb::Message, SharedBytes payload)>;
+  Links(Context& context, Epoch epoch, Handler handler);
+  Links(const Links&) = delete;
+
+  // A `payload` travels beside the message, and is never copied.
+  void send(std::span<const ServerId> to, Lane lane, const pb::Message& message, SharedBytes payload = nullptr);
+  void send(ServerId to, Lane lane, const pb::Message& message) { send({&to, 1}, lane, message); }
+  // Throws DataError.
+  void receive(const net::Arrival& arrival) { channel_.receive(arrival); }
+
+  // These are pinged all the time, and are reported after one suspicion timeout.
+  void watch(const std::set<ServerId>& servers) { channel_.watch(servers); }
+  // Returns the peers that keep this server waiting. While `steps_are_late`, it spends more pings on finding them.
+  pb::Delays tick(bool was_paused, bool steps_are_late);
+  // The peer's process may be gone. Returns whether the next tick will report it as silent.
+  bool hangup(ServerId server);
+  Instant last_heard(ServerId server) const { return channel_.last_answer(server); }
+
+  // What was sent since the last call.
+  struct Traffic {
+    std::set<ServerId> peers;  // Direct ones.
+    std::map<pb::Message::KindCase, uint64_t> bytes;
+    uint64_t bytes_to_other_labs = 0;
+    uint64_t forwarded_bytes = 0;
+    uint32_t messages = 0;  // Received ones too.
+  };
+  Traffic take_traffic();
+
+ private:
+  void deliver(ServerId from, const net::Channel::Message& message);
+
+  Context& context_;
+  Handler handler_;
+  net::Channel channel_;
+  std::set<ServerId> gone_;
+  Traffic traffic_;
+};
+
+}  // namespace driftwell

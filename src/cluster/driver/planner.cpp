@@ -1,0 +1,147 @@
+#include "cluster/driver/planner.h"
+
+#include <algorithm>
+
+#include "dynamics/model.h"
+#include "run/layout.h"
+#include "run/plan_wire.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// The first slices then differ by a few per cent, and a server's eight together by less.
+constexpr size_t kLandmarksPerServer = 2048;
+// A guess, which the balancer corrects when it next tries the server.
+constexpr double kStragglerSpeed = 0.1;
+
+std::vector<Key> sample_of(const Model& model, const Grid& grid, size_t servers) {
+  const size_t size = std::min(model.blocks(), kLandmarksPerServer * servers);
+  std::vector<Key> sample(size);
+  for (size_t i = 0; i < size; ++i) sample[i] = key_of(model.landmark(grid, i * model.blocks() / size), 0);
+  std::sort(sample.begin(), sample.end());
+  return sample;
+}
+
+// In a small worker set every server is needed, however slow.
+std::set<ServerId> very_slow_in(const WorkerSet& worker_set, const Balancer& balancer) {
+  constexpr size_t kMinWorkerSet = 16;
+  return worker_set.servers.size() < kMinWorkerSet ? std::set<ServerId>() : balancer.too_slow(worker_set);
+}
+
+std::vector<Key> merged(const std::vector<Bytes>& previews) {
+  std::vector<Key> all;
+  for (const Bytes& preview : previews) {
+    const std::vector<Key> keys = preview_from_wire(preview);
+    all.insert(all.end(), keys.begin(), keys.end());
+  }
+  std::sort(all.begin(), all.end());
+  return all;
+}
+
+ServerLoad weighted(ServerLoad load, uint64_t particle_weight) {
+  for (SliceLoad& slice : load.slices) {
+    slice.migrants *= particle_weight;
+    for (Piece& piece : slice.profile) piece.count *= particle_weight;
+  }
+  return load;
+}
+
+Planned whole_plan(Plan plan) {
+  validate(plan);
+  Planned planned{std::make_shared<const Plan>(std::move(plan))};
+  *planned.step_plan.mutable_plan() = plan_delta({}, *planned.plan);
+  planned.step_plan.mutable_start();
+  return planned;
+}
+
+}  // namespace
+
+Planned Planner::idle(const WorkerSet& worker_set, const Plan& previous) {
+  return whole_plan(Balancer(BalanceMode::fixed, 0).revise(worker_set, {.parents = previous.parents}));
+}
+
+Planned Planner::open(const pb::Run& run, const WorkerSet& worker_set, const std::optional<WholeVersion>& found,
+                      const Plan& previous) {
+  if (std::exchange(run_, run.id()) != run.id()) {
+    const auto last_mode = static_cast<uint32_t>(BalanceMode::scrambled);
+    balancer_ = std::make_unique<Balancer>(static_cast<BalanceMode>(std::min(run.balance_mode(), last_mode)), seed_);
+  }
+  if (!found) {
+    const auto model = Model::parse(run.model());
+    const std::vector<Key> sample = sample_of(*model, from_wire(run.physics()).grid, worker_set.servers.size());
+    return asking_for_preview(whole_plan(balancer_->first_plan(worker_set, sample, particle_weight_ * model->count())));
+  }
+
+  std::vector<FoundSlice> slices = found->slices;
+  for (FoundSlice& slice : slices) slice.count *= particle_weight_;
+  Planned planned = whole_plan(balancer_->recover(worker_set, slices, previous));
+  planned.very_slow = very_slow_in(worker_set, *balancer_);
+  std::map<SliceId, const FoundSlice*> by_id;
+  for (const FoundSlice& slice : found->slices) {
+    by_id[slice.id] = &slice;
+    planned.counts[slice.id] = slice.count;
+  }
+  for (const SlicePlan& slice : planned.plan->slices) {
+    const std::vector<ServerId>& holders = by_id.at(slice.id)->holders;
+    for (const ServerId backup : slice.backups) {
+      if (std::find(holders.begin(), holders.end(), backup) != holders.end()) continue;
+      pb::StepPlan::Start::Fill& fill = *planned.step_plan.mutable_start()->add_fills();
+      fill.set_slice(slice.id);
+      fill.set_backup(backup);
+    }
+  }
+  return asking_for_preview(std::move(planned));
+}
+
+Planned Planner::asking_for_preview(Planned planned) const {
+  planned.step_plan.set_preview_share(balancer_->preview_share());
+  planned.wants_preview = planned.step_plan.preview_share() > 0;
+  return planned;
+}
+
+void Planner::slowed(const std::set<ServerId>& servers) {
+  if (!balancer_) return;
+  for (const ServerId server : servers) balancer_->slowed(server, kStragglerSpeed);
+}
+
+Planned Planner::next(const WorkerSet& worker_set, std::shared_ptr<const Plan> current,
+                      const std::vector<Observation>& observations, const std::vector<Bytes>& previews) {
+  Planned planned;
+  for (const Observation& observation : observations) {
+    std::vector<ServerLoad> loads;
+    for (const Bytes& load : observation.loads.loads()) {
+      loads.push_back(weighted(from_wire(parse<pb::ServerLoad>(load)), particle_weight_));
+    }
+    balancer_->observe(*observation.plan, loads);
+    for (const ServerLoad& load : loads) {
+      planned.workloads[load.id] = {load.busy_s, balancer_->speed(load.id)};
+      for (const SliceLoad& slice : load.slices) {
+        uint64_t& count = planned.counts[slice.id] = 0;
+        for (const Piece& piece : slice.profile) count += piece.count / particle_weight_;
+      }
+    }
+  }
+
+  Plan plan;
+  if (previews.empty()) {
+    plan = balancer_->revise(worker_set, *current);
+    for (const ServerTraits& server : worker_set.servers) planned.allowances[server.id] = balancer_->allowance(server);
+  } else {
+    plan = balancer_->revise_with_preview(worker_set, *current, merged(previews));
+  }
+  planned = asking_for_preview(std::move(planned));
+  planned.very_slow = very_slow_in(worker_set, *balancer_);
+  if (plan == *current) {
+    planned.plan = std::move(current);
+    return planned;
+  }
+  validate_transition(*current, plan);
+  *planned.step_plan.mutable_plan() = plan_delta(*current, plan);
+  for (const ServerId drained_owner : drained_owners_between(*current, plan))
+    planned.step_plan.add_drained_owners(drained_owner);
+  planned.plan = std::make_shared<const Plan>(std::move(plan));
+  return planned;
+}
+
+}  // namespace driftwell

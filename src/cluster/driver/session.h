@@ -1,0 +1,105 @@
+// One server's part in one epoch, from its promise until the next one. It follows the leader's plans and appends,
+// passes them down the relay tree, and sorts the epoch's other messages.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/consensus/commit_backlog.h"
+#include "cluster/consensus/metadata_log.h"
+#include "cluster/driver/failure_reports.h"
+#include "cluster/driver/relay.h"
+#include "cluster/driver/worker.h"
+#include "cluster/health/step_pace.h"
+
+namespace driftwell {
+
+class Session {
+ public:
+  struct Handlers {
+    Task accepted;                                     // An append is on this server's disk.
+    std::function<void(const pb::Append&)> committed;  // It is on everyone's.
+    std::function<void(pb::Report)> top;               // For the leader.
+    std::function<void(const std::exception_ptr&)> disk_failed;
+    Task refused;  // The leader has sent something forged, and the session has been closed.
+  };
+  struct Parts {
+    Context& context;
+    MetadataLog& metadata;
+    CommitBacklog& backlog;
+    StoreWorker& store_worker;
+    LocalDomain& local_domain;
+    Auditor& auditor;
+    const StepPace& step_pace;
+  };
+  Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers);
+
+  Epoch epoch() const { return epoch_context_.epoch; }
+  ServerId leader() const { return leader_; }
+  // It is open from its first plan until the way to the leader is lost.
+  bool open() const { return !closed_ && !epoch_context_.layouts.empty(); }
+  bool closed() const { return closed_; }
+  // An append of this epoch has been committed, so its leader had a majority.
+  bool confirmed() const { return confirmed_; }
+  Instant last_heard() const;
+  std::shared_ptr<const Plan> plan() const;
+  const BlockedReason& blocked_reason() const { return blocked_reason_; }
+  void clear_blocked_reason() { blocked_reason_ = {}; }
+
+  void receive(const net::Arrival& arrival);
+  // The leader's own way in.
+  void announce(pb::Message message);
+  void stored();
+  void fail(const std::exception_ptr& failure);
+  void complain(pb::FailureReport failure_report);
+  // Tells the servers under this one to close too.
+  void close();
+  void close_if_parent(ServerId server);
+  void hangup(ServerId server);
+  void tick(bool was_paused);
+
+  // Whether the server holds a slice in any plan that is not done with yet.
+  bool has_slices_for(ServerId server) const;
+
+ private:
+  void dispatch(ServerId from, pb::Message message, SharedBytes payload = nullptr);
+  void take_plans();
+  void take_records();
+  void take_plan(const pb::StepPlan& step_plan);
+  void begin(const pb::StepPlan& step_plan, SharedLayout layout);
+  void pass_on(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
+  void take_append(ServerId from, pb::Append append);
+  // Unless `objection` is empty, this closes the session and returns false.
+  bool accept(const char* what, ServerId from, const std::string& objection);
+  std::string objection_to(const pb::StepPlan::Start& start) const;
+  void mark_committed(uint64_t number, bool pass_on);
+  void announce_active_servers(const Layout& layout);
+  void watch_neighbours();
+  bool has_left(ServerId server) const;
+  void report_delays(bool was_paused);
+  void report(pb::Report report);
+
+  Parts parts_;
+  const ServerId leader_;
+  Handlers handlers_;
+  EpochContext epoch_context_;
+  Relay relay_;
+  FailureReports failure_reports_;
+  std::unique_ptr<Worker> worker_;  // Null unless the epoch has a run to compute.
+
+  pb::StepPlan::Start start_;
+  BlockedReason blocked_reason_;
+  std::map<ServerId, pb::Contact> contacts_;
+  std::map<Step, pb::StepPlan> early_plans_;
+  std::vector<std::pair<ServerId, pb::StepMessage>> early_work_;  // What came before the first plan.
+  std::vector<std::pair<ServerId, SliceRecord>> early_records_;
+  std::optional<pb::Append> uncommitted_;
+  std::shared_ptr<const Plan> committed_plan_;
+  Instant opened_{};
+  bool confirmed_ = false;
+  bool closed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,95 @@
+// Drives one epoch's steps from the leader: it gives each its plan, and checks each once it is stored.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "cluster/driver/etcd_committer.h"
+#include "cluster/driver/planner.h"
+
+namespace driftwell {
+
+class StepCoordinator {
+ public:
+  struct Parts {
+    Context& context;
+    MetadataLog& metadata;
+    Session& session;
+    LogReplicator& replicator;
+    EtcdCommitter& committer;
+    const Participants& participants;
+    std::shared_ptr<Planner> planner;
+    // The servers for the plan after `current`.
+    std::function<WorkerSet(const Plan& current)> worker_set;
+    std::function<bool(Step)> is_beyond_the_turn;  // The step must wait until another run has had the pool.
+  };
+  // The opening plan has been announced. `adopted` is RecoveryPoint::adopted.
+  StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted);
+
+  // A whole pool's loads of a step, or its word that the step is stored. Throws DataError.
+  void take(pb::Report report);
+  // Plans the next step if it is due. Call it whenever anything changes.
+  void proceed();
+
+  // Begins no more steps.
+  void hold() { held_ = true; }
+  bool held() const { return held_; }
+  // Begins no steps while the disks are full.
+  void wait_for_room(bool waits) { waiting_for_room_ = waits; }
+  // Step `step` cannot be computed, so the run ends with the one before.
+  void fail_at(Step step, const std::string& why);
+
+  bool wants_more_steps() const;
+  // Every step that was begun is committed.
+  bool quiet() const;
+  // Whether a step that is not stored yet gives some slice a new holder, to which it is sent whole. An opening may.
+  bool is_filling() const { return checked_ <= last_fill_; }
+  // The run has failed, so the step under way will never be committed.
+  bool failing() const { return active_run(parts_.replicator.config()).state() == pb::Run::FAILED; }
+  // It is computing steps that had been committed before.
+  bool replaying() const { return checked_ < parts_.metadata.history().end() && replay_; }
+  uint32_t substeps() const { return physics_.substeps; }
+  Step planned() const { return planned_; }
+  // Every server has computed the steps up to this one.
+  Step observed() const { return observed_; }
+  const Planned& latest() const { return latest_; }
+  Instant last_progress() const { return last_progress_; }
+
+ private:
+  void announce(Planned planned);
+  void add_groups(const Plan& plan, pb::StepPlan& step_plan) const;
+  void check_stored();
+  void note_finished(const pb::Report::Loads& loads);
+  // Returns whether the step is sound, and fills in `commits` if it is a new one.
+  bool verify(Step step, const pb::Report::Stored& report, std::vector<pb::Commit>& commits);
+  void fail_run(const std::string& why);
+
+  Parts parts_;
+  const Version start_;
+  const bool replay_;
+  const Physics physics_;
+  Planned latest_;
+  Step planned_;
+  Step last_fill_ = planned_;
+  bool planning_ = false;
+  bool held_ = false;
+  bool waiting_for_room_ = false;
+  std::optional<std::pair<Step, std::string>> fail_at_;
+
+  std::map<Step, std::shared_ptr<const Plan>> plans_;  // Until the step is checked.
+  std::vector<Bytes> previews_;                        // Of the step after the newest planned.
+  std::map<Step, pb::Report::Loads> loads_;
+  std::map<Step, pb::Report::Stored> stored_;
+  std::vector<Observation> observations_;
+  std::deque<pb::Commit> finished_;  // Of the steps that are computed, until they are checked.
+  Step announced_;                   // The servers have been told of the finished steps up to this one.
+  Instant last_finished_;
+  Step observed_;  // The loads of all steps up to this one have come.
+  Step checked_;   // The next step to check.
+  std::optional<Tally> last_tally_;
+  Instant last_progress_;
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

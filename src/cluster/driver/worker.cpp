@@ -1,0 +1,77 @@
+#include "cluster/driver/worker.h"
+
+namespace driftwell {
+
+Worker::Worker(Parts parts, const pb::StepPlan& plan, SharedLayout layout)
+    : parts_(std::move(parts)),
+      context_(parts_.epoch_context.context),
+      bytes_sent_(context_.net.overlay.bytes_sent()),
+      bytes_written_(context_.disk.bytes_written()),
+      runner_({context_.self, context_.clock, context_.executor, context_.store, parts_.local_domain, *this,
+               context_.random(), context_.options.reach_margin},
+              parts_.epoch_context.epoch, plan, std::move(layout)) {
+  context_.straggler_detector.begin_epoch(plan.start().version().run());
+}
+
+bool Worker::overdue(bool was_paused) {
+  context_.straggler_detector.tick(context_.now(), was_paused);
+  const std::optional<StepRunner::Progress> progress = runner_.progress();
+  return progress && context_.straggler_detector.overdue(progress->busy_s, progress->cost);
+}
+
+void Worker::send(std::span<const ServerId> to, pb::StepMessage message) {
+  pb::Message wrapped;
+  *wrapped.mutable_step() = std::move(message);
+  parts_.epoch_context.links.send(to, Lane::step, wrapped);
+}
+
+void Worker::store(std::span<const ServerId> holders, const SliceRecord& record) {
+  std::vector<ServerId> others(holders.begin(), holders.end());
+  if (std::erase(others, context_.self) > 0) parts_.store_worker.store(record);
+  pb::Message message;
+  *message.mutable_record() = describe(record);
+  parts_.epoch_context.links.send(others, Lane::store, message, record.payload);
+}
+
+// A report or a failure can end the epoch, and so each waits until the runner's call has returned.
+void Worker::report(pb::Report report) {
+  context_.clock.after(
+      {}, lifetime_.guard([this, report = std::move(report)]() mutable { parts_.report(std::move(report)); }));
+}
+
+void Worker::fail(const std::exception_ptr& failure) {
+  context_.clock.after({}, lifetime_.guard([this, failure] { parts_.epoch_context.fail(failure); }));
+}
+
+void Worker::request_audit(ServerId auditor, const Version& version, Bytes sample) {
+  parts_.auditor.send_sample(auditor, version, std::move(sample));
+}
+
+void Worker::set_idle(bool idle) { idle ? parts_.auditor.idle() : parts_.auditor.busy(); }
+
+void Worker::worked(double cost, double busy_s) { context_.straggler_detector.worked(cost, busy_s); }
+
+void Worker::moved_many_particles() { context_.straggler_detector.forgive(); }
+
+void Worker::step_ended(double cost, pb::Costs& costs) {
+  context_.straggler_detector.end_step(context_.now(), cost);
+  Links::Traffic traffic = parts_.epoch_context.links.take_traffic();
+  const uint64_t sent = context_.net.overlay.bytes_sent();
+  const uint64_t written = context_.disk.bytes_written();
+
+  auto& bytes = *costs.mutable_bytes();
+  bytes["sent"] = sent - std::exchange(bytes_sent_, sent);
+  bytes["written"] = written - std::exchange(bytes_written_, written);
+  bytes["relayed"] += traffic.bytes[pb::Message::kReport];
+  bytes["between_labs"] = traffic.bytes_to_other_labs;
+  bytes["forwarded"] = traffic.forwarded_bytes;
+  bytes["records"] = traffic.bytes[pb::Message::kRecord];
+  costs.set_busiest_bytes(bytes["sent"]);
+  costs.set_most_peers(static_cast<uint32_t>(traffic.peers.size()));
+  const bool is_leader = parts_.epoch_context.layouts.rbegin()->second->parent == 0;
+  if (is_leader) costs.set_leader_messages(traffic.messages);
+}
+
+void Worker::event(const char* name) { context_.event(name); }
+
+}  // namespace driftwell

@@ -1,0 +1,49 @@
+// Connects the StepRunner of one epoch to the rest of its server: to the epoch's links, the store, the auditor and the
+// watch on this server's own speed.
+#pragma once
+
+#include "cluster/driver/epoch_context.h"
+#include "cluster/health/auditor.h"
+#include "cluster/repair/store_worker.h"
+#include "run/step_runner.h"
+
+namespace driftwell {
+
+class Worker final : private RunHost {
+ public:
+  struct Parts {
+    EpochContext& epoch_context;
+    LocalDomain& local_domain;
+    StoreWorker& store_worker;
+    Auditor& auditor;
+    // Takes a report to this server's own place in the relay tree.
+    std::function<void(pb::Report)> report;
+  };
+  // Takes this server's first plan of the epoch. Throws DataError.
+  Worker(Parts parts, const pb::StepPlan& plan, SharedLayout layout);
+
+  StepRunner& runner() { return runner_; }
+  // Whether this server has turned so slow that the leader should know. Call it at every tick.
+  bool overdue(bool was_paused);
+
+ private:
+  void send(std::span<const ServerId> to, pb::StepMessage message) override;
+  void store(std::span<const ServerId> holders, const SliceRecord& record) override;
+  void report(pb::Report report) override;
+  void request_audit(ServerId auditor, const Version& version, Bytes sample) override;
+  void fail(const std::exception_ptr& failure) override;
+  void set_idle(bool idle) override;
+  void worked(double cost, double busy_s) override;
+  void moved_many_particles() override;
+  void step_ended(double cost, pb::Costs& costs) override;
+  void event(const char* name) override;
+
+  Parts parts_;
+  Context& context_;
+  uint64_t bytes_sent_;  // By the end of the last step.
+  uint64_t bytes_written_;
+  Lifetime lifetime_;
+  StepRunner runner_;
+};
+
+}  // namespace driftwell

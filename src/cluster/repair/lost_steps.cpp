@@ -1,0 +1,320 @@
+#include "cluster/repair/lost_steps.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "cluster/catalog/alert_text.h"
+#include "cluster/catalog/replays.h"
+#include "cluster/retention/storage_params.h"
+
+namespace driftwell {
+namespace {
+
+using Hold = pb::Hold;
+
+// A step that several holds cover is called after the first of these.
+constexpr std::array<std::pair<Hold::Reason, const char*>, 7> kKindsOfStep{{{Hold::KEPT, "Kept step"},
+                                                                            {Hold::INITIAL, "First step"},
+                                                                            {Hold::RECENT, "Last step"},
+                                                                            {Hold::PIN, "Pinned step"},
+                                                                            {Hold::CHECKPOINT, "Checkpoint step"},
+                                                                            {Hold::TRUSTED, "Trusted step"},
+                                                                            {Hold::BRANCH, "Step"}}};
+
+// What one run cannot read of the steps that must come back.
+struct RunLoss {
+  const pb::Run* run = nullptr;
+  std::map<Step, const char*> steps;  // With what an alert calls each, or null if it was never promised to last.
+  bool can_be_recomputed = false;
+};
+
+// The run that waits to be copied from this step, if the hold is for one. A replay does not wait, but starts elsewhere.
+const pb::Run* waiting_branch(const pb::ClusterConfig& config, const Hold& hold) {
+  const pb::Run* branch = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : nullptr;
+  return branch && !branch->hidden() ? branch : nullptr;
+}
+
+// Whether the step is held for a client that wants it now. Nothing may have been promised, as when the copies of a pin
+// were lost before it could be confirmed. But such a hold can last or be renewed, so the step must come back.
+bool is_wanted_by_a_client(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
+  if (is_deleted(run) && !is_in_use(config, run, step)) return false;
+  return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
+    const bool is_on_it = hold.reason() == Hold::PIN && hold.run() == run.id() && hold.first() == step.value;
+    return is_on_it && (is_clients_pin(hold) || !hold.charged_to().empty());
+  });
+}
+
+// What an alert calls the step, or null if nobody was promised that it would last.
+const char* kind_of(const RetentionInputs& inputs, const pb::Run& run, Step step) {
+  const pb::ClusterConfig& config = inputs.config;
+  const History& history = history_of(inputs.histories, run.id());
+  const bool is_in_use_here = !is_deleted(run) || is_in_use(config, run, step);
+  for (const auto& kind : kKindsOfStep) {
+    const auto keeps_it = [&](const Hold& hold) {
+      if (hold.reason() != kind.first || hold.run() != run.id() || !range_of(hold).contains(step)) return false;
+      if (hold.reason() == Hold::RECENT && step != newest_or_first(run, history)) return false;
+      if (hold.reason() == Hold::TRUSTED && hold.copies() == 0) return false;  // It may have gone before it was held.
+      return (is_in_use_here || hold.reason() == Hold::BRANCH) && is_promised(config, history, run, hold);
+    };
+    if (std::ranges::any_of(config.retention().holds(), keeps_it)) return kind.second;
+  }
+  return nullptr;
+}
+
+std::vector<RunLoss> find_losses(const RetentionInputs& inputs) {
+  std::vector<RunLoss> losses;
+  for (const pb::Run& run : inputs.config.runs()) {
+    RunLoss loss{&run};
+    const std::set<RunStep>& unreadable = *inputs.unreadable;
+    for (auto at = unreadable.lower_bound({run.id(), {}}); at != unreadable.end() && at->first == run.id(); ++at) {
+      const char* kind = kind_of(inputs, run, at->second);
+      if (kind || is_wanted_by_a_client(inputs.config, run, at->second)) loss.steps[at->second] = kind;
+    }
+    if (loss.steps.empty()) continue;
+    loss.can_be_recomputed = can_be_recomputed(inputs, run);
+    losses.push_back(std::move(loss));
+  }
+  return losses;
+}
+
+// The active run recomputes its newest step by itself (recovery_point.h), and stores other lost steps on the way.
+bool is_recovering(const RetentionInputs& inputs, const pb::Run& run) {
+  if (run.has_suspended_at() || run.state() == pb::Run::FAILED) return false;
+  const Step newest = newest_or_first(run, history_of(inputs.histories, run.id()));
+  if (inputs.recovery_step) return *inputs.recovery_step < newest;
+  return !run.model().empty() && is_unreadable(inputs, run.id(), newest);
+}
+
+bool may_give_up_steps(const pb::Run& replay) {
+  return replay.replay().stage() == pb::Replay::COMPUTING && !is_from_other_side(replay);
+}
+
+// Shares the lost steps out among restoring replays, so that no stretch of a run is computed twice. Each step belongs
+// to the replay that will reach it first, and a new replay begins only where none is ahead of it.
+class Restorer {
+ public:
+  Restorer(const Amend& amend, const RetentionInputs& inputs, std::set<RunStep> in_demand)
+      : amend_(amend), inputs_(inputs), config_(inputs.config), in_demand_(std::move(in_demand)) {}
+
+  // `due`: the steps of the run that are to be restored now.
+  void add(const pb::Run& holder, const std::set<Step>& due) {
+    if (due.empty() || is_recovering(inputs_, holder)) return;
+    const Work& work = work_.emplace_back(Work{holder, due, {inputs_, holder, Sources::lasting}});
+    for (const pb::Run& run : config_.runs()) {
+      if (run.replay().restores() == holder.id()) take_along(work, run);
+    }
+    for (const Step step : due) {
+      const bool is_for_a_run = is_awaited(config_, inputs_.histories, holder, step);
+      if (is_for_a_run) in_demand_.emplace(holder.id(), step);
+      const int places = is_for_a_run                               ? kMaxRestoringReplays
+                         : in_demand_.contains({holder.id(), step}) ? kMaxRestoringReplaysForClients
+                                                                    : kMaxUnawaitedRestoringReplays;
+      if (auto route = work.routes.to(step)) candidates_.push_back({places, std::move(*route), &work});
+    }
+  }
+
+  // The most urgent steps come first, and among those the nearest.
+  void begin_replays() {
+    std::ranges::stable_sort(candidates_, {},
+                             [](const Candidate& c) { return std::pair(-c.places, c.route.length()); });
+    for (const auto& [places, route, work] : candidates_) {
+      // Each replay stores a step or two of its own.
+      if (!may_begin_restoring(config_, inputs_.disks.tight ? places / 2 : places)) return;
+      const RunId holder = work->holder.id();
+      const Step step = route.steps.front();
+      const pb::Run* other = find_restoring_replay(config_, holder, step);
+      if (other && !(in_demand_.contains({holder, step}) && is_much_sooner(route, *other))) continue;
+      if (is_behind_another(route, holder)) continue;
+      if (other) forget_lost_step(amend_(), other->id(), step);
+      begin_restoring(amend_(), inputs_, route, holder);
+      take_along(*work, *find_restoring_replay(config_, holder, step));
+    }
+  }
+
+ private:
+  struct Work {
+    const pb::Run& holder;
+    std::set<Step> due;
+    LostStepRoutes routes;
+  };
+  struct Candidate {
+    int places;  // It begins only while fewer replays are under way.
+    ReplayRoute route;
+    const Work* work;
+  };
+
+  bool is_much_sooner(const ReplayRoute& route, const pb::Run& other) const {
+    const uint64_t steps = steps_to_reach(other, inputs_.histories, route.steps.front());
+    return may_give_up_steps(other) && route.length() < steps &&
+           seconds_for_steps(other, inputs_.histories, steps - route.length()) >= seconds(kTimeToBeginAReplay);
+  }
+
+  // Whether a replay will restore a step on the route no later than the route would pass it.
+  bool is_behind_another(const ReplayRoute& route, RunId holder) const {
+    const Step to = route.steps.front();
+    return std::ranges::any_of(config_.runs(), [&](const pb::Run& other) {
+      const pb::Replay& replay = other.replay();
+      if (replay.restores() != holder || holder != route.run->id() || replay.stage() == pb::Replay::FAILED)
+        return false;
+      return std::ranges::any_of(replay.lost_steps(), [&](uint64_t number) {
+        const Step step{number};
+        return std::min(route.from, to) < step && step < std::max(route.from, to) &&
+               steps_to_reach(other, inputs_.histories, step) <= steps_between(route.from, step);
+      });
+    });
+  }
+
+  // Gives the replay the lost steps that lie ahead of it, as far as that is the shortest way to them.
+  void take_along(const Work& work, const pb::Run& run) const {
+    const Histories& histories = inputs_.histories;
+    const pb::Replay& replay = run.replay();
+    const RunId holder = work.holder.id();
+    if (replay.run() != holder || replay.stage() != pb::Replay::COMPUTING || replay.lost_steps().empty()) return;
+    const Step from{replay.from_step()};
+    std::vector<Step> ahead(work.due.upper_bound(from), work.due.end());
+    if (run.physics().dt() != work.holder.physics().dt() || Step{*replay.lost_steps().rbegin()} < from) {
+      ahead.assign(std::make_reverse_iterator(work.due.lower_bound(from)), work.due.rend());
+    }
+    const auto is_in_demand = [&](Step step) { return in_demand_.contains({holder, step}); };
+    const auto end_of_demand = std::find_if(ahead.rbegin(), ahead.rend(), is_in_demand).base();
+
+    for (auto next = ahead.begin(); next != ahead.end(); ++next) {
+      if (std::cmp_greater_equal(replay.lost_steps_size(), work.routes.most_steps())) return;
+      const uint64_t steps = steps_to_reach(run, histories, *next);
+      const pb::Run* other = steps == 0 ? &run : find_restoring_replay(config_, holder, *next);
+      if (other == &run) continue;
+      const bool is_free = !other || (may_give_up_steps(*other) && steps < steps_to_reach(*other, histories, *next));
+      if (step_in_replay(run, *next).value > run.last_step()) {
+        const bool is_near = next < end_of_demand || work.routes.is_within_a_stretch(steps);
+        if (is_from_other_side(run)) return;  // A spoiled step lies beyond its last.
+        if (!is_free || !is_near || !work.routes.is_worth_going_on({*replay.lost_steps().rbegin()}, *next)) return;
+      }
+      if (!is_free) continue;
+      if (other) forget_lost_step(amend_(), other->id(), *next);
+      add_lost_step(amend_(), run.id(), *next);
+    }
+  }
+
+  const Amend& amend_;
+  const RetentionInputs& inputs_;
+  const pb::ClusterConfig& config_;
+  std::set<RunStep> in_demand_;
+  std::deque<Work> work_;
+  std::vector<Candidate> candidates_;
+};
+
+// Why the step will not come back unless a disk does, or nothing.
+std::string why_hopeless(const pb::ClusterConfig& config, const RunLoss& loss, Step step) {
+  const pb::Run* replay = find_restoring_replay(config, loss.run->id(), step);
+  if (!replay) return loss.can_be_recomputed ? "" : "no step is left from which to recompute it";
+  return replay->replay().stage() == pb::Replay::FAILED ? "its replay failed: " + replay->failure() : "";
+}
+
+// Returns the branches. The runs that they were to replace stay as they are.
+std::vector<RunId> fail_branches(const Amend& amend, const RetentionInputs& inputs, const RunLoss& loss, Step step) {
+  std::vector<RunId> failed;
+  const std::string why = why_hopeless(inputs.config, loss, step);
+  for (const Hold& hold : inputs.config.retention().holds()) {
+    const pb::Run* branch = waiting_branch(inputs.config, hold);
+    if (why.empty() || !branch || hold.run() != loss.run->id() || hold.first() != step.value) continue;
+    failed.push_back(branch->id());
+  }
+  for (const RunId id : failed) {
+    pb::Run& branch = *find_run(amend(), id);
+    branch.set_state(pb::Run::FAILED);
+    branch.set_failure(fmt::format("run {} cannot start: step {} of run {} is lost, and {}", branch.name(), step.value,
+                                   branch.parent_name(), why));
+    erase_holds(*amend().mutable_retention(), [&](const Hold& hold) { return hold.branch() == id; });
+  }
+  return failed;
+}
+
+// It says "lost" only if every member has said so. `loss` has only the missing steps.
+std::string describe(const RetentionInputs& inputs, const RunLoss& loss, const std::vector<std::string>& silent) {
+  const pb::ClusterConfig& config = inputs.config;
+  const pb::Run* named = loss.run->has_replay() ? find_run(config, loss.run->replay().run()) : loss.run;
+  const auto& [first, kind] = *loss.steps.begin();
+  std::vector<uint64_t> others;
+  for (auto step = std::next(loss.steps.begin()); step != loss.steps.end(); ++step) others.push_back(step->first.value);
+
+  std::string text = fmt::format("{} {} of run {} {}", kind, first.value, (named ? named : loss.run)->name(),
+                                 silent.empty() ? "is lost" : "cannot be read");
+  if (!others.empty()) text += fmt::format(", like step{} {}", others.size() > 1 ? "s" : "", list_some(others));
+  text += silent.empty() ? ": no server has some of its slices."
+                         : fmt::format(": absent servers may have its missing slices ({}).", list_some(silent));
+  if (const std::string why = why_hopeless(config, loss, first); !why.empty()) {
+    return fmt::format("{} Only the return of a disk can help, as {}.", text, why);
+  }
+  if (inputs.disks.full) return text + " It will be recomputed when the disks have room.";
+  return text + (silent.empty() ? " It is being recomputed." : " Unless they return, it will be recomputed.");
+}
+
+}  // namespace
+
+bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step) {
+  const History& history = history_of(histories, run.id());
+  if (step == newest_or_first(run, history) && wants_steps(run, history)) return true;
+  return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
+    return hold.run() == run.id() && hold.first() == step.value && waiting_branch(config, hold);
+  });
+}
+
+std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs) {
+  std::set<RunStep> steps;
+  for (const RunLoss& loss : find_losses(inputs)) {
+    for (const auto& entry : loss.steps) steps.insert({loss.run->id(), entry.first});
+  }
+  return steps;
+}
+
+LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, const LossSurvey& survey) {
+  const pb::ClusterConfig& config = inputs.config;
+  const std::vector<RunLoss> losses = find_losses(inputs);
+  LossReport report;
+  if (losses.empty()) return report;
+  const auto is_certain = [&](const RunLoss& loss, Step step) {
+    return survey.silent.empty() && survey.missing.contains({loss.run->id(), step});
+  };
+
+  // Servers that are absent or left out probably still have their copies, and a replay interrupts the live run.
+  const pb::Losses& before = config.retention().losses();
+  const uint64_t since_ms = before.has_since_ms() ? before.since_ms() : inputs.clock_ms;
+  const std::chrono::milliseconds waited(inputs.clock_ms - std::min(inputs.clock_ms, since_ms));
+  const bool has_waited = waited >= kWaitsBeforeRestoring * inputs.timing.wait_for_holders;
+  if (!inputs.disks.full) {
+    Restorer restorer(amend, inputs, steps_in_demand(config, inputs.histories, *inputs.unreadable));
+    for (const RunLoss& loss : losses) {
+      std::set<Step> due;
+      for (const auto& entry : loss.steps) {
+        const Step step = entry.first;
+        if (has_waited || is_certain(loss, step) || is_awaited(inputs.config, inputs.histories, *loss.run, step))
+          due.insert(step);
+      }
+      restorer.add(*loss.run, due);
+    }
+    restorer.begin_replays();
+  }
+
+  report.losses.set_are_certain(true);
+  for (RunLoss loss : losses) {
+    const RunId id = loss.run->id();
+    if (loss.can_be_recomputed) report.losses.set_since_ms(since_ms);
+    std::erase_if(loss.steps, [](const auto& entry) { return entry.second == nullptr; });
+    const Step newest = newest_or_first(*loss.run, history_of(inputs.histories, id));
+    if (loss.steps.contains(newest) && !why_hopeless(config, loss, newest).empty()) report.losses.add_blocked_runs(id);
+    for (const auto& entry : loss.steps) {
+      if (is_certain(loss, entry.first)) {
+        std::ranges::copy(fail_branches(amend, inputs, loss, entry.first), std::back_inserter(report.failed_branches));
+      } else {
+        report.losses.set_are_certain(false);
+      }
+    }
+    // Clients can read a step from servers that are left out.
+    std::erase_if(loss.steps, [&](const auto& entry) { return !survey.missing.contains({id, entry.first}); });
+    report.unreadable_steps += loss.steps.size();
+    if (!loss.steps.empty()) report.alerts[id] = describe(inputs, loss, survey.silent);
+  }
+  return report;
+}
+
+}  // namespace driftwell

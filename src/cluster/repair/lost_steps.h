@@ -1,0 +1,32 @@
+// Carries out the rule that a lost step is recomputed without anyone asking. After each inventory it decides which of
+// the steps that cannot be read are restored now, and what the operator is told. It does no input or output.
+#pragma once
+
+#include "cluster/repair/replay_list.h"
+
+namespace driftwell {
+
+// What the members have said about the steps that the epoch's servers cannot read. It includes the answers of those
+// that are left out of the epoch.
+struct LossSurvey {
+  std::set<RunStep> missing;        // Even all who answered do not have the whole step between them.
+  std::vector<std::string> silent;  // The members that did not answer, or whose disks are out of order.
+};
+
+struct LossReport {
+  pb::Losses losses;
+  uint64_t unreadable_steps = 0;
+  std::map<RunId, std::string> alerts;  // For the runs that have such steps.
+  std::vector<RunId> failed_branches;   // Those that have just been given up.
+};
+
+// Those of `inputs.unreadable` that were meant to last, or that are held for a client.
+std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs);
+
+// Begins replays for those steps, and fails the branches that can never start.
+LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, const LossSurvey& survey);
+
+// Whether a branch, or the run itself, cannot go on without the step.
+bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step);
+
+}  // namespace driftwell

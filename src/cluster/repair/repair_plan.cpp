@@ -1,0 +1,290 @@
+#include "cluster/repair/repair_plan.h"
+
+#include <algorithm>
+
+#include "cluster/retention/holds.h"
+#include "cluster/retention/storage_params.h"
+#include "store/whole_version.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// All that the servers say of one version. An inventory leaves out the tallies' `identity`, which the digest covers.
+struct StoredVersion {
+  std::vector<Listing> listings;
+  std::set<std::pair<SliceId, ServerId>> holders;  // Whatever digest they state.
+  std::set<std::pair<SliceId, ServerId>> unchecked;
+};
+
+std::map<Version, StoredVersion> gather_versions(const Inventory& inventory) {
+  std::map<Version, StoredVersion> versions;
+  for (const auto& [server, entry] : inventory) {
+    for (const pb::Holding& holding : entry.holdings) {
+      const Version version = from_wire(holding.version());
+      StoredVersion& stored = versions[version];
+      const int size = std::min({holding.slices_size(), holding.counts_size(), holding.digests_low_size(),
+                                 holding.digests_high_size(), holding.copied_in_size(), holding.has_base_size()});
+      for (int i = 0; i < size; ++i) {
+        const SliceInfo info{.slice = holding.slices(i),
+                             .version = version,
+                             .tally = {holding.counts(i), {holding.digests_low(i), holding.digests_high(i)}},
+                             .copied_in = {holding.copied_in(i)}};
+        if (stored.holders.emplace(info.slice, server).second) stored.listings.push_back({server, info});
+        if (!holding.has_base(i)) stored.unchecked.emplace(info.slice, server);
+      }
+    }
+  }
+  return versions;
+}
+
+// Whether absent servers could have what these slices lack. If not, some holder's word is false.
+bool could_be_completed(const HeldSlices& slices, const WantedStep& wanted) {
+  uint64_t missing = wanted.count;
+  for (const auto& [id, slice] : slices) {
+    if (slice.info.tally.count >= missing) return false;
+    missing -= slice.info.tally.count;
+  }
+  return true;
+}
+
+class RepairPlanner {
+ public:
+  explicit RepairPlanner(const Inventory& inventory) : inventory_(inventory), versions_(gather_versions(inventory)) {
+    std::vector<ServerId> everyone;
+    for (const auto& entry : inventory) everyone.push_back(entry.first);
+    available_ = spread_of(everyone);
+  }
+
+  void review(const RunStep& step, const WantedStep& wanted) {
+    // Of several whole versions only the safest is repaired. Without a whole one every slice is, as the rest may
+    // return.
+    std::vector<HeldSlices> partial;
+    std::optional<HeldSlices> safest;
+    const auto& [run, number] = step;
+    const auto end = versions_.upper_bound({run, number, Epoch{UINT64_MAX}});
+    for (auto version = versions_.lower_bound({run, number, Epoch{}}); version != end; ++version) {
+      std::optional<HeldSlices> whole = whole_slices(version->second.listings, {wanted.count, wanted.digest});
+      if (!whole) {
+        partial.push_back(listed_slices(version->second.listings));
+      } else if (!safest || copies_of(*whole) >= copies_of(*safest)) {
+        safest = std::move(whole);
+      }
+    }
+    bool complete = safest.has_value();
+    if (safest) {
+      for (const auto& [id, slice] : *safest) complete &= review(slice, wanted, true);
+      plan_.copies[step] = copies_of(*safest);
+      if (!plan_.being_copied.contains(step) && !being_checked_.contains(step)) plan_.settled.insert(step);
+      for (const RunStep& branch : wanted.branches) order_branch(*safest, branch);
+    } else {
+      const bool is_credible =
+          std::ranges::all_of(partial, [&](const HeldSlices& slices) { return could_be_completed(slices, wanted); });
+      for (const HeldSlices& slices : partial) {
+        for (const auto& [id, slice] : slices) review(slice, wanted, is_credible);
+      }
+      if (!is_credible) plan_.disputed.insert(step);
+      plan_.unreadable.insert(step);
+      plan_.short_of_copies.insert(step);
+    }
+    if (complete) plan_.complete.insert(step);
+    if (complete && wanted.may_drop_spares) {
+      for (const HeldSlices& slices : partial) drop_from_tight_disks(slices);
+    }
+    const bool is_short = !safest || plan_.copies[step] < wanted.copies;
+    if (is_short && wanted.rank != Rank::served) plan_.lacking_bytes.try_emplace(step);
+  }
+
+  RepairPlan finish() {
+    std::ranges::stable_sort(orders_, {}, &Order::urgency);
+    for (Order& order : orders_) *plan_.orders[order.server].add_orders() = std::move(order.wire);
+    return std::move(plan_);
+  }
+
+ private:
+  struct Spread {
+    std::set<std::string_view> labs;
+    std::set<std::string_view> machines;
+  };
+  struct Order {
+    std::pair<size_t, Rank> urgency;  // The copies that are left, and the step's rank.
+    ServerId server;
+    pb::RepairOrders::Order wire;
+  };
+
+  Spread spread_of(const std::vector<ServerId>& holders, ServerId without = 0) const {
+    Spread spread;
+    for (const ServerId holder : holders) {
+      const InventoryEntry& entry = inventory_.at(holder);
+      if (entry.leaving || holder == without) continue;
+      spread.labs.insert(entry.lab);
+      spread.machines.insert(entry.machine);
+    }
+    return spread;
+  }
+
+  size_t copies_of(const HeldSlices& version) const {
+    size_t copies = available_.machines.size();
+    for (const auto& entry : version) copies = std::min(copies, spread_of(entry.second.holders).machines.size());
+    return copies;
+  }
+
+  pb::RepairOrders::Order& add_order(std::pair<size_t, Rank> urgency, ServerId server, const SliceInfo& info) {
+    pb::RepairOrders::Order& order = orders_.emplace_back(Order{urgency, server}).wire;
+    *order.mutable_version() = to_wire(info.version);
+    order.set_slice(info.slice);
+    return order;
+  }
+
+  // The first suitable server after the source, so that each sends to few others and each gets about as much.
+  ServerId choose_target(const HeldSlice& slice, ServerId source, const Spread& spread, bool in_another_lab) const {
+    ServerId slow = 0;
+    auto target = inventory_.find(source);
+    for (size_t tried = 1; tried < inventory_.size(); ++tried) {
+      if (++target == inventory_.end()) target = inventory_.begin();
+      const InventoryEntry& entry = target->second;
+      if (entry.leaving || !entry.has_room || spread.machines.contains(entry.machine)) continue;
+      if (std::ranges::count(slice.unable, target->first) > 0) continue;
+      if (in_another_lab && spread.labs.contains(entry.lab)) continue;
+      if (!entry.is_slow) return target->first;
+      slow = target->first;
+    }
+    return slow;
+  }
+
+  // The holders in the order in which they are asked, in case one fails or sends false particles. Those that leave come
+  // last, since they may be switched off while a copy is on its way.
+  std::vector<ServerId> sources_of(const HeldSlice& slice) const {
+    std::vector<ServerId> sources = slice.holders;
+    const auto first = sources.begin() + static_cast<ptrdiff_t>(slice.info.slice % sources.size());
+    std::rotate(sources.begin(), first, sources.end());
+    std::stable_partition(sources.begin(), sources.end(),
+                          [&](ServerId holder) { return !inventory_.at(holder).leaving; });
+    return sources;
+  }
+
+  void order_fetch(std::pair<size_t, Rank> urgency, const HeldSlice& slice, const std::vector<ServerId>& sources,
+                   ServerId target) {
+    pb::RepairOrders::Fetch& fetch = *add_order(urgency, target, slice.info).mutable_fetch();
+    *fetch.mutable_tally() = to_wire(slice.info.tally);
+    fetch.mutable_sources()->Add(sources.begin(), sources.end());
+  }
+
+  // Returns whether every holder that stays has checked its copy already.
+  bool order_checks(std::pair<size_t, Rank> urgency, const HeldSlice& slice) {
+    bool all_checked = true;
+    for (const ServerId holder : slice.holders) {
+      const bool is_unchecked = versions_.at(slice.info.version).unchecked.contains({slice.info.slice, holder});
+      if (!is_unchecked || inventory_.at(holder).leaving) continue;
+      add_order(urgency, holder, slice.info).set_check(true);
+      all_checked = false;
+    }
+    return all_checked;
+  }
+
+  // Returns whether the slice has all the copies that it can get.
+  bool review(const HeldSlice& slice, const WantedStep& wanted, bool may_copy) {
+    const size_t machines = std::min<size_t>(wanted.copies, available_.machines.size());
+    const size_t labs = std::min<size_t>(wanted.copies, available_.labs.size());
+    const Spread spread = spread_of(slice.holders);
+    const bool too_few = spread.machines.size() < machines;
+    // A served step comes after all others, however few copies it has.
+    const std::pair urgency(wanted.rank == Rank::served ? SIZE_MAX : spread.machines.size(), wanted.rank);
+    const std::vector<ServerId> sources = sources_of(slice);
+    const ServerId source = sources.front();
+    ServerId target = spread.labs.size() < labs ? choose_target(slice, source, spread, true) : 0;
+    if (target == 0 && too_few) target = choose_target(slice, source, spread, false);
+    const RunStep step{slice.info.version.run, slice.info.version.step};
+    const bool is_copied = target != 0 && may_copy;
+    if (is_copied) {
+      order_fetch(urgency, slice, sources, target);
+      plan_.being_copied.insert(step);
+    }
+    for (const ServerId holder : slice.holders) {
+      if ((too_few || is_copied) && inventory_.at(holder).leaving) plan_.still_needed.emplace(holder, step);
+    }
+    const bool is_checked = !wanted.needs_checked_copies || order_checks(urgency, slice);
+    if (!is_checked) being_checked_.insert(step);
+
+    if (too_few) {
+      plan_.short_of_copies.insert(step);
+      const uint64_t missing_bytes =
+          (machines - spread.machines.size()) * slice.info.tally.count * kPackedBytesPerParticle;
+      if (wanted.rank != Rank::served) plan_.lacking_bytes[step] += missing_bytes;
+    } else if (target == 0 && wanted.may_drop_spares) {
+      const ServerId fullest = *std::ranges::max_element(
+          slice.holders, {}, [&](ServerId holder) { return inventory_.at(holder).used_share; });
+      const Spread rest = spread_of(slice.holders, fullest);
+      if (inventory_.at(fullest).used_share > kTightShare && rest.machines.size() >= wanted.copies &&
+          rest.labs.size() >= labs) {
+        add_order({}, fullest, slice.info).set_drop(true);
+      }
+    }
+    return !too_few && target == 0 && is_checked;
+  }
+
+  void drop_from_tight_disks(const HeldSlices& partial) {
+    for (const auto& [id, slice] : partial) {
+      for (const ServerId holder : slice.holders) {
+        if (inventory_.at(holder).used_share <= kTightShare) continue;
+        pb::RepairOrders::Order& order = *plan_.tidying[holder].add_orders();
+        *order.mutable_version() = to_wire(slice.info.version);
+        order.set_slice(id);
+        order.set_drop(true);
+      }
+    }
+  }
+
+  // Each holder stores its own slices again, so nothing crosses the network. A leaving server is spared: it would have
+  // to outlast one more recent step, so a stream of replays could keep it for ever.
+  void order_branch(const HeldSlices& source, const RunStep& branch) {
+    for (const auto& [id, slice] : source) {
+      const auto made = versions_.find(version_of_copy(slice.info.version, branch.first, branch.second));
+      for (const ServerId holder : slice.holders) {
+        if (inventory_.at(holder).leaving) continue;
+        if (made != versions_.end() && made->second.holders.contains({id, holder})) continue;
+        pb::RepairOrders::Order& order = add_order({1, Rank::recovery}, holder, slice.info);
+        order.set_branch_run(branch.first);
+        order.set_branch_step(branch.second.value);
+      }
+    }
+  }
+
+  const Inventory& inventory_;
+  const std::map<Version, StoredVersion> versions_;
+  Spread available_;
+  std::vector<Order> orders_;
+  std::set<RunStep> being_checked_;
+  RepairPlan plan_;
+};
+
+}  // namespace
+
+RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory) {
+  RepairPlanner planner(inventory);
+  for (const auto& [step, what] : wanted) planner.review(step, what);
+  return planner.finish();
+}
+
+void list_holdings(const Store& store, const google::protobuf::RepeatedPtrField<pb::Hold>& holds,
+                   pb::NodeStatus& status) {
+  Retention asked;
+  for (const pb::Hold& hold : holds) asked.runs[hold.run()].held.push_back(range_of(hold));
+  for (const auto& run : asked.runs) {
+    for (const Version& version : store.versions(run.first)) {
+      if (!asked.holds(version.run, version.step)) continue;
+      pb::Holding& holding = *status.add_holdings();
+      *holding.mutable_version() = to_wire(version);
+      for (const SliceInfo& info : store.slices(version)) {
+        holding.add_slices(info.slice);
+        holding.add_counts(info.tally.count);
+        holding.add_digests_low(info.tally.state.low);
+        holding.add_digests_high(info.tally.state.high);
+        holding.add_copied_in(info.copied_in.value);
+        holding.add_has_base(store.has_base(info.slice, version));
+      }
+    }
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,66 @@
+// Works out which copies to make, from what the servers say that they store. It is a pure function, and gives the same
+// orders for the same inventory, so a copy that is still on its way is not also made somewhere else.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "cluster/retention/holds.h"
+#include "proto/cluster.pb.h"
+#include "store/store.h"
+
+namespace driftwell {
+
+using RunStep = std::pair<RunId, Step>;
+
+// A held step, and what it should be.
+struct WantedStep {
+  uint32_t copies = 2;
+  uint64_t count = 0;  // A version is whole when its slices add up to these two.
+  Digest digest;
+  Rank rank = Rank::recovery;  // Of two equally endangered steps, the one of the higher rank is repaired first.
+  bool may_drop_spares = false;
+  // It is not complete until every holder has checked its copy against the digest. Older steps are deleted on its word.
+  bool needs_checked_copies = false;
+  bool is_promised = false;       // Its last copy is given up only on the operator's word.
+  bool is_awaited = false;        // A client, a branch, a replay or a new checkpoint waits to hear of its copies.
+  std::vector<RunStep> branches;  // These runs need a copy of it under these numbers: as a first step, or a lost one.
+};
+
+struct InventoryEntry {
+  std::string lab;
+  std::string machine;
+  bool leaving = false;  // Its copies do not count, but it can still send them.
+  double used_share = 0;
+  bool has_room = true;
+  bool is_slow = false;  // Its disk is used only if no other will do.
+  std::vector<pb::Holding> holdings;
+};
+using Inventory = std::map<ServerId, InventoryEntry>;
+
+struct RepairPlan {
+  std::map<ServerId, pb::RepairOrders> orders;  // For each server, the slices with the fewest copies first.
+  // Orders to drop what is left of lost versions. Nothing waits for them, as a store may still need those slices.
+  std::map<ServerId, pb::RepairOrders> tidying;
+  // The steps that the status counts as short of copies, with about how much has to be copied.
+  std::map<RunStep, uint64_t> lacking_bytes;
+  std::set<RunStep> unreadable;  // Some slice is on none of these servers.
+  std::set<RunStep> disputed;    // They are unreadable, and some server's word about them must be false.
+  // For each whole step, on how many staying machines its scarcest slice is.
+  std::map<RunStep, size_t> copies;
+  std::set<RunStep> complete;         // They have all the copies that this pool can give them.
+  std::set<RunStep> settled;          // They are whole, and no copy or check is left that a disk has room for.
+  std::set<RunStep> short_of_copies;  // Some slice is on too few staying machines, or on none.
+  std::set<RunStep> being_copied;     // Some of the orders are for copies of them.
+  // Leaving servers, with the steps of which they hold a slice that has too few copies elsewhere, or is being copied.
+  std::set<std::pair<ServerId, RunStep>> still_needed;
+};
+
+RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory);
+
+// What a store has of the steps that these holds cover.
+void list_holdings(const Store& store, const google::protobuf::RepeatedPtrField<pb::Hold>& holds,
+                   pb::NodeStatus& status);
+
+}  // namespace driftwell

@@ -1,0 +1,559 @@
+#include "cluster/repair/storage_manager.h"
+
+#include <algorithm>
+
+#include "cluster/catalog/alert_text.h"
+#include "cluster/catalog/replays.h"
+#include "cluster/catalog/run_list.h"
+#include "cluster/consensus/campaign.h"
+#include "cluster/driver/recovery_point.h"
+#include "cluster/repair/replay_list.h"
+#include "cluster/retention/storage_params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using Hold = pb::Hold;
+
+// All of a large run's. A small run may have many more, which are only recomputed if they are lost.
+constexpr uint64_t kMaxVisitedStepsToRepair = kMaxPinsOfALargeRun;
+
+bool awaits_confirmation(const Hold& hold) { return is_clients_pin(hold) && hold.copies_seen_ms() <= hold.asked_ms(); }
+
+bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || hold.reason() == Hold::CHECKPOINT; }
+
+bool stores_any_from(const pb::NodeStatus& status, const std::map<RunId, Step>& first_steps) {
+  return std::ranges::any_of(first_steps, [&](const auto& first) {
+    const auto newest = status.newest_stored().find(first.first);
+    return newest != status.newest_stored().end() && Step{newest->second} >= first.second;
+  });
+}
+
+std::vector<std::string> names_of_members(const pb::ClusterConfig& config, const std::function<bool(ServerId)>& test) {
+  std::vector<std::string> names;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (test(id_of(member.server()))) names.push_back(member.server().name());
+  }
+  return names;
+}
+
+// For example "steps 10, 20 of run a, and step 0 of run b".
+std::string name_steps(const pb::ClusterConfig& config, const std::set<RunStep>& steps) {
+  std::vector<std::string> parts;
+  for (const pb::Run& run : config.runs()) {
+    std::vector<uint64_t> numbers;
+    for (const auto& [id, step] : steps) {
+      if (id == run.id()) numbers.push_back(step.value);
+    }
+    if (numbers.empty()) continue;
+    parts.push_back(
+        fmt::format("{} {} of run {}", numbers.size() == 1 ? "step" : "steps", list_some(numbers), run.name()));
+  }
+  return fmt::to_string(fmt::join(parts, ", and "));
+}
+
+}  // namespace
+
+StorageManager::StorageManager(Parts parts, Epoch epoch, std::optional<Step> start)
+    : parts_(parts),
+      epoch_(epoch),
+      start_(start),
+      unreadable_(std::make_shared<const std::set<RunStep>>(parts.ledger.summary().unreadable)),
+      next_inventory_(parts.context.now() + parts.context.options.timing.suspicion) {
+  parts_.ledger.begin_sweep();  // A server that finds a damaged copy ends the epoch.
+}
+
+RetentionInputs StorageManager::inputs() const {
+  const LogReplicator& replicator = parts_.replicator;
+  const RunId run = active_run(replicator.config()).id();
+  const std::optional<Version>& stored = replicator.stored_version();
+  return {.config = replicator.config(),
+          .histories = parts_.metadata.histories(),
+          .timing = parts_.context.options.timing,
+          .clock_ms = parts_.metadata.clock_ms(),
+          .disks = parts_.disks.outlook(),
+          .oldest_owed = parts_.window.floor(run, parts_.context.now()),
+          .recovery_step = run != replicator.opening_run() ? std::nullopt
+                           : stored                        ? stored->step
+                                                           : start_,
+          .unreadable = unreadable_,
+          .reachable_bytes = [this](const pb::Run& new_run, uint64_t particles) {
+            return parts_.disks.reachable_bytes(ids_of(parts_.participants), [&](const std::set<ServerId>& without) {
+              return can_do_without(parts_.participants, without, new_run, particles);
+            });
+          }};
+}
+
+void StorageManager::review_holds() {
+  LogReplicator& replicator = parts_.replicator;
+  // A revocation may suspend the epoch's run while its steps are under way. They need its holds until the epoch ends.
+  if (replicator.opening_run() != 0 && active_run(replicator.config()).id() == 0) return;
+  if (const RetentionInputs now = inputs(); has_replays_to_review(now)) review_replays(replicator.amend(), now);
+  if (has_runs_to_sweep(replicator.config(), parts_.metadata.histories())) {
+    sweep_runs(replicator.amend(), parts_.metadata.histories(), [this](const pb::Command::SignedRequest& submission) {
+      return parts_.context.signatures.read_order(submission).command.submit().is_reversible();
+    });
+  }
+  RetentionInputs known = inputs();
+  known.disks = parts_.disks.take_outlook();
+  pb::Retention retention = replicator.config().retention();
+  driftwell::review_holds(retention, known);
+  replicator.set_retention(std::move(retention));
+
+  // The alert is committed together with the thinning, so that neither a new leader nor another run can come between.
+  const pb::Run& run = active_run(replicator.config());
+  if (run.id() == 0 || run.hidden()) return;
+  if (replicator.set_alert(thinning_alert(run.id()), describe_thinning(replicator.config().retention(), run),
+                           run.id())) {
+    parts_.context.event("kept steps thinned");
+  }
+}
+
+void StorageManager::tick(bool stepping) {
+  LogReplicator& replicator = parts_.replicator;
+  const Instant now = parts_.context.now();
+  const Duration unit = parts_.context.options.timing.suspicion;
+  if (std::exchange(stepping_, stepping) && !stepping) next_inventory_ = std::min(next_inventory_, now + rest());
+  if (!replicator.committed_plan() || now < next_review_) return;
+  next_review_ = now + unit / 8;
+  if (!std::exchange(has_noted_absent_servers_, true) &&
+      std::cmp_less(replicator.committed_plan()->parents.size(), replicator.config().members_size())) {
+    pb::Retention retention = replicator.config().retention();
+    owe_steps_that_absent_servers_show(retention, inputs());
+    replicator.set_retention(std::move(retention));
+  }
+  review_holds();
+  report_disks();
+
+  // Disks are reported with acknowledgements, so a pool that waits for room sends appends with no news.
+  if (!parts_.disks.full_servers().empty() && now >= next_disk_reports_) {
+    next_disk_reports_ = now + unit / 2;
+    replicator.when_committed([] {});
+  }
+  if (inventory_) return;
+  note_servers();
+  const auto awaits_copies = [&](const Hold& hold) {
+    // Recent steps are not repaired, so one that has just been pinned may be short of copies already.
+    if (is_clients_pin(hold)) return awaits_confirmation(hold) && hold.asked_ms() >= inventory_began_ms_;
+    if (hold.reason() == Hold::RESTORING) {
+      return !has_taken_inventory_ || Step{hold.first()} < parts_.metadata.history(hold.run()).end();
+    }
+    const bool is_stored = !parts_.metadata.history(hold.run()).empty();
+    return hold.reason() == Hold::BRANCH || (is_checkpoint(hold) && !hold.complete() && is_stored);
+  };
+  const bool is_urgent = std::ranges::any_of(replicator.config().retention().holds(), awaits_copies);
+  if (now >= next_inventory_ || (is_urgent && now >= last_inventory_ + rest())) take_inventory();
+}
+
+// The status must not go on saying that no copy is missing when a disk may have gone.
+void StorageManager::note_servers() {
+  std::map<ServerId, InventoryLedger::Circumstances> servers;
+  for (const auto& entry : parts_.replicator.committed_plan()->parents) {
+    const auto found = parts_.participants.find(entry.first);
+    servers[entry.first].incarnation = found == parts_.participants.end() ? 0 : found->second.incarnation();
+  }
+  for (const auto& [id, leaving] : leaving_) {
+    servers[id].is_leaving = true;
+    servers[id].leaves_with_work = leaving.state.has_work;
+  }
+  if (!parts_.ledger.note_servers(std::move(servers), [this] { return wanted_steps(); })) return;
+  next_inventory_ = std::min(next_inventory_, parts_.context.now() + parts_.context.options.timing.suspicion);
+  pb::Retention retention = parts_.replicator.config().retention();
+  retention.mutable_shortfall()->set_unchecked_steps(parts_.ledger.unchecked_steps());
+  parts_.replicator.set_retention(std::move(retention));
+}
+
+void StorageManager::set_leaving(const std::map<ServerId, Leaving>& leaving) {
+  std::erase_if(leaving_, [&](const auto& entry) {
+    return !leaving.contains(entry.first) || leaving.at(entry.first) != entry.second.state;
+  });
+  for (const auto& [server, state] : leaving) {
+    if (!leaving_.try_emplace(server, LeavingServer{state}).second) continue;
+    next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest());
+  }
+}
+
+// The steps that are not committed yet, and perhaps the recent ones. Each of them either expires or comes to be
+// repaired.
+StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) const {
+  const pb::ClusterConfig& config = *parts_.metadata.config();
+  const RunId active = active_run(config).id();
+  Unrepaired unrepaired;
+  if (stepping_) unrepaired[active] = parts_.replicator.committed_end();
+  for (const Hold& hold : config.retention().holds()) {
+    if (!with_recent || hold.reason() != Hold::RECENT) continue;
+    const Step first{hold.first()};
+    const bool is_only_newest = first + 1 >= parts_.metadata.history(hold.run()).end();
+    if (is_only_newest && !(hold.run() == active && stepping_)) continue;
+    Step& known = unrepaired.try_emplace(hold.run(), first).first->second;
+    known = std::min(known, first);
+  }
+  return unrepaired;
+}
+
+// A server that is present says what it stores. One that is absent may have any copy that is lacking.
+StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan& plan,
+                                              const std::set<ServerId>& present) const {
+  const pb::ClusterConfig& config = parts_.replicator.config();
+  const bool is_present = present.contains(server);
+  const bool is_anyone_absent = !names_of_members(config, [&](ServerId id) { return !present.contains(id); }).empty();
+  std::set<RunStep> unreadable;
+  std::set<RunStep> without_room;
+  bool is_any_promised = false;
+  for (const auto& [step, wanted] : wanted_steps()) {
+    is_any_promised |= wanted.is_promised;
+    const bool depends_on_it = is_present ? plan.still_needed.contains({server, step})
+                                          : wanted.is_promised && plan.short_of_copies.contains(step);
+    if (!depends_on_it) continue;
+    if (plan.being_copied.contains(step)) return {.is_being_copied = true};
+    if (!wanted.is_promised) continue;
+    if (!plan.unreadable.contains(step)) {
+      without_room.insert(step);
+    } else if (is_anyone_absent || plan.disputed.contains(step)) {  // Or else it is lost with this server too.
+      unreadable.insert(step);
+    }
+  }
+  // Repair asks for no more copies than there are machines here, so on one machine it finds nothing lacking.
+  std::set<std::string_view> machines_here;
+  std::set<std::string_view> machines;
+  for (const pb::MemberEntry& member : config.members()) {
+    const ServerId id = id_of(member.server());
+    const auto working = parts_.participants.find(id);
+    const bool is_here = present.contains(id) && working != parts_.participants.end();
+    // Another absent server counts even if it is being removed too, or each of two removals would excuse the other.
+    if (id == server || (is_here && leaving_.contains(id))) continue;
+    const std::string& machine = (is_here ? working->second.server() : member.server()).machine();
+    machines.insert(machine);
+    if (is_here) machines_here.insert(machine);
+  }
+  const bool awaits_second_machine = is_any_promised && machines_here.size() == 1 && machines.size() > 1;
+
+  std::vector<std::string> reasons;
+  if (awaits_second_machine) reasons.emplace_back("only one machine is here, so no second copies can be made");
+  if (!unreadable.empty()) {
+    reasons.push_back(fmt::format("the servers that are here lack some slices of {}", name_steps(config, unreadable)));
+  }
+  if (!without_room.empty()) {
+    reasons.push_back(fmt::format("there is no room for more copies of {}", name_steps(config, without_room)));
+  }
+  return {reasons.empty() ? Verdict::Kind::free : Verdict::Kind::needed, fmt::to_string(fmt::join(reasons, "; ")),
+          false, unreadable.empty() && !without_room.empty() && !awaits_second_machine};
+}
+
+std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
+  const pb::ClusterConfig& config = parts_.replicator.config();
+  std::map<RunStep, WantedStep> wanted;
+  std::map<RunId, Step> oldest_recent;
+  for (const pb::Run& run : config.runs()) oldest_recent[run.id()] = oldest_recent_step(config, run.id());
+  const Step first_in_use = inputs().recovery_step.value_or(Step{UINT64_MAX});
+  const auto want = [&](const pb::Run& run, Step step, const Hold& hold, uint32_t copies) {
+    const pb::Commit* commit = parts_.metadata.history(run.id()).find(step);
+    const pb::Run* first_of = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : &run;
+    if (!commit && !(first_of && first_of->has_initial() && first_of->first_step() == step.value)) return;
+    const pb::Tally& tally = commit ? commit->tally() : first_of->initial();
+    // Nothing brings back the first step of a run that has failed to start, so the status must not wait for it.
+    const bool is_given_up = !commit && run.state() == pb::Run::FAILED;
+    const Rank rank = is_given_up ? Rank::served : rank_of(hold);
+    const WantedStep fresh{copies, tally.count(), from_wire(tally).state, rank, true};
+    WantedStep& entry = wanted.try_emplace({run.id(), step}, fresh).first->second;
+    entry.copies = std::max(entry.copies, copies);
+    entry.rank = std::min(entry.rank, rank);
+    entry.is_promised |= is_promised(config, parts_.metadata.history(run.id()), run, hold);
+    entry.needs_checked_copies |= is_checkpoint(hold) && !hold.complete();
+    entry.is_awaited |= entry.needs_checked_copies || awaits_confirmation(hold) || hold.reason() == Hold::BRANCH ||
+                        hold.reason() == Hold::RESTORING;
+    // The epoch's plans count on every copy of the step from which it starts, and of those that it is recomputing.
+    const bool is_in_use = run.id() == parts_.replicator.opening_run() && (step == start_ || step >= first_in_use);
+    const bool is_irreplaceable = step.value == run.first_step() && run.model().empty();  // No store would drop it.
+    entry.may_drop_spares = step < oldest_recent.at(run.id()) && !is_in_use && !is_irreplaceable && entry.copies > 1;
+    if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
+  };
+
+  // A brief pin is charged to a token when a visitor stays on its step. Others would expire before they are copied.
+  uint64_t visited = 0;
+  std::map<std::string, uint64_t> visited_by;
+  const auto is_visited = [&](const Hold& hold) {
+    return !hold.charged_to().empty() &&
+           ++visited_by[hold.charged_to()] <= kMaxVisitedStepsToRepair / kBriefPinsPerTokensShare &&
+           ++visited <= kMaxVisitedStepsToRepair;
+  };
+  for (const Hold& hold : config.retention().holds()) {
+    const pb::Run* run = find_run(config, hold.run());
+    if (!run) continue;
+    const History& history = parts_.metadata.history(run->id());
+    if (hold.reason() == Hold::RECENT) {
+      const bool at_rest = run->has_suspended_at() || !stepping_;
+      if (at_rest && !hold.has_expires_ms()) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
+    } else if (is_brief(hold) && leaving_.empty() && !is_visited(hold)) {
+      if (!hold.charged_to().empty()) want(*run, {hold.first()}, hold, 1);
+    } else if (hold.reason() == Hold::TRUSTED && hold.copies() == 0) {
+      // Nobody repairs a checkpoint that a revocation holds, but what there is of it must not go with a server.
+      if (!leaving_.empty())
+        want(*run, {hold.first()}, hold_on_step(Hold::UNPINNED, run->id(), {}, 0), copies_of(*run));
+    } else if (hold.copies() > 0) {
+      const Step end = hold.stride() > 0 ? history.end() : Step{hold.first() + 1};
+      for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());
+    }
+  }
+  for (const pb::Run& replay : config.runs()) {
+    const pb::Run* holder = find_run(config, replay.replay().restores());
+    if (!holder) continue;
+    for (const uint64_t number : replay.replay().lost_steps()) {
+      const Step step{number};
+      want(*holder, step, hold_on_step(Hold::RESTORING, holder->id(), step, 0), copies_of(*holder));
+      const auto result = wanted.find({replay.id(), step_in_replay(replay, step)});
+      const bool is_checked = has_recomputed(config, parts_.metadata.histories(), replay, step);
+      if (is_checked && result != wanted.end()) result->second.branches.push_back({holder->id(), step});
+    }
+  }
+  return wanted;
+}
+
+Duration StorageManager::rest() const {
+  return std::max(parts_.context.options.timing.suspicion / 2, inventory_took_) +
+         kInventoryRestPerServer * parts_.replicator.config().members_size();
+}
+
+void StorageManager::take_inventory() {
+  const Plan& tree = *parts_.replicator.committed_plan();
+  last_inventory_ = parts_.context.now();
+  inventory_began_ms_ = parts_.metadata.clock_ms();
+  std::map<RunStep, WantedStep> wanted = parts_.ledger.choose(wanted_steps());
+  pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
+  for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
+  for (auto& [server, leaving] : leaving_) {
+    const bool can_be_judged = tree.parents.contains(server) ? !leaving.state.has_work : !leaving.state.takes_part;
+    leaving.unrepaired = can_be_judged ? std::optional(unrepaired_steps(leaving.state.for_good)) : std::nullopt;
+  }
+
+  PollTargets targets;
+  for (const auto& entry : tree.parents) targets[entry.first].contact.set_server(entry.first);
+  const auto done = [this, wanted = std::move(wanted), asked = targets.size()](pb::Answers answers) mutable {
+    const Duration unit = parts_.context.options.timing.suspicion;
+    parts_.ledger.note_duration(parts_.context.now() - last_inventory_, unit);
+    inventory_took_ = std::min(parts_.context.now() - last_inventory_, unit);
+    const auto is_willing = [](const pb::NodeStatus& status) { return status.willing(); };
+    if (std::cmp_equal(std::ranges::count_if(answers.servers(), is_willing), asked)) {
+      return plan(std::move(wanted), std::move(answers));
+    }
+    // A server that did not answer would seem to have lost everything.
+    next_inventory_ = parts_.context.now() + rest();
+    inventory_.reset();
+  };
+  parts_.polls.ask(question, targets, inventory_.emplace().guard(done));
+}
+
+void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers) {
+  // A server that leaves may have the only digests of old steps, until two that stay have fetched them. That also holds
+  // for one that is only drained, since it can no longer be asked if it is removed afterwards.
+  size_t staying = 0;
+  size_t with_digests = 0;
+  for (const pb::NodeStatus& status : answers.servers()) {
+    const ServerId id = id_of(status.server());
+    if (leaving_.contains(id) || parts_.disks.full_servers().contains(id)) continue;
+    ++staying;
+    if (!status.lacks_digests()) ++with_digests;
+  }
+  const bool are_digests_safe = with_digests >= std::min<size_t>(staying, 2);
+
+  Inventory inventory;
+  for (pb::NodeStatus& status : *answers.mutable_servers()) {
+    const ServerId id = id_of(status.server());
+    parts_.disks.take(status.disk());
+    if (const auto leaving = leaving_.find(id); leaving != leaving_.end()) {
+      std::optional<Unrepaired>& unrepaired = leaving->second.unrepaired;
+      if (unrepaired && stores_any_from(status, *unrepaired)) unrepaired.reset();
+      if (!are_digests_safe) unrepaired.reset();
+    }
+    auto& holdings = *status.mutable_holdings();
+    // A server cannot pass for another lab's copy by naming that lab in its answer.
+    const pb::MemberEntry* member = find_member(parts_.replicator.config(), id);
+    const pb::Server& server = member ? member->server() : status.server();
+    inventory[id] = {server.lab(),
+                     status.server().machine(),  // Its entry may be from before a reboot.
+                     leaving_.contains(id),
+                     parts_.disks.used_share(id),
+                     !parts_.disks.full_servers().contains(id) && parts_.disks.used_share(id) <= kCrowdedShare,
+                     parts_.disks.is_slow(id),
+                     {std::make_move_iterator(holdings.begin()), std::make_move_iterator(holdings.end())}};
+  }
+  const std::set<ServerId> present = ids_of(inventory);
+  const auto plan = std::make_shared<RepairPlan>();
+  const auto asked = std::make_shared<const WantedSteps>(std::move(wanted));
+  parts_.context.attempt(
+      Queue::plan, [plan, asked, inventory = std::move(inventory)] { *plan = plan_repairs(*asked, inventory); },
+      inventory_->guard([this, plan, asked, present](const std::exception_ptr& failure) {
+        next_inventory_ = parts_.context.now() + rest();
+        if (failure) return inventory_.reset();
+        parts_.ledger.record(*asked, *plan);
+        carry_out(*plan, parts_.ledger.summary(), present);
+        review_replays_after_inventory(std::bind_front(&LogReplicator::amend, &parts_.replicator), inputs(),
+                                       plan->copies);
+        survey_losses(*asked, present);
+      }));
+}
+
+void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, const std::set<ServerId>& present) {
+  for (auto& [server, leaving] : leaving_) {
+    const bool can_be_judged = std::exchange(leaving.unrepaired, std::nullopt) && parts_.ledger.knows_all();
+    leaving.verdict = can_be_judged ? judge(server, summary, present) : Verdict{};
+  }
+  pb::Retention retention = parts_.replicator.config().retention();
+  if (retention.losses().are_certain() && !std::ranges::includes(*unreadable_, summary.unreadable)) {
+    retention.mutable_losses()->set_are_certain(false);  // Until the survey has asked about the new ones.
+    parts_.replicator.set_retention(std::move(retention));
+  }
+  unreadable_ = std::make_shared<const std::set<RunStep>>(summary.unreadable);
+  // Orders replace those sent before, so only a server with nothing else to do is told to tidy up.
+  std::erase_if(plan.tidying, [&](const auto& entry) { return plan.orders.contains(entry.first); });
+  for (auto* all : {&plan.orders, &plan.tidying}) {
+    for (auto& [server, orders] : *all) {
+      pb::Datagram datagram;
+      *datagram.mutable_repair_orders() = std::move(orders);
+      datagram.mutable_repair_orders()->set_epoch(epoch_.value);
+      parts_.context.notify(server, datagram);
+    }
+  }
+  note_finished_copies(plan, summary);
+
+  bool waits = !plan.orders.empty() || !summary.being_copied.empty() || parts_.ledger.is_sweeping() ||
+               parts_.replicator.config().retention().shortfall().bytes() > 0;
+  for (const auto& entry : leaving_)
+    waits |= entry.second.verdict.kind == Verdict::Kind::wait || entry.second.verdict.lacks_only_room;
+  if (!waits) next_inventory_ = parts_.context.now() + std::max(rest(), parts_.context.options.timing.inventory_every);
+}
+
+void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPlan& summary) {
+  pb::Retention retention = parts_.replicator.config().retention();
+  uint64_t lacking_bytes = 0;
+  for (const auto& entry : summary.lacking_bytes) lacking_bytes += entry.second;
+  retention.mutable_shortfall()->set_steps(summary.lacking_bytes.size());
+  retention.mutable_shortfall()->set_bytes(lacking_bytes);
+  retention.mutable_shortfall()->set_unchecked_steps(parts_.ledger.unchecked_steps());
+  for (Hold& hold : *retention.mutable_holds()) {
+    const RunStep step{hold.run(), {hold.first()}};
+    // A checkpoint does not wait for room, or the run would get no later one. Repair adds the copy when there is some.
+    if (hold.reason() == Hold::CHECKPOINT && !hold.complete() && plan.settled.contains(step) &&
+        !plan.complete.contains(step) && plan.copies.at(step) >= 2) {
+      hold.set_complete(true);
+      parts_.context.event("checkpoint completed");
+    }
+    if (!plan.complete.contains(step)) continue;
+    if (awaits_confirmation(hold) && plan.copies.at(step) >= 2) hold.set_copies_seen_ms(inventory_began_ms_);
+    if (!is_checkpoint(hold) || hold.complete()) continue;
+    hold.set_complete(true);
+    parts_.context.event("checkpoint completed");
+  }
+  erase_holds(retention, [&](const Hold& hold) {
+    const Step step{hold.first()};
+    // A new checkpoint does not wait for absent servers. A later step takes its place.
+    if (hold.reason() == Hold::CHECKPOINT) return !hold.complete() && plan.unreadable.contains({hold.run(), step});
+    const pb::Run* branch = find_run(parts_.replicator.config(), hold.branch());
+    if (hold.reason() != Hold::BRANCH || !branch) return false;
+    const auto copies = plan.copies.find({branch->id(), {branch->first_step()}});
+    return copies != plan.copies.end() && copies->second >= 2;
+  });
+  parts_.replicator.set_retention(std::move(retention));
+}
+
+// Members that are left out of the epoch still have their copies, so all are asked before a step is called lost.
+void StorageManager::survey_losses(std::map<RunStep, WantedStep> wanted, const std::set<ServerId>& present) {
+  const std::set<RunStep> unreadable = unreadable_lasting_steps(inputs());
+  std::erase_if(wanted, [&](const auto& entry) { return !unreadable.contains(entry.first); });
+  PollTargets targets;
+  for (const ServerId id : present) targets[id].contact.set_server(id);
+  for (const pb::MemberEntry& member : parts_.replicator.config().members()) {
+    const ServerId id = id_of(member.server());
+    if (present.contains(id)) continue;
+    targets[id] = parts_.polls.target_for(id, contact_of(member.server()));
+    targets[id].suspected = true;
+  }
+  if (wanted.empty() || targets.size() == present.size()) {
+    parts_.ledger.record(wanted, LossSurvey{.missing = unreadable});
+    return act_on_losses();
+  }
+
+  pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
+  for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
+  const auto done = [this, wanted = std::move(wanted)](pb::Answers answers) {
+    weigh_survey(wanted, std::move(answers));
+  };
+  parts_.polls.ask(question, targets, inventory_->guard(done));
+}
+
+void StorageManager::weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answers answers) {
+  Inventory inventory;
+  std::set<ServerId> trusted;
+  for (const pb::NodeStatus& status : answers.servers()) {
+    const ServerId id = id_of(status.server());
+    inventory[id].holdings.assign(status.holdings().begin(), status.holdings().end());
+    if (status.lists_holdings() && status.unfit().empty()) trusted.insert(id);
+  }
+  const auto asked = std::make_shared<const WantedSteps>(std::move(wanted));
+  const auto survey = std::make_shared<LossSurvey>();
+  survey->silent = names_of_members(parts_.replicator.config(), [&](ServerId id) { return !trusted.contains(id); });
+  parts_.context.attempt(
+      Queue::plan,
+      [survey, asked, inventory = std::move(inventory)] {
+        survey->missing = plan_repairs(*asked, inventory).unreadable;
+      },
+      inventory_->guard([this, survey, asked](const std::exception_ptr& failure) {
+        if (failure) return inventory_.reset();
+        if (survey->missing.size() < asked->size()) parts_.context.event("step found on servers that are left out");
+        parts_.ledger.record(*asked, *survey);
+        act_on_losses();
+      }));
+}
+
+// This ends the inventory. An unreadable step stays held, and its other slices stay stored, since a disk may return.
+void StorageManager::act_on_losses() {
+  LogReplicator& replicator = parts_.replicator;
+  const pb::ClusterConfig& config = replicator.config();
+  LossReport report =
+      review_lost_steps(std::bind_front(&LogReplicator::amend, &replicator), inputs(), parts_.ledger.losses());
+  pb::Retention retention = config.retention();
+  retention.mutable_shortfall()->set_unreadable_steps(report.unreadable_steps);
+  *retention.mutable_losses() = report.losses;
+  replicator.set_retention(std::move(retention));
+
+  for (const pb::Run& run : config.runs()) {
+    const std::string& text = report.alerts[run.id()];
+    if (replicator.set_alert(fmt::format("unreadable {:x}", run.id()), text, run.id()) && !text.empty()) {
+      parts_.context.event("lasting step cannot be read");
+    }
+  }
+  for (const RunId id : report.failed_branches) {
+    const pb::Run& branch = *find_run(config, id);
+    const std::string sequel = describe_failed_replacement(config, branch);
+    parts_.context.event("run failed");
+    replicator.set_alert(failure_alert(id), branch.failure() + (sequel.empty() ? "" : ". " + sequel), id);
+  }
+  constexpr int kRestsWhileRestoring = 4;
+  if (report.losses.has_since_ms()) {
+    next_inventory_ = std::min(next_inventory_, parts_.context.now() + kRestsWhileRestoring * rest());
+  }
+  has_taken_inventory_ = true;
+  inventory_.reset();
+}
+
+void StorageManager::report_disks() {
+  LogReplicator& replicator = parts_.replicator;
+  const DiskPlanner& disks = parts_.disks;
+  std::string text;
+  if (!disks.full_servers().empty()) {
+    const auto is_full = [&](ServerId id) { return disks.full_servers().contains(id); };
+    const pb::Run& run = active_run(replicator.config());
+    const char* consequence = "they get no new steps";
+    if (disks.outlook().full) {
+      consequence = wants_steps(run, parts_.metadata.history(run.id()))
+                        ? "the run waits for room; delete a run, release pins or raise --disk"
+                        : "no run can advance; delete a run, release pins or raise --disk";
+    }
+    text = fmt::format("The disks of {} are nearly full, so {}",
+                       list_some(names_of_members(replicator.config(), is_full)), consequence);
+  }
+  replicator.set_alert("full disks", text);
+}
+
+}  // namespace driftwell

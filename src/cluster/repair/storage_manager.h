@@ -1,0 +1,108 @@
+// The leader's one loop over the list of holds, for one epoch. It applies the retention policy before each append,
+// takes inventories of the held steps, has missing copies made and lost steps recomputed, and keeps the alerts about
+// storage true.
+#pragma once
+
+#include <functional>
+
+#include "cluster/consensus/log_replicator.h"
+#include "cluster/consensus/polls.h"
+#include "cluster/repair/inventory_ledger.h"
+#include "cluster/repair/lost_steps.h"
+#include "cluster/repair/repair_plan.h"
+#include "cluster/retention/retention_policy.h"
+#include "cluster/retention/retention_window.h"
+
+namespace driftwell {
+
+class StorageManager {
+ public:
+  struct Parts {
+    Context& context;
+    const MetadataLog& metadata;
+    Polls& polls;
+    RetentionWindow& window;
+    LogReplicator& replicator;
+    DiskPlanner& disks;
+    InventoryLedger& ledger;
+    const Participants& participants;
+  };
+
+  // `start`: the newest step of the active run that was whole when the epoch opened, if that is known.
+  StorageManager(Parts parts, Epoch epoch, std::optional<Step> start);
+
+  RetentionInputs inputs() const;
+  // Brings the draft's holds up to date.
+  void review_holds();
+  // `stepping`: the active run's newest step gets its copies from the step itself, and needs no repair.
+  void tick(bool stepping);
+  // Whether an inventory has been acted on in this epoch.
+  bool has_taken_inventory() const { return has_taken_inventory_; }
+  // Steps are held again that may be gone by now.
+  void take_inventory_soon() { next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest()); }
+
+  // A server that leaves. Its copies no longer count, so repair replaces them.
+  struct Leaving {
+    bool for_good = false;    // Its disk will never return, so it must also outlast its recent steps.
+    bool takes_part = false;  // It is in this epoch, even if it has joined so lately that no committed plan has it yet.
+    bool has_work = false;    // It has a part in a step that is under way.
+
+    bool operator==(const Leaving&) const = default;
+  };
+  // A server is free to go when an inventory that began after its last work shows that nothing depends on it.
+  struct Verdict {
+    enum class Kind {
+      wait,
+      free,
+      needed,  // Promised steps depend on it, or may, and repair can do nothing about that.
+    };
+    Kind kind = Kind::wait;
+    std::string why_needed;
+    bool is_being_copied = false;  // It waits for copies that are on their way.
+    bool lacks_only_room = false;  // It is needed, but would not be if a disk had room.
+  };
+  // Replaces the list of servers that leave.
+  void set_leaving(const std::map<ServerId, Leaving>& leaving);
+  const Verdict& verdict_on(ServerId server) const { return leaving_.at(server).verdict; }
+
+ private:
+  // For each run, the first step that a leaving server must not store. Repair covers the earlier ones.
+  using Unrepaired = std::map<RunId, Step>;
+  struct LeavingServer {
+    Leaving state;
+    std::optional<Unrepaired> unrepaired;  // Set while an inventory is under way by which it can be judged.
+    Verdict verdict;
+  };
+
+  Unrepaired unrepaired_steps(bool with_recent) const;
+  Verdict judge(ServerId server, const RepairPlan& plan, const std::set<ServerId>& present) const;
+  std::map<RunStep, WantedStep> wanted_steps() const;
+  void note_servers();
+  void take_inventory();
+  void plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
+  void carry_out(RepairPlan& plan, const RepairPlan& summary, const std::set<ServerId>& present);
+  void note_finished_copies(const RepairPlan& plan, const RepairPlan& summary);
+  void survey_losses(std::map<RunStep, WantedStep> wanted, const std::set<ServerId>& present);
+  void weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
+  void act_on_losses();
+  void report_disks();
+  Duration rest() const;
+
+  Parts parts_;
+  const Epoch epoch_;
+  const std::optional<Step> start_;
+  bool stepping_ = true;
+  bool has_noted_absent_servers_ = false;
+  bool has_taken_inventory_ = false;
+  std::shared_ptr<const std::set<RunStep>> unreadable_;
+  uint64_t inventory_began_ms_ = 0;  // Of the newest, by the pool's clock.
+  std::map<ServerId, LeavingServer> leaving_;
+  Instant next_review_{};
+  Instant next_disk_reports_{};
+  Instant next_inventory_{};
+  Instant last_inventory_{};
+  Duration inventory_took_{};
+  std::optional<Lifetime> inventory_;  // While one is under way.
+};
+
+}  // namespace driftwell

@@ -1,0 +1,28 @@
+// What a server keeps of a run, whatever the holds say. The leader writes the holds, and may be hostile. The floor
+// follows from the run's signed settings, and from the checkpoints that this server has itself seen completed.
+#pragma once
+
+#include <set>
+
+#include "cluster/catalog/history.h"
+#include "env/runtime.h"
+#include "proto/cluster.pb.h"
+#include "store/store.h"
+
+namespace driftwell {
+
+// Takes note of the checkpoints in a committed configuration, and returns whether anything has changed. It keeps the
+// newest of each run, one that is older than an hour, one that is older than a day, and those that will become so. An
+// hour and a day are 6 and 144 times `checkpoint_every`.
+bool note_checkpoints(pb::Floor& floor, const pb::ClusterConfig& committed, const Histories& histories,
+                      Duration checkpoint_every);
+std::set<Step> floor_checkpoints(const pb::Floor& floor, RunId run);
+
+// For each run with a floor, the first step whose commit a leader may still replace or take back.
+std::map<RunId, Step> fixed_ends(const pb::Floor& floor, const pb::ClusterConfig& config);
+
+// Gives the store's retention the floor of every run that is not deleted, and of its ancestors.
+void add_floors(Retention& retention, const pb::Floor& floor, const pb::ClusterConfig& committed,
+                const Histories& histories);
+
+}  // namespace driftwell

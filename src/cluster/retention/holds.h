@@ -1,0 +1,134 @@
+// Questions about the holds in a cluster configuration. The holds are the one list of what stays on disk (see Hold in
+// proto/pool.proto): the leader repairs by it, every store deletes by it, and queries learn from it what they can read.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "base/ids.h"
+#include "cluster/catalog/history.h"
+#include "store/store.h"
+
+namespace driftwell {
+
+// A checkpoint must outlast the loss of two machines.
+constexpr uint32_t kCheckpointCopies = 3;
+
+// Every server has the commit of each kept step in memory and sends them all to a newcomer, and every status lists
+// the steps. So a run keeps no more than this, even if the disks have room (journal/bug-thousand-kept-steps.md).
+extern const uint64_t kMaxKeptSteps;
+
+// What stays on disk has a rank, and these are the ranks from the highest to the lowest. A lower rank gets only the
+// room that the higher ones will not need (retention/disk_budget.h), and is repaired after them.
+enum class Rank {
+  recovery,  // The steps from which a run goes on, and those from which lost ones are recomputed.
+  kept,      // The operator's k-th steps.
+  pinned,    // Researchers' pins.
+  served,    // Steps that stay only because a client may just have been told of them.
+};
+Rank rank_of(const pb::Hold& hold);
+
+pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t copies);
+StepRange range_of(const pb::Hold& hold);
+
+// A pin that a client asked for, as opposed to the brief ones that the pool makes for itself.
+inline bool is_clients_pin(const pb::Hold& hold) { return hold.reason() == pb::Hold::PIN && !hold.owner().empty(); }
+// The pin that this owner has on the step, or null. The pool's own brief pins have an empty owner. A token has a pin of
+// its own through each run that shares the step, and this is the one that lasts longest.
+const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, const std::string& owner);
+// Whether a request through the run `asked` means a pin that was taken through the run `taken` (pb::Hold::through).
+// When a run is deleted, its pins pass to the runs that share the step.
+bool is_same_pin(const pb::ClusterConfig& config, RunId taken, RunId asked);
+// Whether a release of one step means the pin that has this `through` and this number.
+bool is_released_by(const pb::Command::Unpin& unpin, RunId through, uint64_t asked_ms);
+// Whether the pin that a command asked for at `asked_ms` (pb::Reply) has been found to have all of its copies.
+bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner,
+                      uint64_t asked_ms);
+// Whether the hold only keeps a step that a client may just have been told of.
+inline bool is_brief(const pb::Hold& hold) { return rank_of(hold) == Rank::served; }
+// Whether clients may read the steps that the hold covers.
+bool is_readable(const pb::Hold& hold);
+// Whether a readable hold covers the step.
+bool is_held(const pb::ClusterConfig& config, RunId run, Step step);
+// Whether a client may have been promised the step, so that it must be recomputed if it is not stored.
+bool is_owed(const pb::Retention& retention, RunId run, Step step);
+
+// Whether the run still waits for its first step to be copied from another run.
+bool is_being_branched(const pb::ClusterConfig& config, RunId run);
+
+// Whether anybody was promised that the hold's steps will last. The pool holds the others for its own purposes, or only
+// for a moment. Of a run's recent steps, this speaks for the newest alone.
+bool is_promised(const pb::ClusterConfig& config, const History& history, const pb::Run& run, const pb::Hold& hold);
+
+// The steps before `end` that the hold covers.
+std::vector<Step> steps_of(const pb::Hold& hold, Step end);
+// The run's steps before `end` that are held for one of these reasons.
+std::set<Step> steps_held_for(const pb::Retention& retention, RunId run,
+                              std::initializer_list<pb::Hold::Reason> reasons, Step end);
+inline std::set<Step> steps_held_for(const pb::ClusterConfig& config, RunId run,
+                                     std::initializer_list<pb::Hold::Reason> reasons, Step end) {
+  return steps_held_for(config.retention(), run, reasons, end);
+}
+// How many of the run's k-th steps before `end` are held, and the last of them. Neither lists the steps.
+uint64_t count_kept_steps(const pb::Retention& retention, RunId run, Step end);
+std::optional<Step> newest_kept_step(const pb::Retention& retention, RunId run, Step end);
+// The number of steps before `end` that the hold covers.
+uint64_t count_steps_of(const pb::Hold& hold, Step end);
+// Those that are held one by one, and not just for being recent.
+std::set<Step> lasting_steps(const pb::ClusterConfig& config, RunId run, Step end);
+
+// The run's committed k-th steps that are held, with those that it shares with its ancestors. Rising.
+std::vector<uint64_t> kept_step_numbers(const pb::ClusterConfig& config, const pb::Run& run,
+                                        const Histories& histories);
+
+// The first of the unbroken series of recent steps that ends with the newest.
+Step oldest_recent_step(const pb::ClusterConfig& config, RunId run);
+// The newest checkpoint whose copies were all made. A run's first step is its first checkpoint.
+std::optional<Step> newest_checkpoint(const pb::ClusterConfig& config, RunId run);
+
+// The version that slices get when they are stored again as a step of another run. A step may return to its own run by
+// way of such copies, without its last kicks. The new epoch keeps it apart from what is left of the version it once
+// was.
+inline Version version_of_copy(const Version& source, RunId run, Step step) {
+  return {run, step, {source.epoch.value + 1}};
+}
+
+// The holds as a store needs them. Throws DataError if a run's physics is senseless.
+Retention store_retention(const pb::ClusterConfig& config, const Version& committed);
+
+// A model can make its first step again. Particles that came from elsewhere cannot be replaced, and get a third copy.
+uint32_t copies_of_first_step(const pb::Run& run);
+// Adds the holds with which every run starts: its first step, its recent steps, and every k-th.
+// With `particles`, they count against the disks before the run has begun.
+void add_first_holds(pb::ClusterConfig& config, const pb::Run& run, uint64_t particles = 0);
+// Makes the holds follow a change of the run's settings. Steps before `next` that are kept stay kept.
+void change_holds(pb::ClusterConfig& config, const pb::Run& before, const pb::Run& run, Step next);
+// A run has this label if its `keep_every` applies only from that step on.
+constexpr const char* kKeepingBeginsLabel = "keep_every_begins";
+// A run's holds go when it is replaced, so a label, which the operator signs, lists what its earlier schedules kept.
+constexpr const char* kKeptEarlierLabel = "kept_earlier";
+// Adds to that label what the holds keep by a schedule that has ended.
+void note_earlier_schedules(const pb::Retention& retention, pb::Run& run);
+// The steps that the run is to keep if there is room: by its present schedule, if it has one, and by the earlier ones.
+std::vector<StepRange> schedules_of(const pb::Run& run);
+// Turns what version 0.1 kept into holds. `floor` is its oldest recent step. Does nothing to a newer configuration.
+void upgrade_to_holds(pb::ClusterConfig& config, Step floor);
+
+// A client's pin, or its request for a replay that will give it one.
+struct AskedPin {
+  RunId run = 0;  // That stores the step.
+  RunId through = 0;
+  uint64_t asked_ms = 0;  // By the pool's clock. Clients know it as the pin's number.
+  bool is_ending = false;
+};
+// Those of this owner on the step of `run`, which may be a replay.
+std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner);
+// A token has one pin on a step of a run, however many of its programs have asked. One of them can give the pin's place
+// back without harm to the others only if so little time is left that the step may stay for all of it without a pin.
+inline uint64_t longest_stay_after_release_ms(const pb::Hold& pin) { return 2 * uint64_t{pin.notice_ms()}; }
+// The pins that those who wait for the replay will get, in the order of their owners.
+std::vector<pb::Replay::AwaitedPin> awaited_pins(const pb::Replay& replay);
+// Whether a command to unpin would end a pin that is newer than the one that its sender meant.
+bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command);
+
+}  // namespace driftwell

@@ -1,0 +1,816 @@
+// The pure parts of retention: the policy, the disk planner and the repair plan.
+#include <gmock/gmock.h>
+
+#include "cluster/catalog/config_size.h"
+#include "cluster/repair/repair_plan.h"
+#include "cluster/retention/disk_budget.h"
+#include "cluster/retention/retention_policy.h"
+#include "cluster/retention/storage_params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr RunId kRun = 7;
+constexpr uint64_t kParticles = 999;
+
+class RetentionPolicyTest : public testing::Test {
+ protected:
+  void start(uint64_t keep_every, uint64_t room_for_steps) {
+    pb::Run& run = *config.add_runs();
+    run.set_id(kRun);
+    run.set_keep_every(keep_every);
+    run.set_keep_bytes(room_for_steps * (kParticles + 1) * kPackedBytesPerParticle * 2);
+    add_first_holds(config, run);
+  }
+
+  RetentionInputs inputs() const {
+    const Step end = history_of(histories, kRun).end();
+    return {config, histories, timing, 1000 * end.value, disks, end - std::min<uint64_t>(end.value, 45), end - 1};
+  }
+
+  // One step a second.
+  void commit_up_to(uint64_t last) {
+    for (uint64_t step = histories[kRun].end().value; step <= last; ++step) {
+      pb::Commit commit;
+      commit.set_step(step);
+      commit.set_interval_s(1);
+      commit.mutable_tally()->set_count(kParticles);
+      histories[kRun].add(commit);
+      review_holds(*config.mutable_retention(), inputs());
+    }
+  }
+
+  void set_room_for_steps(uint64_t steps) {
+    disks.usable_bytes = steps * (kParticles + 1) * kPackedBytesPerParticle * 2;
+  }
+
+  static double bytes_of_steps(uint64_t steps) { return static_cast<double>(steps * bytes_of_a_step(kParticles, 2)); }
+
+  // These two return whether it is granted.
+  bool pin(uint64_t step, const std::string& owner) { return ask(step, 3600, owner, ""); }
+  bool read(uint64_t step, const std::string& token) { return ask(step, 75, "", token); }
+  // As for a step that an answer is to name.
+  bool name(uint64_t step, const std::string& token) { return ask(step, token.empty() ? 51 : 75, "", token, true); }
+  bool ask(uint64_t step, uint32_t seconds, const std::string& owner, const std::string& charged_to,
+           bool may_be_owed = false) {
+    pb::Command::Pin pin;
+    pin.set_may_be_owed(may_be_owed);
+    pin.set_step(step);
+    pin.set_seconds(seconds);
+    pin.set_owner(owner);
+    pin.set_charged_to(charged_to);
+    return add_pin(*config.mutable_retention(), inputs(), config.runs(0), pin).empty();
+  }
+
+  bool is_promised(uint64_t step) const {
+    return is_held(config, kRun, {step}) || is_owed(config.retention(), kRun, {step});
+  }
+  std::vector<uint64_t> kept() const { return kept_step_numbers(config, config.runs(0), histories); }
+
+  pb::ClusterConfig config;
+  Histories histories;
+  Timing timing;
+  DiskOutlook disks{.usable_bytes = 1 << 30};
+};
+
+TEST_F(RetentionPolicyTest, ThinsKeptStepsEvenlyAndSaysSo) {
+  start(10, 6);
+  commit_up_to(59);
+  EXPECT_THAT(kept(), ElementsAre(0, 10, 20, 30, 40, 50));
+  EXPECT_EQ(describe_thinning(config.retention(), config.runs(0)), "");
+  commit_up_to(70);
+  EXPECT_THAT(kept(), ElementsAre(0, 20, 40, 50, 60, 70));
+  EXPECT_NE(describe_thinning(config.retention(), config.runs(0)), "");
+  EXPECT_TRUE(is_held(config, kRun, {30}));  // A client may just have been told of it.
+  commit_up_to(810);
+  EXPECT_THAT(kept(), ElementsAre(0, 160, 320, 480, 640, 800));
+  EXPECT_FALSE(is_held(config, kRun, {30}));
+}
+
+TEST_F(RetentionPolicyTest, ThousandsOfStepsAreKeptInALargePoolIfTheyFit) {
+  for (int server = 0; server < 600; ++server) config.add_members();
+  disks.usable_bytes = uint64_t{1} << 40;
+  start(1, 0);
+  commit_up_to(9000);
+  histories[kRun].thin(config, kRun);
+  EXPECT_EQ(kept().size(), 9001);
+  EXPECT_EQ(histories[kRun].since({}).size(), 9001);
+}
+
+TEST_F(RetentionPolicyTest, KeptStepsAreCountedWithoutBeingListed) {
+  start(3, 7);
+  for (uint64_t step = 0; step < 400; ++step) {
+    commit_up_to(step);
+    if (step == 100) {
+      const pb::Run before = config.runs(0);
+      config.mutable_runs(0)->set_keep_every(5);
+      change_holds(config, before, config.runs(0), {step + 1});
+    }
+    ASSERT_EQ(count_kept_steps(config.retention(), kRun, {step + 1}), kept().size());
+    ASSERT_EQ(newest_kept_step(config.retention(), kRun, {step + 1}), Step{kept().back()});
+  }
+}
+
+TEST_F(RetentionPolicyTest, ANewScheduleKeepsTheOldStepsAndBothAreThinned) {
+  start(10, 8);
+  commit_up_to(35);
+  const pb::Run before = config.runs(0);
+  config.mutable_runs(0)->set_keep_every(4);
+  change_holds(config, before, config.runs(0), {36});
+  commit_up_to(48);
+  EXPECT_THAT(kept(), testing::UnorderedElementsAre(0, 10, 20, 30, 36, 40, 44, 48));
+  commit_up_to(1030);
+  EXPECT_THAT(kept(), testing::AllOf(testing::SizeIs(8), testing::Contains(0), testing::Contains(1024)));
+}
+
+TEST_F(RetentionPolicyTest, DisksThatAreCrowdedForAWhileCostOneKeptStepForEachNewOne) {
+  start(10, 100);
+  commit_up_to(95);
+  disks.crowded = true;
+  disks.used_share = 0.8;
+  commit_up_to(115);
+  EXPECT_EQ(kept().size(), 10);
+}
+
+TEST_F(RetentionPolicyTest, ARunGetsCheckpointsOnCrowdedDisks) {
+  start(0, 0);
+  disks.tight = disks.crowded = true;
+  disks.used_share = 0.8;
+  commit_up_to(700);
+  EXPECT_THAT(steps_held_for(config, kRun, {pb::Hold::CHECKPOINT}, {701}), ElementsAre(Step{600}));
+}
+
+TEST_F(RetentionPolicyTest, TheHistoryIsBoundedEvenIfNoCheckpointIsEverCompleted) {
+  start(0, 0);
+  commit_up_to(12'000);
+  histories[kRun].thin(config, kRun);
+  EXPECT_LT(histories[kRun].since({}).size(), 5200);
+}
+
+TEST_F(RetentionPolicyTest, TightDisksShrinkTheWindowOnlyAfterItsPromisesHaveRunOut) {
+  start(0, 0);
+  commit_up_to(100);
+  EXPECT_EQ(oldest_recent_step(config, kRun), Step{56});
+  disks.tight = true;
+  commit_up_to(144);
+  EXPECT_TRUE(is_held(config, kRun, {100}));
+  EXPECT_FALSE(is_held(config, kRun, {120}));
+  commit_up_to(150);
+  EXPECT_FALSE(is_held(config, kRun, {100}));
+  EXPECT_EQ(oldest_recent_step(config, kRun), Step{149});  // One second is for a pin to arrive.
+}
+
+TEST_F(RetentionPolicyTest, RecentStepsThatDoNotFitAreOwedForTheirTime) {
+  start(0, 0);
+  commit_up_to(100);
+  EXPECT_EQ(config.retention().owed_size(), 0);
+  disks.tight = true;
+  for (uint64_t now = 101; now <= 300; ++now) {
+    disks.tight = now < 200;
+    commit_up_to(now);
+    for (uint64_t step = now - 44; step <= now; ++step) ASSERT_TRUE(is_promised(step)) << step << " at " << now;
+    ASSERT_FALSE(is_promised(now - 50));
+  }
+  EXPECT_EQ(config.retention().owed_size(), 0);
+}
+
+TEST_F(RetentionPolicyTest, RecentStepsThatWerePromisedWhileTheRunWasSuspendedStayWhenItResumes) {
+  start(0, 0);
+  commit_up_to(100);
+  config.mutable_runs(0)->set_suspended_at(101);
+  review_holds(*config.mutable_retention(), inputs());
+  config.mutable_runs(0)->clear_suspended_at();
+  commit_up_to(140);
+  EXPECT_TRUE(is_held(config, kRun, {60}));
+  commit_up_to(150);
+  EXPECT_FALSE(is_held(config, kRun, {60}));
+}
+
+TEST_F(RetentionPolicyTest, TheStepThatACutOffServerShowsIsOwedForAsLongAsItMayBeAskedFor) {
+  start(0, 0);
+  commit_up_to(100);
+  owe_steps_that_absent_servers_show(*config.mutable_retention(), inputs());
+  commit_up_to(150);
+  EXPECT_TRUE(is_promised(99) && is_promised(100));
+  commit_up_to(160);
+  EXPECT_FALSE(is_promised(100));
+}
+
+TEST_F(RetentionPolicyTest, AStepThatWasNamedIsNeverRefusedAndTakesNoRoomThatIsNotThere) {
+  start(0, 0);
+  set_room_for_steps(20);
+  std::vector<uint64_t> named;
+  for (uint64_t now = 12; now <= 600; now += 12) {
+    commit_up_to(now);
+    ASSERT_TRUE(name(named.emplace_back(now), ""));
+    for (const uint64_t step : named) ASSERT_TRUE(is_promised(step) && name(step, "greedy")) << step << " at " << now;
+    const RetentionInputs given = inputs();
+    const DiskBudget budget(config.retention(), given);
+    EXPECT_FALSE(budget.is_overdrawn(kRun));
+  }
+  EXPECT_FALSE(name(13, "greedy"));
+  commit_up_to(700);
+  EXPECT_FALSE(is_promised(12));
+}
+
+TEST_F(RetentionPolicyTest, LatestKeepsItsPaceWithRoomForTwoSteps) {
+  start(0, 0);
+  set_room_for_steps(10);
+  for (uint64_t now = 12; now <= 300; now += 12) {
+    commit_up_to(now);
+    ASSERT_TRUE(name(now, "") && find_pin(config.retention(), kRun, {now}, ""));
+    if (now < 60) continue;
+    EXPECT_TRUE(is_held(config, kRun, {now - 12}));
+    EXPECT_FALSE(is_held(config, kRun, {now - 24}));
+    EXPECT_TRUE(is_promised(now - 24) && is_promised(now - 48));
+  }
+}
+
+TEST_F(RetentionPolicyTest, ReadersGetNoRoomThatTheRunNeedsToAdvance) {
+  start(0, 0);
+  set_room_for_steps(7);
+  disks.tight = true;
+  commit_up_to(50);
+  EXPECT_TRUE(name(50, "") && is_owed(config.retention(), kRun, {50}));
+  EXPECT_EQ(find_pin(config.retention(), kRun, {50}, ""), nullptr);
+
+  const auto can_recompute = [&] {
+    const RetentionInputs given = inputs();
+    return DiskBudget(config.retention(), given).has_room_to_recompute(kRun);
+  };
+  EXPECT_TRUE(can_recompute());  // Beside the shortest logs.
+  set_room_for_steps(5);
+  EXPECT_FALSE(can_recompute());
+  config.mutable_runs(0)->set_state(pb::Run::PAUSED);
+  EXPECT_TRUE(can_recompute());
+}
+
+TEST_F(RetentionPolicyTest, FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn) {
+  start(10, 100);
+  commit_up_to(115);
+  disks.stuck = true;
+  disks.excess_bytes = 2 * bytes_of_steps(1);
+  for (const pb::Run::State state : {pb::Run::PAUSED, pb::Run::STOPPED, pb::Run::RUNNING}) {
+    config.mutable_runs(0)->set_state(state);
+    review_holds(*config.mutable_retention(), inputs());
+    EXPECT_EQ(kept().size(), state == pb::Run::RUNNING ? 9 : 12);
+  }
+}
+
+TEST_F(RetentionPolicyTest, ADeletedRunIsNotThinned) {
+  start(10, 6);
+  commit_up_to(59);
+  config.mutable_runs(0)->set_hidden(true);
+  commit_up_to(60);  // It was under way.
+  EXPECT_THAT(kept(), testing::IsSupersetOf({0, 10, 20, 30, 40, 50}));
+}
+
+TEST_F(RetentionPolicyTest, AStoppedRunIsThinnedOnlyOnceItIsResumed) {
+  start(10, 6);
+  commit_up_to(59);
+  config.mutable_runs(0)->set_state(pb::Run::STOPPED);
+  commit_up_to(60);  // It was under way.
+  EXPECT_THAT(kept(), ElementsAre(0, 10, 20, 30, 40, 50, 60));
+  config.mutable_runs(0)->set_state(pb::Run::RUNNING);
+  commit_up_to(61);
+  EXPECT_THAT(kept(), ElementsAre(0, 20, 30, 40, 50, 60));
+}
+
+TEST_F(RetentionPolicyTest, NoKeptStepGoesIfAllOfThemCouldNotMakeRoom) {
+  start(10, 100);
+  commit_up_to(115);
+  disks.stuck = true;
+  disks.excess_bytes = bytes_of_steps(12);
+  review_holds(*config.mutable_retention(), inputs());
+  EXPECT_EQ(kept().size(), 12);
+}
+
+TEST_F(RetentionPolicyTest, NoMoreKeptStepsGoUntilADropHasLedToACommit) {
+  start(10, 100);
+  commit_up_to(115);
+  disks.stuck = true;
+  disks.excess_bytes = bytes_of_steps(1) / 2;
+  for (int wait = 0; wait < 5; ++wait) review_holds(*config.mutable_retention(), inputs());
+  EXPECT_EQ(kept().size(), 11);
+  commit_up_to(116);
+  EXPECT_EQ(kept().size(), 10);
+}
+
+TEST_F(RetentionPolicyTest, AnUpgradeHoldsExactlyTheStepsThatTheOldVersionKept) {
+  const std::vector<uint64_t> old_steps{7, 14, 21, 28, 35, 39, 50, 60};
+  for (const uint64_t keep_every : {10, 0}) {
+    config.Clear();
+    start(keep_every, 2);
+    commit_up_to(61);
+    config.clear_retention();
+    config.mutable_legacy_kept()->Add(old_steps.begin(), old_steps.end());
+    upgrade_to_holds(config, {61});
+    disks.crowded = true;
+    disks.used_share = 0.8;
+    review_holds(*config.mutable_retention(), inputs());
+    EXPECT_EQ(kept(), old_steps);
+  }
+}
+
+TEST_F(RetentionPolicyTest, KeptStepsDoNotGiveWayToPins) {
+  start(10, 100);
+  set_room_for_steps(100);
+  commit_up_to(95);
+  for (uint64_t step = 71; step < 90; ++step) ASSERT_TRUE(pin(step, "ada"));
+  disks = {.usable_bytes = disks.usable_bytes, .used_share = 0.8, .tight = true, .crowded = true};
+  commit_up_to(115);
+  EXPECT_EQ(kept().size(), 12);
+
+  disks.full = disks.stuck = true;
+  disks.excess_bytes = bytes_of_steps(1);
+  commit_up_to(116);
+  EXPECT_EQ(kept().size(), 12);
+  EXPECT_FALSE(pin(71, "ada"));
+  EXPECT_TRUE(is_held(config, kRun, {71}));
+}
+
+TEST_F(RetentionPolicyTest, KeptStepsDoNotGiveWayToAReplay) {
+  start(10, 100);
+  set_room_for_steps(30);
+  commit_up_to(5);
+  const uint64_t fit = kept_steps_that_fit(config.retention(), inputs(), config.runs(0), kParticles);
+  pb::Run& replay = *config.add_runs();
+  replay.set_id(kRun + 1);
+  replay.set_suspended_at(0);
+  replay.mutable_replay()->set_run(kRun);
+  add_first_holds(config, replay, kParticles);
+  commit_up_to(10 * (fit - 1));
+  EXPECT_EQ(kept().size(), fit);
+}
+
+TEST_F(RetentionPolicyTest, PinsGetOnlyTheRoomThatKeptStepsWillNotNeed) {
+  start(10, 100);
+  set_room_for_steps(50);
+  int granted = 0;
+  for (uint64_t step = 11; step < 20; ++step) {
+    commit_up_to(step);
+    granted += pin(step, "ada");
+  }
+  // Of the 42.5 steps that may be used, 22.5 are for the kept steps and the checkpoint to come, 9.2 for the run's logs,
+  // and 3 for readers.
+  EXPECT_EQ(granted, 7);
+  EXPECT_TRUE(pin(11, "ada"));
+  EXPECT_TRUE(pin(0, "ada"));  // The first step stays anyway.
+}
+
+TEST_F(RetentionPolicyTest, APinThatGivesUpItsPlaceKeepsItsRoomUntilItEnds) {
+  start(10, 100);
+  set_room_for_steps(50);
+  commit_up_to(11);
+  ASSERT_TRUE(ask(11, 60, "ada", ""));
+  pb::Command::Unpin unpin;
+  unpin.set_owner("ada");
+  unpin.set_is_ending(true);
+  remove_pins(*config.mutable_retention(), inputs(), kRun, unpin);
+  for (uint64_t step = 12; step < 20; ++step) {
+    commit_up_to(step);
+    pin(step, "grace");
+  }
+  EXPECT_FALSE(pin(19, "grace"));
+  EXPECT_TRUE(ask(11, 60, "ada", ""));
+}
+
+TEST_F(RetentionPolicyTest, OneCrowdedDiskAndAFewServedStepsKeepNoPinOut) {
+  start(0, 0);
+  set_room_for_steps(900);
+  commit_up_to(40);
+  for (uint64_t step = 20; step < 35; ++step) ASSERT_TRUE(read(step, "visitor"));
+  disks.used_share = 0.6;
+  disks.fullest_share = 0.78;
+  EXPECT_FALSE(read(39, "visitor"));
+  EXPECT_TRUE(pin(40, "ada"));
+}
+
+// Seven disks of 100 steps each, of which `present` take part and hold `used` steps each.
+class KeptStepsAndAbsentServersTest : public RetentionPolicyTest {
+ protected:
+  KeptStepsAndAbsentServersTest() {
+    for (size_t i = 0; i < sizes.size(); ++i) config.add_members();
+  }
+
+  void run_for(uint64_t seconds, ServerId present, uint64_t used) {
+    for (const uint64_t end = histories[kRun].end().value + seconds; histories[kRun].end().value < end;) {
+      std::map<ServerId, std::string> machines;
+      for (ServerId server = 1; server <= present; ++server) {
+        machines[server] = std::to_string(server);
+        pb::DiskReport report;
+        report.set_server(server);
+        report.set_used_bytes(used * bytes_of_a_step(kParticles, 2));
+        report.set_usable_bytes(sizes[server - 1] * bytes_of_a_step(kParticles, 2));
+        planner->take(report);
+      }
+      planner->review(machines, sizes.size(), Instant(std::chrono::seconds(histories[kRun].end().value)),
+                      [&](const std::set<ServerId>& without) { return without.size() + 2 <= present; });
+      disks = planner->outlook();
+      commit_up_to(histories[kRun].end().value);
+    }
+  }
+  bool is_thinned() const { return !describe_thinning(config.retention(), config.runs(0)).empty(); }
+
+  std::vector<uint64_t> sizes = std::vector<uint64_t>(7, 100);
+  std::optional<DiskPlanner> planner{45s};
+};
+
+TEST_F(KeptStepsAndAbsentServersTest, CrowdedDisksCostAKeptStepOnlyIfTheyStaySo) {
+  start(5, 0);
+  run_for(300, 7, 50);
+  run_for(60, 4, 84);
+  run_for(10, 7, 50);
+  planner.emplace(45s);  // A new leader.
+  run_for(60, 4, 84);
+  EXPECT_FALSE(is_thinned());
+  run_for(40, 4, 84);
+  EXPECT_TRUE(is_thinned());
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, AbsencesThatFollowEachOtherCountOnlyWhileRoomIsLacking) {
+  start(5, 0);
+  run_for(300, 7, 50);
+  run_for(80, 6, 50);
+  run_for(30, 4, 84);
+  EXPECT_FALSE(is_thinned());
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, FullDisksCostNoKeptStepWhileTheOthersHaveRoom) {
+  sizes = {55, 55, 55, 200, 200, 200, 200};
+  start(5, 0);
+  run_for(300, 7, 50);
+  EXPECT_FALSE(is_thinned());
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, ANewLeaderKeepsNoMoreThanTheLastOneHadRoomFor) {
+  start(1, 0);
+  run_for(400, 7, 50);
+  const size_t at_the_limit = kept().size();
+  for (int leader = 0; leader < 3; ++leader) {
+    planner.emplace(45s);
+    run_for(60, 6, 50);
+  }
+  EXPECT_EQ(kept().size(), at_the_limit);
+}
+
+TEST_F(KeptStepsAndAbsentServersTest, LargeDisksThatAreAwayCostAKeptStepOnlyIfTheyStayAway) {
+  sizes = {20, 20, 20, 20, 500, 500, 500};
+  start(2, 0);
+  run_for(300, 7, 5);
+  run_for(40, 4, 5);
+  planner.emplace(45s);
+  run_for(40, 4, 5);
+  EXPECT_FALSE(is_thinned());
+  run_for(40, 4, 5);
+  EXPECT_TRUE(is_thinned());
+}
+
+TEST_F(RetentionPolicyTest, OneTokenCannotTakeAllTheRoomForReaders) {
+  start(0, 0);
+  set_room_for_steps(30);
+  int granted = 0;
+  for (uint64_t step = 1; step <= 30; ++step) {
+    commit_up_to(step);
+    granted += read(step, "greedy");
+  }
+  EXPECT_THAT(granted, testing::AllOf(testing::Gt(1), testing::Le(7)));
+  EXPECT_TRUE(read(30, "modest"));
+  commit_up_to(31);
+  EXPECT_TRUE(read(31, ""));
+}
+
+TEST_F(RetentionPolicyTest, PinsOnAnIdlePoolLeaveRoomForTheNextRun) {
+  start(0, 0);
+  config.mutable_runs(0)->set_last_step(40);
+  set_room_for_steps(50);
+  commit_up_to(40);
+  int granted = 0;
+  for (uint64_t step = 1; step < 33; ++step) granted += pin(step, "ada") ? 1 : 0;
+  EXPECT_GE(granted, 1);
+  EXPECT_LE(granted, (kFullShare - kLastingShare) * 50 - kStepsOfRoomToAdvance);
+}
+
+TEST_F(RetentionPolicyTest, ARunThatPinsWouldStallIsRefusedAndThePinsRunOut) {
+  start(0, 0);
+  config.mutable_runs(0)->set_last_step(40);
+  set_room_for_steps(100);
+  commit_up_to(40);
+  for (uint64_t step = 1; step <= 20; ++step) ASSERT_TRUE(pin(step, "ada"));
+  pb::Run large;
+  large.set_id(kRun + 1);
+  const auto admit = [&] { return admit_run(*config.mutable_retention(), inputs(), large, 11 * kParticles); };
+  EXPECT_THAT(admit(), testing::HasSubstr("end within 62 min"));
+  review_holds(*config.mutable_retention(), inputs());
+  for (uint64_t step = 1; step <= 20; ++step) EXPECT_FALSE(pin(step, "ada"));
+  erase_holds(*config.mutable_retention(), is_clients_pin);
+  EXPECT_EQ(admit(), "");
+}
+
+class AdmissionTest : public RetentionPolicyTest {
+ protected:
+  static pb::Run from_a_file(RunId id, std::optional<uint64_t> last_step) {
+    pb::Run run;
+    run.set_id(id);
+    run.set_suspended_at(0);
+    if (last_step) run.set_last_step(*last_step);
+    return run;
+  }
+  bool admits(const pb::Run& run) { return admit_run(*config.mutable_retention(), inputs(), run, kParticles).empty(); }
+  bool announce(RunId id, bool renews = false) {
+    pb::Command command;
+    command.set_expect_run(id);
+    command.set_particles(kParticles);
+    command.set_renews_upload(renews);
+    *command.mutable_expected_settings() = from_a_file(id, 10);
+    return expect_upload(*config.mutable_retention(), inputs(), command).empty();
+  }
+  void set_room_for_copies(double copies) {
+    disks.usable_bytes = static_cast<uint64_t>(copies * bytes_of_steps(1) / 2 / kFullShare);
+  }
+};
+
+TEST_F(AdmissionTest, ALongRunNeedsRoomForThreeCopiesOfItsFirstStepAndOfACheckpoint) {
+  set_room_for_copies(10.5);
+  EXPECT_TRUE(admits(from_a_file(1, 10)));
+  EXPECT_FALSE(admits(from_a_file(1, std::nullopt)));
+  set_room_for_copies(13.5);
+  EXPECT_FALSE(admits(from_a_file(1, std::nullopt)));
+  set_room_for_copies(14.5);
+  EXPECT_TRUE(admits(from_a_file(1, std::nullopt)));
+}
+
+TEST_F(AdmissionTest, ARunThatWaitsForItsTurnCounts) {
+  set_room_for_copies(12.5);
+  add_first_holds(config, *config.add_runs() = from_a_file(1, 10), kParticles);
+  EXPECT_FALSE(admits(from_a_file(2, 10)));
+  set_room_for_copies(13.5);
+  EXPECT_TRUE(admits(from_a_file(2, 10)));
+}
+
+TEST_F(AdmissionTest, TheUploadThatHasBeenSilentLongestGivesWayToANewRun) {
+  set_room_for_copies(11.5);
+  for (const RunId id : {1, 2, 3}) EXPECT_TRUE(announce(id));
+  EXPECT_FALSE(announce(1, true));
+  EXPECT_TRUE(announce(2, true));
+  EXPECT_TRUE(announce(3, true));
+}
+
+TEST_F(AdmissionTest, AnUploadLastsOnlyWhileItIsRenewed) {
+  start(0, 0);
+  ASSERT_TRUE(announce(1) && announce(2));
+  for (uint64_t minute = 1; minute <= 20; ++minute) {
+    commit_up_to(60 * minute);
+    ASSERT_TRUE(announce(1, true));
+  }
+  EXPECT_FALSE(announce(2, true));
+}
+
+TEST_F(AdmissionTest, ARunThatWaitsForRoomEndsUploadsBeforeItDropsKeptSteps) {
+  start(10, 100);
+  commit_up_to(115);
+  ASSERT_TRUE(announce(1));
+  disks.stuck = true;
+  disks.excess_bytes = bytes_of_steps(1);
+  review_holds(*config.mutable_retention(), inputs());
+  EXPECT_EQ(kept().size(), 12);
+  EXPECT_FALSE(announce(1, true));
+}
+
+TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinTheirRoom) {
+  start(0, 0);
+  set_room_for_steps(40);
+  std::set<uint64_t> visited;
+  size_t most_visited = 0;
+  for (uint64_t now = 12; now <= 900; now += 12) {
+    commit_up_to(now);
+    EXPECT_TRUE(read(now, "")) << "`latest` could not move on to step " << now;
+    // No visitor ever leaves.
+    std::erase_if(visited, [&](uint64_t step) { return !read(step, fmt::format("visitor {}", step)); });
+    visited.insert(now);
+    most_visited = std::max(most_visited, visited.size());
+    const RetentionInputs given = inputs();
+    const DiskBudget budget(config.retention(), given);
+    EXPECT_LE(budget.taken(Rank::served), budget.room(Rank::served, kRun));
+  }
+  EXPECT_THAT(most_visited, testing::AllOf(testing::Ge(10U), testing::Le(40U)));
+  EXPECT_TRUE(visited.contains(900 - 5 * 12)) << "the oldest steps must be the ones that go";
+}
+
+TEST_F(RetentionPolicyTest, LatestKeepsItsPaceOnDisksWithRoomForElevenSteps) {
+  start(0, 0);
+  set_room_for_steps(14);
+  for (uint64_t now = 11; now <= 900; now += 11 + now % 2) {
+    commit_up_to(now);
+    ASSERT_TRUE(ask(now, kShortestPinForLatest.count(), "", "")) << "`latest` could not move on to step " << now;
+  }
+}
+
+TEST_F(RetentionPolicyTest, LatestMovesToTheNewestStepOfARunThatWaitsForRoom) {
+  start(0, 0);
+  disks.tight = disks.crowded = disks.full = true;
+  commit_up_to(100);
+  EXPECT_TRUE(read(100, ""));
+}
+
+TEST_F(RetentionPolicyTest, VisitorsGetNoMoreStepsOnceTheFullestDisksHaveNoRoom) {
+  start(0, 0);
+  set_room_for_steps(1000);
+  commit_up_to(40);
+  disks.used_share = 0.3;
+  for (uint64_t step = 1; step <= 20; ++step) ASSERT_TRUE(read(step, std::to_string(step)));
+  disks.fullest_share = kReadersShare + 0.01;
+  EXPECT_FALSE(read(21, "ada"));
+}
+
+TEST_F(RetentionPolicyTest, TheReserveForLatestDoesNotLowerTheShareUpToWhichVisitorsAreServed) {
+  start(0, 0);
+  set_room_for_steps(100);
+  commit_up_to(40);
+  disks.used_share = disks.fullest_share = kReadersShare - 0.03;
+  EXPECT_TRUE(read(21, "ada"));
+}
+
+TEST_F(RetentionPolicyTest, ThePoolGrantsNoMorePinsThanSurviveARevocation) {
+  start(0, 0);
+  commit_up_to(40);
+  ASSERT_TRUE(pin(1, "ada"));
+  const auto pin_in_other_run = [&](uint64_t step, const std::string& owner) {
+    (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, kRun + 1, {step}, 2)).set_owner(owner);
+  };
+  for (uint64_t step = 0; step < kMaxPinsOfAnOwner; ++step) pin_in_other_run(step, "grace");
+  EXPECT_FALSE(pin(2, "grace"));
+  while (config.retention().holds_size() < kMaxHolds / 4) pin_in_other_run(0, "crowd");
+  EXPECT_FALSE(pin(2, "ada"));
+  EXPECT_TRUE(pin(1, "ada"));
+  EXPECT_TRUE(read(2, "ada"));
+}
+
+TEST_F(RetentionPolicyTest, OneTokenGetsAQuarterOfTheBriefPins) {
+  start(0, 0);
+  commit_up_to(1);
+  pb::Hold& every_step = *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::BRANCH, kRun, {}, 2);
+  every_step.clear_last();
+  commit_up_to(kMaxPinsOfASmallRun);
+  uint64_t granted = 0;
+  for (uint64_t step = 1; step <= kMaxPinsOfASmallRun / 2; ++step) granted += read(step, "greedy");
+  EXPECT_EQ(granted, kMaxPinsOfASmallRun / 4);
+  EXPECT_TRUE(read(kMaxPinsOfASmallRun, "modest"));
+}
+
+TEST_F(RetentionPolicyTest, FastThinningOnSmallDisksEndsTheNoticeAfterItsPromisesHaveRunOut) {
+  start(1, 0);
+  commit_up_to(5);
+  set_room_for_steps(30);
+  commit_up_to(40);
+  EXPECT_TRUE(is_held(config, kRun, {5}));
+  EXPECT_FALSE(is_held(config, kRun, {7}));
+  commit_up_to(52);
+  EXPECT_FALSE(is_held(config, kRun, {5}));
+}
+
+TEST(DiskPlanner, RelievesAFewFullServersAndWaitsForMany) {
+  DiskPlanner planner(45s);
+  const std::map<ServerId, std::string> machines{{1, "a"}, {2, "b"}, {3, "c"}, {4, "d"}, {5, "e"}};
+  const auto fill = [&](ServerId server, uint64_t per_cent, Instant now) {
+    pb::DiskReport report;
+    report.set_server(server);
+    report.set_used_bytes(per_cent);
+    report.set_usable_bytes(100);
+    planner.take(report);
+    planner.review(machines, machines.size(), now);
+  };
+  fill(1, 90, 0s);
+  EXPECT_TRUE(planner.is_relieved(1));
+  EXPECT_FALSE(planner.outlook().full);
+  fill(2, 90, 1s);
+  EXPECT_TRUE(planner.outlook().full);
+  fill(2, 90, 50s);
+  EXPECT_FALSE(planner.outlook().full);
+  fill(1, 80, 51s);
+  EXPECT_TRUE(planner.is_relieved(1));
+  fill(1, 70, 52s);
+  EXPECT_FALSE(planner.is_relieved(1));
+}
+
+TEST(DiskPlanner, LimitsOnlyADiskThatIsMuchSlowerThanTheOthers) {
+  DiskPlanner planner(45s);
+  const auto measure = [&](std::vector<float> speeds) {
+    std::map<ServerId, std::string> machines;
+    for (ServerId server = 1; server <= speeds.size(); ++server) {
+      pb::DiskReport report;
+      report.set_server(server);
+      report.set_write_bytes_per_s(speeds[server - 1]);
+      planner.take(report);
+      machines[server] = std::to_string(server);
+    }
+    planner.review(machines, machines.size(), 0s);
+  };
+  measure({10e6, 300e6, 400e6});
+  EXPECT_DOUBLE_EQ(planner.store_limit_bytes(1, 2), kSlowDiskBusyShare * 20e6);
+  EXPECT_EQ(planner.store_limit_bytes(2, 2), 0);
+  EXPECT_THAT(planner.slow_to_sync(), ElementsAre(1));
+  measure({10e6, 12e6, 15e6});
+  EXPECT_EQ(planner.store_limit_bytes(1, 2), 0);
+}
+
+class RepairPlanTest : public testing::Test {
+ protected:
+  RepairPlanTest() {
+    for (ServerId id = 1; id <= 4; ++id) inventory[id] = {fmt::format("lab{}", id), fmt::format("machine{}", id)};
+  }
+
+  // Every slice has one particle.
+  void store(uint64_t step, SliceId slice, std::initializer_list<ServerId> holders) {
+    for (const ServerId holder : holders) {
+      pb::Holding& holding = inventory[holder].holdings.emplace_back();
+      *holding.mutable_version() = to_wire(Version{kRun, {step}, {1}});
+      holding.add_slices(slice);
+      holding.add_counts(1);
+      holding.add_digests_low(0);
+      holding.add_digests_high(0);
+      holding.add_copied_in(0);
+      holding.add_has_base(true);
+    }
+  }
+
+  Inventory inventory;
+};
+
+TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
+  store(10, 0, {1, 3});
+  store(20, 0, {1});
+  const WantedStep three{.copies = 3, .count = 1};
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, three}, {{kRun, {20}}, three}}, inventory);
+  ASSERT_EQ(plan.orders.at(2).orders_size(), 2);
+  EXPECT_EQ(plan.orders.at(2).orders(0).version().step(), 20);
+  EXPECT_EQ(plan.lacking_bytes.size(), 2);
+}
+
+TEST_F(RepairPlanTest, ACheckpointIsNotCompleteWhileACopyIsUnchecked) {
+  store(10, 0, {1, 2, 3});
+  inventory[2].holdings[0].set_has_base(0, false);
+  const RepairPlan plan =
+      plan_repairs({{{kRun, {10}}, {.copies = 3, .count = 1, .needs_checked_copies = true}}}, inventory);
+  EXPECT_THAT(plan.complete, testing::IsEmpty());
+  EXPECT_TRUE(plan.orders.at(2).orders(0).check());
+}
+
+TEST_F(RepairPlanTest, ACheckpointIsSettledOnceNoDiskHasRoomForItsThirdCopy) {
+  store(10, 0, {1, 2});
+  const auto is_settled = [&] {
+    const WantedStep checkpoint{.copies = 3, .count = 1, .needs_checked_copies = true};
+    return !plan_repairs({{{kRun, {10}}, checkpoint}}, inventory).settled.empty();
+  };
+  EXPECT_FALSE(is_settled());
+  inventory[3].has_room = inventory[4].has_room = false;
+  EXPECT_TRUE(is_settled());
+  inventory[2].holdings[0].set_has_base(0, false);
+  EXPECT_FALSE(is_settled());
+}
+
+TEST_F(RepairPlanTest, AHolderThatStatesAnotherDigestIsNoCopyAndGetsNone) {
+  store(10, 0, {1, 2});
+  inventory[2].holdings[0].set_digests_high(0, 1);
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory);
+  EXPECT_THAT(plan.orders, ElementsAre(testing::Key(3)));
+  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(1));
+}
+
+TEST_F(RepairPlanTest, ASliceThatAMemberAddsToAWholeStepIsNotCopied) {
+  store(10, 0, {1, 2});
+  store(10, 1, {3});
+  EXPECT_THAT(plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory).orders, testing::IsEmpty());
+}
+
+TEST_F(RepairPlanTest, ALeavingServerStoresNoFirstStepOfABranch) {
+  store(10, 0, {1, 2, 3});
+  inventory[1].leaving = true;
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1, .branches = {{kRun + 1, {10}}}}}}, inventory);
+  EXPECT_THAT(plan.orders, ElementsAre(testing::Key(2), testing::Key(3)));
+}
+
+TEST_F(RepairPlanTest, ALeavingServerIsNeededEvenForAStepThatIsNotWhole) {
+  store(10, 0, {1, 2});
+  inventory[1].leaving = true;
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 2}}}, inventory);
+  EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
+  EXPECT_EQ(plan.unreadable.size(), 1);
+  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(2, 1));
+}
+
+TEST_F(RepairPlanTest, ALeavingServerStaysWhileItsSliceIsCopiedToAnotherLab) {
+  store(10, 0, {1, 2, 3});
+  inventory[1].leaving = true;
+  inventory[3].lab = inventory[2].lab;
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory);
+  EXPECT_THAT(plan.orders.at(4).orders(0).fetch().sources(), ElementsAre(2, 3, 1));
+  EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
+}
+
+}  // namespace
+}  // namespace driftwell
