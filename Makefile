@@ -2,7 +2,7 @@
 JOBS ?= $(shell tools/jobs.sh)
 DEMO_FLAGS ?= --ic examples/encounter.toml --servers 4 --threads 1 --steps 1800 --keep-every 40 --linger 60
 
-.PHONY: all demo test sanitize sanitize-address sanitize-thread dist clean
+.PHONY: all demo check test sanitize sanitize-address sanitize-thread dist clean
 
 # build/bin/driftwell, optimised.
 all:
@@ -16,13 +16,21 @@ demo: all
 	build/bin/driftwell run --dir build/demo --print-link $(DEMO_FLAGS)
 	@echo "To go on, and keep the page up: build/bin/driftwell run --dir build/demo --print-link"
 
+# A quick answer: the lint of what has changed, the unit tests, some simulated histories and the short system tests.
+check:
+	@tools/install-packages.sh build test dist
+	cmake --preset release --log-level=WARNING
+	cmake --build build --parallel $(JOBS)
+	@tools/test.sh build $(JOBS) format+names+python+unit_short system_short+tidy_changed
+
+# Every test.
 test:
 	@tools/install-packages.sh build test dist
 	@tools/install-packages.sh optional || echo "Going on without them. The tests that need them will be skipped."
 	cmake --preset release --log-level=WARNING
 	cmake --build build --parallel $(JOBS)
 	tools/build-previous.sh $(JOBS)
-	@tools/test.sh build $(JOBS) format names tidy unit system issues
+	@tools/test.sh build $(JOBS) format+names+python unit system issues+tidy
 
 # The unit tests under the address and the thread sanitizer, and the simulator under the first.
 sanitize: sanitize-address sanitize-thread

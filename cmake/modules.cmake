@@ -26,3 +26,8 @@ function(driftwell_module name)
     add_test(NAME ${name} COMMAND ${name}_test)
   endif()
 endfunction()
+
+# driftwell_long_test(tests...) marks tests that take over a minute. They start first, and `make check` leaves them out.
+function(driftwell_long_test)
+  set_tests_properties(${ARGN} PROPERTIES LABELS long COST 100)
+endfunction()

@@ -3,26 +3,37 @@
 import contextlib
 import functools
 import shutil
+from pathlib import Path
 
 import pytest
 
-from support import program
+from support import program, scheduling
 from support.pool import Pool
 
 
-def pytest_collection_modifyitems(items):
-    """Workers take runs of neighbouring tests. The fault campaigns take minutes each, so they are spread over the first
-    half of the list, or one worker would still be running them in turn when all others had finished."""
-    campaigns = [item for item in items if item.path.name == "test_faults.py"]
-    items[:] = [item for item in items if item not in campaigns]
-    spacing = len(items) // (2 * len(campaigns) + 1)
-    for index, campaign in enumerate(campaigns):
-        items.insert(index * (spacing + 1), campaign)
+def pytest_addoption(parser):
+    parser.addoption("--short", action="store_true", help="leave out the tests that tests/durations.txt lists")
+    parser.addoption("--record-durations", type=Path, metavar="FILE", help="update the times of the long tests in FILE")
+
+
+def pytest_configure(config):
+    if (path := config.getoption("--record-durations")) and not hasattr(config, "workerinput"):
+        config.pluginmanager.register(scheduling.DurationRecorder(path))
+
+
+def pytest_collection_modifyitems(config, items):
+    if config.getoption("--short"):
+        items[:] = [item for item in items if item.nodeid not in scheduling.DURATIONS]
+    items[:] = scheduling.longest_first(items)
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return scheduling.LongTestsSingly(config, log)
 
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item, call):
-    """Each pool's etcd takes hundreds of megabytes, so a test's folder is kept only if the test fails."""
+    """The pools of all tests would fill the disk, so a test's folder is kept only if the test fails."""
     report = (yield).get_result()
     item.has_failed = getattr(item, "has_failed", False) or report.failed
     if call.when == "teardown" and not item.has_failed and "tmp_path" in (item.funcargs or {}):

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: test.sh BUILD_FOLDER JOBS STAGE...
-# Runs those stages (format, names, tidy, unit, system, issues, races), all of them even if one fails, and ends with a summary.
+# Runs those stages, which are the stage_ functions below, all of them even if one fails, and ends with a summary.
+# Stages that are joined by a plus sign run side by side.
 # shellcheck disable=SC2317 # The stages are called by name.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
@@ -26,16 +27,41 @@ stage_names() {
   [ -z "$twice" ]
 }
 
-stage_tidy() {
-  # The product's own files, largest first. Each is also checked with the headers that it includes.
-  find src -name '*.cpp' ! -name '*_test.cpp' -printf '%s %p\n' | sort -rn | cut -d' ' -f2 |
-    xargs -P "$jobs" -n 1 clang-tidy --quiet -p "$build" --extra-arg=-Wno-error \
+stage_python() {
+  local files status=0
+  files=$(find bench examples packaging python tests tools -name '*.py' ! -path 'python/build/*' |
+    grep -vxFf tools/unchecked-python.txt)
+  echo "$files" | xargs -r /usr/bin/python3 -m flake8 || status=1
+  echo "$files" | sed '/^tests\//d' | xargs -r /usr/bin/python3 -m mypy || status=1
+  return $status
+}
+
+# Checks the product's own files among those on the standard input, largest first, with the headers that they include.
+tidy() {
+  sed -n '/_test\.cpp$/d; /^src\/.*\.cpp$/p' | xargs -r ls -S |
+    xargs -r -P "$jobs" -n 1 nice -n 19 clang-tidy --quiet -p "$build" --extra-arg=-Wno-error \
       --extra-arg=-Wno-unknown-warning-option 2>&1 | sed '/warnings\? generated\.$/d'
+}
+
+stage_tidy() {
+  sources | tidy
+}
+
+# Only what differs from the branch main. A header is checked through the source file of the same name.
+stage_tidy_changed() {
+  local base
+  base=$(git merge-base HEAD main 2>/dev/null) || { stage_tidy; return; }
+  { git diff --name-only "$base"; git ls-files --others --exclude-standard; } |
+    sed 's/\.h$/.cpp/' | sort -u | comm -12 - <(sources) | tidy
 }
 
 stage_unit() {
   LSAN_OPTIONS=suppressions=$PWD/tools/leaks.supp \
-    ctest --test-dir "$build" --parallel "$jobs" --output-on-failure --no-tests=error
+    ctest --test-dir "$build" --parallel "$jobs" --output-on-failure --no-tests=error "$@"
+}
+
+stage_unit_short() {
+  stage_unit --label-exclude long
 }
 
 # The unit tests, for the thread sanitizer. It cannot see how oneTBB hands work over, so each test gets one core, on
@@ -49,26 +75,51 @@ stage_races() {
       bash -c 'cores=($CORES); taskset -c "${cores[SLOT % ${#cores[@]}]}" "$0" --gtest_brief=1'
 }
 
+run_pytest() {
+  # Most of these tests run a pool of several servers.
+  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --numprocesses $(((jobs + 2) / 3)) "$@"
+}
+
 stage_system() {
-  # Most of these tests run a pool of several servers, each with its etcd.
-  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --numprocesses $(((jobs + 2) / 3)) \
-    --ignore tests/known_issues
+  run_pytest --ignore tests/known_issues "$@"
 }
 
-# These are expected to fail. They run last, so that they do not crowd the others.
+stage_system_short() {
+  stage_system --short
+}
+
+# These are expected to fail. They do not run beside other tests, which their floods would crowd.
 stage_issues() {
-  DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --numprocesses $(((jobs + 2) / 3)) tests/known_issues
+  run_pytest tests/known_issues
 }
 
-summary=
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+
+run_stage() {
+  local started=$SECONDS verdict=passed
+  echo "== $1"
+  "stage_$1" || verdict=FAILED
+  printf '%-12s %s in %d s\n' "$1" $verdict $((SECONDS - started)) >>"$scratch/summary"
+  [ $verdict = passed ]
+}
+
 failed=0
-for stage in "$@"; do
-  echo "== $stage"
-  started=$SECONDS
-  if "stage_$stage"; then verdict=passed; else verdict=FAILED failed=1; fi
-  summary+=$(printf '%-8s %s in %d s' "$stage" "$verdict" $((SECONDS - started)))$'\n'
+for group in "$@"; do
+  IFS=+ read -ra stages <<<"$group"
+  declare -A others=()
+  for stage in "${stages[@]:1}"; do
+    run_stage "$stage" >"$scratch/$stage" 2>&1 &
+    others[$stage]=$!
+  done
+  run_stage "${stages[0]}" || failed=1
+  for stage in "${stages[@]:1}"; do
+    wait "${others[$stage]}" || failed=1
+    cat "$scratch/$stage"
+  done
 done
-printf '\n== summary\n%s' "$summary"
+printf '\n== summary\n'
+cat "$scratch/summary"
 if [[ " $* " == *" system "* ]] && [ "$(id -u)" != 0 ]; then
   echo "Without root, the tests that need it were skipped: those with power cuts, partitions or file systems of their own,"
   echo "among them all fault campaigns. They are in these files, and 'sudo make test' runs them:"
