@@ -144,7 +144,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The unfinished redesign](the-unfinished-redesign.md): what was taken from it, and what was left.
 
 - [`--particles-per-file` replaced files that were not named](bug-split-output-replaced-other-files.md)
-- [A 503 from a server that was out of touch named no run (fixed where the run can be known)](bug-stale-refusal-names-no-run.md)
+- [A 503 from a server that was out of touch named no run (fixed)](bug-stale-refusal-names-no-run.md)
 - [A `trust-disks` that was signed with a fast clock outranked later ones](bug-trust-disks-from-the-future.md)
 - [A barred server got work again when sound servers left](bug-barred-server-works-again.md)
 - [A barred server that was removed came back unbarred](bug-removal-lifts-a-bar.md)
@@ -206,14 +206,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A pause of three servers made a client's replay fail](bug-replay-failed-for-absent-servers.md)
 - [A picture without `centre` used one frame for `cut` and another for `mean`](bug-two-frames-in-one-picture.md)
 - [A pin could not be renewed while its step was being restored](bug-pin-ran-out-during-a-restoration.md)
-- [A pin that is renewed after a branch has become the default run needs two releases (open)](bug-pin-renewed-through-a-branch.md)
+- [A pin that is renewed after a branch has become the default run needs two releases (fixed)](bug-pin-renewed-through-a-branch.md)
 - [A pinned replayed step had two copies in a run that asked for three](bug-replayed-step-has-two-copies.md)
 - [A point mass set velocities or kicks to zero](bug-point-mass-froze-particles.md)
 - [A power cut could lose digests](bug-digests-not-synced.md)
 - [A prepare round waited for the very lab whose links had ended the epoch](bug-prepare-round-through-a-lossy-lab.md)
 - [A query in Python ended its user's own long pin](bug-python-released-the-users-pin.md)
 - [A recent step was gone after several removals (open)](bug-recent-step-gone-after-removals.md)
-- [A release that a proxy held up could end a newer pin (open without a number)](bug-release-held-up-by-the-network.md)
+- [A release that a proxy held up could end a newer pin (fixed)](bug-release-held-up-by-the-network.md)
 - [A release through a branch ended the pin on its parent's step](bug-release-through-a-branch.md)
 - [A removal began again when the leader was removed with it](bug-removals-begin-again.md)
 - [A removal gave up second copies while only one machine was present](bug-removal-with-one-machine-present.md)
@@ -273,10 +273,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A server that was cut off called a valid token wrong](bug-valid-token-called-wrong.md)
 - [A server that was cut off went on serving a revoked token](bug-revoked-token-on-a-cut-off-server.md)
 - [A server with a low `--bandwidth` was thrown out for good](bug-low-bandwidth-keeps-a-server-out.md)
-- [A server with a wrong clock refuses a valid command that names its URL (open)](bug-command-to-a-wrong-clock.md)
+- [A server with a wrong clock refuses a valid command that names its URL (fixed)](bug-command-to-a-wrong-clock.md)
 - [A server without a link to the leader stayed out for good](bug-call-dials-a-dead-link.md)
 - [A short turn of slow steps paused the run for too long](bug-short-turns-with-slow-steps.md)
-- [A shown step that lies past a spoiled one can get a 410 within its 30 s (open)](bug-owed-step-past-a-spoiled-one.md)
+- [A shown step that lies past a spoiled one can get a 410 within its 30 s (fixed)](bug-owed-step-past-a-spoiled-one.md)
 - [A slow removal made the leader refuse all commands](bug-removals-crowd-out-commands.md)
 - [A snapshot that lost all of its files was not written again](bug-snapshot-lost-whole.md)
 - [A snapshot that needed a replay was skipped or held up for no good reason](bug-snapshot-replays-were-refused.md)
@@ -294,7 +294,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A token that read its replayed steps again kept all others from replaying](bug-reread-replays-keep-others-out.md)
 - [A valid cutout got a final 413 while others were downloading](bug-busy-server-calls-a-cutout-too-large.md)
 - [A write-protected snapshot could not be downloaded](bug-write-protected-snapshot.md)
-- [After a revocation, a step that was thinned out is reported as lost (open)](bug-revocation-lists-a-thinned-step.md)
+- [After a revocation, a step that was thinned out is reported as lost (fixed)](bug-revocation-lists-a-thinned-step.md)
+- [Four answers that were not true: a 429, a 413, a confirmed pin and a silent pool](bug-four-untrue-answers.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seed-blocks-a-restart.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seeds-block-a-restart.md)
 - [An expired invitation could still enrol a server](bug-expired-invitation-enrols.md)

@@ -1,4 +1,4 @@
-# A shown step that lies past a spoiled one can get a 410 within its 30 s (open)
+# A shown step that lies past a spoiled one can get a 410 within its 30 s (fixed)
 
 **Found by.** An independent tester of [the replays from the other side](bug-replay-past-a-spoiled-step.md).
 
@@ -8,6 +8,9 @@ Seven seconds after the step was shown, a query gets a 410, which says that its 
 **The cause.** The pool recomputes such an owed step from the nearest stored one, and cannot get past the spoiled step. The other side is so far off that only a restoring replay can start there,
 and `try_other_side` begins none for an owed step, since it must fit in the little room that is left.
 
-**What was tried.** Nothing. It was found after the last change to the code.
+**The fix.** An owed step gets that restoring replay too. Like any replay of an owed step, it keeps no copy of its start, and ends if the run waits for room.
+The same 410 came for any replay if all places for restoring replays were taken. Such a replay now waits for a place, and does not fail.
 
-**The test.** `tests/known_issues/test_owed_step_past_a_spoiled_one.py`, which is expected to fail. It passes in the runs in which the faulty server is caught before it has spoiled a step.
+**What was not done.** The first replay could avoid the steps in doubt. That would only save time, and a spoiled step that no audit has caught needs the other side anyway.
+
+**The tests.** `tests/cluster/test_owed_step_past_a_spoiled_one.py`, which shows nothing in the runs in which the faulty server is caught before it has spoiled a step. So `ReplayListTest` has both cases in virtual time.

@@ -1,4 +1,4 @@
-# A pin that is renewed after a branch has become the default run needs two releases (open)
+# A pin that is renewed after a branch has become the default run needs two releases (fixed)
 
 **Found by.** An independent tester of the fixes to pins.
 
@@ -7,7 +7,7 @@ Nothing is lost. Version 0.4.0 did not have this bug.
 
 **The cause.** A token now has [a pin of its own through each run](bug-release-through-a-branch.md), so the renewal made a second pin, and the release ends only that one. A further `driftwell query unpin` ends the first.
 
-**Why it is left.** The server cannot tell this user from two programs with one token, of which one has pinned the step through the parent. To end both pins would bring back the older bug, in which a confirmed pin was lost, and that is worse.
-The release could say that another pin remains. That was not tried.
+**The fix.** To end both pins would bring back the older bug, in which a program lost the pin that it had taken through the parent by name. So a pin now notes whether any request for it has named a run.
+If none has, it follows the default run: a request that names no run renews it, and a release that names no run ends it. If a pin that was taken by name stays, that release answers 202 with its number.
 
-**The test.** `tests/known_issues/test_pin_renewed_through_a_branch.py`, which is expected to fail.
+**The test.** `test_a_pin_that_names_no_run_follows_the_default_run`, which fails on 0.5.0.

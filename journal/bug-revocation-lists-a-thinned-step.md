@@ -1,4 +1,4 @@
-# After a revocation, a step that was thinned out is reported as lost (open)
+# After a revocation, a step that was thinned out is reported as lost (fixed)
 
 **Found by.** The simulator, with seed 83685. Version 0.4.0 fails with the same seed and message.
 
@@ -12,9 +12,11 @@ The step is indeed gone, but the pool had let it go on purpose, and had said so.
 3. The next inventory finds only an empty slice of step 5 on the leader's four followers, and at 19.91 s the leader reports the step as lost.
 
 A revocation is meant to bring back thinned steps that the room allows, since nothing tells an honest leader's thinning from a hostile one's ([security](../docs/security.md)).
-Why the leader saw room for them on these full disks was not traced. The simulator's referee excuses a loss only after damage to a disk, so it would also object where there is room.
-The simulation ends at the alert, so it does not show whether the step comes back.
+The leader saw room for them because it plans kept steps by the size of the disks, and not by what fills them at the moment.
 
-**What was tried.** Nothing. It was found after the last change to the code.
+**The fix.** The revocation notes which steps it holds again. Until an inventory has found such a step, the alert says that it had been let go, and is not back yet. After that, a loss is called a loss.
 
-**The test.** `tests/known_issues/test_thinned_step_after_a_revocation.py`, which is expected to fail.
+**What else was considered.** A revocation on crowded disks could leave the thinned steps alone. But a hostile leader can crowd the disks, and its thinning would then outlast its revocation. The alert would also have stayed false wherever there is room.
+
+**The tests.** `HoldRestorationTest.ItNotesWhichKeptStepsHadBeenLetGo` and `ReplayListTest.AStepThatIsKeptAgainIsCalledLostOnlyAfterItHasBeenBack`. They replace the seed, whose history changes with any change to the messages.
+The referee now lets a step that it saw thinned out be missing until it is back. It still requires that the step comes back, and that no alert calls it lost.

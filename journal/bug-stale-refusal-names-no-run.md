@@ -1,4 +1,4 @@
-# A 503 from a server that was out of touch named no run (fixed where the run can be known)
+# A 503 from a server that was out of touch named no run (fixed)
 
 **Found by.** An independent tester of the clients.
 
@@ -7,10 +7,10 @@ that every refusal has them.
 
 **Cause.** The check that the server's view is fresh came before the run was looked up.
 
-**Fix.** If the request gives a run's ID, the refusal names that run. If it gives a name or none, the server cannot know which run is meant,
-and a guess would tie the client to a run that may have been replaced. That part of the promise cannot be met, and the tester's script,
-which gives a name, still fails. Refusals of a token or of its rate come before any run is looked up, and were left as they are.
+**Fix.** At first the refusal named the run only if the request gave its ID, since a guess would tie the client to a run that may have been replaced. But clients stay with the ID, and not with the name.
+So a server that is out of touch now gives the name as it last knew it, and holds back only an ID that it would have to guess.
 
-**Test.** The last lines of the test in `src/query/service_test.cpp` in which a server loses its majority. They were seen to fail without
-the fix.
-What is left is in `tests/known_issues/test_refusals_without_a_run.py`, which is expected to fail.
+The HTTP server turns some requests away before any handler runs, as for their token or their rate. It now asks the route for the headers of such a refusal.
+A caller without a valid token gets back only the name or the ID that it gave, so it learns nothing about the pool's runs.
+
+**Tests.** `tests/cluster/test_true_refusals.py`, which fails on 0.5.0.

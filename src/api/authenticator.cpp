@@ -7,6 +7,13 @@
 #include "query/watch.h"
 
 namespace driftwell {
+namespace {
+
+Authenticated refuse_out_of_touch(const Caller& caller, const PoolView& view) {
+  return {.caller = caller, .refusal = std::make_exception_ptr(out_of_touch(view))};
+}
+
+}  // namespace
 
 Authenticator::Authenticator(const AccessList& access, const Clock& clock, ViewSource view)
     : access_(access), clock_(clock), view_(std::move(view)) {}
@@ -33,25 +40,42 @@ Authenticated Authenticator::by_token(const RequestHead& head) const {
   if (!token && access_.is_revoked_token(secret)) throw HttpError(401, "the token has been revoked");
   if (!token) throw DataError("the token is wrong, or has been revoked");
   const bool needs_pool = head.target.substr(0, head.target.find('?')) != kMetricsPath;
-  if (needs_pool && !view->is_in_touch(clock_.now())) throw out_of_touch(*view);
-  return {.caller = {token->name(), token->reads_as_operator() ? Role::administrator : Role::researcher},
-          .still_valid = [this, secret, needs_pool] {
+  const Caller caller{token->name(), token->reads_as_operator() ? Role::administrator : Role::researcher};
+  if (needs_pool && !view->is_in_touch(clock_.now())) return refuse_out_of_touch(caller, *view);
+  return {.caller = caller, .still_valid = [this, secret, needs_pool] {
             return (!needs_pool || is_in_touch()) && access_.find_token(secret);
           }};
+}
+
+void Authenticator::note_median_date(int64_t date) { median_date_at_start_ = date - seconds_since_start(); }
+
+// A signature that most members would take is no fault of its sender's. It is still not accepted, since their date is
+// only the leader's word, and a hostile leader could otherwise bring old signatures back to life.
+VerifiedRequest Authenticator::verify(const RequestHead& head, WallTime now) const try {
+  return verify_request(access_, head.authorization, head.method, head.target, now);
+} catch (const DataError&) {
+  const VerifiedRequest request = verify_request(access_, head.authorization, head.method, head.target, std::nullopt);
+  const int64_t median_date = median_date_at_start_ + seconds_since_start();
+  if (!request.is_recent(std::chrono::system_clock::from_time_t(median_date))) throw;
+  const int64_t lead_s = std::chrono::system_clock::to_time_t(now) - median_date;
+  throw HttpError(
+      503, "this server's clock is {} s {} the pool's, so it cannot check a signature; set it, or ask another server",
+      std::abs(lead_s), lead_s > 0 ? "ahead of" : "behind");
 }
 
 Authenticated Authenticator::by_signature(const RequestHead& head) {
   const std::shared_ptr<const PoolView> view = view_();
   const WallTime now = std::chrono::system_clock::now();
-  const VerifiedRequest request = verify_request(access_, head.authorization, head.method, head.target, now);
+  const VerifiedRequest request = verify(head, now);
   used_signatures_.erase(used_signatures_.begin(), used_signatures_.lower_bound({now, 0}));
   if (!used_signatures_.emplace(request.expires, request.nonce).second) {
     throw DataError("the signature has been used before");
   }
   // A second operator's key can be revoked like a token. Its commands are checked by the leader.
   const bool needs_pool = request.signer != kPoolSigner && !head.target.starts_with(kCommandPath);
-  if (needs_pool && !view->is_in_touch(clock_.now())) throw out_of_touch(*view);
-  return {.caller = {request.signer, Role::key_holder, head.authorization},
+  const Caller caller{request.signer, Role::key_holder, head.authorization};
+  if (needs_pool && !view->is_in_touch(clock_.now())) return refuse_out_of_touch(caller, *view);
+  return {.caller = caller,
           .still_valid = [this, request,
                           needs_pool] { return (!needs_pool || is_in_touch()) && request.signer_is_valid(access_); },
           .covers_body = [request](ByteView body) { return request.covers(body); }};

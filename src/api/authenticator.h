@@ -5,11 +5,13 @@
 // for that long if they cannot tell every server, so what they have confirmed holds on all.
 #pragma once
 
+#include <atomic>
 #include <set>
 
 #include "cluster/catalog/view.h"
 #include "platform/http/http_server.h"
 #include "platform/trust/access_list.h"
+#include "platform/trust/signed_request.h"
 
 namespace driftwell {
 
@@ -26,7 +28,12 @@ class Authenticator {
   // Throws HttpError. A signature is accepted only once, so that another server cannot repeat what it was sent.
   Authenticated authenticate(const RequestHead& head);
 
+  // What most members say that the date is now, in seconds since 1970. Any thread may call this.
+  void note_median_date(int64_t date);
+
  private:
+  VerifiedRequest verify(const RequestHead& head, WallTime now) const;
+  int64_t seconds_since_start() const { return (clock_.now() - started_) / std::chrono::seconds(1); }
   Authenticated by_token(const RequestHead& head) const;
   Authenticated by_signature(const RequestHead& head);
   bool is_in_touch() const { return view_()->is_in_touch(clock_.now()); }
@@ -34,6 +41,8 @@ class Authenticator {
   const AccessList& access_;
   const Clock& clock_;
   const ViewSource view_;
+  const Instant started_ = clock_.now();
+  std::atomic<int64_t> median_date_at_start_ = 0;
   std::set<std::pair<WallTime, uint64_t>> used_signatures_;  // The expiry and nonce of each, until it expires.
 };
 

@@ -251,6 +251,7 @@ class Server {
     const Duration error = view->leader == view->self ? lead_over_most_clocks() : Duration{};
     peer_authorizer_.set_clock_error(error);
     signatures_.set_clock_error(error);
+    if (view->caught_up) authenticator_.note_median_date(node_->median_date().value_or(0));
     if (view->last_append.first > last_epoch_) last_epoch_ = view->last_append.first;
     peer_authorizer_.update(*view);
     if (view->caught_up) pin_memory_.observe(view->config);

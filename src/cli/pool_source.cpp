@@ -27,20 +27,24 @@ void ask(const HttpClient& client, const std::function<void(const HttpClient&)>&
   }
 }
 
-// `told` has the servers whose trouble has been logged.
+// `told` has the servers whose trouble has been logged. `refusal` gets the last reason that a server in touch gave.
 bool ask_local_servers(const RunFolder& folder, const pb::OperatorKey& key,
-                       const std::function<void(const HttpClient&)>& live, std::set<std::string>& told) {
+                       const std::function<void(const HttpClient&)>& live, std::set<std::string>& told,
+                       std::string& refusal) {
   for (const LocalServer& server : folder.read_servers()) {
     std::error_code missing;  // A copy that is still starting lists the original's servers.
     if (!std::filesystem::equivalent(server.dir.parent_path().parent_path(), folder.root(), missing)) continue;
+    bool is_in_touch = false;
     try {
       const HttpClient client(signing_config(server.url, key));
       expect_success(client.with_timeout(kProbeTimeout).get("/v1/status"));
+      is_in_touch = true;
       ask(client, live);
       return true;
     } catch (const ConnectionError& error) {
       spdlog::debug("{}: {}", server.name, error.what());
     } catch (const HttpError& error) {
+      if (is_in_touch || error.status == 429) refusal = error.what();
       if (told.insert(server.name).second) spdlog::info("{}: {}", server.name, error.what());
     }
   }
@@ -65,12 +69,18 @@ void ask_seeds(const std::string& folder, Knowledge needed, const std::function<
 }
 
 // The servers may write meanwhile, so what seems to be missing proves no loss.
-void read_folders_in_use(const RunFolder& folder, const std::function<void(const RunFolder&)>& stopped) try {
-  spdlog::warn("no server answers for the pool, so their folders are read instead");
+void read_folders_in_use(const RunFolder& folder, const std::function<void(const RunFolder&)>& stopped,
+                         const std::string& refusal) try {
+  spdlog::warn("no server {}, so their folders are read instead",
+               refusal.empty() ? "answers for the pool" : "takes the request now");
   stopped(folder);
 } catch (const DataError& error) {
   spdlog::debug("{}", error.what());
+  if (!refusal.empty()) throw Error("the pool refuses for now: {}", refusal);
   throw Error("the pool does not answer, and its folders are not whole while it runs: try again, or stop it first");
+} catch (const ConnectionError&) {
+  if (!refusal.empty()) throw Error("the pool refuses for now: {}", refusal);
+  throw;
 }
 
 }  // namespace
@@ -83,10 +93,11 @@ void read_pool(const std::string& from, const std::function<void(const HttpClien
   if (!folder.holds_run()) throw InputError("{} holds no run", from);
   const auto deadline = std::chrono::steady_clock::now() + kPatience;
   std::set<std::string> told;
+  std::string refusal;
   while (folder.in_use()) {
-    if (ask_local_servers(folder, PoolFolder(from).key(), live, told)) return;
+    if (ask_local_servers(folder, PoolFolder(from).key(), live, told, refusal)) return;
     if (needed == Knowledge::last_known || std::chrono::steady_clock::now() > deadline)
-      return read_folders_in_use(folder, stopped);
+      return read_folders_in_use(folder, stopped, refusal);
     std::this_thread::sleep_for(kPause);
   }
   stopped(folder);

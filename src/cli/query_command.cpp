@@ -118,7 +118,7 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
     }
   };
   read_pool(options.from, live, [&](const RunFolder& folder) {
-    if (folder.in_use()) throw Error("the pool in {} does not answer", options.from);
+    if (folder.in_use()) throw ConnectionError("the pool in {} does not answer", options.from);
     throw InputError("the run in {} is not live; start it with `driftwell run --stay`, or use `driftwell export`",
                      options.from);
   });

@@ -173,7 +173,8 @@ void Leader::announce(Planned planned) {
       context_, parts_.metadata, session, leader_epoch.participants, start.step, planned.plan,
       LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); },
                               [this] { return disks_.slow_to_sync(); }, [this] { committed(); },
-                              [this] { return parts_.polls.date_reached(); }});
+                              [this] { return parts_.polls.date_reached(); },
+                              [this] { return parts_.polls.median_date().value_or(0); }});
   leader_epoch.committer =
       std::make_unique<EtcdCommitter>(context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
                                       [this](ServerId id) { return unfit_to_vote(id); });

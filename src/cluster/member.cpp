@@ -527,6 +527,11 @@ void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
   leader_client_.submit(std::move(command), leader(), std::move(done));
 }
 
+std::optional<int64_t> Member::median_date() const {
+  if (leader_ || !told_median_date_) return polls_.median_date();
+  return told_median_date_->first + (context_.now() - told_median_date_->second) / std::chrono::seconds(1);
+}
+
 // Until a leader has filled its log again, this server proves nothing in an election, like one with an empty disk.
 void Member::fetch_histories_anew() {
   if (role_ == Role::dismissed) return;
@@ -767,6 +772,7 @@ void Member::committed(const pb::Append& append) {
   log_is_current_ = true;
   end_trust(pb::Reply::DONE);
   metadata_.note_date(append.date());
+  if (append.median_date() > 0) told_median_date_.emplace(append.median_date(), context_.now());
   metadata_.mark_committed();
   progress_watch_.rejoined();
   auditor_.committed();

@@ -20,6 +20,8 @@ class DiskQuota {
 
   // The most that `reserve` would grant now.
   virtual uint64_t room(Use use) const = 0;
+  // The most that it would grant for scratch files if the server stored nothing else.
+  virtual uint64_t most_scratch_room() const = 0;
   // Throws DiskFullError.
   virtual Reservation reserve(Use use, uint64_t bytes) = 0;
 };

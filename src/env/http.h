@@ -135,6 +135,9 @@ struct Route {
   size_t max_body_bytes = 0;  // Read only once the caller is known to have the role.
   // If set, it is used in place of `handler`. It runs on the thread that serves all connections, so it must not block.
   std::function<void(HttpRequest, Responder)> async_handler;
+  // If set, it gives the headers for a refusal by the HTTP server itself. The request's caller has no role if it is
+  // not known. It must not block either.
+  std::function<StringMap(const HttpRequest&)> refusal_headers;
 };
 
 // The captures, if `path` fits `pattern`.

@@ -40,6 +40,10 @@ uint64_t bytes_under(const fs::path& folder, const std::vector<fs::path>& skippe
 
 uint64_t saturating_difference(uint64_t from, uint64_t taken) { return from - std::min(from, taken); }
 
+uint64_t reservable_bytes(const Disk::Space& space) {
+  return static_cast<uint64_t>(kReservableShare * static_cast<double>(space.usable()));
+}
+
 }  // namespace
 
 FolderQuota::FolderQuota(Config config, PosixDisk& store_disk)
@@ -90,11 +94,14 @@ uint64_t FolderQuota::room(Use use) const {
   return room_locked(use);
 }
 
+uint64_t FolderQuota::most_scratch_room() const {
+  return is_limited(Use::scratch) ? reservable_bytes({.capacity = config_.limit_bytes}) : UINT64_MAX;
+}
+
 uint64_t FolderQuota::room_locked(Use use) const {
   if (!is_limited(use)) return UINT64_MAX;
   const Disk::Space space = store_disk_.space();
-  const auto reservable = static_cast<uint64_t>(kReservableShare * static_cast<double>(space.usable()));
-  const uint64_t room = saturating_difference(reservable, space.used);
+  const uint64_t room = saturating_difference(reservable_bytes(space), space.used);
   if (use == Use::scratch) return room;
   const uint64_t for_snapshots = (space.capacity + snapshot_bytes_) / kSnapshotShare;
   return std::min(room, saturating_difference(for_snapshots, snapshot_bytes_ + reserved_for_snapshots_));

@@ -37,6 +37,7 @@ class FolderQuota final : public DiskQuota {
   FolderQuota(Config config, PosixDisk& store_disk);
 
   uint64_t room(Use use) const override;
+  uint64_t most_scratch_room() const override;
   Reservation reserve(Use use, uint64_t bytes) override;
 
   // Blocks. A thread of its own calls this regularly.

@@ -51,7 +51,7 @@ std::string ask_for_owed_step(const PoolAccess& pool, const StepKey& key, const 
   return obstacle;
 }
 
-// A step that was promised is never refused for good. If the disks had no room for it, the request waits for a replay.
+// A step that was promised is never refused for good. If it is no longer stored, the request waits for a replay.
 HttpResponse answer_with_owed_steps(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
   const Instant deadline = pool.watch.now() + kLongestWaitForCopies;
   for (std::string obstacle;;) {
@@ -64,9 +64,9 @@ HttpResponse answer_with_owed_steps(const PoolAccess& pool, const RunHandler& ha
     if (request.cancellation->cancelled()) throw ClientGone();
     if (pool.watch.now() >= deadline) {
       if (find_replay(*pool.watch.view()->config, owed.run, owed.step)) {
-        throw BeingReplayed(503, "the disks had no room for step {}, so it is being recomputed", owed.step.value);
+        throw BeingReplayed(503, "step {} is no longer stored, so it is being recomputed", owed.step.value);
       }
-      throw HttpError(503, "the disks had no room for step {}, and it has yet to be recomputed{}{}", owed.step.value,
+      throw HttpError(503, "step {} is no longer stored, and it has yet to be recomputed{}{}", owed.step.value,
                       obstacle.empty() ? "" : ": ", obstacle);
     }
     obstacle = ask_for_owed_step(pool, owed, request);
@@ -83,9 +83,8 @@ HttpResponse answer_or_retry_later(const PoolAccess& pool, const RunHandler& han
   throw HttpError(503, "this server has yet to learn the run's {} step", step->second);
 }
 
-void name_run(HttpResponse& response, const pb::Run& run) {
-  response.headers[kRunHeader] = run.name();
-  response.headers[kRunIdHeader] = run_id_text(run.id());
+StringMap headers_naming(const pb::Run& run) {
+  return {{kRunHeader, run.name()}, {kRunIdHeader, run_id_text(run.id())}};
 }
 
 HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
@@ -101,7 +100,8 @@ HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler,
   } catch (const std::exception& error) {
     response = error_response(error);
   }
-  if (view && view->run().id() != 0) name_run(response, view->run());
+  if (!view || view->run().id() == 0) return response;
+  for (const auto& [name, value] : headers_naming(view->run())) response.headers[name] = value;
   return response;
 }
 
@@ -115,16 +115,26 @@ HttpResponse answer_about_run(const PoolAccess& pool, const RunHandler& handler,
   return unsure;
 }
 
-// Clients stay with the run that an answer names. So an old view may name it only if the request has given its ID,
-// since a name or the default may mean another run by now.
-HttpResponse refuse_from_an_old_view(const PoolAccess& pool, const HttpRequest& request, const HttpError& error) {
-  HttpResponse response = error_response(error);
-  const auto named = request.captures.find("run");
-  const ViewPtr view = pool.watch.view();
-  if (named == request.captures.end() || !view->config) return response;
-  const pb::Run* run = find_run_by_name_or_id(*view->config, named->second);
-  if (run && run_id_text(run->id()) == named->second) name_run(response, *run);
-  return response;
+// The run as the request itself names it, which is all that a stranger may learn.
+StringMap run_as_given(const HttpRequest& request) {
+  const auto given = request.captures.find("run");
+  if (given == request.captures.end()) return {};
+  if (is_run_id_text(given->second)) return {{kRunIdHeader, given->second}};
+  if (flaw_of_name(given->second).empty()) return {{kRunHeader, given->second}};
+  return {};
+}
+
+// For a request that is refused before its run is chosen. Clients stay with the ID that an answer gives. So an old view
+// gives it only if the request has, since a name or the default may mean another run by now.
+StringMap run_of_refusal(const PoolView& view, const HttpRequest& request, bool is_fresh) {
+  if (!view.config) return run_as_given(request);
+  const auto given = request.captures.find("run");
+  const bool is_given = given != request.captures.end();
+  const pb::Run* run = is_given ? find_run_by_name_or_id(*view.config, given->second) : &view.run();
+  if (!run || run->id() == 0) return run_as_given(request);
+  StringMap headers = headers_naming(*run);
+  if (!is_fresh && !(is_given && given->second == headers[kRunIdHeader])) headers.erase(kRunIdHeader);
+  return headers;
 }
 
 bool is_about_run(const std::string& path) {
@@ -141,9 +151,16 @@ void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route rou
     try {
       require_fresh_view(pool, freshness, request);
     } catch (const HttpError& error) {
-      return refuse_from_an_old_view(pool, request, error);
+      HttpResponse response = error_response(error);
+      response.headers.merge(run_of_refusal(*pool.watch.view(), request, /*is_fresh=*/false));
+      return response;
     }
     return answer_about_run(pool, handler, request);
+  };
+  route.refusal_headers = [&pool](const HttpRequest& request) {
+    if (request.caller.role == Role::anyone) return run_as_given(request);
+    const ViewPtr view = pool.watch.view();
+    return run_of_refusal(*view, request, pool.commands.is_following(*view));
   };
   routes.push_back(route);
   route.pattern.insert(kApiRoot.size(), kRunPrefix);

@@ -22,9 +22,11 @@ constexpr RunId kReplay = 99;
 
 struct FixedQuota final : DiskQuota {
   uint64_t room(Use) const override { return bytes; }
+  uint64_t most_scratch_room() const override { return bytes_if_empty; }
   Reservation reserve(Use, uint64_t) override { return nullptr; }
 
   uint64_t bytes = 0;
+  uint64_t bytes_if_empty = UINT64_MAX;
 };
 
 class QueryServiceTest : public testing::Test {
@@ -238,6 +240,7 @@ TEST_F(QueryServiceTest, ACutOffServerShowsItsLastStepForAShortTimeAndThenNothin
   EXPECT_THAT(answering(), testing::IsEmpty());
   EXPECT_THAT(get("/v1/status").body, HasSubstr("there is no majority (it waits for north, south)"));
   EXPECT_EQ(get("/v1/runs/" + run_id_text(SampleRun::kRun) + "/steps/0").headers["Driftwell-Run"], "first");
+  EXPECT_EQ(get("/v1/steps/0").headers["Driftwell-Run"], "first");
   EXPECT_FALSE(get("/v1/runs/first/steps/0").headers.contains("Driftwell-Run-Id")) << "the name may have been reused";
 }
 
@@ -365,6 +368,8 @@ class LargeAnswerTest : public QueryServiceTest {
 TEST_F(LargeAnswerTest, AFullDiskIsNoFaultOfTheRequest) {
   EXPECT_EQ(get("/v1/steps/0/particles").status, 503);
   quota.bytes = 16'000'000;  // Room for some large answers, but not for this one.
+  EXPECT_EQ(get("/v1/steps/0/particles").status, 503);
+  quota.bytes_if_empty = quota.bytes;
   EXPECT_EQ(get("/v1/steps/0/particles").status, 413);
 }
 

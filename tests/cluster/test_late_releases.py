@@ -7,6 +7,7 @@ import pytest
 import driftwell as package
 from support.pool import ask
 from support.program import driftwell, wait_until
+from support.runs import Runs
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
 
@@ -54,6 +55,51 @@ def test_a_release_without_a_number_ends_a_pin_that_was_renewed(tmp_path):
         for method in "POST", "POST", "DELETE", "POST", "DELETE":
             assert wait_until(lambda: (now := ask(url, labs.token, None, 30, method).status) != 503 and now, method, 30) == 200
         wait_until(lambda: not any(entry["pinned"] for entry in get_json(labs, "/v1/steps")["kept"]), "the pin to end", 30)
+
+
+@pytest.mark.parametrize("route", ["pin", "replay"])
+def test_a_step_is_answered_for_its_pins_time_after_a_release_that_may_be_late(tmp_path, route):
+    """A release that a proxy has held up reaches the server as the same bytes as a new one."""
+    with pool_of(tmp_path, "abc", "--disk", "40MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 3 if route == "pin" else 200)
+        wait_for_step(labs, 3 if route == "pin" else 200)
+
+        def insist(method, path):
+            url = f"{labs.servers['a'].url}/v1/steps/3/{path}"
+            return wait_until(lambda: (now := ask(url, labs.token, None, 30, method)).status not in (429, 503) and now, url)
+
+        for _ in range(2):
+            assert insist("POST", f"{route}?seconds=3600").status in (200, 202)
+            sums = insist("GET", "sums")
+            assert sums.status == insist("DELETE", "pin").status == 200
+        labs.operate("resume", "--steps", 400)
+        wait_for_step(labs, 400)
+        wait_until(lambda: insist("GET", "replay").status == 410, "the step to leave the disks", 150)
+        again = insist("GET", "sums")
+        assert (again.status, again.body) == (200, sums.body)
+
+
+def test_a_pin_that_names_no_run_follows_the_default_run(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=50", "--name", "parent", "--steps", 10, "--keep-every", 2, "--stay"))
+    runs.wait_for("parent")
+
+    def pin(step, run=None):
+        answer = runs.ask(run, f"steps/{step}/pin?seconds=3600", "POST")
+        assert answer.status == 200
+        return json.loads(answer.body)["pin"]
+
+    for step in 2, 4, 6:
+        pin(step)
+    through_parent = pin(8, "parent")
+    runs.operate("submit", "--branch", 10, "--name", "branch", "--steps", 11)
+    runs.wait_for("branch")
+    for step in 2, 8:
+        pin(step)
+    for release in "steps/2/pin", f"steps/4/pin?pin={pin(4)}", "steps/6/pin":
+        assert runs.ask(None, release, "DELETE").status == 200
+    partial = runs.ask(None, "steps/8/pin", "DELETE")
+    assert (partial.status, json.loads(partial.body)["pin"]) == (202, through_parent)
+    assert [kept["step"] for kept in runs.get(None, "steps")["kept"] if kept["pinned"]] == [8]
 
 
 def test_python_leaves_the_users_own_pin_alone(tmp_path):

@@ -43,6 +43,14 @@ def test_commands_pass_a_seed_and_a_leader_whose_clocks_are_wrong(labs):
     assert refused.returncode == 2 and "check the clocks" in refused.stderr
 
 
+def test_a_server_with_a_wrong_clock_blames_itself_and_not_the_command(labs):
+    begin_run(labs)
+    name = "c" if leader_of(labs) == "d" else "d"
+    labs.clocks.set(name, -HOUR)
+    done = driftwell("pause", "--pool", labs.servers[name].url, env={"DRIFTWELL_KEY": str(labs.pool)}, check=False)
+    assert done.returncode == 1 and "behind the pool's" in done.stderr, done.stderr
+
+
 def set_all_clocks(labs, seconds):
     for name in [*NAMES, "operator"]:
         labs.clocks.set(name, seconds)

@@ -177,6 +177,7 @@ void RemotePool::turn_from(const std::set<std::string>& names, const std::vector
 HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body) {
   const auto began = std::chrono::steady_clock::now();
   std::string reason;  // The last that a server gave. It says more than the silence of another.
+  bool is_over_a_limit = false;
   bool has_told_reason = false;
   std::optional<std::string> refusal;
   std::set<std::string> hopeless;  // Those that have refused the credential, or cannot be reached.
@@ -190,6 +191,7 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
     } catch (const HttpError& error) {
       if (error.status < 500 && error.status != 429 && error.status != 401) throw InputError("{}", error.what());
       reason = error.what();
+      is_over_a_limit = error.status == 429;
       if (error.status == 401) {
         refusal = reason;
         hopeless.insert(urls_.front());
@@ -201,6 +203,7 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
     const auto is_hopeless = [&](const std::string& url) { return hopeless.contains(url); };
     if (refusal && std::ranges::all_of(urls_, is_hopeless)) throw InputError("{}", *refusal);
     const auto waited = std::chrono::steady_clock::now() - began;
+    if (waited > kTimeout && is_over_a_limit) throw Error("the pool refuses for now: {}", reason);
     if (waited > kTimeout) throw Error("the pool does not answer: {}", reason.empty() ? trouble : reason);
     if (waited > kWaitWorthTelling && !reason.empty() && !std::exchange(has_told_reason, true)) {
       spdlog::info("waiting for the pool: {}", reason);

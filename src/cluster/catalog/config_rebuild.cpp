@@ -199,9 +199,14 @@ void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>
   *retention.mutable_shortfall() = old.shortfall();
   if (old.losses().ByteSizeLong() <= kMaxTextBytes) *retention.mutable_losses() = old.losses();
   for (const pb::Hold& owed : old.owed()) {
-    constexpr std::chrono::milliseconds kLongestOwed = std::chrono::minutes(2);  // No answer promises more.
+    constexpr std::chrono::milliseconds kLongestOwed = kLongestPin + std::chrono::minutes(1);  // As after a release.
     if (owed.ByteSizeLong() > kMaxHoldBytes || std::cmp_greater(retention.owed_size(), kMaxOwedSteps)) continue;
     (*retention.add_owed() = owed).set_expires_ms(std::min(owed.expires_ms(), old.clock_ms() + kLongestOwed.count()));
+  }
+  uint64_t kept_again = 0;
+  for (const pb::Retention::KeptAgain& of_run : old.kept_again()) {
+    if ((kept_again += 1 + of_run.steps_size()) > kMaxKeptSteps) break;
+    (*retention.add_kept_again() = of_run).DiscardUnknownFields();
   }
   size_t bytes = retention.ByteSizeLong();
   std::set<RunId> branches;  // Each has one source.

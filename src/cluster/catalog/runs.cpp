@@ -57,6 +57,10 @@ uint64_t revocations_checksum(const pb::ClusterConfig& config) {
 
 std::string run_id_text(RunId id) { return fmt::format("{:016x}", id); }
 
+bool is_run_id_text(std::string_view text) {
+  return text.size() == run_id_text(0).size() && text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
 std::string flaw_of_name(std::string_view name) {
   constexpr size_t kMaxLength = 64;
   const auto is_allowed = [](char c) { return c >= ' ' && c <= '~' && c != '/'; };
@@ -64,7 +68,7 @@ std::string flaw_of_name(std::string_view name) {
     return fmt::format("a run's name has at most {} plain ASCII characters, and no '/'", kMaxLength);
   }
   if (name == "." || name == "..") return "a run's name cannot be . or .., since clients take those out of a URL";
-  if (name.size() == run_id_text(0).size() && name.find_first_not_of("0123456789abcdef") == std::string_view::npos) {
+  if (is_run_id_text(name)) {
     return "a run's name cannot be 16 hexadecimal digits, since it would pass for the ID of a run";
   }
   return "";

@@ -36,6 +36,7 @@ const pb::Run* find_run(const pb::ClusterConfig& config, std::string_view name);
 // Finds a run that is not hidden, by what a user calls it: its name, or its ID as `run_id_text` writes it.
 const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::string_view text);
 std::string run_id_text(RunId id);
+bool is_run_id_text(std::string_view text);
 // Why a run cannot have this name, or nothing.
 std::string flaw_of_name(std::string_view name);
 

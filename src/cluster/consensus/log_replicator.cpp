@@ -200,6 +200,7 @@ void LogReplicator::issue() {
   append.set_number(++number_);
   append.set_step(tree_step_.value);
   append.set_date(handlers_.date());
+  append.set_median_date(static_cast<uint32_t>(handlers_.median_date()));
   issued_on_ = context_.options.date();
   catch_up_newcomers(tree, append);
   excuse_slow_disks(tree, append);

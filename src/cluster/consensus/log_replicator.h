@@ -27,6 +27,7 @@ class LogReplicator {
     std::function<std::vector<ServerId>()> slow_to_sync;
     Task committed;
     std::function<int64_t()> date;  // For Append.date.
+    std::function<int64_t()> median_date;
   };
   // The first append travels on `plan`, the plan of `step`.
   LogReplicator(Context& context, const MetadataLog& metadata, Session& session, const Participants& participants,

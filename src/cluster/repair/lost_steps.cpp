@@ -229,24 +229,53 @@ std::vector<RunId> fail_branches(const Amend& amend, const RetentionInputs& inpu
   return failed;
 }
 
-// It says "lost" only if every member has said so. `loss` has only the missing steps.
-std::string describe(const RetentionInputs& inputs, const RunLoss& loss, const std::vector<std::string>& silent) {
-  const pb::ClusterConfig& config = inputs.config;
+bool is_kept_again(const pb::Retention& retention, RunId run, Step step) {
+  const auto of_run = std::ranges::find(retention.kept_again(), run, &pb::Retention::KeptAgain::run);
+  return of_run != retention.kept_again().end() && std::ranges::count(of_run->steps(), step.value) > 0;
+}
+
+// Names the first step, says `what` of it, and lists the others.
+std::string name_steps(const pb::ClusterConfig& config, const RunLoss& loss, const char* what) {
   const pb::Run* named = loss.run->has_replay() ? find_run(config, loss.run->replay().run()) : loss.run;
   const auto& [first, kind] = *loss.steps.begin();
   std::vector<uint64_t> others;
   for (auto step = std::next(loss.steps.begin()); step != loss.steps.end(); ++step) others.push_back(step->first.value);
 
-  std::string text = fmt::format("{} {} of run {} {}", kind, first.value, (named ? named : loss.run)->name(),
-                                 silent.empty() ? "is lost" : "cannot be read");
+  std::string text = fmt::format("{} {} of run {} {}", kind, first.value, (named ? named : loss.run)->name(), what);
   if (!others.empty()) text += fmt::format(", like step{} {}", others.size() > 1 ? "s" : "", list_some(others));
-  text += silent.empty() ? ": no server has some of its slices."
-                         : fmt::format(": absent servers may have its missing slices ({}).", list_some(silent));
-  if (const std::string why = why_hopeless(config, loss, first); !why.empty()) {
-    return fmt::format("{} Only the return of a disk can help, as {}.", text, why);
+  return text;
+}
+
+std::string prospect_of(const RetentionInputs& inputs, const RunLoss& loss, const char* if_all_goes_well) {
+  if (const std::string why = why_hopeless(inputs.config, loss, loss.steps.begin()->first); !why.empty()) {
+    return fmt::format("Only the return of a disk can help, as {}.", why);
   }
-  if (inputs.disks.full) return text + " It will be recomputed when the disks have room.";
-  return text + (silent.empty() ? " It is being recomputed." : " Unless they return, it will be recomputed.");
+  return inputs.disks.full ? "It will be recomputed when the disks have room." : if_all_goes_well;
+}
+
+// It says "lost" only if every member has said so.
+std::string describe_lost(const RetentionInputs& inputs, const RunLoss& loss, const std::vector<std::string>& silent) {
+  if (silent.empty()) {
+    return fmt::format("{}: no server has some of its slices. {}", name_steps(inputs.config, loss, "is lost"),
+                       prospect_of(inputs, loss, "It is being recomputed."));
+  }
+  return fmt::format("{}: absent servers may have its missing slices ({}). {}",
+                     name_steps(inputs.config, loss, "cannot be read"), list_some(silent),
+                     prospect_of(inputs, loss, "Unless they return, it will be recomputed."));
+}
+
+// `missing` has only the missing steps. Those that the pool had let go are told apart from those that it has lost.
+std::string describe(const RetentionInputs& inputs, const RunLoss& missing, const std::vector<std::string>& silent) {
+  RunLoss lost{missing.run, {}, missing.can_be_recomputed};
+  RunLoss let_go = lost;
+  for (const auto& entry : missing.steps) {
+    (is_kept_again(inputs.config.retention(), missing.run->id(), entry.first) ? let_go : lost).steps.insert(entry);
+  }
+  std::string text = lost.steps.empty() ? "" : describe_lost(inputs, lost, silent);
+  if (let_go.steps.empty()) return text;
+  return fmt::format("{}{}{}: it had been let go, and is now to be kept again. {}", text, text.empty() ? "" : " ",
+                     name_steps(inputs.config, let_go, "is not back yet"),
+                     prospect_of(inputs, let_go, "It will be recomputed."));
 }
 
 }  // namespace
@@ -265,6 +294,21 @@ std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs) {
     for (const auto& entry : loss.steps) steps.insert({loss.run->id(), entry.first});
   }
   return steps;
+}
+
+void note_steps_that_are_back(const Amend& amend, const pb::ClusterConfig& config,
+                              const std::map<RunStep, size_t>& copies) {
+  for (int i = config.retention().kept_again_size() - 1; i >= 0; --i) {
+    const RunId run = config.retention().kept_again(i).run();
+    const auto is_settled = [&](uint64_t step) {
+      return copies.contains({run, {step}}) || !is_held(config, run, {step});
+    };
+    if (std::ranges::none_of(config.retention().kept_again(i).steps(), is_settled)) continue;
+    auto& all = *amend().mutable_retention()->mutable_kept_again();
+    auto& steps = *all[i].mutable_steps();
+    steps.erase(std::remove_if(steps.begin(), steps.end(), is_settled), steps.end());
+    if (steps.empty()) all.erase(all.begin() + i);
+  }
 }
 
 LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, const LossSurvey& survey) {

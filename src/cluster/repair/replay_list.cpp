@@ -210,6 +210,18 @@ bool has_lost_its_start(const RetentionInputs& inputs, const pb::Run& run) {
          is_unreadable(inputs, run.id(), newest_or_first(run, history_of(inputs.histories, run.id())));
 }
 
+// A failed replay makes its step answer 410, which is final. So one that has come out with a wrong digest does not fail
+// while the way from the other side lacks only a place for its restoring replay, or a start that will come back.
+bool waits_to_try_other_side(const RetentionInputs& inputs, const pb::Run& run) {
+  if (is_restoring(run) || is_from_other_side(run)) return false;
+  const Step step{run.last_step()};
+  const pb::Commit* reached = history_of(inputs.histories, run.id()).find(step);
+  if (!reached || from_wire(reached->tally()).state == from_wire(run.replay().expected()).state) return false;
+  const std::optional<ReplayRoute> route = route_from_other_side(inputs, run, {step});
+  if (!route) return route_from_other_side(after_waiting(inputs), run, {step}).has_value();
+  return route->length() > step.value && !may_begin_restoring(inputs.config, kMaxRestoringReplaysForClients);
+}
+
 enum class Next { nothing, give_up_on_source, fail_with_its_restoration, conclude, end };
 
 Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
@@ -228,17 +240,18 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   const bool is_only_for_a_debt =
       !replay.owed_to().empty() && replay.waiting_size() == 1 && replay.waiting().contains("");
   if (is_only_for_a_debt && !is_owed(config.retention(), replay.run(), {run.last_step()})) return Next::end;
+  // The step stays owed, so the next request begins another replay if there is room then.
+  const bool gives_way =
+      is_only_for_a_debt && inputs.disks.full_for > kLongestWaitForReaders && does_a_run_advance(inputs);
   if (const pb::Run* restoring = find_restoring_replay(config, run.id(), {run.last_step()})) {
+    if (gives_way) return Next::end;
     return restoring->replay().stage() == Replay::FAILED ? Next::fail_with_its_restoration : Next::nothing;
   }
   // Its holds must not change while steps may be under way.
   if (!wants_steps(run, history_of(inputs.histories, run.id()))) {
-    return run.has_suspended_at() ? Next::conclude : Next::nothing;
+    return run.has_suspended_at() && !waits_to_try_other_side(inputs, run) ? Next::conclude : Next::nothing;
   }
-  // The step stays owed, so the next request begins another replay if there is room then.
-  if (is_only_for_a_debt && inputs.disks.full_for > kLongestWaitForReaders && does_a_run_advance(inputs)) {
-    return Next::end;
-  }
+  if (gives_way) return Next::end;
   // It begins again as soon as an inventory finds a step to start from. The inventory ends a restoring one by itself.
   if (age_ms > in_milliseconds(kWaitForSource) && config.retention().losses().are_certain() && !is_restoring(run) &&
       has_lost_its_start(inputs, run) &&
@@ -295,12 +308,16 @@ void set_awaited_pins(Replay& replay, const std::vector<Replay::AwaitedPin>& pin
   }
 }
 
-// It must fit in the least room that `submit` leaves, so it keeps no copy of the step from which it starts. If it loses
-// its newest step, it begins again.
-void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to) {
-  replay.mutable_replay()->set_owed_to(owed_to);
+// The replay of an owed step must fit in the least room that `submit` leaves. If it loses its newest step, it begins
+// again.
+void keep_no_copy_of_start(pb::ClusterConfig& config, const pb::Run& replay) {
   erase_holds(*config.mutable_retention(),
               [&](const Hold& hold) { return hold.run() == replay.id() && hold.reason() == Hold::INITIAL; });
+}
+
+void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to) {
+  replay.mutable_replay()->set_owed_to(owed_to);
+  keep_no_copy_of_start(config, replay);
 }
 
 // Ends the replay, and begins one that has its purpose. That gets a new ID, since the commits and slices so far would
@@ -329,7 +346,9 @@ pb::Run& begin_again_by_restoring(pb::ClusterConfig& config, const RetentionInpu
   pb::Run& holder = begin_again(config, inputs, run.id(), {route.run, step, nullptr, {step}});
   holder.clear_model();
   *holder.mutable_initial() = tally;
-  return begin_restoring(config, inputs, route, holder.id());
+  pb::Run& restoring = begin_restoring(config, inputs, route, holder.id());
+  if (!holder.replay().owed_to().empty()) keep_no_copy_of_start(config, restoring);
+  return restoring;
 }
 
 void fail_with_its_restoration(pb::ClusterConfig& config, pb::Run& run) {
@@ -362,10 +381,6 @@ bool try_other_side(pb::ClusterConfig& config, const RetentionInputs& inputs, co
   const std::optional<ReplayRoute> route = route_from_other_side(inputs, run, wrong);
   if (!route) return false;
   const bool needs_restoring = !is_restoring(run) && route->length() > run.last_step();
-  if (needs_restoring &&
-      (!run.replay().owed_to().empty() || !may_begin_restoring(config, kMaxUnawaitedRestoringReplays))) {
-    return false;
-  }
 
   // The operator must still learn of the wrong digest, so the alert passes to the run, which keeps its latest.
   if (!alerts.empty() && alerts.rbegin()->run() == run.id()) {
@@ -401,6 +416,7 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
     pin.set_expires_ms(expiry_after(std::chrono::seconds(awaited.seconds()), inputs));
     if (awaited.owner().empty()) continue;
     pin.set_through(awaited.through());
+    pin.set_follows_default(awaited.follows_default());
     pin.set_requests(awaited.is_asked_again() ? 1 : 0);
     pin.set_copies(copies_for_clients(config, run));
     pin.set_notice_ms(inputs.timing.retention / std::chrono::milliseconds(1));
@@ -455,11 +471,16 @@ bool is_asked_for_by(const pb::Command::Pin& request, const Replay::AwaitedPin& 
 
 pb::Reply wait_for_replay(const RetentionInputs& inputs, Replay& replay, const pb::Command::Pin& pin) {
   std::vector<Replay::AwaitedPin> pins = awaited_pins(replay);
-  const auto found = std::ranges::find_if(pins, std::bind_front(is_asked_for_by, std::cref(pin)));
+  auto found = std::ranges::find_if(pins, std::bind_front(is_asked_for_by, std::cref(pin)));
+  if (found == pins.end() && pin.follows_default()) {
+    found = std::ranges::find_if(
+        pins, [&](const Replay::AwaitedPin& other) { return other.owner() == pin.owner() && other.follows_default(); });
+  }
   const bool is_asked_again = found != pins.end();
   Replay::AwaitedPin& awaited = is_asked_again ? *found : pins.emplace_back();
   awaited.set_owner(pin.owner());
   awaited.set_through(pin.through());
+  awaited.set_follows_default(pin.follows_default() && (!is_asked_again || awaited.follows_default()));
   uint64_t number = inputs.clock_ms;  // It must differ from those of the owner's pins through other runs.
   for (const Replay::AwaitedPin& other : pins) {
     if (other.owner() == pin.owner()) number = std::max(number, other.asked_ms() + (&other == &awaited ? 0 : 1));
@@ -619,6 +640,7 @@ std::vector<pb::Command> requests_for(const pb::Run& run) {
     pin.set_step(run.last_step());
     pin.set_owner(owner);
     pin.set_through(awaited.through());
+    pin.set_follows_default(awaited.follows_default());
     pin.set_seconds(awaited.seconds());
   }
   return requests;
@@ -774,6 +796,7 @@ void review_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
 void review_replays_after_inventory(const Amend& amend, const RetentionInputs& inputs,
                                     const std::map<RunStep, size_t>& copies) {
   const pb::ClusterConfig& config = inputs.config;
+  note_steps_that_are_back(amend, config, copies);
   // The list may grow meanwhile.
   for (int i = 0, count = config.runs_size(); i < count; ++i) {
     const pb::Run& run = config.runs(i);

@@ -795,6 +795,55 @@ TEST_F(ReplayListTest, AClientsReplayHasItsStepRestoredIfTheOtherSideIsFarOff) {
   EXPECT_TRUE(is_ready(20));
 }
 
+TEST_F(ReplayListTest, AnOwedStepComesFromTheOtherSideOfASpoiledOneHoweverFarOffThatIs) {
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.72, .tight = true};
+  pass_seconds(100);
+  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, kSecond, {150}, 2);
+  spoiled = {5};
+  (*config.mutable_retention()->add_owed() = hold_on_step(pb::Hold::PIN, kSecond, {20}, 0)).set_expires_ms(UINT64_MAX);
+  ASSERT_EQ(ask_for_owed(20).outcome(), pb::Reply::DONE);
+  for (int i = 0; i < 3000; ++i) {
+    pass_seconds(1);
+    ASSERT_NE(find_replay(config, kSecond, {20}), nullptr);
+    ASSERT_EQ(find_replay(config, kSecond, {20})->replay().stage(), pb::Replay::COMPUTING);
+  }
+  const RunId holder = find_replay(config, kSecond, {20})->id();
+  const pb::Run* restoring = find_restoring_replay(config, holder, {20});
+  ASSERT_NE(restoring, nullptr);
+  EXPECT_EQ(restoring->replay().stage(), pb::Replay::FINISHED);
+  take_inventory({{{holder, {20}}, 2}});
+  const auto is_back = [&] { return run_storing(config, config.runs(1), {20}).has_replay(); };
+  for (int i = 0; i < 100 && !is_back(); ++i) pass_seconds(1);
+  EXPECT_TRUE(is_back());
+}
+
+TEST_F(ReplayListTest, NoReplayFailsForLackOfAPlaceToTryTheOtherSide) {
+  spoiled = {2};
+  constexpr uint64_t kEnd = 3 + 2 * kMaxRestoringReplays;
+  for (uint64_t step = 3; step < kEnd; ++step) ASSERT_EQ(ask(step, std::to_string(step)).outcome(), pb::Reply::DONE);
+  pass_seconds(5000);
+  EXPECT_EQ(std::ranges::count_if(config.runs(), is_restoring), kMaxRestoringReplaysForClients);
+  for (uint64_t step = 3; step < kEnd; ++step) {
+    ASSERT_NE(find_replay(config, kFirst, {step}), nullptr) << step;
+    EXPECT_EQ(find_replay(config, kFirst, {step})->replay().stage(), pb::Replay::COMPUTING) << step;
+  }
+}
+
+TEST_F(ReplayListTest, AStepThatIsKeptAgainIsCalledLostOnlyAfterItHasBeenBack) {
+  keep({100, 200});
+  pb::Retention::KeptAgain& again = *config.mutable_retention()->add_kept_again();
+  again.set_run(kFirst);
+  again.add_steps(100);
+  disks.full = true;
+  *unreadable = {{kFirst, {100}}, {kFirst, {200}}};
+  EXPECT_THAT(take_inventory().alerts[kFirst], testing::AllOf(HasSubstr("Kept step 200 of run first is lost:"),
+                                                              HasSubstr("Kept step 100 of run first is not back yet")));
+  unreadable->erase({kFirst, {100}});
+  take_inventory({{{kFirst, {100}}, 2}});
+  unreadable->insert({kFirst, {100}});
+  EXPECT_THAT(take_inventory().alerts[kFirst], HasSubstr("Kept step 100 of run first is lost, like step 200"));
+}
+
 TEST_F(ReplayListTest, ASnapshotWaitsForTheRestorationOfItsOnlySource) {
   *unreadable = {{kFirst, {0}}};
   take_inventory();

@@ -195,12 +195,24 @@ void restore_schedule(pb::Retention& retention, const History& history, const pb
   for (const Hold& part : parts) *retention.add_holds() = part;
 }
 
+void note_kept_again(pb::Retention& retention, RunId run, Step step) {
+  auto& all = *retention.mutable_kept_again();
+  const auto found = std::ranges::find(all, run, &pb::Retention::KeptAgain::run);
+  pb::Retention::KeptAgain& of_run = found != all.end() ? *found : *all.Add();
+  of_run.set_run(run);
+  of_run.add_steps(step.value);
+}
+
 void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use,
                         uint64_t limit) {
   const History& history = history_of(inputs.histories, run.id());
   const Step end = std::min(end_of_stored_steps(inputs, run), end_of_use);
   const pb::Retention scheduled = scheduled_holds(retention, inputs, run, end, end_of_use, limit);
+  const std::set<Step> kept_before = steps_held_for(retention, run.id(), {Hold::KEPT, Hold::INITIAL}, end);
   for (const Hold& wanted : scheduled.holds()) restore_schedule(retention, history, run, wanted, end);
+  for (const Step step : steps_held_for(retention, run.id(), {Hold::KEPT}, end)) {
+    if (!kept_before.contains(step)) note_kept_again(retention, run.id(), step);
+  }
 }
 
 // Returns the steps that are held for the operator to branch from.

@@ -153,6 +153,18 @@ TEST_F(HoldRestorationTest, HoldsThatWereThinnedOrBlownUpAreSetRight) {
   EXPECT_FALSE(is_held(config, kRun, {3}));
 }
 
+TEST_F(HoldRestorationTest, ItNotesWhichKeptStepsHadBeenLetGo) {
+  commit_up_to(135);
+  for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
+    if (hold.reason() == Hold::KEPT) hold.set_stride(50);
+  }
+  for (int revocation = 0; revocation < 2; ++revocation) {
+    restore();
+    ASSERT_EQ(config.retention().kept_again_size(), 1);
+    EXPECT_THAT(config.retention().kept_again(0).steps(), ElementsAre(25, 75, 125));
+  }
+}
+
 TEST_F(HoldRestorationTest, StepsThatWereThinnedToFitTheBudgetStayAsTheyAre) {
   config.mutable_runs(0)->set_keep_bytes(6 * (kParticles + 1) * kPackedBytesPerParticle * 2);
   for (uint64_t last = 10; last < 900; last += 13) {

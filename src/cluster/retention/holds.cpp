@@ -380,11 +380,11 @@ std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Ste
   for (const pb::Hold& hold : config.retention().holds()) {
     if (!is_pin_on(hold, run, step, owner)) continue;
     const bool is_ending = hold.expires_ms() <= config.retention().clock_ms() + longest_stay_after_release_ms(hold);
-    pins.push_back({run, hold.through(), hold.asked_ms(), is_ending});
+    pins.push_back({run, hold.through(), hold.asked_ms(), hold.follows_default(), is_ending});
   }
   if (const pb::Run* replay = find_run(config, run)) {
     for (const pb::Replay::AwaitedPin& pin : awaited_pins(replay->replay())) {
-      if (pin.owner() == owner) pins.push_back({run, pin.through(), pin.asked_ms()});
+      if (pin.owner() == owner) pins.push_back({run, pin.through(), pin.asked_ms(), pin.follows_default()});
     }
   }
   return pins;

@@ -119,6 +119,7 @@ struct AskedPin {
   RunId run = 0;  // That stores the step.
   RunId through = 0;
   uint64_t asked_ms = 0;  // By the pool's clock. Clients know it as the pin's number.
+  bool follows_default = false;
   bool is_ending = false;
 };
 // Those of this owner on the step of `run`, which may be a replay.

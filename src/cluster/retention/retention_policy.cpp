@@ -277,10 +277,8 @@ bool is_pin_for_latest(const Hold& hold) {
   return hold.reason() == Hold::PIN && hold.owner().empty() && hold.charged_to().empty();
 }
 
-// Whether the run, or the token's queries, have more pins of this kind than they may have. `retention` includes the
-// pin.
-std::string check_number_of_pins(const pb::Retention& retention, const Hold& pin, uint64_t particles) {
-  // Clients' pins and the pool's own brief ones are counted apart, so that neither kind can crowd out the other.
+// Whether the run, or the token's queries, have more brief pins than they may have. `retention` includes the pin.
+std::string check_number_of_brief_pins(const pb::Retention& retention, const Hold& pin, uint64_t particles) {
   std::set<uint64_t> pinned;
   uint64_t of_token = 0;
   for (const Hold* hold : holds_of(retention, pin.run(), Hold::PIN)) {
@@ -344,6 +342,58 @@ bool give_up_step_of_latest(pb::Retention& retention, const Hold& next) {
   return true;
 }
 
+// A request that names no run renews the pin that such requests took while another run was the default.
+void pass_pin_to_default_run(pb::Retention& retention, RunId run, const pb::Command::Pin& pin) {
+  const auto is_owners = [&](const Hold& hold) {
+    return is_clients_pin(hold) && hold.run() == run && hold.first() == pin.step() && hold.owner() == pin.owner();
+  };
+  auto& holds = *retention.mutable_holds();
+  const auto earlier = std::ranges::find_if(holds, [&](const Hold& hold) {
+    return is_owners(hold) && hold.follows_default() && hold.through() != pin.through();
+  });
+  if (earlier == holds.end()) return;
+  const auto present =
+      std::ranges::find_if(holds, [&](const Hold& hold) { return is_owners(hold) && hold.through() == pin.through(); });
+  if (present == holds.end()) return earlier->set_through(pin.through());
+  present->set_expires_ms(std::max(present->expires_ms(), earlier->expires_ms()));
+  holds.erase(earlier);
+}
+
+// Owes the step until then. A long list grows no further: the run's nearest entry is widened, which only owes more.
+void owe_until(pb::Retention& retention, RunId run, Step step, uint64_t expires_ms) {
+  const auto distance = [&](const Hold& owed) {
+    if (owed.run() != run || owed.reason() != Hold::UNPINNED) return UINT64_MAX;
+    return std::max(owed.first(), step.value) - std::min(owed.last(), step.value);
+  };
+  auto& all = *retention.mutable_owed();
+  const bool is_long = std::ranges::count(all, Hold::UNPINNED, &Hold::reason) >= kMaxOwedAfterReleases;
+  const auto nearest = std::ranges::min_element(all, {}, distance);
+  const bool is_shared = nearest != all.end() && distance(*nearest) < (is_long ? UINT64_MAX : 1);
+  Hold& owed = is_shared ? *nearest : (*all.Add() = hold_on_step(Hold::UNPINNED, run, step, 0));
+  owed.set_first(std::min(owed.first(), step.value));
+  owed.set_last(std::max(owed.last(), step.value));
+  owed.set_expires_ms(std::max(owed.expires_ms(), expires_ms));
+}
+
+// A release that names no pin frees the pin's place and room. But a proxy may have held it up, so the pin's owner may
+// still count on the step. It is therefore recomputed on demand until the pin would have ended.
+void owe_released_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run,
+                       const pb::Command::Unpin& unpin) {
+  const pb::Run* holder = find_run(inputs.config, run);
+  if (!holder) return;
+  const RunId origin = holder->has_replay() ? holder->replay().run() : run;
+  const auto is_released = [&](const auto& pin) {
+    return pin.owner() == unpin.owner() && is_released_by(unpin, pin.through(), pin.asked_ms());
+  };
+  const Step step{unpin.step()};
+  for (const Hold* pin : holds_of(retention, run, Hold::PIN)) {
+    if (pin->first() == step.value && is_released(*pin)) owe_until(retention, origin, step, pin->expires_ms());
+  }
+  for (const pb::Replay::AwaitedPin& pin : holder->replay().awaited_pins()) {
+    if (is_released(pin)) owe_until(retention, origin, step, expiry_after(std::chrono::seconds(pin.seconds()), inputs));
+  }
+}
+
 // For a step that has been committed, and a time within the limit. Returns why it cannot be held, or nothing.
 std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                       const pb::Command::Pin& pin) {
@@ -353,6 +403,7 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   }
   const Step step{pin.step()};
   pb::Retention draft = retention;
+  if (pin.follows_default()) pass_pin_to_default_run(draft, run.id(), pin);
   Hold* hold = nullptr;
   for (Hold* other : holds_of(draft, run.id(), Hold::PIN)) {
     if (other->first() != step.value || other->owner() != pin.owner()) continue;
@@ -376,6 +427,7 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
     }
     hold->set_asked_ms(number);
     if (pin.through() != 0) hold->set_through(pin.through());
+    hold->set_follows_default(pin.follows_default() && (is_new || hold->follows_default()));
     hold->set_requests(hold->requests() + 1);
     hold->set_copies(copies_for_clients(inputs.config, run));
     term += kLongestWaitForCopies;  // The client counts from the confirmation.
@@ -398,7 +450,7 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   const uint64_t particles = history_of(inputs.histories, run.id()).newest().tally().count();
   std::string why_not;
   do {
-    why_not = check_number_of_pins(draft, wanted, particles);
+    why_not = is_brief(wanted) ? check_number_of_brief_pins(draft, wanted, particles) : "";
     if (why_not.empty()) why_not = check_room_for_pin(draft, inputs, wanted, is_renewal);
   } while (!why_not.empty() && pin.may_be_owed() && is_pin_for_latest(wanted) && give_up_step_of_latest(draft, wanted));
   if (why_not.empty()) retention = std::move(draft);
@@ -507,6 +559,15 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
   return of_clients + std::max<int64_t>(released - kUncountedReleases, 0) >= kMaxClientsPins ? too_many : "";
 }
 
+size_t copies_to_confirm(const pb::ClusterConfig& config, const Hold& pin) {
+  std::set<std::string_view> machines;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (machines.size() >= pin.copies()) break;
+    if (member.state() == pb::MemberEntry::ENROLLED) machines.insert(member.server().machine());
+  }
+  return std::max<size_t>(machines.size(), 2);
+}
+
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                     const pb::Command::Pin& pin) {
   const Step step{pin.step()};
@@ -558,6 +619,7 @@ pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, 
 
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin) {
   if (unpin.owner().empty()) return;  // The pool's own pins stand for promises to many clients.
+  if (unpin.has_step() && unpin.may_be_late()) owe_released_step(retention, inputs, run, unpin);
   for (Hold& hold : *retention.mutable_holds()) {
     if (hold.reason() != Hold::PIN || hold.owner() != unpin.owner()) continue;
     const bool is_named =

@@ -74,16 +74,16 @@ constexpr double kSlowSyncS = 0.03;
 // ---- Limits on holds. ----
 // Whatever a leader holds, every server keeps the commits of at least this many of a run's kept steps, evenly spaced.
 constexpr uint64_t kKeptStepsOfAFloor = 1000;
-// A small run may have many pins, as its steps are short and need little room.
+// A small run may have many brief pins, as its steps are short and need little room.
 constexpr uint64_t kMaxPinnedParticles = 100'000'000;
 constexpr uint64_t kMaxPinsOfALargeRun = 64;
 constexpr uint64_t kMaxPinsOfASmallRun = 2048;
 constexpr uint64_t kMaxPinsOfAnOwner = 32;
-static_assert(kMaxPinsOfAnOwner < kMaxPinsOfALargeRun);
 // One token's queries may take this part of the brief pins, which is 16 in a large run.
 constexpr uint64_t kBriefPinsPerTokensShare = 4;
 // These take no room on the disks, but every server is sent the list. One token may have the same part of them.
 constexpr uint64_t kMaxOwedSteps = 2048;
+constexpr int64_t kMaxOwedAfterReleases = kMaxOwedSteps / 8;  // Entries, each of which can be a range of steps.
 constexpr std::chrono::seconds kLongestPin = std::chrono::hours(1);
 // A client waits this long for a pin to be confirmed, and is then told to ask again. Clients give up after about 30 s.
 constexpr std::chrono::seconds kLongestWaitForCopies(20);

@@ -38,7 +38,7 @@ class RetentionPolicyTest : public testing::Test {
       pb::Commit commit;
       commit.set_step(step);
       commit.set_interval_s(1);
-      commit.mutable_tally()->set_count(kParticles);
+      commit.mutable_tally()->set_count(particles);
       histories[kRun].add(commit);
       review_holds(*config.mutable_retention(), inputs());
     }
@@ -75,6 +75,7 @@ class RetentionPolicyTest : public testing::Test {
   Histories histories;
   Timing timing;
   DiskOutlook disks{.usable_bytes = 1 << 30};
+  uint64_t particles = kParticles;
 };
 
 TEST_F(RetentionPolicyTest, ThinsKeptStepsEvenlyAndSaysSo) {
@@ -648,6 +649,38 @@ TEST_F(RetentionPolicyTest, ThePoolGrantsNoMorePinsThanSurviveARevocation) {
   EXPECT_FALSE(pin(2, "ada"));
   EXPECT_TRUE(pin(1, "ada"));
   EXPECT_TRUE(read(2, "ada"));
+}
+
+TEST_F(RetentionPolicyTest, ALargeRunHasAsManyPinsAsTheDisksHaveRoomFor) {
+  disks.usable_bytes = uint64_t{1} << 50;
+  particles = kMaxPinnedParticles;
+  start(0, 0);
+  for (uint64_t step = 1; step <= 3 * kMaxPinsOfALargeRun; ++step) {
+    commit_up_to(step);
+    ASSERT_TRUE(pin(step, fmt::format("token {}", step % 10))) << step;
+  }
+}
+
+TEST_F(RetentionPolicyTest, AReleaseThatMayBeLateLeavesItsStepOwedInAListThatStaysShort) {
+  start(0, 0);
+  const auto pin_and_release = [&](uint64_t step, bool may_be_late) {
+    commit_up_to(step);
+    ASSERT_TRUE(pin(step, "ada"));
+    pb::Command::Unpin release;
+    release.set_step(step);
+    release.set_owner("ada");
+    release.set_may_be_late(may_be_late);
+    remove_pins(*config.mutable_retention(), inputs(), kRun, release);
+  };
+  pin_and_release(1, false);
+  for (uint64_t step = 3; step <= 3000; step += 3) pin_and_release(step, true);
+  commit_up_to(3600);
+  EXPECT_FALSE(is_promised(1));
+  EXPECT_FALSE(is_held(config, kRun, {3}));
+  for (uint64_t step = 3; step <= 3000; step += 3) ASSERT_TRUE(is_promised(step)) << step;
+  EXPECT_LE(config.retention().owed_size(), kMaxOwedAfterReleases);
+  commit_up_to(6700);
+  EXPECT_EQ(config.retention().owed_size(), 0);
 }
 
 TEST_F(RetentionPolicyTest, OneTokenGetsAQuarterOfTheBriefPins) {

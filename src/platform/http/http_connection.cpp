@@ -139,6 +139,7 @@ struct HttpConnection::Exchange {
   const std::shared_ptr<Cancellation> cancellation = request.cancellation;
   const Route* route = nullptr;
   Authenticated sender;
+  StringMap refusal_headers;
   // Handlers and streams share this one, so that a request counts for as long as any of its work goes on.
   CallerLimits::Reservation request_reservation;
   std::optional<std::string> account;           // Is set once the request has been admitted. See `payer`.
@@ -338,11 +339,17 @@ void HttpConnection::on_header(ErrorCode error) {
   if (header.method() == http::verb::options && header.count(http::field::origin) > 0) {
     return send({.headers = kPreflight});
   }
+  std::optional<HttpResponse> refusal;
   try {
     admit();
-  } catch (const HttpError& refusal) {
-    return send(error_response(refusal));
+  } catch (const HttpError& reason) {
+    refusal = error_response(reason);
   }
+  if (const Route* route = exchange_->route; route && route->refusal_headers) {
+    exchange_->request.caller = exchange_->sender.caller;
+    exchange_->refusal_headers = route->refusal_headers(exchange_->request);
+  }
+  if (refusal) return send(as_refusal(std::move(*refusal)));
   wait_for_turn();
 }
 
@@ -396,6 +403,7 @@ void HttpConnection::authenticate(Role needed) {
                          .authorization = std::string(header[http::field::authorization])};
   if (head.authorization.empty()) throw HttpError(401, "send a token, as 'Authorization: Bearer TOKEN'");
   exchange_->sender = services_.config.authenticate(head);
+  if (exchange_->sender.refusal) std::rethrow_exception(exchange_->sender.refusal);
   if (exchange_->sender.caller.role >= needed) return;
   if (needed == Role::administrator) throw HttpError(403, "this needs an operator's token");
   throw HttpError(403, "this must be signed with an operator's key: name the pool's folder, or set DRIFTWELL_KEY");
@@ -427,7 +435,7 @@ void HttpConnection::take_turn(std::shared_ptr<MeteredRequest> budget) {
   try {
     exchange.bytes_reservation = services_.limits->reserve_body(exchange.sender.caller, body_bytes);
   } catch (const HttpError& refusal) {
-    return send(error_response(refusal));
+    return send(as_refusal(error_response(refusal)));
   }
   const size_t header_bytes = exchange.parser.get().target().size();
   services_.meter.charge(payer(),
@@ -438,7 +446,7 @@ void HttpConnection::take_turn(std::shared_ptr<MeteredRequest> budget) {
 void HttpConnection::refuse_turn(double debt_seconds) {
   HttpResponse response = error_response(429, "this client is over its share of this server; send fewer requests");
   response.headers["Retry-After"] = std::to_string(1 + static_cast<uint64_t>(debt_seconds));
-  send(std::move(response));
+  send(as_refusal(std::move(response)));
 }
 
 // ---- The request's body ----
@@ -458,7 +466,7 @@ void HttpConnection::read_body(ErrorCode error) {
   DW_CHECK(stage_ == Stage::reading_body);
   Exchange& exchange = *exchange_;
   if (!error) error = parse_received();
-  if (error) return send(error_response(400, "the body did not arrive whole: " + error.message()));
+  if (error) return send(as_refusal(error_response(400, "the body did not arrive whole: " + error.message())));
   if (exchange.parser.is_done()) return handle();
 
   const size_t received = exchange.parser.get().body().size();
@@ -510,13 +518,18 @@ void HttpConnection::start_job(std::function<void()> job) {
 
 // ---- The answer ----
 
+HttpResponse HttpConnection::as_refusal(HttpResponse response) const {
+  response.headers.insert(exchange_->refusal_headers.begin(), exchange_->refusal_headers.end());
+  return response;
+}
+
 void HttpConnection::send(HttpResponse response) {
   DW_CHECK(stage_ < Stage::sending);
   stage_ = Stage::sending;
   try {
     prepare(std::move(response));
   } catch (const HttpError& refusal) {
-    prepare(error_response(refusal));
+    prepare(as_refusal(error_response(refusal)));
   }
   if (closed()) return;
 

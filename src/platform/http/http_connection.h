@@ -95,6 +95,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   Responder make_responder();
   void start_job(std::function<void()> job);
 
+  HttpResponse as_refusal(HttpResponse response) const;  // Adds the route's headers for a refusal.
   void send(HttpResponse response);
   void prepare(HttpResponse response);
   void next_piece(ErrorCode error);

@@ -45,6 +45,8 @@ struct Authenticated {
   // If set, it says whether the credential covers this body. It is not called on the server's thread, so it may be
   // slow.
   std::function<bool(ByteView body)> covers_body;
+  // If set, the caller is known, but gets this HttpError.
+  std::exception_ptr refusal;
 };
 
 // These functions are called on the server's thread, and must not block.

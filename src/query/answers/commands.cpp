@@ -100,8 +100,11 @@ void Commands::require_current() {
 }
 
 void Commands::require_following() {
-  const ViewPtr view = watch_.view();
-  if (view->leader == 0 || !view->has_heard_within(kLeaderIsHeardWithin, watch_.now())) require_current();
+  if (!is_following(*watch_.view())) require_current();
+}
+
+bool Commands::is_following(const PoolView& view) const {
+  return view.leader != 0 && view.has_heard_within(kLeaderIsHeardWithin, watch_.now());
 }
 
 RunId Commands::new_run_id() {
@@ -135,9 +138,11 @@ pb::Reply Commands::send_pin(const StepKey& step, const pb::Command& command) {
   return reply;
 }
 
-uint64_t Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner, RunId through) {
+uint64_t Commands::pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner, RunId through,
+                       bool follows_default) {
   pb::Command command = pin_command(step, duration, "");
   command.mutable_pin()->set_through(through);
+  command.mutable_pin()->set_follows_default(follows_default);
   command.mutable_pin()->set_owner(owner);
   const pb::Reply reply = send_pin(step, command);
   await_copies(step, owner, reply);
@@ -165,7 +170,7 @@ void Commands::send_brief_pin(const StepKey& step, const pb::Command& command) {
   until = std::max<Instant>(until, asked + std::chrono::seconds(command.pin().seconds()));
 }
 
-void Commands::unpin(const AskedPin& pin, Step step, const std::string& owner, bool is_ending) {
+void Commands::unpin(const AskedPin& pin, Step step, const std::string& owner, bool is_ending, bool may_be_late) {
   pb::Command command;
   command.set_run(pin.run);
   command.mutable_unpin()->set_step(step.value);
@@ -173,6 +178,7 @@ void Commands::unpin(const AskedPin& pin, Step step, const std::string& owner, b
   command.mutable_unpin()->set_owner(owner);
   command.mutable_unpin()->set_asked_until_ms(pin.asked_ms);
   command.mutable_unpin()->set_is_ending(is_ending);
+  command.mutable_unpin()->set_may_be_late(may_be_late);
   const pb::Reply reply = send(command);
   if (reply.outcome() == pb::Reply::REFUSED) throw HttpError(503, "the pin was not released: {}", reply.message());
   if (reply.outcome() != pb::Reply::DONE) throw HttpError(503, "the pool has no leader to release the pin");

@@ -34,6 +34,8 @@ class Commands {
   // As `require_current`, but costs nothing on a server that has just heard from a leader, and so is told of each
   // change.
   void require_following();
+  // Whether that would return at once. It does not block.
+  bool is_following(const PoolView& view) const;
   // A random ID for a run that a command is to add.
   RunId new_run_id();
 
@@ -44,7 +46,8 @@ class Commands {
 
   // Pins the step for a client, and returns the pin's number once it has all of its copies. Throws a 503 if that takes
   // long.
-  uint64_t pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner, RunId through);
+  uint64_t pin(const StepKey& step, std::chrono::seconds duration, const std::string& owner, RunId through,
+               bool follows_default);
   // Has the step stay while work on it is under way.
   void pin_briefly(const StepKey& step, std::chrono::seconds duration, const std::string& user = "");
   // Makes sure that a step can be asked for for 30 s more. A kept step usually needs no pin for that. Another is pinned
@@ -58,7 +61,7 @@ class Commands {
   // Returns once the pin that the leader has granted with this reply has all of its copies, or throws a 503.
   void await_copies(const StepKey& step, const std::string& owner, const pb::Reply& reply) const;
   // Throws a 503 if there is no leader to ask, or if the owner has asked for that pin again since.
-  void unpin(const AskedPin& pin, Step step, const std::string& owner, bool is_ending);
+  void unpin(const AskedPin& pin, Step step, const std::string& owner, bool is_ending, bool may_be_late);
   // Asks for a brief pin, and does not wait for it. Any thread.
   void pin_in_background(const StepKey& step, const std::string& user = "");
 

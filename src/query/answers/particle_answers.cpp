@@ -108,26 +108,29 @@ struct ResultSet {
   DiskQuota::Reservation room_for_file;
 };
 
+// Clients do not repeat a request that got a 413, and whatever takes the disk's room now may give it back. So only an
+// answer that would not fit on the empty disk is too large.
 void check_room(const Room& room, uint64_t count) {
   std::filesystem::create_directories(room.scratch_folder());
-  const uint64_t held = room.scratch_bytes();
-  const uint64_t available = std::filesystem::space(room.scratch_folder()).available;
-  uint64_t bytes = (available - std::min(available, held)) / kScratchShare;
-  if (room.disk_quota() != nullptr) bytes = std::min(bytes, room.disk_quota()->room(DiskQuota::Use::scratch));
-  const uint64_t most = std::min(bytes / kScratchBytesPerParticle, kMaxParticles);
-  if (count <= most) return;
-  // Other answers give their room back. One of them may have begun or ended just now.
-  const bool fits_alone = count * kScratchBytesPerParticle <= bytes + std::max(held, room.scratch_bytes());
-  if (count <= kMaxParticles && (fits_alone || most <= kMaxInMemory)) {
-    throw HttpError(503,
-                    "this server's disk has no room at present for an answer of more than {} particles; ask another "
-                    "server, or try again later",
-                    std::max<uint64_t>(most, kMaxInMemory));
+  const std::filesystem::space_info disk = std::filesystem::space(room.scratch_folder());
+  uint64_t bytes_now = (disk.available - std::min<uint64_t>(disk.available, room.scratch_bytes())) / kScratchShare;
+  uint64_t bytes_ever = disk.capacity / kScratchShare;
+  if (const DiskQuota* quota = room.disk_quota()) {
+    bytes_now = std::min(bytes_now, quota->room(DiskQuota::Use::scratch));
+    bytes_ever = std::min(bytes_ever, quota->most_scratch_room());
   }
-  throw HttpError(413,
-                  "that is {} particles, and this server can give {} at a time; choose a smaller region, add "
-                  "sample={:.2g}, or use `driftwell export`",
-                  count, most, 0.9 * static_cast<double>(most) / static_cast<double>(count));
+  const auto particles_in = [](uint64_t bytes) { return std::min(bytes / kScratchBytesPerParticle, kMaxParticles); };
+  if (count <= particles_in(bytes_now)) return;
+  const uint64_t most = std::max<uint64_t>(particles_in(bytes_now), kMaxInMemory);
+  const std::string advice = fmt::format("choose a smaller region, add sample={:.2g}, or use `driftwell export`",
+                                         0.9 * static_cast<double>(most) / static_cast<double>(count));
+  if (count > particles_in(bytes_ever)) {
+    throw HttpError(413, "that is {} particles, and this server can give {} at a time; {}", count, most, advice);
+  }
+  throw HttpError(503,
+                  "this server's disk has no room at present for an answer of more than {} particles; ask another "
+                  "server, try again later, {}",
+                  most, advice);
 }
 
 DiskQuota::Reservation reserve_room(const Room& room, uint64_t count) try {

@@ -84,6 +84,7 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
   replay.mutable_pin()->set_seconds(seconds);
   replay.mutable_pin()->set_owner(request.caller.name);
   replay.mutable_pin()->set_through(pool.run);
+  replay.mutable_pin()->set_follows_default(!request.captures.contains("run"));
   const pb::Reply reply = pool.commands.send(command);
   if (reply.outcome() == pb::Reply::REFUSED)
     throw HttpError(429, "step {} cannot be replayed now: {}", step.value, reply.message());

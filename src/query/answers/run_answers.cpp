@@ -230,16 +230,19 @@ HttpResponse about_step(Json json, const StepReader& reader) {
 }
 
 // The owner's pins on the step that were taken through that run, or any if 0. But a number also finds a pin that was
-// taken through another run, since the default run may have changed in between.
+// taken through another run, since the default run may have changed in between. For the same reason, a release that
+// names nothing (`is_bare`) also finds a pin that was taken without naming a run.
 std::vector<AskedPin> pins_to_release(const PoolView& view, RunId through, Step step, const std::string& owner,
-                                      std::optional<uint64_t> number) {
+                                      std::optional<uint64_t> number, bool is_bare) {
   const pb::ClusterConfig& config = *view.config;
   const RunId origin = view.for_step(step).selected;
   std::vector<AskedPin> pins = asked_pins(config, origin, step, owner);
   if (const pb::Run* replay = find_replay(config, origin, step)) {
     std::ranges::copy(asked_pins(config, replay->id(), step, owner), std::back_inserter(pins));
   }
-  const auto is_meant = [&](const AskedPin& pin) { return is_same_pin(config, pin.through, through); };
+  const auto is_meant = [&](const AskedPin& pin) {
+    return is_same_pin(config, pin.through, through) || (is_bare && pin.follows_default);
+  };
   std::stable_partition(pins.begin(), pins.end(), is_meant);
   const auto named = std::ranges::find_if(pins, [&](const AskedPin& pin) { return pin.asked_ms == number; });
   if (named != pins.end() && !is_meant(*named)) through = named->through;
@@ -379,14 +382,15 @@ HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   if (std::ranges::none_of(pool.view().config->retention().holds(), is_its_pin)) {
     pool.engine.locate({reader.key()}, true, *request.cancellation);
   }
-  const uint64_t number = pool.commands.pin(reader.key(), duration, request.caller.name, pool.run);
+  const uint64_t number =
+      pool.commands.pin(reader.key(), duration, request.caller.name, pool.run, !request.captures.contains("run"));
   reader.keep_askable();
   return about_step({{"pinned_s", duration.count()}, {"pin", number}}, reader);
 }
 
 // The request may have waited in a proxy, or in a server that hung, while its sender gave up and pinned the step again.
 // So it ends only the pin that it names. If it names none, it ends none that was
-// asked for after it arrived, and none once its sender has gone.
+// asked for after it arrived, and none once its sender has gone, and the step stays owed (`remove_pins`).
 HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
   const std::optional<uint64_t> named = parameters.whole("pin", 0, UINT64_MAX);
@@ -403,16 +407,11 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
   if (!request.is_awaited()) throw ClientGone();
 
-  const std::vector<AskedPin> pins = pins_to_release(view, view.selected, step, request.caller.name, named);
+  const bool names_run = request.captures.contains("run");
+  const bool is_bare = !names_run && !named;
+  const std::vector<AskedPin> pins = pins_to_release(view, view.selected, step, request.caller.name, named, is_bare);
   uint64_t newest = 0;
   for (const AskedPin& pin : pins) newest = std::max(newest, pin.asked_ms);
-  // Whoever names no run may have pinned the step while another was the default, and must not be told that it is free.
-  if (pins.empty() && !request.captures.contains("run")) {
-    const std::vector<AskedPin> others = pins_to_release(view, 0, step, request.caller.name, {});
-    const char* const note = "the pin was taken through another run, and stays; to end it, give its number";
-    if (!others.empty())
-      return json_response({{"step", step.value}, {"pin", others.front().asked_ms}, {"note", note}}, 202);
-  }
   if (!pins.empty()) {
     if (!named && !is_surely_before(newest, arrived, before) && !is_surely_before(newest, arrived, view)) {
       throw HttpError(503, "the pin was not released: the step may have been pinned again since this request arrived");
@@ -429,7 +428,16 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
     const char* const note = "the pin stays, since another request has asked for it to last longer";
     return json_response({{"step", step.value}, {"pin", newest}, {"note", note}}, 202);
   }
-  for (const AskedPin& pin : pins) pool.commands.unpin(pin, step, request.caller.name, only_if_ending);
+  for (const AskedPin& pin : pins) pool.commands.unpin(pin, step, request.caller.name, only_if_ending, !named);
+  // Whoever names no run must not be told that the step is free, unless it is the pin of the given number that has
+  // ended.
+  if (is_bare || (!names_run && pins.empty())) {
+    for (const AskedPin& other : pins_to_release(view, 0, step, request.caller.name, {}, is_bare)) {
+      if (std::ranges::count(pins, other.asked_ms, &AskedPin::asked_ms) > 0) continue;
+      const char* const note = "a pin that was taken through another run stays; to end it, give its number";
+      return json_response({{"step", step.value}, {"pin", other.asked_ms}, {"note", note}}, 202);
+    }
+  }
   return json_response({{"step", step.value}, {"pinned_s", 0}});
 }
 

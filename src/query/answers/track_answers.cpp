@@ -161,7 +161,7 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   std::vector<Particles> found;
   if (steps.size() > 1 && has_owed_steps(view, steps)) {
     if (steps.size() * selection.ids_size() * kBytesOfAPickedParticle > pieces.most_bytes / 2) {
-      throw HttpError(429, "the disks had no room for some of those steps; ask for fewer, or replay them first");
+      throw HttpError(429, "some of those steps are no longer stored; ask for fewer, or replay them first");
     }
     const StepKey last{view.for_step({steps.back()}).selected, {steps.back()}};
     if (is_owed(view.config->retention(), last.run, last.step)) {
