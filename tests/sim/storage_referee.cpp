@@ -136,6 +136,9 @@ void StorageReferee::check_kept_list(const RunRecord& run) {
     return;
   }
   const std::vector<uint64_t> listed_before = std::exchange(last_listed_[run.id()], listed);
+  for (const uint64_t step : listed_before) {
+    if (!is_listed(step)) thinned_out_.emplace(run.id(), step);
+  }
 
   std::vector<uint64_t> asked;
   for (uint64_t step = (run.first() + every - 1) / every * every; step < run.end(); step += every)
@@ -241,6 +244,13 @@ bool StorageReferee::is_excused(const Owed& owed) {
   return std::ranges::any_of(damages_, lacked_it);
 }
 
+// A revocation lists thinned steps as kept again. They must be back in the end, and no alert may call them lost.
+bool StorageReferee::is_yet_to_come_back(const Owed& owed, size_t copies) {
+  if (owed.why != std::string_view("kept")) return false;
+  if (copies >= 2) thinned_out_.erase({owed.run->id(), owed.step});
+  return thinned_out_.contains({owed.run->id(), owed.step});
+}
+
 void StorageReferee::check_confirmed_pins(Autopsy& disks) {
   for (const auto& [owner, pin] : pins_) {
     RunRecord& run = *runs_.find(pin.run);
@@ -263,6 +273,7 @@ void StorageReferee::inspect(Autopsy& disks, Depth depth) {
     const Owed& owed = lasting[i];
     if (depth == Depth::sample && owed.why != std::string_view("pinned") && ++others > kSampledSteps) continue;
     const size_t copies = disks.copies(*owed.run, owed.step);
+    if (is_yet_to_come_back(owed, copies)) continue;
     require(copies > 0 || is_excused(owed), "{} step {} of {} is gone", owed.why, owed.step, owed.run->name());
     require(copies >= 2 || owed.may_await_repair || owed.step < owed.run->intact_from,
             "{} step {} of {} is down to one copy, with no damage to blame", owed.why, owed.step, owed.run->name());
@@ -275,7 +286,7 @@ std::string StorageReferee::unrepaired(Autopsy& disks, size_t machines) {
     if (copies >= std::min(owed.copies, machines)) continue;
     const std::string what = fmt::format("{} step {} of {}", owed.why, owed.step, owed.run->name());
     if (copies > 0) return fmt::format("{} has {} of {} copies", what, copies, owed.copies);
-    require(is_excused(owed), "{} is gone", what);
+    require(is_excused(owed) || is_yet_to_come_back(owed, copies), "{} is gone", what);
     if (can_be_recomputed(disks, *owed.run)) return what + " is lost, and has not been recomputed";
     if (!has_alert(owed.run->id(), " is lost")) return what + " is lost, and no alert says so";
   }

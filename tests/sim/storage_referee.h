@@ -86,6 +86,7 @@ class StorageReferee {
   void check_loss_alert(const pb::Alert& alert);
   bool can_be_recomputed(Autopsy& disks, RunRecord& run);
   bool is_excused(const Owed& owed);
+  bool is_yet_to_come_back(const Owed& owed, size_t copies);
   bool holds_lost_step(Autopsy& disks, RunRecord& run);
   bool has_alert(RunId run, std::string_view words) const;
 
@@ -95,6 +96,7 @@ class StorageReferee {
   std::map<std::string, Promise> pins_;  // By owner. Each pin has one of its own.
   std::vector<Promise> promises_;
   std::map<RunId, std::vector<uint64_t>> last_listed_;  // The kept steps of each run, before it was replaced.
+  std::set<std::pair<RunId, uint64_t>> thinned_out_;    // Until one is listed again, and has two copies.
   std::map<RunId, uint64_t> end_at_removal_;            // No removed server had a copy of this or a later step.
   std::set<std::string> checked_alerts_;
   std::vector<Damage> damages_;
