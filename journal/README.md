@@ -212,7 +212,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A power cut could lose digests](bug-digests-not-synced.md)
 - [A prepare round waited for the very lab whose links had ended the epoch](bug-prepare-round-through-a-lossy-lab.md)
 - [A query in Python ended its user's own long pin](bug-python-released-the-users-pin.md)
-- [A recent step was gone after several removals (open)](bug-recent-step-gone-after-removals.md)
+- [A recent step was gone after several removals](bug-recent-step-gone-after-removals.md)
 - [A release that a proxy held up could end a newer pin (open without a number)](bug-release-held-up-by-the-network.md)
 - [A release through a branch ended the pin on its parent's step](bug-release-through-a-branch.md)
 - [A removal began again when the leader was removed with it](bug-removals-begin-again.md)
@@ -336,6 +336,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`latest` lagged by 30 s after a replay's turn](bug-latest-lags-after-a-replay.md)
 - [`latest` lagged by a minute on small disks](bug-latest-lags-on-small-disks.md)
 - [`leave --dir` could signal an unrelated process](bug-leave-signals-a-stranger.md)
+- [`leave` succeeded, but its server stayed](bug-leave-confirmed-but-the-server-stayed.md)
 - [Lists of IDs timed out in a run that began from a sample](bug-ids-of-a-sample-crowded-the-table.md)
 - [Mending a paused run dropped true steps whose commits had been thinned out](bug-mending-drops-thinned-true-steps.md)
 - [Moving a pool to new servers lost old digests](bug-removal-took-the-digests.md)

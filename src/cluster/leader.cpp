@@ -81,11 +81,7 @@ void Leader::open(Campaign::Outcome won) {
   for (auto& [id, node_status] : won.present) {
     disks_.take(node_status.disk());
     pending_joins_.erase(id);
-    const auto departure = departing_.find(id);
-    if (departure != departing_.end() && departure->second.incarnation != node_status.incarnation() &&
-        !departure->second.for_good) {
-      departing_.erase(departure);
-    }
+    note_process(node_status);
   }
   // An earlier leader found that nothing depends on such a member. The next append ends its removal, whatever it stores
   // by then, so it must get nothing new.

@@ -90,6 +90,8 @@ class Leader {
     bool copied = false;                      // Nothing depends on what it stores, or that has been given up.
     std::string given_up;                     // Why it was still needed, if it was forced to go.
     std::optional<Instant> lacks_room_since;  // For its copies, of which none has been made since.
+    std::optional<Instant> outside_since;     // Of the epoch.
+    std::optional<std::map<RunId, uint64_t>> newest_stored;  // By its last request to join since then.
   };
 
   // An audit has shown that a server computes wrongly.
@@ -148,12 +150,14 @@ class Leader {
   static bool are_enough(const pb::ClusterConfig& config, const Participants& participants,
                          const std::set<ServerId>& without);
   bool can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const;
+  void note_process(const pb::NodeStatus& node_status);
   void cancel_unwanted_drain(ServerId server);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
   void note_missing_changes(const pb::NodeStatus& node_status);
   void welcome();
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void note_newcomers();
+  StorageManager::Leaving observe(ServerId server, Departure& departure);
   void review_departures();
   void dismiss_departed();
   void hand_over();

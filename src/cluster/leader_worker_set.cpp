@@ -17,6 +17,9 @@
 namespace driftwell {
 namespace {
 
+// A server that an epoch has left out waits one suspicion timeout for a plan, and then for its turn to ask.
+constexpr int kTimeoutsToAskToJoin = 3;
+
 double median_or_one(std::vector<double> values) {
   std::erase_if(values, [](double value) { return !(std::isnormal(value) && value > 0); });
   if (values.empty()) return 1;
@@ -141,7 +144,8 @@ bool Leader::yield_if_slow(const Participants& participants, Epoch epoch) {
 
 // While the run waits for lost slices, even a relieved server is asked once what it holds.
 bool Leader::may_join(ServerId server) const {
-  if (departing_.contains(server)) return false;
+  const auto departure = departing_.find(server);
+  if (departure != departing_.end() && (departure->second.copied || departure->second.force)) return false;
   const Eligibility::Entry* obstacle = health_.eligibility().obstacle(server);
   if (!obstacle) return true;
   return obstacle->state != Eligibility::State::unfit && leader_epoch_ &&
@@ -322,9 +326,9 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   context_.notify(from, datagram);
 
   const auto departure = departing_.find(from);
-  if (departure != departing_.end() && departure->second.incarnation != node_status.incarnation()) {
-    departure->second.incarnation = node_status.incarnation();
-    if (!departure->second.for_good) departing_.erase(departure);
+  if (departure != departing_.end()) {
+    departure->second.newest_stored.emplace(node_status.newest_stored().begin(), node_status.newest_stored().end());
+    note_process(node_status);
   }
 
   if (in_epoch() && participant(from)) {
@@ -336,6 +340,15 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   } else if (may_join(from) && !is_far_behind) {
     pending_joins_.insert(from);
   }
+}
+
+// A drain is meant for the process that ran when it was ordered. One that has started since has not caught up.
+void Leader::note_process(const pb::NodeStatus& node_status) {
+  const auto departure = departing_.find(id_of(node_status.server()));
+  if (departure == departing_.end()) return;
+  const uint64_t known = std::exchange(departure->second.incarnation, node_status.incarnation());
+  const bool has_restarted = known == 0 ? !node_status.caught_up() : known != node_status.incarnation();
+  if (has_restarted && !departure->second.for_good) departing_.erase(departure);
 }
 
 // A drain that no operator has signed is the server's own wish, but a forwarder can make that up.
@@ -431,6 +444,34 @@ void Leader::note_newcomers() {
     note_newcomer(leader_epoch_->replicator->amend(), parts_.metadata.histories(), id);
 }
 
+// A server that is outside the epoch may well be running. It counts as down only once it has had time to ask to join.
+StorageManager::Leaving Leader::observe(ServerId server, Departure& departure) {
+  using Presence = StorageManager::Leaving::Presence;
+  StorageManager::Leaving state{.for_good = departure.for_good,
+                                .has_work = steps_under_way() && parts_.session->has_slices_for(server)};
+  if (participant(server)) {
+    departure.outside_since.reset();
+    departure.newest_stored.reset();
+    state.presence = Presence::takes_part;
+  } else if (departure.force) {
+    state.presence = Presence::down;
+  } else if (departure.newest_stored) {
+    state.presence = Presence::left_out;
+    if (departure.for_good) state.newest_stored = *departure.newest_stored;
+  } else {
+    if (!departure.outside_since) departure.outside_since = context_.now();
+    // The requests of a server that was relieved for its links may not get through.
+    const Eligibility::Entry* obstacle = health_.eligibility().obstacle(server);
+    const bool may_be_unheard =
+        departure.for_good && obstacle &&
+        (obstacle->state == Eligibility::State::relieved || obstacle->state == Eligibility::State::probation);
+    const Duration patience = std::max(kTimeoutsToAskToJoin * context_.suspicion_timeout,
+                                       may_be_unheard ? context_.options.timing.retention : Duration{});
+    state.presence = context_.now() < *departure.outside_since + patience ? Presence::unknown : Presence::down;
+  }
+  return state;
+}
+
 // A departing server stays in the epoch until others have copies of all that it stores.
 void Leader::review_departures() {
   for (auto next = departing_.begin(); next != departing_.end();) {
@@ -440,9 +481,8 @@ void Leader::review_departures() {
   StorageManager& storage = *leader_epoch_->storage;
   std::map<ServerId, StorageManager::Leaving> leaving;
   for (auto& [id, departure] : departing_) {
-    const bool has_work = steps_under_way() && parts_.session->has_slices_for(id);
-    leaving[id] = {.for_good = departure.for_good, .takes_part = participant(id) != nullptr, .has_work = has_work};
-    departure.copied &= !has_work;
+    leaving[id] = observe(id, departure);
+    departure.copied &= !leaving[id].has_work;
   }
   storage.set_leaving(leaving);
   const auto lacks_room_for_two_copies = [&] {
@@ -465,7 +505,7 @@ void Leader::review_departures() {
                                                     .why_needed = "no second machine has room for new steps",
                                                     .lacks_only_room = true}
                           : storage.verdict_on(id);
-    const bool is_gone_for_now = !state.for_good && !state.takes_part;
+    const bool is_gone_for_now = !state.for_good && state.presence == StorageManager::Leaving::Presence::down;
     if (verdict.is_being_copied) departure.lacks_room_since.reset();
     if (departure.copied || (verdict.kind == Kind::wait && !is_gone_for_now)) continue;
     // A server that will return takes nothing away for good.

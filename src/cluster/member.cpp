@@ -647,10 +647,7 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
     own.set_lacks_digests(context_.options.lacks_digests());
     own.set_lists_holdings(is_known_peer(question.origin().server()));
     if (own.lists_holdings()) list_holdings(context_.store, question.holds(), own);
-    for (const pb::Run& run : metadata_.config()->runs()) {
-      const std::vector<Version> versions = context_.store.versions(run.id());
-      if (!versions.empty()) (*own.mutable_newest_stored())[run.id()] = versions.back().step.value;
-    }
+    list_newest_steps(context_.store, *metadata_.config(), own);
     return reply(std::move(answers));
   }
 
@@ -878,6 +875,7 @@ pb::JoinRequest Member::join_request() const {
   pb::JoinRequest request;
   *request.mutable_node_status() = node_status();
   *request.mutable_node_status()->mutable_enrolment() = enrolment();
+  if (disk_.is_fit()) list_newest_steps(context_.store, *metadata_.config(), *request.mutable_node_status());
   request.set_orphaned(!session_ || session_->closed());
   request.set_asked_to_leave(asked_to_leave_);
   request.set_link_was_slow(congestion_watch_.was_lately_congested(context_.now()));

@@ -159,6 +159,55 @@ class Stage : Actors {
             "the removal of the leader begins again under its successor");
   }
 
+  // A drained leader misses its successor's prepare round. It still runs, so it must not pass for gone.
+  void drain_leader_that_misses_the_election() {
+    advance(run_, 12);
+    Host& leaver = leader();
+    pb::Command drain;
+    drain.set_drain(leaver.name());
+    await("hand the lead over", [&] {
+      admin.ask(drain);
+      return world.timeline.run(2s, [&] { return world.timeline.counts().contains("leader handed over"); });
+    });
+    leaver.pause();
+    require(world.timeline.run(60s, [&, end = run_.end()] { return run_.end() > end + kStepsInFlight; }),
+            "the pool does not go on without its leader");
+    const auto is_confirmed = std::make_shared<bool>();
+    const auto ask = [&] { admin.ask(drain, [is_confirmed] { *is_confirmed = true; }); };
+    ask();
+    world.timeline.run(300ms);
+    leaver.resume();
+    await("confirm the drain", [&] {
+      if (!world.timeline.run(10s, [&] { return *is_confirmed; })) ask();
+      return *is_confirmed;
+    });
+    require(world.timeline.run(10s, [&] { return world.timeline.counts().contains("(sim) exits, dismissed"); }),
+            "a drain is confirmed, but its server stays");
+  }
+
+  // A server that has stalled twice rests outside the epoch. It still runs, so its recent steps must be waited for.
+  void remove_server_that_is_left_out() {
+    advance(run_, 12);
+    Host& leaver = *followers(1).front();
+    const auto takes_part = [&] { return leader().view()->plan && leader().view()->plan->parents.contains(leaver.id); };
+    for (int silences = 0; silences < 2; ++silences) {
+      await("take the server back", takes_part);
+      advance(run_, 2 * kStepsInFlight);
+      leaver.pause();
+      await("leave the server out", [&] { return !takes_part(); });
+      advance(run_, 1);
+      leaver.resume();
+    }
+    const std::vector<Version> stored = leaver.store()->versions(run_.id());
+    admin.remove(leaver);
+    await("remove the server", [&] {
+      if (referee.is_member(leaver)) admin.ask(removal_of(leaver));
+      return !referee.is_member(leaver);
+    });
+    require(stored.empty() || stored.back().step < oldest_recent_step(referee.config(), run_.id()),
+            "a running server is removed while it stores a recent step");
+  }
+
   // The leader's successor would know nothing of the other removal, and give that server new steps to wait for.
   void remove_leader_and_follower() {
     advance(run_, 12);
@@ -1313,6 +1362,8 @@ const std::map<std::string, Situation>& situations() {
       {"pin-with-one-copy", {&Stage::pin_step_with_one_copy, keep_all_steps_as_recent}},
       {"drain-during-removals",
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
+      {"drained-leader", {&Stage::drain_leader_that_misses_the_election}},
+      {"removed-while-left-out", {&Stage::remove_server_that_is_left_out, scramble_recent_steps}},
       {"removed-leader", {&Stage::remove_leader, scramble_recent_steps}},
       {"removed-leader-and-follower",
        {&Stage::remove_leader_and_follower,

@@ -287,4 +287,11 @@ void list_holdings(const Store& store, const google::protobuf::RepeatedPtrField<
   }
 }
 
+void list_newest_steps(const Store& store, const pb::ClusterConfig& config, pb::NodeStatus& status) {
+  for (const pb::Run& run : config.runs()) {
+    const std::vector<Version> versions = store.versions(run.id());
+    if (!versions.empty()) (*status.mutable_newest_stored())[run.id()] = versions.back().step.value;
+  }
+}
+
 }  // namespace driftwell

@@ -62,5 +62,7 @@ RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inven
 // What a store has of the steps that these holds cover.
 void list_holdings(const Store& store, const google::protobuf::RepeatedPtrField<pb::Hold>& holds,
                    pb::NodeStatus& status);
+// For each run, the highest step of which a store has anything.
+void list_newest_steps(const Store& store, const pb::ClusterConfig& config, pb::NodeStatus& status);
 
 }  // namespace driftwell

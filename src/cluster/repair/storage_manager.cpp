@@ -15,6 +15,7 @@ namespace driftwell {
 namespace {
 
 using Hold = pb::Hold;
+using Presence = StorageManager::Leaving::Presence;
 
 // All of a large run's. A small run may have many more, which are only recomputed if they are lost.
 constexpr uint64_t kMaxVisitedStepsToRepair = kMaxPinsOfALargeRun;
@@ -23,10 +24,10 @@ bool awaits_confirmation(const Hold& hold) { return is_clients_pin(hold) && hold
 
 bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || hold.reason() == Hold::CHECKPOINT; }
 
-bool stores_any_from(const pb::NodeStatus& status, const std::map<RunId, Step>& first_steps) {
+bool stores_any_from(const auto& newest_stored, const std::map<RunId, Step>& first_steps) {
   return std::ranges::any_of(first_steps, [&](const auto& first) {
-    const auto newest = status.newest_stored().find(first.first);
-    return newest != status.newest_stored().end() && Step{newest->second} >= first.second;
+    const auto newest = newest_stored.find(first.first);
+    return newest != newest_stored.end() && Step{newest->second} >= first.second;
   });
 }
 
@@ -197,6 +198,7 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
                                               const std::set<ServerId>& present) const {
   const pb::ClusterConfig& config = parts_.replicator.config();
   const bool is_present = present.contains(server);
+  const bool is_left_out = leaving_.at(server).state.presence == Presence::left_out;
   const bool is_anyone_absent = !names_of_members(config, [&](ServerId id) { return !present.contains(id); }).empty();
   std::set<RunStep> unreadable;
   std::set<RunStep> without_room;
@@ -204,7 +206,7 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
   for (const auto& [step, wanted] : wanted_steps()) {
     is_any_promised |= wanted.is_promised;
     const bool depends_on_it = is_present ? plan.still_needed.contains({server, step})
-                                          : wanted.is_promised && plan.short_of_copies.contains(step);
+                                          : (wanted.is_promised || is_left_out) && plan.short_of_copies.contains(step);
     if (!depends_on_it) continue;
     if (plan.being_copied.contains(step)) return {.is_being_copied = true};
     if (!wanted.is_promised) continue;
@@ -323,7 +325,8 @@ void StorageManager::take_inventory() {
   pb::Poll::Question question = question_from(parts_.context, parts_.metadata, pb::Poll::INVENTORY, epoch_);
   for (const auto& [step, what] : wanted) *question.add_holds() = hold_on_step(Hold::KEPT, step.first, step.second, 0);
   for (auto& [server, leaving] : leaving_) {
-    const bool can_be_judged = tree.parents.contains(server) ? !leaving.state.has_work : !leaving.state.takes_part;
+    const bool is_outside = leaving.state.presence == Presence::left_out || leaving.state.presence == Presence::down;
+    const bool can_be_judged = tree.parents.contains(server) ? !leaving.state.has_work : is_outside;
     leaving.unrepaired = can_be_judged ? std::optional(unrepaired_steps(leaving.state.for_good)) : std::nullopt;
   }
 
@@ -356,6 +359,12 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     if (!status.lacks_digests()) ++with_digests;
   }
   const bool are_digests_safe = with_digests >= std::min<size_t>(staying, 2);
+  for (auto& [id, leaving] : leaving_) {
+    if (!leaving.unrepaired || leaving.state.presence == Presence::down) continue;
+    if (!are_digests_safe || stores_any_from(leaving.state.newest_stored, *leaving.unrepaired)) {
+      leaving.unrepaired.reset();
+    }
+  }
 
   Inventory inventory;
   for (pb::NodeStatus& status : *answers.mutable_servers()) {
@@ -363,8 +372,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     parts_.disks.take(status.disk());
     if (const auto leaving = leaving_.find(id); leaving != leaving_.end()) {
       std::optional<Unrepaired>& unrepaired = leaving->second.unrepaired;
-      if (unrepaired && stores_any_from(status, *unrepaired)) unrepaired.reset();
-      if (!are_digests_safe) unrepaired.reset();
+      if (unrepaired && stores_any_from(status.newest_stored(), *unrepaired)) unrepaired.reset();
     }
     auto& holdings = *status.mutable_holdings();
     // A server cannot pass for another lab's copy by naming that lab in its answer.

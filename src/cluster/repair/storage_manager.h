@@ -43,9 +43,16 @@ class StorageManager {
 
   // A server that leaves. Its copies no longer count, so repair replaces them.
   struct Leaving {
-    bool for_good = false;    // Its disk will never return, so it must also outlast its recent steps.
-    bool takes_part = false;  // It is in this epoch, even if it has joined so lately that no committed plan has it yet.
-    bool has_work = false;    // It has a part in a step that is under way.
+    enum class Presence {
+      takes_part,  // It is in this epoch, even if it has joined so lately that no committed plan has it yet.
+      unknown,     // It is not, and has had too little time to ask to join.
+      left_out,    // It is not, but it runs.
+      down,
+    };
+    bool for_good = false;  // Its disk will never return, so it must also outlast its recent steps.
+    Presence presence = Presence::unknown;
+    bool has_work = false;                    // It has a part in a step that is under way.
+    std::map<RunId, uint64_t> newest_stored;  // If it is left out, since no inventory asks it then.
 
     bool operator==(const Leaving&) const = default;
   };
