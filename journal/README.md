@@ -289,7 +289,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A step was shown while its commit was on one machine only](bug-commit-on-one-machine.md)
 - [A stranger's idle connections used up a server's open files](bug-strangers-use-up-files.md)
 - [A stranger's unfinished TLS greetings took 465 MB](bug-greetings-take-memory.md)
-- [A table that was half written in one block is read with zeros (open)](bug-half-written-table.md)
+- [A table that was half written in one block was read with zeros](bug-half-written-table.md)
 - [A thread that hangs while the pool changes runs costs 7 s (open)](bug-hang-at-a-change-of-run.md)
 - [A token that read its replayed steps again kept all others from replaying](bug-reread-replays-keep-others-out.md)
 - [A valid cutout got a final 413 while others were downloading](bug-busy-server-calls-a-cutout-too-large.md)
@@ -443,6 +443,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The restored server could exit in place of the old one that woke](bug-wrong-namesake-exits.md)
 - [The run gets far less than a third of the pool while lost steps are restored (open)](bug-run-crawls-during-a-restoration.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
+- [Units and masses were changed in silence](bug-units-changed-in-silence.md)
+- [A cosmological snapshot was evolved as an isolated system](bug-cosmological-input.md)
+- [yt and GADGET-4 misread some of our files](bug-other-tools-misread-our-files.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
 - [The whole pool hung while it recomputed a lost newest step](bug-recomputation-hangs-on-tight-disks.md)
 - [Three kinds of request were misread in silence](bug-requests-that-were-misread.md)

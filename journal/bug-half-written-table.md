@@ -1,16 +1,22 @@
-# A table that was half written in one block is read with zeros (open)
+# A table that was half written in one block was read with zeros
 
-**Found by.** An independent tester of the fixes to physics and files.
-
-**How it shows.** A writer declares `Masses` without chunks, writes half of it and closes the file. The input is accepted, and
-half of its particles are massless. The same goes for the rest of a chunk that was written in part.
+**How it showed.** A writer declared `Masses` without chunks, wrote half of it and closed the file. The input was accepted, and
+half of its particles were massless. A binary file that was given its full size first and filled later did the same.
 
 **Cause.** HDF5 allocates a whole block at the first write to it, and keeps no record of which values were written.
 [The reader's check](bug-missing-values-read-as-zeros.md) sees only blocks that are absent.
 
-**Why no fix is possible.** We wrote one file with half of a table, and another with that half and then zeros. The two files
-are equal byte for byte. The second is a valid input, since tracers have no mass and a cold start has no velocities. So a reader
-that refuses the first refuses a valid input. Half-written IDs are refused as duplicates, and a writer that
-sets a fill value of NaN has its other tables checked too.
+**The choice.** A half-written file equals, byte for byte, a valid one whose massless tracers come last. We once concluded that
+no fix was possible. But a wrong refusal costs one flag, and a wrong acceptance costs a run. So such a file needs `--accept-zero-rows`.
+Refusing every zero would stop each cold start, so the rule (`formats/zero_rows.cpp`) asks for values that are followed only by zeros. It lets these pass:
 
-**Test.** `tests/known_issues/test_half_written_table.py`, which is expected to fail.
+- A type whose velocities or masses are all zeros: a cold start, or tracers.
+- One last row, such as a black hole at rest at the origin, and a type of under 16 particles.
+- Zeros that are scattered through the table, if chance would put that many at its end once in a million times or more.
+- An export whose digest is right.
+
+The check sees batches and not formats, so it covers them all. It is made at the end of each file of a split snapshot.
+
+**What it misses.** A writer that stopped one row short, or exactly between two types in a block of velocities or masses.
+
+**Test.** `tests/cli/test_doubtful_inputs.py`. It fails with release 0.5.0.

@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from .errors import BadRequest, DriftwellError
+from .quantities import in_run_units
 from .run import connect
 from .servers import decoded
 
@@ -29,10 +30,16 @@ def submit(coordinates, velocities, masses, ids=None, types=1, time=0.0, pool=No
     scratch: a folder with room for two copies of the particles.
     settings: the flags of `driftwell submit`, with `_` for `-`. `softening`, `dt` and `G` are required. For example:
         name="stream", steps=1000, keep_every=50, external=["nfw:mass=80,scale=16"]
+
+    Arrays and settings that carry units, as those of `Answer.quantity` do, are converted to the run's units. These are
+    the arrays' own if G agrees with them, and otherwise kpc, 1e10 solar masses and km/s, unless `unit_length`,
+    `unit_mass` or `unit_velocity` names another. Plain numbers are in the run's units.
     """
     pool = Path(pool or os.environ.get("DRIFTWELL_POOL", ""))
     if not (pool / "token").is_file():
         raise DriftwellError("give the operator's folder as pool=, or set DRIFTWELL_POOL")
+    settings = in_run_units(dict(settings, coordinates=coordinates, velocities=velocities, masses=masses, time=time))
+    coordinates, velocities, masses, time = map(settings.pop, ("coordinates", "velocities", "masses", "time"))
     columns = _columns(coordinates, velocities, masses, ids, types)
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         ic = Path(folder, "particles.hdf5")

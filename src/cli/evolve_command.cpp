@@ -88,6 +88,7 @@ uint64_t choose_last_step(const EvolveOptions& options, const InitialConditions&
 SnapshotOptions describe_snapshot(const EvolveOptions& options, const InitialConditions& initial, uint64_t step) {
   return {.physics = initial.physics,
           .units = initial.units,
+          .box_size = initial.box_size,
           .step = Step{step},
           .time = initial.start_time + initial.physics.time_since_start(step),
           .fields = {.acceleration = options.forces, .potential = options.forces},

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "formats/box_size.h"
 #include "store/spill.h"
 #include "store/wire.h"
 
@@ -14,6 +15,7 @@ pb::Run describe_run(const InitialConditions& ic, pb::Run settings) {
   *run.mutable_physics() = to_wire(ic.physics);
   run.set_start_time(ic.start_time);
   (*run.mutable_labels())[Units::kLabel] = ic.units.encode();
+  if (ic.box_size > 0) (*run.mutable_labels())[kBoxSizeLabel] = fmt::format("{}", ic.box_size);
   if (ic.model) run.set_model(ic.model->name());
   return run;
 }

@@ -27,6 +27,11 @@ ExternalPotentials parse_external(const std::vector<std::string>& texts) {
   return external;
 }
 
+MassSource parse_mass_source(const std::string& text) {
+  if (text != "header" && text != "particles") throw InputError("--masses-from is header or particles, not '{}'", text);
+  return text == "header" ? MassSource::header : MassSource::particles;
+}
+
 }  // namespace
 
 void print_notes(const InitialConditions& initial) {
@@ -122,10 +127,23 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   // which only the mass matters. The gain was not measured. No journal entry covers it.
   command.add_flag("--gas-as-collisionless", choices.gas_as_collisionless, "Accept gas, and give it gravity alone")
       ->group("Physics");
+  // Off by default, since a universe that neither expands nor repeats gives wrong results unnoticed. Turn it on for a
+  // halo that you have cut out and put in physical units. See journal/bug-cosmological-input.md.
+  command
+      .add_flag("--cosmological-as-isolated", choices.cosmological_as_isolated,
+                "Accept a cosmological snapshot, and take its numbers as physical")
+      ->group("Physics");
+  // Off by default, since a half-written table looks the same. Turn it on if massless or resting particles come last
+  // within their type. See journal/bug-half-written-table.md.
+  command.add_flag("--accept-zero-rows", choices.accept_zero_rows, "Accept a table whose last rows are all zeros")
+      ->group("Physics");
+  add_text("--masses-from", "header|particles", "Which masses count, if a file's MassTable and Masses differ",
+           [this](const std::string& text) { choices.masses_from = parse_mass_source(text); });
   add_number("--unit-length", "CM", "Labels snapshots (default: the input's, or a kiloparsec)", choices.unit_length_cm);
   add_number("--unit-mass", "GRAMS", "Labels snapshots (default: the input's, or 1e10 solar masses)",
              choices.unit_mass_g);
-  add_number("--unit-velocity", "CM/S", "Labels snapshots (default: what agrees with G)", choices.unit_velocity_cm_s);
+  add_number("--unit-velocity", "CM/S", "Labels snapshots (default: the input's, or what agrees with G)",
+             choices.unit_velocity_cm_s);
   return option;
 }
 

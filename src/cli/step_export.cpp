@@ -42,6 +42,7 @@ class Export {
   static SnapshotOptions describe(const ExportOptions& options, const pb::Run& run, Step step) {
     return {.physics = from_wire(run.physics()),
             .units = units_of(run),
+            .box_size = box_size_of(run),
             .step = step,
             .time = time_of(run, step),
             .fields = {.acceleration = options.forces, .potential = options.forces},

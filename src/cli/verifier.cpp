@@ -8,6 +8,7 @@
 #include "cli/scratch_folder.h"
 #include "dynamics/serial_run.h"
 #include "formats/initial_conditions.h"
+#include "formats/provenance.h"
 #include "formats/snapshot_writer.h"
 #include "platform/files.h"
 #include "platform/proto_json.h"
@@ -18,8 +19,6 @@ namespace driftwell {
 namespace {
 
 constexpr std::chrono::seconds kProgressEvery(10);
-// A run of an older version may be from before the units had to agree with G.
-constexpr uint32_t kFirstVersionWithTrueUnits = 6;
 
 // Steps with one physics. A branch begins another.
 struct Stretch {
@@ -99,8 +98,9 @@ const Stretch& stretch_at(const Record& record, uint64_t step) {
   return *std::find_if(record.stretches.rbegin(), record.stretches.rend(), has_begun);
 }
 
-// With these, an input is put on the grid that the pool chose for it.
-PhysicsChoices choices_of(const Physics& physics, bool new_grid = false) {
+// With these, an input is put on the grid that the pool chose for it. The digests tell whether it is the
+// true one, so it is not refused for anything that a flag or an earlier release would have accepted.
+PhysicsChoices choices_of(const Physics& physics, bool new_grid = false, MassSource masses = MassSource::particles) {
   return {.softening = physics.softening,
           .dt = physics.dt,
           .substeps = physics.substeps,
@@ -110,6 +110,10 @@ PhysicsChoices choices_of(const Physics& physics, bool new_grid = false) {
           .version = physics.version,
           .external = physics.external,
           .gas_as_collisionless = true,
+          .cosmological_as_isolated = true,
+          .accept_zero_rows = true,
+          .masses_from = masses,
+          .ignore_units = true,
           .new_grid = new_grid,
           .recorded_grid = physics.grid};
 }
@@ -171,12 +175,13 @@ State start_from_file(const Record& record, const std::string& file) {
   std::optional<InputError> refusal;
   bool was_read = false;
   // An export is restored exactly when it is opened with the physics of its own stretch. But the run may also have
-  // begun from an export with --new-grid.
-  for (const bool new_grid : {false, true}) {
+  // begun from an export with --new-grid, or from a file with --masses-from header.
+  for (const auto& [new_grid, masses] : {std::pair(false, MassSource::particles),
+                                         std::pair(true, MassSource::particles), std::pair(true, MassSource::header)}) {
     for (size_t index = 0; index < (new_grid ? 1 : record.stretches.size()); ++index) {
       const Physics& physics = record.stretches[index].physics;
       try {
-        const InitialConditions initial = open_initial_conditions(file, choices_of(physics, new_grid));
+        const InitialConditions initial = open_initial_conditions(file, choices_of(physics, new_grid, masses));
         was_read = true;
         if (initial.physics.grid != physics.grid) continue;
         Particles particles = load(initial);

@@ -84,12 +84,17 @@ const std::map<std::string, RecipeReader>& recipe_readers() {
   return readers;
 }
 
+}  // namespace
+
 std::string with_entry(const std::string& ic, const std::string& entry) {
   const bool has_no_list = ic.find(':') == std::string::npos;
   return ic + (has_no_list ? ":" : ic.ends_with(':') || ic.ends_with(',') ? "" : ",") + entry;
 }
 
-}  // namespace
+bool has_physical_defaults(const std::string& ic) {
+  const std::string name = ic.substr(0, ic.find(':'));
+  return name == "galaxy" || name == "encounter";
+}
 
 bool is_model(const std::string& ic) { return recipe_readers().contains(ic.substr(0, ic.find(':'))); }
 

@@ -15,6 +15,12 @@ namespace driftwell {
 // Whether `ic` names a model, such as "merger:n=2e6,seed=1", and not a file.
 bool is_model(const std::string& ic);
 
+// Whether the model's defaults are those of a real galaxy. Its keys `unit_length` and `unit_mass` then convert them.
+bool has_physical_defaults(const std::string& ic);
+
+// Adds "key=value" to a model's text.
+std::string with_entry(const std::string& ic, const std::string& entry);
+
 // A model's text that names no version means the first version, because that is how older runs have stored it. This
 // adds the newest version to such a text, as a user means it for a new run. Throws InputError.
 std::string with_newest_version(const std::string& ic);

@@ -13,6 +13,7 @@ constexpr uint32_t kLabelLetters = 4;
 
 // Offsets in the header.
 constexpr uint64_t kCounts = 0, kMassTable = 24, kTime = 72, kTotals = 96, kFiles = 124, kTotalsHighWord = 168;
+constexpr uint64_t kRedshift = 80, kBoxSize = 128, kOmegaMatter = 136, kHubble = 152;
 
 class GadgetBinary : public SnapshotFile {
  public:
@@ -23,7 +24,7 @@ class GadgetBinary : public SnapshotFile {
     for (int type = 0; type < kTypes; ++type) {
       first_of_type_[type] = std::exchange(count, count + header_.counts[type]);
       first_mass_of_type_[type] = with_own_mass;
-      if (mass_table_[type] == 0) with_own_mass += header_.counts[type];
+      if (header_.mass_table[type] == 0) with_own_mass += header_.counts[type];
     }
     if (count == 0) return;
     positions_ = take_block("POS ", "position", 3 * count);
@@ -41,8 +42,9 @@ class GadgetBinary : public SnapshotFile {
       const char* id = &ids[i * ids_.width];
       batch.id[i] = ids_.width == sizeof(uint32_t) ? file_.decode<uint32_t>(id) : file_.decode<uint64_t>(id);
     }
-    if (mass_table_[batch.type] == 0) return read_reals(masses_, first_mass_of_type_[batch.type] + first, batch.mass);
-    std::fill(batch.mass.begin(), batch.mass.end(), mass_table_[batch.type]);
+    if (header_.mass_table[batch.type] == 0)
+      return read_reals(masses_, first_mass_of_type_[batch.type] + first, batch.mass);
+    std::fill(batch.mass.begin(), batch.mass.end(), header_.mass_table[batch.type]);
   }
 
  private:
@@ -95,12 +97,16 @@ class GadgetBinary : public SnapshotFile {
       const auto count = file_.get<int32_t>(at + kCounts + 4 * type);
       if (count < 0) throw DataError("the header's count of type {} is negative", type);
       header_.counts[type] = count;
-      mass_table_[type] = file_.get<double>(at + kMassTable + 8 * type);
+      header_.mass_table[type] = file_.get<double>(at + kMassTable + 8 * type);
       totals[type] = file_.get<uint32_t>(at + kTotals + 4 * type);
       if (header_.files > 1) totals[type] |= uint64_t{file_.get<uint32_t>(at + kTotalsHighWord + 4 * type)} << 32;
     }
     if (totals != TypeCounts{}) header_.totals = totals;
     header_.time = file_.get<double>(at + kTime);
+    header_.box_size = file_.get<double>(at + kBoxSize);
+    header_.hubble = file_.get<double>(at + kHubble);
+    header_.cosmology.redshift = file_.get<double>(at + kRedshift);
+    header_.cosmology.omega_matter = file_.get<double>(at + kOmegaMatter);
   }
 
   void read_reals(const Block& block, uint64_t first, std::vector<double>& values) {
@@ -111,7 +117,6 @@ class GadgetBinary : public SnapshotFile {
   BinaryFile file_;
   bool labelled_;
   uint64_t cursor_ = 0;
-  std::array<double, kTypes> mass_table_{};
   TypeCounts first_of_type_{};
   TypeCounts first_mass_of_type_{};
   Block positions_, velocities_, ids_, masses_;

@@ -21,9 +21,9 @@ TypeCounts read_counts(const hdf5::Handle& header, const std::string& name) {
 }
 
 // The first of these attributes that any of the usual groups has.
-std::optional<double> read_unit(const hdf5::Handle& file, std::initializer_list<const char*> attributes) {
+std::optional<double> read_number(const hdf5::Handle& file, std::initializer_list<const char*> attributes) {
   for (const char* attribute : attributes) {
-    for (const char* group : {"Header", "Parameters", "Units"}) {
+    for (const char* group : {"Header", "Parameters", "Units", "Cosmology"}) {
       if (!hdf5::has_child(file, group)) continue;
       const auto values = hdf5::read_attribute<double>(hdf5::open_child(file, group), attribute);
       if (!values.empty()) return values[0];
@@ -32,18 +32,37 @@ std::optional<double> read_unit(const hdf5::Handle& file, std::initializer_list<
   return std::nullopt;
 }
 
+// The same for what no run needs, so that text in its place does not get the file refused.
+std::optional<double> read_hint(const hdf5::Handle& file, std::initializer_list<const char*> attributes) try {
+  return read_number(file, attributes);
+} catch (const DataError&) {
+  return std::nullopt;
+}
+
 // The names are GADGET's, GIZMO's and SWIFT's, in that order. SWIFT gives a unit of time in place of a velocity.
-std::optional<Units> read_units(const hdf5::Handle& file) {
-  const auto length = read_unit(file, {"UnitLength_in_cm", "UnitLength_In_CGS", "Unit length in cgs (U_L)"});
-  const auto mass = read_unit(file, {"UnitMass_in_g", "UnitMass_In_CGS", "Unit mass in cgs (U_M)"});
-  const auto velocity = read_unit(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"});
-  const auto time = read_unit(file, {"UnitTime_in_s", "Unit time in cgs (U_t)"});
-  if (!length && !mass && !velocity && !time) return std::nullopt;
-  Units units;
+void read_units(const hdf5::Handle& file, SnapshotHeader& header) {
+  const auto length = read_number(file, {"UnitLength_in_cm", "UnitLength_In_CGS", "Unit length in cgs (U_L)"});
+  const auto mass = read_number(file, {"UnitMass_in_g", "UnitMass_In_CGS", "Unit mass in cgs (U_M)"});
+  const auto velocity = read_number(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"});
+  const auto time = read_number(file, {"UnitTime_in_s", "Unit time in cgs (U_t)"});
+  // GADGET's units are in terms of h. GIZMO has divided its own by h already, and SWIFT's are free of it.
+  if ((!length && !mass) || read_number(file, {"UnitLength_in_cm", "UnitMass_in_g"})) {
+    header.hubble = read_hint(file, {"HubbleParam"}).value_or(1);
+  }
+  if (!length && !mass && !velocity && !time) return;
+  header.stated_units = {.length = length || time, .mass = mass.has_value(), .velocity = velocity || time};
+  Units& units = header.units.emplace();
   units.length_cm = length.value_or(velocity && time ? *velocity * *time : units.length_cm);
   units.mass_g = mass.value_or(units.mass_g);
   units.velocity_cm_s = velocity.value_or(time ? units.length_cm / *time : units.velocity_cm_s);
-  return units;
+}
+
+// The switch has GADGET's name, or else SWIFT's and PKDGRAV's.
+Cosmology read_cosmology(const hdf5::Handle& file) {
+  const std::optional<double> comoving = read_hint(file, {"ComovingIntegrationOn", "Cosmological run"});
+  return {.is_comoving = comoving ? std::optional(*comoving != 0) : std::nullopt,
+          .redshift = read_hint(file, {"Redshift"}),
+          .omega_matter = read_hint(file, {"Omega0", "Omega_Matter", "Omega_m"}).value_or(0)};
 }
 
 // Particles that the header does not count would otherwise be dropped without a word.
@@ -79,7 +98,7 @@ class GadgetHdf5 : public SnapshotFile {
     if (tables.masses) {
       tables.masses->read<double>(first, batch.mass);
     } else {
-      std::fill(batch.mass.begin(), batch.mass.end(), mass_table_[batch.type]);
+      std::fill(batch.mass.begin(), batch.mass.end(), header_.mass_table[batch.type]);
     }
     batch.residual.resize(tables.residuals ? kResidualColumns * batch.size() : 0);
     if (tables.residuals) tables.residuals->read<int64_t>(first, batch.residual);
@@ -107,10 +126,17 @@ class GadgetHdf5 : public SnapshotFile {
     }
     if (has("NumFilesPerSnapshot")) header_.files = hdf5::read_attribute<int64_t>(header, "NumFilesPerSnapshot")[0];
     if (has("Time")) header_.time = hdf5::read_attribute<double>(header, "Time")[0];
-    mass_table_ = hdf5::read_attribute<double>(header, "MassTable");
-    mass_table_.resize(kTypes);
-    header_.units = read_units(file_);
+    std::vector<double> masses = hdf5::read_attribute<double>(header, "MassTable");
+    masses.resize(kTypes);
+    std::ranges::copy(masses, header_.mass_table.begin());
+    read_units(file_, header_);
+    header_.box_size = read_hint(file_, {"BoxSize"}).value_or(0);
+    header_.cosmology = read_cosmology(file_);
     header_.provenance = read_provenance(file_);
+    if (header_.provenance && header_.units && !header_.units->agree_with(header_.provenance->physics.G) &&
+        has_units_from_before_they_were_checked(file_)) {
+      header_.stated_units = {};
+    }
   }
 
   void open_type(int type, const std::string& name) {
@@ -136,7 +162,7 @@ class GadgetHdf5 : public SnapshotFile {
     if (!tables.ids.holds_integers()) throw DataError("{}/ParticleIDs does not hold integers", name);
     if (hdf5::has_child(group, "Masses")) {
       tables.masses = table("Masses", 1);
-    } else if (mass_table_[type] == 0) {
+    } else if (header_.mass_table[type] == 0) {
       throw DataError("{}/Masses is missing, and Header/MassTable gives no mass for that type", name);
     }
     // Residuals that no longer fit are the mark of an edit, and the digest will show it.
@@ -156,7 +182,6 @@ class GadgetHdf5 : public SnapshotFile {
   }
 
   hdf5::Handle file_;
-  std::vector<double> mass_table_;
   std::array<std::optional<Tables>, kTypes> tables_;
 };
 

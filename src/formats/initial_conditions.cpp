@@ -8,12 +8,16 @@
 #include <cmath>
 
 #include "dynamics/external_field.h"
+#include "formats/box_size.h"
+#include "formats/cosmology.h"
 #include "formats/duplicate_finder.h"
 #include "formats/encounter_file.h"
 #include "formats/exported_part.h"
 #include "formats/snapshot_reader.h"
 #include "formats/survey.h"
+#include "formats/unit_choice.h"
 #include "formats/weak_kicks.h"
+#include "formats/zero_rows.h"
 #include "world/chunks.h"
 
 namespace driftwell {
@@ -31,11 +35,6 @@ constexpr uint32_t kFirstVersionThatResolvesCancelledKicks = 9;
 constexpr uint64_t kMostParticlesForTrialForces = 1 << 18;
 
 using TypeSet = std::array<bool, kTypes>;
-
-double positive(const char* flag, double value) {
-  if (!(value > 0) || !std::isfinite(value)) throw InputError("{} must be positive and finite, not {}", flag, value);
-  return value;
-}
 
 TypeSet softened_types(const Physics& physics) {
   TypeSet types{};
@@ -70,10 +69,6 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
         given.version, kPhysicsVersion);
   }
   require_physics_version(physics.version);
-  if (!choices.version && physics.version < kPhysicsVersion) {
-    spdlog::info("the input's physics version, {}, is kept; --physics-version {} gives the newest forces",
-                 physics.version, kPhysicsVersion);
-  }
   for (int type = 0; type < kTypes; ++type) {
     double& softening = physics.softening[type];
     if (!std::isfinite(softening) || softening < 0 || (present[type] && softening == 0)) {
@@ -96,34 +91,11 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
   return physics;
 }
 
-Units chosen_units(const PhysicsChoices& choices, const Units& defaults) {
-  return {positive("--unit-length", choices.unit_length_cm.value_or(defaults.length_cm)),
-          positive("--unit-mass", choices.unit_mass_g.value_or(defaults.mass_g)),
-          positive("--unit-velocity", choices.unit_velocity_cm_s.value_or(defaults.velocity_cm_s))};
-}
-
-// For an input with no G of its own. Nothing if GADGET's will do.
-std::optional<double> implied_G(const PhysicsChoices& choices) {
-  const Units units = chosen_units(choices, {});
-  return units.agree_with(kGadgetG) ? std::nullopt : std::optional(units.G());
-}
-
-// Applies the choices to the input's own units. Three units fix G, so one that was not chosen may have to give way.
-void settle_units(const PhysicsChoices& choices, InitialConditions& initial) {
-  const double G = initial.physics.G;
-  const Units chosen = chosen_units(choices, initial.units);
-  const std::optional<Units> units = chosen.fitted_to(G, {.length = choices.unit_length_cm.has_value(),
-                                                          .mass = choices.unit_mass_g.has_value(),
-                                                          .velocity = choices.unit_velocity_cm_s.has_value()});
-  if (!units) {
-    throw InputError("G is {:g}, but in the given units it would be {:g}; leave out a unit, and it is derived from G",
-                     G, chosen.G());
-  }
-  initial.units = *units;
-  if (*units == chosen) return;
-  initial.notes.push_back(fmt::format(
-      "to agree with G = {:g}, the units are taken as {}; if yours differ, give --unit-length and --unit-mass", G,
-      units->describe()));
+void note_kept_version(const PhysicsChoices& choices, InitialConditions& initial) {
+  if (choices.version || initial.physics.version == kPhysicsVersion) return;
+  initial.notes.push_back(
+      fmt::format("the input's physics version, {}, is kept; --physics-version {} gives the newest forces",
+                  initial.physics.version, kPhysicsVersion));
 }
 
 void read_model(const Model& model, const Grid& grid, const InitialConditions::Sink& sink) {
@@ -202,19 +174,29 @@ struct Inspection {
   bool unedited_export = false;
 };
 
-Inspection inspect(const SnapshotReader& reader, const std::string& ic) {
+Inspection inspect(const SnapshotReader& reader, const std::string& ic, const PhysicsChoices& choices) {
   const std::optional<Provenance>& provenance = reader.header().provenance;
   Inspection found;
   DuplicateFinder duplicates;
   Tally restored;
-  reader.read([&](const Batch& batch) {
+  ZeroRowFinder zero_rows;
+  std::optional<std::string> unwritten;
+  const auto add = [&](const Batch& batch) {
     found.survey.add(batch);
     found.fingerprint += fingerprint(batch);
     duplicates.add(batch.id);
+    zero_rows.add(batch);
     if (provenance) restored += tally(*put_on_grid(batch, provenance->physics.grid, true));
+  };
+  reader.read(add, [&](const std::filesystem::path& file) {
+    if (const auto rows = zero_rows.find(); rows && !unwritten) unwritten = fmt::format("{}: {}", file.string(), *rows);
   });
   if (const auto id = duplicates.find()) throw InputError("{}: duplicate particle ID {}: IDs must be unique", ic, *id);
   found.unedited_export = provenance && restored.state == provenance->digest;
+  if (unwritten && !found.unedited_export && !choices.accept_zero_rows) {
+    throw InputError("{}, as in a table that was only half written; pass --accept-zero-rows if they are meant",
+                     *unwritten);
+  }
   return found;
 }
 
@@ -281,7 +263,7 @@ std::vector<Key> sample_keys(Survey& survey, const Grid& grid) {
 }
 
 InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices) {
-  const SnapshotReader reader(ic);
+  const SnapshotReader reader(ic, choices.masses_from);
   const SnapshotHeader& header = reader.header();
   const std::optional<Physics> exported = header.provenance ? std::optional(header.provenance->physics) : std::nullopt;
   const bool gas_accepted_before = exported && exported->softening[0] > 0;
@@ -292,13 +274,23 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
   }
   TypeSet present{};
   for (int type = 0; type < kTypes; ++type) present[type] = header.counts[type] > 0;
-  InitialConditions initial{.physics = settle_physics(choices, exported, present),
-                            .start_time = header.time,
-                            .units = header.units.value_or(Units{})};
-  settle_units(choices, initial);
+  InitialConditions initial{.physics = settle_physics(choices, exported, present), .start_time = header.time};
+  note_kept_version(choices, initial);
+  if (!choices.ignore_units) {
+    initial.units = settle_units({header.units.value_or(Units{}), header.stated_units, header.hubble}, choices,
+                                 initial.physics.G, initial.notes);
+  }
 
-  Inspection found = inspect(reader, ic);
+  Inspection found = inspect(reader, ic, choices);
   InputExtent extent = found.survey.extent();
+  if (const auto sign = sign_of_cosmology(header, extent, found.survey.specimens());
+      sign && !choices.cosmological_as_isolated) {
+    throw InputError(
+        "{}: it is a cosmological snapshot ({}), and Driftwell has no expansion and no periodic box; pass "
+        "--cosmological-as-isolated to take its comoving coordinates and velocities as physical ones",
+        ic, *sign);
+  }
+  initial.box_size = box_size_of_input(extent, header.box_size, found.survey.specimens());
   const bool restore = found.unedited_export && keep_grid(*exported, choices, initial.physics);
   if (!restore) initial.physics.grid = choose_grid_for_file(reader, extent, initial.physics);
   // A run that has thrown particles far out must be able to go on. Its steps warn of the kicks that they lose.
@@ -344,24 +336,27 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
 }  // namespace
 
 InitialConditions open_stored_model(const std::string& text, const PhysicsChoices& choices) {
-  if (choices.G) positive("--G", *choices.G);
-  const std::shared_ptr<const Model> model = Model::parse(text, choices.G ? choices.G : implied_G(choices));
+  const std::shared_ptr<const Model> model = Model::parse(text, choices.G);
   Physics physics = settle_physics(choices, model->defaults(), softened_types(model->defaults()));
   if (!choices.dt) physics.dt = std::copysign(model->time_step(smallest_softening(physics)), physics.dt);
   physics.grid = choose_grid(model->extent(), physics);
   InitialConditions initial{.physics = physics,
+                            .box_size = box_size_of_input(model->extent()),
                             .count = model->count(),
                             .notes = model->notes(),
                             .model = model,
                             .read = [model, grid = physics.grid](const auto& sink) { read_model(*model, grid, sink); }};
-  settle_units(choices, initial);
   model->check();
   return initial;
 }
 
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices) {
   const auto open_model = [&](const std::string& text) {
-    return open_stored_model(with_newest_version(text), choices);
+    const ModelInUnits model = settle_model_units(with_newest_version(text), choices);
+    InitialConditions initial = open_stored_model(model.text, choices);
+    initial.units = model.units;
+    initial.notes.insert(initial.notes.end(), model.notes.begin(), model.notes.end());
+    return initial;
   };
   if (const std::optional<std::string> encounter = read_encounter_file(ic)) return open_model(*encounter);
   std::error_code ignored;
@@ -377,7 +372,9 @@ InitialConditions open_initial_conditions(const std::string& ic, const PhysicsCh
 std::optional<InitialConditions> continue_on_grid(InitialConditions step, const PhysicsChoices& choices) {
   const Physics before = step.physics;
   step.physics = settle_physics(choices, before, softened_types(before));
-  settle_units(choices, step);
+  note_kept_version(choices, step);
+  step.units =
+      settle_units({step.units, {.length = true, .mass = true, .velocity = true}}, choices, step.physics.G, step.notes);
   return keep_grid(before, choices, step.physics) ? std::optional(std::move(step)) : std::nullopt;
 }
 

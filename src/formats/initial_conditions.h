@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "dynamics/model.h"
+#include "formats/mass_source.h"
 #include "formats/units.h"
 #include "world/curve.h"
 #include "world/physics.h"
@@ -29,7 +30,11 @@ struct PhysicsChoices {
   std::optional<double> unit_mass_g;
   std::optional<double> unit_velocity_cm_s;
   bool gas_as_collisionless = false;
-  bool new_grid = false;  // Choose the grid again, even where an export's own would be kept.
+  bool cosmological_as_isolated = false;
+  bool accept_zero_rows = false;
+  MassSource masses_from = MassSource::both;
+  bool ignore_units = false;  // For a caller that only computes steps from a file, since no step depends on them.
+  bool new_grid = false;      // Choose the grid again, even where an export's own would be kept.
   // The grid that a run is known to have had. The first program with physics version 6 did not look for weak kicks, so
   // a file that gets this grid without that check keeps it.
   std::optional<Grid> recorded_grid;
@@ -44,6 +49,7 @@ struct InitialConditions {
   Physics physics;  // With its grid.
   double start_time = 0;
   Units units;
+  double box_size = 0;  // See box_size.h.
   uint64_t count = 0;
   std::vector<std::string> notes;  // To be shown to the user once all the input has been accepted.
 
@@ -61,6 +67,7 @@ struct InitialConditions {
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices);
 
 // The same for the text of a model as a run has stored it, which may be of an older version (dynamics/model.h).
+// It leaves the units out, since the run has stored those too.
 InitialConditions open_stored_model(const std::string& text, const PhysicsChoices& choices);
 
 // `step` with the choices applied, as if it had been exported and opened again. Nothing if they call for another grid,

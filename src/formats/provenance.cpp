@@ -43,6 +43,12 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
   hdf5::write_attribute<uint64_t>(group, "Digest", {provenance.digest.high, provenance.digest.low});
 }
 
+bool has_units_from_before_they_were_checked(const hdf5::Handle& file) {
+  if (!hdf5::has_child(file, kGroup)) return false;
+  const auto version = hdf5::read_attribute<uint32_t>(hdf5::open_child(file, kGroup), "PhysicsVersion");
+  return version.empty() || version[0] < kFirstVersionWithTrueUnits;
+}
+
 std::optional<Provenance> read_provenance(const hdf5::Handle& file) {
   if (!hdf5::has_child(file, kGroup)) return std::nullopt;
   const hdf5::Handle group = hdf5::open_child(file, kGroup);

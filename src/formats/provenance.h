@@ -23,6 +23,10 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance);
 // potentials cannot be read, because going on without them would silently give another simulation.
 std::optional<Provenance> read_provenance(const hdf5::Handle& file);
 
+// Before this version of the physics, the units that a run was labelled with could disagree with its G.
+constexpr uint32_t kFirstVersionWithTrueUnits = 6;
+bool has_units_from_before_they_were_checked(const hdf5::Handle& file);
+
 // The dataset "GridResiduals" has, for each particle, its three position and three velocity integers less those that
 // its float64 values round to, modulo 2^64. It is left out where all are zero.
 constexpr const char* kResidualsDataset = "GridResiduals";

@@ -15,6 +15,14 @@ namespace driftwell {
 
 using TypeCounts = std::array<uint64_t, kTypes>;
 
+// What a header says of an expanding universe. Any of it may be left over from another run: see cosmology.h.
+struct Cosmology {
+  std::optional<bool> is_comoving;
+  std::optional<double> redshift;
+  double omega_matter = 0;
+  bool is_tipsy = false;  // That format has a convention in place of these fields.
+};
+
 struct SnapshotHeader {
   TypeCounts counts{};
   std::optional<TypeCounts> totals;  // Over all the files.
@@ -22,6 +30,11 @@ struct SnapshotHeader {
   double time = 0;
   std::optional<Units> units;
   std::optional<Provenance> provenance;
+  double box_size = 0;
+  Units::Fixed stated_units;  // The rest of `units` are GADGET's usual ones.
+  double hubble = 1;          // The units of length and mass are still to be divided by this. 0 if it was never set.
+  Cosmology cosmology;
+  std::array<double, kTypes> mass_table{};  // The mass of every particle of a type, or 0.
 };
 
 // Particles of one type. Nothing in it has been checked but the lengths.

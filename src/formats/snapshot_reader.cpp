@@ -48,6 +48,20 @@ fs::path sibling(const fs::path& first, int64_t number, int64_t files) {
   return first.parent_path() / fmt::format("{}{}{}", parts.str(1), number, parts.str(2));
 }
 
+void settle_masses(double in_header, MassSource source, Batch& batch) {
+  constexpr double kTolerance = 1e-6;  // Either may have been rounded to single precision.
+  if (in_header == 0 || source == MassSource::particles) return;
+  if (source == MassSource::header) std::ranges::fill(batch.mass, in_header);
+  for (size_t i = 0; i < batch.size(); ++i) {
+    if (!(std::abs(batch.mass[i] / in_header - 1) > kTolerance)) continue;
+    throw DataError(
+        "Header/MassTable gives type {} the mass {:.8g}, but Masses gives its particle {} the mass {:.8g}; say which "
+        "is "
+        "right with --masses-from header or --masses-from particles",
+        batch.type, in_header, batch.id[i], batch.mass[i]);
+  }
+}
+
 void check_values(const Batch& batch) {
   const auto check_finite = [&](const std::vector<double>& values, size_t each, const char* name) {
     const auto bad = std::find_if(values.begin(), values.end(), [](double value) { return !std::isfinite(value); });
@@ -63,8 +77,8 @@ void check_values(const Batch& batch) {
 
 }  // namespace
 
-SnapshotReader::SnapshotReader(const fs::path& first_file)
-    : paths_{first_file}, header_(open_any(first_file)->header()) {
+SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses)
+    : paths_{first_file}, header_(open_any(first_file)->header()), masses_(masses) {
   const std::string name = first_file;
   if (!std::isfinite(header_.time)) throw InputError("{}: the header's time is non-finite", name);
   if (header_.files < 0) throw InputError("{}: the header's number of files is negative", name);
@@ -88,19 +102,23 @@ SnapshotReader::SnapshotReader(const fs::path& first_file)
   if (header_.counts == TypeCounts{}) throw InputError("{}: it holds no particles", name);
 }
 
-void SnapshotReader::read(const BatchSink& sink) const {
+void SnapshotReader::read(const BatchSink& sink, const std::function<void(const fs::path&)>& after_file) const {
   for (const fs::path& path : paths_) {
     const std::unique_ptr<SnapshotFile> file = open_any(path);
     Batch batch;
-    for (uint64_t first = 0; blaming(path, [&] { return read_next_batch(*file, first, batch); });) sink(batch);
+    for (uint64_t first = 0; blaming(path, [&] { return read_next_batch(*file, first, batch, masses_); });) {
+      sink(batch);
+    }
+    if (after_file) after_file(path);
   }
 }
 
-bool read_next_batch(SnapshotFile& file, uint64_t& first, Batch& batch) {
+bool read_next_batch(SnapshotFile& file, uint64_t& first, Batch& batch, MassSource masses) {
   for (; batch.type < kTypes && first == file.header().counts[batch.type]; first = 0) ++batch.type;
   if (batch.type == kTypes) return false;
   batch.resize(std::min<uint64_t>(Batch::kMaxParticles, file.header().counts[batch.type] - first));
   file.read(first, batch);
+  settle_masses(file.header().mass_table[batch.type], masses, batch);
   check_values(batch);
   first += batch.size();
   return true;

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <cmath>
 #include <optional>
 #include <utility>
 
+#include "formats/box_size.h"
 #include "formats/destination.h"
 #include "formats/snapshot_file.h"
 #include "formats/type_writer.h"
@@ -33,22 +36,39 @@ void write_units(const hdf5::Handle& file, const hdf5::Handle& header, const Uni
   if (units != Units{}) hdf5::write_scalar<int32_t>(hdf5::create_group(file, "Config"), "VORONOI", 1);
 }
 
+// GADGET-4 reads a total of 64 bits and no high word, and SWIFT adds the high word to such a total. So a large total is
+// written whole, and the high word is always 0.
+void write_totals(const hdf5::Handle& header, const TypeCounts& totals) {
+  if (std::ranges::max(totals) > UINT32_MAX) {
+    hdf5::write_attribute(header, "NumPart_Total", std::vector<uint64_t>(totals.begin(), totals.end()));
+  } else {
+    hdf5::write_attribute(header, "NumPart_Total", std::vector<uint32_t>(totals.begin(), totals.end()));
+  }
+  hdf5::write_attribute(header, "NumPart_Total_HighWord", std::vector<uint32_t>(kTypes));
+}
+
+// Whichever part it is given, yt cuts the name at its first dot and then reads NAME.0.hdf5, NAME.1.hdf5 and so on.
+void require_name_for_parts(const fs::path& path) {
+  std::string stem = path.stem();
+  if (path.extension() == ".hdf5" && stem.find('.') == std::string::npos) return;
+  std::ranges::replace(stem, '.', '_');
+  throw InputError(
+      "with --particles-per-file the name must end in .hdf5 and have no other dot, or yt would read other files "
+      "in place of these: write {}.hdf5 for {}",
+      stem, path.filename().string());
+}
+
 void write_header(const hdf5::Handle& file, const SnapshotHeader& contents) {
   const hdf5::Handle header = hdf5::create_group(file, "Header");
-  std::vector<uint32_t> low, high;
-  for (const uint64_t total : *contents.totals) {
-    low.push_back(static_cast<uint32_t>(total));
-    high.push_back(total >> 32);
-  }
   hdf5::write_attribute(header, "NumPart_ThisFile",
                         std::vector<int64_t>(contents.counts.begin(), contents.counts.end()));
-  hdf5::write_attribute(header, "NumPart_Total", low);
-  hdf5::write_attribute(header, "NumPart_Total_HighWord", high);
+  write_totals(header, *contents.totals);
   hdf5::write_attribute(header, "MassTable", std::vector<double>(kTypes));
   hdf5::write_scalar(header, "NumFilesPerSnapshot", static_cast<int32_t>(contents.files));
   hdf5::write_scalar(header, "Time", contents.time);
   hdf5::write_scalar(header, "Time_GYR", contents.time * contents.units->time_s() / kSecondsInGigayear);
-  for (const char* name : {"Redshift", "BoxSize", "Omega0", "OmegaLambda"}) hdf5::write_scalar(header, name, 0.0);
+  hdf5::write_scalar(header, "BoxSize", contents.box_size);
+  for (const char* name : {"Redshift", "Omega0", "OmegaLambda"}) hdf5::write_scalar(header, name, 0.0);
   hdf5::write_scalar(header, "HubbleParam", 1.0);
   for (const char* name : {"Flag_Sfr", "Flag_Cooling", "Flag_StellarAge", "Flag_Metals", "Flag_Feedback"}) {
     hdf5::write_scalar<int32_t>(header, name, 0);
@@ -85,6 +105,10 @@ class SnapshotWriter::Files {
     SnapshotFields& fields = options_.fields;
     fields.residuals &= fields.coordinates && fields.velocities && fields.masses && fields.ids;
     if (!path_) options_.particles_per_file = 0;
+    if (path_ && options_.particles_per_file > 0) require_name_for_parts(*path_);
+    if (options_.whole) {
+      for (const Vector& corner : options_.whole->corners) include(corner);
+    }
     start_file();
   }
 
@@ -93,6 +117,13 @@ class SnapshotWriter::Files {
   void append(const Particles& particles, std::span<const Force> forces) {
     DW_CHECK(forces.size() == particles.size() || !(options_.fields.acceleration || options_.fields.potential));
     if (options_.fields.residuals) digest_ += tally(particles).state;
+    if (particles.size() > 0) {
+      const Grid& grid = options_.physics.grid;
+      const GridBox box = bounds(particles);
+      for (const GridVector& corner : {box.low, box.high}) {
+        include({grid.position(0, corner[0]), grid.position(1, corner[1]), grid.position(2, corner[2])});
+      }
+    }
     for (size_t i = 0; i < particles.size(); ++i) {
       if (in_file_ == options_.particles_per_file && in_file_ > 0) {
         finish_groups();
@@ -128,6 +159,13 @@ class SnapshotWriter::Files {
   }
 
  private:
+  void include(const Vector& point) {
+    for (int axis = 0; axis < 3; ++axis) {
+      low_[axis] = std::min(low_[axis], point[axis]);
+      high_[axis] = std::max(high_[axis], point[axis]);
+    }
+  }
+
   void start_file() {
     if (path_) {
       const bool is_split = options_.particles_per_file > 0;
@@ -149,8 +187,13 @@ class SnapshotWriter::Files {
   SnapshotHeader header(size_t number) const {
     const SnapshotWhole whole =
         options_.whole.value_or(SnapshotWhole{static_cast<int64_t>(counts_.size()), totals_, digest_});
-    return {counts_[number], whole.totals,   whole.files,
-            options_.time,   options_.units, Provenance{options_.physics, options_.step.value, whole.digest}};
+    return {counts_[number],
+            whole.totals,
+            whole.files,
+            options_.time,
+            options_.units,
+            Provenance{options_.physics, options_.step.value, whole.digest},
+            box_size_of_snapshot(low_, high_, options_.box_size)};
   }
 
   std::optional<fs::path> path_;
@@ -159,6 +202,7 @@ class SnapshotWriter::Files {
   std::vector<TypeCounts> counts_;  // Of each file.
   TypeCounts totals_{};
   Digest digest_;
+  Vector low_{INFINITY, INFINITY, INFINITY}, high_{-INFINITY, -INFINITY, -INFINITY};  // Of the whole snapshot.
 
   // The file being written.
   hdf5::Handle file_;

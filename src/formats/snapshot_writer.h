@@ -30,11 +30,14 @@ struct SnapshotWhole {
   int64_t files = 0;
   std::array<uint64_t, kTypes> totals{};
   Digest digest;
+  // Points whose bounds are those of all the particles.
+  std::vector<std::array<double, 3>> corners;
 };
 
 struct SnapshotOptions {
   Physics physics;
   Units units;
+  double box_size = 0;  // The run's: see box_size.h.
   Step step;
   double time = 0;
   SnapshotFields fields;
@@ -51,7 +54,7 @@ std::filesystem::path part_of_snapshot(std::filesystem::path path, uint64_t numb
 void require_replaceable_part(const std::filesystem::path& path, uint64_t number);
 
 // Nothing appears under its final name before `finish`, and a writer that is destroyed earlier leaves nothing behind.
-// Throws InputError if the path cannot be created, and DiskError after that.
+// Throws InputError if the path cannot be created or does not suit a split snapshot, and DiskError after that.
 class SnapshotWriter {
  public:
   SnapshotWriter(const std::filesystem::path& path, const SnapshotOptions& options);

@@ -11,6 +11,7 @@
 #include <random>
 
 #include "formats/initial_conditions.h"
+#include "formats/snapshot_file.h"
 #include "world/digest.h"
 
 namespace driftwell {
@@ -42,7 +43,7 @@ class SnapshotWriterTest : public testing::Test {
   }
 
   const fs::path folder_ = fs::temp_directory_path() / fmt::format("driftwell-writer-test-{}", ::getpid());
-  SnapshotOptions options_{.physics = {.softening = {0, 1}, .dt = 1}};
+  SnapshotOptions options_{.physics = {.softening = {0, 1}, .dt = 1}, .units = *Units{}.fitted_to(1, {})};
 };
 
 TEST_F(SnapshotWriterTest, KeepsEveryBitWhereverTheResidualsFall) {
@@ -55,6 +56,19 @@ TEST_F(SnapshotWriterTest, KeepsEveryBitWhereverTheResidualsFall) {
     writer.finish();
     EXPECT_EQ(read_back("all.hdf5"), tally(particles));
   }
+}
+
+TEST_F(SnapshotWriterTest, ATotalBeyond32BitsIsRightWithOrWithoutTheHighWord) {
+  options_.whole = {.files = 600, .totals = {0, 5'000'000'000, 7}};
+  SnapshotWriter writer(folder_ / "part.0.hdf5", options_);
+  writer.append(make_particles(10, 0));
+  writer.finish();
+  EXPECT_EQ(open_gadget_hdf5(folder_ / "part.0.hdf5")->header().totals, options_.whole->totals);
+  const hdf5::Handle file = hdf5::open_file(folder_ / "part.0.hdf5", false);
+  const hdf5::Handle header = hdf5::open_child(file, "Header");
+  EXPECT_EQ(hdf5::read_attribute<uint64_t>(header, "NumPart_Total"),
+            (std::vector<uint64_t>{0, 5'000'000'000, 7, 0, 0, 0}));
+  EXPECT_EQ(hdf5::read_attribute<uint64_t>(header, "NumPart_Total_HighWord"), std::vector<uint64_t>(kTypes));
 }
 
 TEST_F(SnapshotWriterTest, LeavesNothingUnlessFinished) {

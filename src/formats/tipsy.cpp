@@ -33,6 +33,7 @@ class Tipsy : public SnapshotFile {
  public:
   explicit Tipsy(BinaryFile file) : file_(std::move(file)) {
     header_.time = file_.get<double>(0);
+    header_.cosmology.is_tipsy = true;
     uint64_t count = 0;
     for (size_t i = 0; i < kFamilies.size(); ++i) {
       count += header_.counts[kFamilies[i].type] = file_.get<uint32_t>(kFamilyCounts + sizeof(uint32_t) * i);

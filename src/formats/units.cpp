@@ -24,9 +24,11 @@ constexpr std::array kUsualSystems{Units{},
 
 }  // namespace
 
+bool is_same_unit(double a, double b) { return std::abs(a / b - 1) < kTolerance; }
+
 double Units::G() const { return kGInCgs * mass_g / (length_cm * velocity_cm_s * velocity_cm_s); }
 
-bool Units::agree_with(double G) const { return std::abs(this->G() / G - 1) < kTolerance; }
+bool Units::agree_with(double G) const { return is_same_unit(this->G(), G); }
 
 std::optional<Units> Units::fitted_to(double G, Fixed fixed) const {
   if (agree_with(G)) return *this;

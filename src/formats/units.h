@@ -26,6 +26,8 @@ struct Units {
     bool length = false;
     bool mass = false;
     bool velocity = false;
+
+    bool any() const { return length || mass || velocity; }
   };
   // These units if they agree with G. Otherwise a usual system of units that does, or else these with another unit of
   // velocity, mass or length, in that order of preference. Nothing if they disagree and all three are fixed.
@@ -41,5 +43,8 @@ struct Units {
 
   bool operator==(const Units&) const = default;
 };
+
+// Allows for the values that different codes take for the parsec and for the Sun's mass.
+bool is_same_unit(double a, double b);
 
 }  // namespace driftwell

@@ -6,6 +6,7 @@
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/retention/holds.h"
+#include "formats/box_size.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -81,6 +82,12 @@ Units units_of(const pb::Run& run) {
   const Units stored = Units::decode(label == run.labels().end() ? "" : label->second);
   // Earlier versions stored labels that could disagree with G. A view with no run has no G.
   return run.physics().g() > 0 ? *stored.fitted_to(run.physics().g(), {}) : stored;
+}
+
+double box_size_of(const pb::Run& run) {
+  const auto label = run.labels().find(kBoxSizeLabel);
+  const double size = label == run.labels().end() ? 0 : std::strtod(label->second.c_str(), nullptr);
+  return size > 0 && std::isfinite(size) ? size : 0;
 }
 
 Json units_json(const Units& units) {

@@ -12,6 +12,7 @@ namespace driftwell {
 
 double time_of(const pb::Run& run, Step step);
 Units units_of(const pb::Run& run);
+double box_size_of(const pb::Run& run);  // 0 if it has none.
 Json units_json(const Units& units);
 
 // A branch may have other units than the run that computed its earlier steps. These factors take that run's numbers

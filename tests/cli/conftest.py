@@ -45,3 +45,15 @@ def evolve(driftwell, tmp_path):
         return Evolved(out, json_lines(done.stdout), done.stderr)
 
     return run
+
+
+@pytest.fixture
+def refused(driftwell):
+    """refused(ic, *flags) returns the one line with which `evolve` refuses that input."""
+
+    def run(ic, *flags):
+        done = driftwell("evolve", "--ic", ic, *flags, "--steps", 0, "--out", "/dev/null", check=False)
+        assert done.returncode == 2 and done.stderr.count("\n") == 1, done.stderr
+        return done.stderr
+
+    return run

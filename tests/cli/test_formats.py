@@ -130,8 +130,8 @@ KPC, MSUN, KM = 3.085678e21, 1.989e33, 1e5
     ("plummer:n=10,G=1", ["--unit-velocity", KM], 1, [KPC, 232_520 * MSUN, KM]),
     ("plummer:n=10", ["--G", 4.301e-6], 4.301e-6, [KPC, MSUN, KM]),
     ("plummer:n=10", ["--unit-length", KPC / 1000, "--unit-mass", MSUN], 4.30071e-3, [KPC / 1000, MSUN, KM]),
-    ("export", ["--G", 1], 1, [KPC, 1e10 * MSUN, 207.38 * KM]),
-    ("export", ["--unit-mass", 100 * MSUN], 43007.1, [KPC, 100 * MSUN, 1e-4 * KM]),
+    ("export", ["--G", 1, "--unit-velocity", 207.38 * KM], 1, [KPC, 1e10 * MSUN, 207.38 * KM]),
+    ("export", ["--unit-mass", 100 * MSUN, "--unit-velocity", 1e-4 * KM], 43007.1, [KPC, 100 * MSUN, 1e-4 * KM]),
 ])
 def test_the_units_agree_with_G(ic, flags, G, units, evolve):
     result = evolve(evolve("plummer:n=10", 0).path if ic == "export" else ic, 1, *flags)

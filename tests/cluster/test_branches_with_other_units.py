@@ -18,7 +18,8 @@ def physical(answer, name):
     return np.asarray(answer.quantity(name).to(PHYSICAL[name]))
 
 
-@pytest.mark.parametrize("flags", [("--G", 86000), ("--unit-length", 3.085678e18, "--unit-mass", 1.989e40)], ids=["G", "units"])
+@pytest.mark.parametrize("flags", [("--G", 86000, "--unit-velocity", 70716.5),
+                                   ("--unit-length", 3.085678e18, "--unit-mass", 1.989e40)], ids=["G", "units"])
 def test_the_parents_steps_keep_their_physical_values(tmp_path, flags):
     with Pool(tmp_path / "run", "--ic", "merger:n=2000", "--name", "a", "--steps", 20, "--keep-every", 10, "--stay", "--servers", 3) as pool:
         pool.wait_for_step(20)

@@ -62,6 +62,16 @@ def read_hdf5(*paths):
     return snapshot[np.argsort(snapshot.id)]
 
 
+def count_in_yt_sphere(path, centre, radius):
+    """How many particles yt finds there, when it is told nothing but the file's name."""
+    import yt
+
+    dataset = yt.load(path)
+    dataset.index  # This settles the domain.
+    sphere = dataset.sphere(dataset.arr(centre, "code_length"), (radius, "code_length"))
+    return len(sphere["all", "particle_mass"])
+
+
 def _mass_table(snapshot):
     """A type's mass where all its particles agree, else 0."""
     masses = (np.unique(snapshot.mass[snapshot.type == type]) for type in range(TYPES))

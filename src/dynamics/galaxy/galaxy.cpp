@@ -179,8 +179,8 @@ portable::Direction read_angle(KeyValues& given, const std::string& key) {
   return portable::direction(given.number(key, 0, -360, 360) / 360);
 }
 
-GalaxyDescription GalaxyDescription::read(KeyValues& given) {
-  GalaxyDescription galaxy{.subject = given.subject(), .shape = read_shape(given)};
+GalaxyDescription GalaxyDescription::read(KeyValues& given, const DefaultUnits& units) {
+  GalaxyDescription galaxy{.subject = given.subject(), .shape = read_shape(given, units)};
   galaxy.star_fraction = given.number("star_fraction", kStarFraction, 1e-6, 0.999);
   galaxy.placement.tilt = read_angle(given, "inclination");
   galaxy.placement.node = read_angle(given, "node");

@@ -9,7 +9,7 @@ namespace driftwell::galaxy {
 
 struct GalaxyDescription {
   // Reads the shape, the orientation and the fraction of particles that are stars. Throws InputError.
-  static GalaxyDescription read(KeyValues& given);
+  static GalaxyDescription read(KeyValues& given, const DefaultUnits& units);
 
   // It follows the galaxy's smallest lengths, and the spacing of its particles.
   double default_softening() const;

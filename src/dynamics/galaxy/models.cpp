@@ -47,7 +47,7 @@ bool has_state(const KeyValues& given) {
 }
 
 struct Orbit {
-  OrbitShape shape{kPericentre, kEccentricity};
+  OrbitShape shape;
   double separation = 0;  // At the start. 0 if it has not been given.
 
   // Returns this orbit with whatever `given` changes.
@@ -59,10 +59,10 @@ struct Orbit {
 };
 
 // Also settles the separation.
-Orbit read_orbit(KeyValues& given, const Orbit& usual) {
+Orbit read_orbit(KeyValues& given, const Orbit& usual, const DefaultUnits& units) {
   Orbit orbit = usual.read(given);
   const double pericentre = orbit.shape.pericentre, apocentre = orbit.shape.apocentre();
-  if (orbit.separation == 0) orbit.separation = std::min(std::max(kSeparation, pericentre), apocentre);
+  if (orbit.separation == 0) orbit.separation = std::min(std::max(kSeparation * units.length, pericentre), apocentre);
   constexpr double kRounding = 1e-9;  // An apocentre that the user worked out may differ from ours in its last digits.
   if (orbit.separation < pericentre || orbit.separation > apocentre * (1 + kRounding)) {
     throw given.error("its orbit never has the separation {:g}: its pericentre is {:g} and its apocentre {:g}",
@@ -127,7 +127,7 @@ void share_particles(std::vector<GalaxyDescription>& galaxies, const KeyValues& 
 }  // namespace
 
 Recipe single_galaxy(KeyValues& given, uint64_t count, double G) {
-  GalaxyDescription galaxy = GalaxyDescription::read(given);
+  GalaxyDescription galaxy = GalaxyDescription::read(given, DefaultUnits::read(given));
   galaxy.count = count;
   shift(galaxy.placement, read_state(given), 1);
   return recipe_of_galaxies({galaxy}, given, G);
@@ -137,7 +137,8 @@ Recipe encounter(KeyValues& given, uint64_t count, double G) {
   const bool has_point_masses = given.whole("version", 1, 1, kEncounterVersion) == 1;
   const uint64_t number_of_galaxies = given.whole("galaxies", 2, 1, kMaxGalaxies);
   const uint64_t alone = given.whole("alone", 0, 1, static_cast<double>(number_of_galaxies));
-  const Orbit usual_orbit = Orbit().read(given);
+  const DefaultUnits units = DefaultUnits::read(given);
+  const Orbit usual_orbit = Orbit{{kPericentre * units.length, kEccentricity}}.read(given);
 
   std::vector<GalaxyDescription> galaxies;
   MassModel earlier_components;
@@ -145,14 +146,14 @@ Recipe encounter(KeyValues& given, uint64_t count, double G) {
   double mass_so_far = 0;  // Their centre of mass is kept at rest at the origin.
   for (uint64_t number = 1; number <= number_of_galaxies; ++number) {
     KeyValues own = given.take_group(fmt::format("{}.", number), fmt::format("galaxy {}", number));
-    GalaxyDescription galaxy = GalaxyDescription::read(own);
+    GalaxyDescription galaxy = GalaxyDescription::read(own, units);
     galaxy.number = number;
     galaxy.count = own.whole("n", 0, 1, kMaxModelParticles);
     const MassModel components = galaxy.mass_profiles();
     const double mass = galaxy.shape.mass();
     const auto read_start = [&] {
       if (has_state(own)) return read_state(own);
-      const Orbit orbit = read_orbit(own, usual_orbit);
+      const Orbit orbit = read_orbit(own, usual_orbit, units);
       if (has_point_masses)
         return orient(own, kepler_approach(orbit.shape, orbit.separation, G * (mass_so_far + mass)));
       const SolvedOrbit solved = solve_orbit(orbit.shape, orbit.separation, G, earlier_components, components);

@@ -26,21 +26,21 @@ constexpr double kBulgeScale = 0.6;
 constexpr double kMinDiscHeightInScales = 0.03;  // A thinner disc would need over 800 multipoles.
 constexpr double kMaxDiscHeightInScales = 0.6;
 
-// These limits keep densities and energies far inside the range of a double.
+// These limits are in DefaultUnits. They keep densities and energies far inside the range of a double.
 constexpr double kSmallest = 1e-12;
 constexpr double kLargest = 1e12;
 
-double read_mass(KeyValues& given, const std::string& key, double fallback) {
-  const double mass = given.number(key, fallback, 0, kLargest);
-  if (mass > 0 && mass < kSmallest) throw given.error("{} must be 0 or at least {:g}", key, kSmallest);
+double read_mass(KeyValues& given, const std::string& key, double fallback, const DefaultUnits& units) {
+  const double mass = given.number(key, fallback, 0, kLargest * units.mass), least = kSmallest * units.mass;
+  if (mass > 0 && mass < least) throw given.error("{} must be 0 or at least {:g}", key, least);
   return mass;
 }
 
 // The cutoff in `usual` counts in scale radii.
-std::optional<SpheroidShape> read_spheroid(KeyValues& given, const SpheroidShape& usual) {
+std::optional<SpheroidShape> read_spheroid(KeyValues& given, const SpheroidShape& usual, const DefaultUnits& units) {
   SpheroidShape shape = usual;
-  shape.mass = read_mass(given, usual.name + "_mass", usual.mass);
-  shape.scale = given.number(usual.name + "_scale", usual.scale, kSmallest, kLargest);
+  shape.mass = read_mass(given, usual.name + "_mass", usual.mass, units);
+  shape.scale = given.number(usual.name + "_scale", usual.scale, kSmallest * units.length, kLargest * units.length);
   shape.cutoff = given.number(usual.name + "_cutoff", usual.cutoff * shape.scale, shape.scale, 1e4 * shape.scale);
   shape.inner_slope = given.number(usual.name + "_slope", usual.inner_slope, 0, 2);
   return shape.mass > 0 ? std::optional(shape) : std::nullopt;
@@ -68,11 +68,12 @@ double greatest_usual_height(const DiscShape& disc, const GalaxyShape& rest) {
   return 2 * dispersion_squared / (linear + std::sqrt(linear * linear + 4 * quadratic * dispersion_squared));
 }
 
-std::optional<DiscShape> read_disc(KeyValues& given, const GalaxyShape& rest, double mass_factor,
-                                   double length_factor) {
+std::optional<DiscShape> read_disc(KeyValues& given, const GalaxyShape& rest, double mass_factor, double length_factor,
+                                   const DefaultUnits& units) {
   DiscShape shape;
-  shape.mass = read_mass(given, "disc_mass", kDiscMass * mass_factor);
-  shape.scale = given.number("disc_scale", kDiscScale * length_factor, kSmallest, kLargest);
+  shape.mass = read_mass(given, "disc_mass", kDiscMass * mass_factor, units);
+  shape.scale =
+      given.number("disc_scale", kDiscScale * length_factor, kSmallest * units.length, kLargest * units.length);
   shape.toomre_q = given.number("toomre_q", kToomreQ, 0.1, 100);
   const double thinnest = kMinDiscHeightInScales * shape.scale;
   const double usual =
@@ -118,30 +119,40 @@ double GalaxyShape::mass() const {
 }
 
 double GalaxyShape::smallest_scale() const {
-  return std::min({halo ? halo->scale : kLargest, disc ? disc->scale : kLargest, bulge ? bulge->scale : kLargest});
+  return std::min({halo ? halo->scale : HUGE_VAL, disc ? disc->scale : HUGE_VAL, bulge ? bulge->scale : HUGE_VAL});
 }
 
 double GalaxyShape::edge() const {
   return std::max({halo ? halo->edge() : 0, disc ? disc->edge() : 0, bulge ? bulge->edge() : 0});
 }
 
-GalaxyShape read_shape(KeyValues& given) {
-  const double mass_factor = given.number("mass_factor", 1, 1e-9, 1e3);
-  const double length_factor = portable::cbrt(mass_factor);
+DefaultUnits DefaultUnits::read(KeyValues& given) {
+  constexpr double kLengthCm = 3.085678e21, kMassG = 1.989e43;
+  return {kLengthCm / given.positive("unit_length", kLengthCm), kMassG / given.positive("unit_mass", kMassG)};
+}
+
+GalaxyShape read_shape(KeyValues& given, const DefaultUnits& units) {
+  const double relative_mass = given.number("mass_factor", 1, 1e-9, 1e3);
+  const double mass_factor = relative_mass * units.mass;
+  const double length_factor = portable::cbrt(relative_mass) * units.length;
   const bool nfw = given.choice("halo", {"nfw", "hernquist"}) == "nfw";
 
   GalaxyShape shape;
-  shape.halo = read_spheroid(given, {.name = "halo",
-                                     .mass = kHaloMass * mass_factor,
-                                     .scale = (nfw ? kNfwScale : kHernquistHaloScale) * length_factor,
-                                     .cutoff = nfw ? kNfwCutoffInScales : kHernquistCutoffInScales,
-                                     .outer_slope = nfw ? 3.0 : 4.0});
-  shape.bulge = read_spheroid(given, {.name = "bulge",
-                                      .mass = kBulgeMass * mass_factor,
-                                      .scale = kBulgeScale * length_factor,
-                                      .cutoff = kHernquistCutoffInScales});
-  shape.black_hole_mass = read_mass(given, "black_hole_mass", 0);
-  shape.disc = read_disc(given, shape, mass_factor, length_factor);
+  shape.halo = read_spheroid(given,
+                             {.name = "halo",
+                              .mass = kHaloMass * mass_factor,
+                              .scale = (nfw ? kNfwScale : kHernquistHaloScale) * length_factor,
+                              .cutoff = nfw ? kNfwCutoffInScales : kHernquistCutoffInScales,
+                              .outer_slope = nfw ? 3.0 : 4.0},
+                             units);
+  shape.bulge = read_spheroid(given,
+                              {.name = "bulge",
+                               .mass = kBulgeMass * mass_factor,
+                               .scale = kBulgeScale * length_factor,
+                               .cutoff = kHernquistCutoffInScales},
+                              units);
+  shape.black_hole_mass = read_mass(given, "black_hole_mass", 0, units);
+  shape.disc = read_disc(given, shape, mass_factor, length_factor, units);
 
   if (!shape.halo && !shape.disc && !shape.bulge)
     throw given.error("it needs a halo, a disc or a bulge with some mass");

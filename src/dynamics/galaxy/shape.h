@@ -47,7 +47,16 @@ struct GalaxyShape {
   double edge() const;
 };
 
-// Whatever is not given is like the Milky Way's, in kiloparsecs and 1e10 solar masses. Throws InputError.
-GalaxyShape read_shape(KeyValues& given);
+// The units of the defaults, a kiloparsec and 1e10 solar masses, measured in the run's units.
+struct DefaultUnits {
+  // From the keys `unit_length` and `unit_mass`, which are the run's units in CGS. Throws InputError.
+  static DefaultUnits read(KeyValues& given);
+
+  double length = 1;
+  double mass = 1;
+};
+
+// Whatever is not given is like the Milky Way's. Throws InputError.
+GalaxyShape read_shape(KeyValues& given, const DefaultUnits& units);
 
 }  // namespace driftwell::galaxy

@@ -70,7 +70,11 @@ HttpResponse table_response(const StepReader& reader, std::vector<Array> arrays,
 }
 
 SnapshotOptions snapshot_options(const StepReader& reader) {
-  return {.physics = reader.physics(), .units = reader.units(), .step = reader.step(), .time = reader.time()};
+  return {.physics = reader.physics(),
+          .units = reader.units(),
+          .box_size = box_size_of(reader.run()),
+          .step = reader.step(),
+          .time = reader.time()};
 }
 
 std::vector<double> coordinates_of(const Grid& grid, const Particles& particles) {

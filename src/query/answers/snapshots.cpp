@@ -671,6 +671,10 @@ void Snapshots::write_file(const pb::SnapshotTask& task) {
   SnapshotOptions options = snapshot_options(reader);
   options.whole = {.files = task.files(), .digest = from_wire(reader.commit().tally()).state};
   std::copy(task.type_counts().begin(), task.type_counts().end(), options.whole->totals.begin());
+  for (const pb::StepMap::Slice& slice : reader.map().slices()) {
+    for (int at = 0; at + 2 < slice.box_size(); at += 3)
+      options.whole->corners.push_back({slice.box(at), slice.box(at + 1), slice.box(at + 2)});
+  }
 
   fs::create_directories(folder);
   const fs::path path = folder / fmt::format("{}{:06}.{}{}", kPrefix, reader.step().value, number->second, kSuffix);

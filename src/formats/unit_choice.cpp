@@ -1,0 +1,101 @@
+#include "formats/unit_choice.h"
+
+#include <cmath>
+
+#include "base/key_values.h"
+
+namespace driftwell {
+namespace {
+
+// Outside this range a header's HubbleParam is junk, or is not in units of 100 km/s/Mpc.
+constexpr double kLeastHubble = 0.1, kGreatestHubble = 2;
+
+double usable_hubble(double hubble, std::vector<std::string>& notes) {
+  if (hubble >= kLeastHubble && hubble <= kGreatestHubble) return hubble;
+  if (hubble != 0)
+    notes.push_back(fmt::format("the input's HubbleParam of {:g} is no value of h, and is unused", hubble));
+  return 1;
+}
+
+}  // namespace
+
+double positive(const char* flag, double value) {
+  if (!(value > 0) || !std::isfinite(value)) throw InputError("{} must be positive and finite, not {}", flag, value);
+  return value;
+}
+
+Units settle_units(const InputUnits& input, const PhysicsChoices& choices, double G, std::vector<std::string>& notes) {
+  const Units::Fixed fixed{.length = input.stated.length || choices.unit_length_cm,
+                           .mass = input.stated.mass || choices.unit_mass_g,
+                           .velocity = input.stated.velocity || choices.unit_velocity_cm_s};
+  // A usual system of units is recognised by its G, which does not depend on h.
+  const Units recognised = fixed.any() ? input.units : *input.units.fitted_to(G, fixed);
+  const double hubble = usable_hubble(input.hubble, notes);
+  const Units own{recognised.length_cm / hubble, recognised.mass_g / hubble, recognised.velocity_cm_s};
+  const Units chosen{positive("--unit-length", choices.unit_length_cm.value_or(own.length_cm)),
+                     positive("--unit-mass", choices.unit_mass_g.value_or(own.mass_g)),
+                     positive("--unit-velocity", choices.unit_velocity_cm_s.value_or(own.velocity_cm_s))};
+  const std::optional<Units> units = chosen.fitted_to(G, fixed);
+  if (!units) {
+    throw InputError(
+        "G is {:g}, but {} are {}, in which it is {:g}: give --G {:g}, or keep G and say which unit is different, as "
+        "with --unit-velocity {:g}",
+        G, input.stated.any() && chosen == own ? "the input's units" : "the given units", chosen.describe(), chosen.G(),
+        chosen.G(), chosen.fitted_to(G, {.length = true, .mass = true})->velocity_cm_s);
+  }
+  if (hubble != 1 && !(choices.unit_length_cm && choices.unit_mass_g)) {
+    notes.push_back(fmt::format(
+        "the input's Hubble parameter, h = {:g}, is kept in the units, which are {}; if its lengths and masses are not "
+        "in units of 1/h, give --unit-length {} --unit-mass {}",
+        hubble, units->describe(), recognised.length_cm, recognised.mass_g));
+  }
+  if (input.stated.any() && chosen != own) {
+    notes.push_back(fmt::format("the flags change the input's units from {} to {}, and its numbers stay as they are",
+                                own.describe(), units->describe()));
+  }
+  if (*units != chosen || recognised != input.units) {
+    notes.push_back(fmt::format(
+        "to agree with G = {:g}, the units are taken as {}; if yours differ, give --unit-length and --unit-mass", G,
+        units->describe()));
+  }
+  return *units;
+}
+
+ModelInUnits settle_model_units(const std::string& text, const PhysicsChoices& choices) {
+  ModelInUnits model{.text = text};
+  if (!is_model(text)) return model;  // Model::parse says what is wrong.
+  KeyValues given("model", text);
+  const auto read_unit = [&](const char* key, const char* flag, std::optional<double> chosen) -> std::optional<double> {
+    if (chosen) positive(flag, *chosen);
+    if (!given.has(key)) return chosen;
+    const double own = given.positive(key, 0);
+    if (chosen && !is_same_unit(own, *chosen)) throw given.error("{} is {:g}, but {} is {:g}", key, own, flag, *chosen);
+    return own;
+  };
+  const PhysicsChoices stated{.unit_length_cm = read_unit("unit_length", "--unit-length", choices.unit_length_cm),
+                              .unit_mass_g = read_unit("unit_mass", "--unit-mass", choices.unit_mass_g),
+                              .unit_velocity_cm_s = choices.unit_velocity_cm_s};
+  const Units gadget;
+  const Units chosen{stated.unit_length_cm.value_or(gadget.length_cm), stated.unit_mass_g.value_or(gadget.mass_g),
+                     positive("--unit-velocity", stated.unit_velocity_cm_s.value_or(gadget.velocity_cm_s))};
+  const double own_G = given.positive("G", chosen.agree_with(kGadgetG) ? kGadgetG : chosen.G());
+  const double G = positive("--G", choices.G.value_or(own_G));
+  model.units = settle_units({}, stated, G, model.notes);
+
+  const auto add = [&](const char* key, double value) {
+    if (!given.has(key)) model.text = with_entry(model.text, fmt::format("{}={}", key, value));
+  };
+  if (choices.G || G != kGadgetG) add("G", G);
+  const bool other_length = !is_same_unit(model.units.length_cm, gadget.length_cm);
+  const bool other_mass = !is_same_unit(model.units.mass_g, gadget.mass_g);
+  if (has_physical_defaults(text)) {
+    if (other_length) add("unit_length", model.units.length_cm);
+    if (other_mass) add("unit_mass", model.units.mass_g);
+  } else if (other_length || other_mass) {
+    model.notes.push_back(fmt::format("the lengths and masses of {} are plain numbers, here in units of {}",
+                                      given.name(), model.units.describe()));
+  }
+  return model;
+}
+
+}  // namespace driftwell

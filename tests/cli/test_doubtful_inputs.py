@@ -1,0 +1,113 @@
+"""Cosmological snapshots and half-written tables need a flag. Inputs that only resemble them do not."""
+
+import struct
+
+import h5py
+import numpy as np
+import pytest
+
+from support.snapshots import Snapshot, write_gadget, write_hdf5, write_tipsy
+from support.workloads import blob, on_spheres
+
+PHYSICS = "--softening", 0.5, "--dt", 1e-4, "--G", 43007.1
+BOX = 2000.0
+WRITERS = write_hdf5, write_gadget, write_tipsy
+
+
+def write_with_cosmology(write, path, snapshot, time, redshift):
+    path = write(path, snapshot, time=time)
+    if write is write_hdf5:
+        with h5py.File(path, "r+") as file:
+            file["Header"].attrs.update(Redshift=redshift, BoxSize=BOX, Omega0=0.3, OmegaLambda=0.7, HubbleParam=0.7)
+    else:
+        contents = bytearray(path.read_bytes())
+        struct.pack_into("<d", contents, 4 + 80, redshift)
+        struct.pack_into("<4d", contents, 4 + 128, BOX, 0.3, 0.7, 0.7)
+        path.write_bytes(contents)
+    return path
+
+
+def universe(rng):
+    haloes = [blob(rng, 50, 50, 1, rng.uniform(100, BOX - 100, 3)) for _ in range(20)]
+    return sum(haloes, Snapshot.of(rng.uniform(0, BOX, (1000, 3))))
+
+
+def galaxy(rng):
+    return blob(rng, 1000, centre=BOX / 2)
+
+
+def sphere_that_fits_the_box(rng):
+    return Snapshot.of(BOX / 2 + on_spheres(rng, BOX / 2 * np.cbrt(rng.random(5000))))
+
+
+def galaxy_in_a_thin_background(rng):
+    return Snapshot.of(rng.uniform(0, BOX, (2000, 3)), 0, 1e-2, 2) + galaxy(rng)
+
+
+@pytest.mark.parametrize("write", WRITERS[:2])
+@pytest.mark.parametrize("make, time, redshift", [(universe, 1 / 64, 63), (universe, 1, 2e-16), (universe, 0, 49),
+                                                  (galaxy, 0.333, 2)])
+def test_a_cosmological_snapshot_needs_a_flag(write, make, time, redshift, rng, evolve, refused, tmp_path):
+    path = write_with_cosmology(write, tmp_path / "in", make(rng), time, redshift)
+    assert "--cosmological-as-isolated" in refused(path, *PHYSICS)
+    evolve(evolve(path, 0, *PHYSICS, "--cosmological-as-isolated").path, 0)
+
+
+@pytest.mark.parametrize("write", WRITERS[:2])
+@pytest.mark.parametrize("make, time, redshift", [(galaxy, 0, 0), (galaxy, 1, 0), (galaxy, 0, 63), (galaxy, 2.5, 1),
+                                                  (sphere_that_fits_the_box, 1, 0),
+                                                  (galaxy_in_a_thin_background, 0, 0)])
+def test_a_leftover_cosmology_needs_none(write, make, time, redshift, rng, evolve, tmp_path):
+    snapshot = make(rng)
+    path = write_with_cosmology(write, tmp_path / "in", snapshot, time, redshift)
+    assert evolve(path, 1, *PHYSICS).digests == evolve(write(tmp_path / "plain", snapshot), 1, *PHYSICS).digests
+
+
+@pytest.mark.parametrize("group, switch", [("Parameters", "ComovingIntegrationOn"), ("Cosmology", "Cosmological run")])
+def test_a_codes_own_switch_decides(group, switch, rng, evolve, refused, tmp_path):
+    def write(snapshot, is_on):
+        with h5py.File(write_with_cosmology(write_hdf5, tmp_path / "in", snapshot, 1, 0), "r+") as file:
+            file.create_group(group).attrs[switch] = is_on
+        return tmp_path / "in"
+
+    assert "comoving" in refused(write(galaxy(rng), 1), *PHYSICS)
+    evolve(write(universe(rng), 0), 0, *PHYSICS)
+
+
+def test_tipsys_unit_box(rng, evolve, refused, tmp_path):
+    cube = Snapshot.of(rng.uniform(-0.5, 0.5, (1000, 3)), 0, 0.3 / 1000)
+    assert "cosmological" in refused(write_tipsy(tmp_path / "in", cube, time=0.02), *PHYSICS)
+    evolve(write_tipsy(tmp_path / "in", cube, time=0), 0, *PHYSICS)
+
+
+@pytest.mark.parametrize("write", WRITERS)
+@pytest.mark.parametrize("field, table", [("mass", "Masses"), ("velocity", "Velocities"), ("position", "Coordinates")])
+@pytest.mark.parametrize("written", [1, 398])
+def test_a_half_written_table_needs_a_flag(write, field, table, written, rng, evolve, refused, tmp_path):
+    snapshot = blob(rng, 400) + blob(rng, 50, type=4)
+    getattr(snapshot, field)[written:400] = 0
+    path = write(tmp_path / "in", snapshot)
+    assert f"{table} of the last {400 - written} of 400" in refused(path, *PHYSICS)
+    evolve(evolve(path, 0, *PHYSICS, "--accept-zero-rows").path, 0)
+
+
+def test_half_written_masses_in_one_block_of_an_earlier_file(rng, refused, tmp_path):
+    first = write_hdf5(tmp_path / "in.hdf5", blob(rng, 1200), files=3)
+    with h5py.File(tmp_path / "in.1.hdf5", "r+") as file:
+        del file["PartType1/Masses"]
+        file["PartType1"].create_dataset("Masses", (400,), "f8")[:200] = 1e-3
+    assert "in.1.hdf5: the Masses" in refused(first, *PHYSICS)
+
+
+def test_a_tipsy_file_whose_stars_were_never_written(rng, refused, tmp_path):
+    snapshot = blob(rng, 400) + Snapshot.of(np.zeros((100, 3)), 0, 0, 4)
+    assert "type 4" in refused(write_tipsy(tmp_path / "in", snapshot), *PHYSICS)
+
+
+@pytest.mark.parametrize("write", WRITERS)
+def test_zeros_that_are_meant_need_none(write, rng, evolve, tmp_path):
+    cold, scattered = Snapshot.of(blob(rng, 400).position, type=4), blob(rng, 400)
+    scattered.mass[::3] = scattered.mass[-4:] = 0
+    for snapshot in (cold, blob(rng, 400) + cold, blob(rng, 400) + blob(rng, 400, 0, type=4), scattered,
+                     blob(rng, 400) + Snapshot.of([[0, 0, 0]]), blob(rng, 2) + blob(rng, 5, 0)):
+        assert len(evolve(write(tmp_path / "in", snapshot), 0, *PHYSICS).snapshot()) == len(snapshot)
