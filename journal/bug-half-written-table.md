@@ -19,4 +19,8 @@ The check sees batches and not formats, so it covers them all. It is made at the
 
 **What it misses.** A writer that stopped one row short, or exactly between two types in a block of velocities or masses.
 
+**What stays open.** We expected the first test of this bug to pass now, and it did not. It deletes `Masses` before it declares the table again, and HDF5
+gives the new table the old one's bytes. So its unwritten rows were never zeros, but the old masses of 0.25. That file equals, byte for byte, a whole one
+with two masses, which is an ordinary input. `tests/known_issues/test_half_written_table.py` keeps the case.
+
 **Test.** `tests/cli/test_doubtful_inputs.py`. It fails with release 0.5.0.

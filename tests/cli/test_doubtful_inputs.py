@@ -94,7 +94,7 @@ def test_a_half_written_table_needs_a_flag(write, field, table, written, rng, ev
 def test_half_written_masses_in_one_block_of_an_earlier_file(rng, refused, tmp_path):
     first = write_hdf5(tmp_path / "in.hdf5", blob(rng, 1200), files=3)
     with h5py.File(tmp_path / "in.1.hdf5", "r+") as file:
-        del file["PartType1/Masses"]
+        file.move("PartType1/Masses", "Unused")  # If it were deleted, the new table would get its bytes.
         file["PartType1"].create_dataset("Masses", (400,), "f8")[:200] = 1e-3
     assert "in.1.hdf5: the Masses" in refused(first, *PHYSICS)
 
