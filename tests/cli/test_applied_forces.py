@@ -178,7 +178,8 @@ def test_pulls_that_cancel(rng, evolve):
 
 
 def test_a_large_heap_of_point_masses(rng, evolve):
-    workload = Workload(workloads.blob(rng, 5000) + Snapshot.of(np.full((5000, 3), 3.0), 0, 0.02), 1e-12, 1e-5)
+    workload = Workload(workloads.blob(rng, 5000) + Snapshot.of(np.full((5000, 3), 3.0), 0, 0.02), 1e-12, 1e-5,
+                        ends_in_zeros=True)
     start = evolve(workload, 0, "--forces")
     snapshot = start.snapshot()
     assert np.isfinite(snapshot.acceleration).all() and np.isfinite(snapshot.potential).all()
@@ -190,16 +191,16 @@ def test_a_large_heap_of_point_masses(rng, evolve):
 @pytest.mark.parametrize("masses", [[0.02] * 2, [0.02] * 3000, [0.02, 0]], ids=["pair", "heap", "tracer"])
 def test_point_masses_on_one_point_get_their_potential_or_are_refused(masses, kernel, rng, evolve, driftwell, tmp_path):
     snapshot = workloads.blob(rng, 500) + Snapshot.of(np.full((len(masses), 3), 3.0), 0, masses)
-    workload = Workload(snapshot, 1e-12, 1e-5, kernel=kernel)
+    workload = Workload(snapshot, 1e-12, 1e-5, kernel=kernel, ends_in_zeros=True)
     forces, potentials = direct.errors(evolve(workload, 0, "--forces").snapshot(), workload, range(400, 502))
     assert meets(forces) and potentials.max() < 1e-3
     there = evolve(workload, 3)
     assert evolve(there.path, 3, "--backward").digests == there.digests[::-1]
     done = driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", snapshot), *Workload(snapshot, 1e-30, 1e-5).flags(),
-                     "--steps", 0, "--out", "/dev/null", check=False)
+                     "--accept-zero-rows", "--steps", 0, "--out", "/dev/null", check=False)
     assert done.returncode == 2 and "on one point" in done.stderr
 
 
 def test_tracers_may_start_from_one_point_whatever_the_softening(rng, evolve):
     tracers = Snapshot.of(np.full((10, 3), 3.0), rng.normal(0, 10, (10, 3)), 0)
-    assert len(evolve(Workload(workloads.blob(rng, 500) + tracers, 1e-30, 1e-5), 1).lines) == 2
+    assert len(evolve(Workload(workloads.blob(rng, 500) + tracers, 1e-30, 1e-5, ends_in_zeros=True), 1).lines) == 2

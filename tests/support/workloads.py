@@ -16,6 +16,7 @@ class Workload:
     kernel: str = "spline"
     cancels: bool = False  # Whether symmetry makes some of the true forces nearly vanish.
     version: int = None  # Of the physics, for an input that the newest refuses.
+    ends_in_zeros: bool = False  # Whether resting or massless particles come last, as in a half-written table.
 
     def softenings(self):
         return np.full(TYPES, self.softening, float)
@@ -23,7 +24,9 @@ class Workload:
     def flags(self):
         lengths = ",".join(map(repr, self.softenings().tolist()))
         version = ["--physics-version", str(self.version)] if self.version else []
-        return ["--softening", lengths, "--dt", repr(self.dt), "--G", repr(self.G), "--kernel", self.kernel, *version]
+        zeros = ["--accept-zero-rows"] if self.ends_in_zeros else []
+        return ["--softening", lengths, "--dt", repr(self.dt), "--G", repr(self.G), "--kernel", self.kernel, *version,
+                *zeros]
 
 
 def on_spheres(rng, radii):
@@ -97,7 +100,7 @@ def all_coincident(rng, n):
 
 @awkward
 def half_coincident(rng, n):
-    return Workload(blob(rng, n // 2) + Snapshot.of(np.full((n // 2, 3), 3.0), 0, 20 / n))
+    return Workload(blob(rng, n // 2) + Snapshot.of(np.full((n // 2, 3), 3.0), 0, 20 / n), ends_in_zeros=True)
 
 
 @awkward
