@@ -82,7 +82,7 @@ def test_tipsys_unit_box(rng, evolve, refused, tmp_path):
 
 @pytest.mark.parametrize("write", WRITERS)
 @pytest.mark.parametrize("field, table", [("mass", "Masses"), ("velocity", "Velocities"), ("position", "Coordinates")])
-@pytest.mark.parametrize("written", [1, 398])
+@pytest.mark.parametrize("written", [3, 398])
 def test_a_half_written_table_needs_a_flag(write, field, table, written, rng, evolve, refused, tmp_path):
     snapshot = blob(rng, 400) + blob(rng, 50, type=4)
     getattr(snapshot, field)[written:400] = 0
@@ -109,5 +109,6 @@ def test_zeros_that_are_meant_need_none(write, rng, evolve, tmp_path):
     cold, scattered = Snapshot.of(blob(rng, 400).position, type=4), blob(rng, 400)
     scattered.mass[::3] = scattered.mass[-4:] = 0
     for snapshot in (cold, blob(rng, 400) + cold, blob(rng, 400) + blob(rng, 400, 0, type=4), scattered,
-                     blob(rng, 400) + Snapshot.of([[0, 0, 0]]), blob(rng, 2) + blob(rng, 5, 0)):
+                     blob(rng, 400) + Snapshot.of([[0, 0, 0]]), blob(rng, 5) + blob(rng, 5, 0),
+                     blob(rng, 2) + blob(rng, 400, 0)):
         assert len(evolve(write(tmp_path / "in", snapshot), 0, *PHYSICS).snapshot()) == len(snapshot)
