@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures what researchers' pins, and plain reading, cost a run whose disks are small.
 
-Four local servers run `merger` on disks of 500 MB, once alone and once beside one busy token. For each, this prints the
+Four local servers run `merger` on disks of 420 MB, once alone and once beside one busy token. For each, this prints the
 steps made, the longest gap between commits, the kept steps, and the statuses that the token got.
 
     bench/small_disks.py pins --cores 0,1,2,3
@@ -25,7 +25,7 @@ PINS, STEPS_BETWEEN_PINS, FIRST_PIN = 32, 5, 100
 
 def measure(case, has_token, seconds, cores):
     ic, keep_every = CASES[case]
-    with tempfile.TemporaryDirectory() as folder, pool_of(Path(folder), "abcd", "--disk", "500MB") as labs:
+    with tempfile.TemporaryDirectory() as folder, pool_of(Path(folder), "abcd", "--disk", "420MB") as labs:
         for server, core in zip(labs.servers.values(), cores):
             server.pin({core})
         labs.operate("submit", "--ic", ic, "--keep-every", keep_every)

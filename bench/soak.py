@@ -2,7 +2,7 @@
 """A long run of small steps under faults and queries, to see whether anything grows without bound. Needs root.
 
 Writes samples.jsonl and soak.png in --out, beside a record for tests/faults/check.py. A restart would hide a leak, so
-only the last two servers ever lose power; the others are paused and cut off, and lose their etcd.
+only the last two servers ever lose power; the others are paused and cut off.
 """
 
 import argparse
@@ -18,7 +18,7 @@ import matplotlib.figure
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from faults import campaign
-from faults.catalogue import crashes, etcd, network
+from faults.catalogue import crashes, network
 from faults.history import read_lines
 from faults.machines import Machine
 
@@ -27,16 +27,14 @@ STEPS_BETWEEN_FAULTS = 1000
 MORTALS = 2
 MB = 1e6
 PANELS = {"memory": "Server's memory (MB)", "files": "Open files and sockets", "threads": "Threads",
-          "store": "Slices and journal on disk (MB)", "etcd_disk": "etcd on disk (MB)",
-          "etcd_memory": "etcd's memory (MB)"}
+          "store": "Slices and journal on disk (MB)"}
 
 
 def cut_mortals_power(stage):
     crashes.survive(stage, [stage.random.choice(stage.machines[-MORTALS:])], Machine.cut_power, Machine.start)
 
 
-FAULTS = [cut_mortals_power, crashes.pause_worker, crashes.pause_leader, network.cut_off_lab,
-          etcd.kill_one_etcd, network.mute_anyone]
+FAULTS = [cut_mortals_power, crashes.pause_worker, crashes.pause_leader, network.cut_off_lab, network.mute_anyone]
 
 
 def resident_mb(pid):
@@ -50,8 +48,7 @@ def disk_mb(folder):
 def measure(machine):
     pid = machine.server.pid
     return {"memory": resident_mb(pid), "files": len(os.listdir(f"/proc/{pid}/fd")),
-            "threads": len(os.listdir(f"/proc/{pid}/task")), "store": disk_mb(machine.dir / "store"),
-            "etcd_disk": disk_mb(machine.dir / "etcd"), "etcd_memory": sum(map(resident_mb, machine.etcd_pids()))}
+            "threads": len(os.listdir(f"/proc/{pid}/task")), "store": disk_mb(machine.dir / "store")}
 
 
 def sample(stage, stopping):
@@ -65,7 +62,7 @@ def sample(stage, stopping):
 def plot(out):
     samples = read_lines([out / "samples.jsonl"])
     figure = matplotlib.figure.Figure(figsize=(12, 6), layout="constrained")
-    for axes, (field, title) in zip(figure.subplots(2, 3, sharex=True).flat, PANELS.items()):
+    for axes, (field, title) in zip(figure.subplots(2, 2, sharex=True).flat, PANELS.items()):
         for server in sorted({line["server"] for line in samples}):
             own = [line for line in samples if line["server"] == server]
             axes.plot([line["step"] / 1000 for line in own], [line[field] for line in own], linewidth=0.8, label=server)

@@ -69,7 +69,7 @@ class Build:
         return json_lines(done.stdout)
 
     def run(self, cores, servers, ic, steps, *flags):
-        """Gives each server an equal share of the cores, for its threads, its network and its etcd alike."""
+        """Gives each server an equal share of the cores, for its threads and its network alike."""
         os.sched_setaffinity(0, cores)
         threads = max(1, len(cores) // servers)
         flags = "--ic", ic, "--steps", steps, "--servers", servers, "--threads", threads, "--stay", *flags

@@ -1,7 +1,7 @@
 #!/bin/sh
 # Usage: bundle.sh [PROGRAM [FOLDER]]
 # Makes FOLDER/driftwell/ and a tarball of it, which runs on a bare Debian 12 machine from wherever it is unpacked:
-# the program, etcd beside it, and every shared library that they need but glibc's.
+# the program, and every shared library that it needs but glibc's.
 set -eu
 
 top=$(cd "$(dirname "$0")/.." && pwd)
@@ -13,9 +13,7 @@ glibc='^(ld-linux.*|lib(c|m|mvec|dl|rt|pthread|resolv|util|anl)\.so.*)$'
 rm -rf "$root"
 mkdir -p "$root/bin" "$root/lib" "$root/licenses"
 strip -o "$root/bin/driftwell" "$program"
-cp "$(command -v etcd)" "$root/bin/etcd"
 cp "$top/LICENSE" "$root/"
-cp /usr/share/doc/etcd-server/copyright "$root/licenses/etcd-server" 2>/dev/null || true
 
 ldd "$program" | awk -v glibc="$glibc" '$2 == "=>" && $1 !~ glibc { print $1, $3 }' | while read -r name path; do
   cp --dereference "$path" "$root/lib/$name"

@@ -43,7 +43,7 @@ if ! apt_get install --no-remove --no-install-recommends $missing >/dev/null; th
   exit 1
 fi
 
-# Driftwell starts etcd itself, and does not want the system service that Debian's package has just switched on.
+# The previous release starts etcd itself, and does not want the service that Debian's package has just switched on.
 case "$missing " in
   *" etcd-server "*)
     if [ -d /run/systemd/system ]; then

@@ -2,7 +2,7 @@
 # Prints how many compilers to run at once: one for each core, as far as the memory allows.
 set -eu
 
-kib_per_job=1572864 # The largest files, with gRPC or Beast, take about 1.5 GiB.
+kib_per_job=1572864 # The largest files, with Beast, take about 1.5 GiB.
 kib=$(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo)
 for limit_file in /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes; do
   limit=$(cat "$limit_file" 2>/dev/null) || continue

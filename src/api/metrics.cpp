@@ -34,18 +34,6 @@ class Sheet {
   prometheus::Registry registry_;
 };
 
-// Files may vanish meanwhile.
-uint64_t bytes_under(const fs::path& folder) {
-  uint64_t total = 0;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
-    std::error_code no_size;
-    const uint64_t size = entry->file_size(no_size);
-    if (!no_size) total += size;
-  }
-  return total;
-}
-
 void describe_pool(Sheet& sheet, const PoolView& view, Instant now, uint64_t signed_alerts) {
   const pb::ClusterConfig& config = *view.config;
   sheet.gauge("driftwell_caught_up", "Whether this server has heard from a live majority.", view.caught_up);
@@ -84,7 +72,6 @@ void describe_server(Sheet& sheet, const Readings& readings) {
   sheet.counter("driftwell_written_bytes_total", "Written to the disk.", readings.bytes_written);
   sheet.gauge("driftwell_stored_bytes", "Slices on the disk.", readings.bytes_stored);
   sheet.counter("driftwell_lost_copies_total", "Copies found damaged or missing.", readings.copies_lost);
-  sheet.gauge("driftwell_etcd_bytes", "etcd's files.", bytes_under(etcd_clusters_folder(readings.server_dir)));
 
   std::error_code error;
   uint64_t free = fs::space(readings.server_dir, error).available;
@@ -97,7 +84,7 @@ void describe_process(Sheet& sheet) {
   constexpr double kMicro = 1e-6;
   rusage usage{};
   ::getrusage(RUSAGE_SELF, &usage);
-  sheet.counter("process_cpu_seconds_total", "CPU time, without etcd's.",
+  sheet.counter("process_cpu_seconds_total", "CPU time.",
                 static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
                     static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) * kMicro);
   uint64_t mapped_pages = 0;

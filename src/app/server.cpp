@@ -16,8 +16,6 @@
 #include "app/founding.h"
 #include "app/server_folder.h"
 #include "cluster/catalog/config_check.h"
-#include "platform/etcd/etcd_consensus.h"
-#include "platform/etcd/grpc_setup.h"
 #include "platform/event_loop.h"
 #include "platform/folder_quota.h"
 #include "platform/http/http_server.h"
@@ -116,17 +114,13 @@ class Server {
  public:
   explicit Server(const ServerConfig& config)
       : config_(config),
-        lock_(lock_folder(config.dir)),
+        lock_(take_over_folder(config.dir)),
         credentials_(open_credentials(config)),
         certificate_renewer_(loop_, credentials_),
         disk_(store_folder(config.dir), config.disk_bytes),
-        quota_({config.dir, config.snapshot_dir, config.disk_bytes, FolderQuota::kEtcdBytes}, disk_),
+        quota_({config.dir, config.snapshot_dir, config.disk_bytes}, disk_),
         store_(disk_, {}),
         workers_(loop_, config.threads),
-        consensus_(loop_,
-                   {etcd_clusters_folder(config.dir), server_id(config.name), config.bind.host, config.bind.port,
-                    config.tls ? &credentials_ : nullptr, FolderQuota::lets_etcd_set_room_aside(config.disk_bytes),
-                    [this](const Identity& peer) { return peer_authorizer_.judge(peer); }}),
         network_(loop_, credentials_, network_config()),
         net_(loop_, network_, overlay_options()),
         queries_(
@@ -141,8 +135,7 @@ class Server {
             query_config()) {}
 
   void run(bool has_just_founded) {
-    node_.emplace(Environment{loop_, workers_, net_, consensus_, disk_, store_, signatures_},
-                  node_options(has_just_founded));
+    node_.emplace(Environment{loop_, workers_, net_, disk_, store_, signatures_}, node_options(has_just_founded));
     observe(node_->view());
     try {
       credentials_.save_access();
@@ -362,7 +355,6 @@ class Server {
 
   [[noreturn]] void exit(int status, const std::string& why) {
     spdlog::log(status == EXIT_SUCCESS ? spdlog::level::info : spdlog::level::err, "stopping: {}", why);
-    consensus_.sit({});
     spdlog::default_logger()->flush();
     std::_Exit(status);
   }
@@ -383,7 +375,6 @@ class Server {
   FolderQuota quota_;
   Store store_;
   ThreadWorkers workers_;
-  EtcdConsensus consensus_;
   std::atomic<uint64_t> last_epoch_ = 0;  // For the network's thread.
   TcpNetwork network_;
   net::Endpoint net_;
@@ -414,7 +405,6 @@ uint64_t ServerConfig::pool() const try {
 void serve(const ServerConfig& config) {
   tune_process(config.threads);
   refuse_foreign_folder(config.dir, config.pool());
-  prepare_grpc();
   const bool has_just_founded = config.found && found(config);
   Server server(config);
   // From here on, unwinding would pull things from under the other threads.

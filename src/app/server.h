@@ -1,4 +1,4 @@
-// One member of a pool: the protocol, the store and the query service, on the real clock, disk, network and etcd.
+// One member of a pool: the protocol, the store and the query service, on the real clock, disk and network.
 #pragma once
 
 #include <filesystem>

@@ -1,7 +1,10 @@
 #include "app/server_folder.h"
 
+#include <unistd.h>
+
 #include "app/server.h"
 #include "cluster/node.h"
+#include "env/own_files.h"
 #include "platform/posix_disk.h"
 #include "platform/trust/authority.h"
 
@@ -45,6 +48,20 @@ void refuse_foreign_folder(const std::filesystem::path& server_dir, uint64_t poo
         "Choose another --dir, or empty this one if its data is not needed",
         server_dir.string());
   }
+}
+
+void remove_etcd_data(const std::filesystem::path& server_dir) {
+  const std::filesystem::path folder = server_dir / "etcd";
+  // With `--dir /var/lib`, the owner's own etcd has its data in this folder too.
+  std::error_code ignored;
+  for (const auto& cluster : entries_named(folder, "[0-9a-f]{16}")) std::filesystem::remove_all(cluster, ignored);
+  if (std::filesystem::exists(store_folder(server_dir), ignored)) ::rmdir(folder.c_str());  // Only if it is empty.
+}
+
+Descriptor take_over_folder(const std::filesystem::path& server_dir) {
+  Descriptor lock = lock_folder(server_dir);
+  remove_etcd_data(server_dir);
+  return lock;
 }
 
 }  // namespace driftwell

@@ -8,7 +8,6 @@
 #include "cli/commands.h"
 #include "cli/scratch_folder.h"
 #include "cli/server_options.h"
-#include "platform/etcd/etcd_process.h"
 #include "platform/posix_disk.h"
 
 namespace driftwell {
@@ -72,10 +71,9 @@ std::string check_reachable(const Address& address) {
 std::string check_ports(const ServerConfig& config) {
   const Endpoint advertised(config.address);
   if (folder_is_locked(config.dir)) return "the server is running, and " + check_reachable(config.address);
-  for (int offset = 0; offset < kHttpPortOffset; ++offset) check_free(config.bind.plus(offset));
+  check_free(config.bind);
   for (const Address& address : config.http) check_free(address);
-  return fmt::format("free; let other labs reach {} to {}, and users {}", config.address.text(),
-                     config.address.port + kHttpPortOffset - 1, config.url);
+  return fmt::format("free; let other labs reach {}, and users {}", config.address.text(), config.url);
 }
 
 std::string check_clock() {
@@ -139,8 +137,7 @@ bool report(const char* subject, const std::function<std::string()>& check) {
 }
 
 void examine(const ServerConfig& config) {
-  bool fit = report("etcd", [] { return find_etcd().string(); });
-  fit &= report("ports", [&] { return check_ports(config); });
+  bool fit = report("ports", [&] { return check_ports(config); });
   fit &= report("clock", check_clock);
   fit &= report("disk", [&] { return check_disk(config); });
   if (!report("invitation", [&] { return check_invitation(config); })) throw CLI::RuntimeError(EXIT_FAILURE);

@@ -44,10 +44,11 @@ void ServerOptions::add_to(CLI::App& command) {
 }
 
 void ServerOptions::add_addresses(CLI::App& command) {
-  command.add_option("--address", address_,
-                     fmt::format("HOST[:PORT] at which others reach it (default: the host's name and {}). The next two "
-                                 "ports are etcd's, and the one after is for HTTP",
-                                 kDefaultPort));
+  command.add_option(
+      "--address", address_,
+      fmt::format("HOST[:PORT] at which others reach it (default: the host's name and {}). HTTP is served "
+                  "on PORT + 3",
+                  kDefaultPort));
   command.add_option("--bind", bind_, "IP[:PORT] to listen on, if not all interfaces and the same port");
   command.add_option("--listen", listen_, "HOST:PORT to serve HTTP on instead; TLS is used off loopback");
   command.add_option("--url", given_.url, "The URL at which users reach it, if not the obvious one");

@@ -174,9 +174,7 @@ void Leader::announce(Planned planned) {
       LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); },
                               [this] { return disks_.slow_to_sync(); }, [this] { committed(); },
                               [this] { return parts_.polls.date_reached(); }});
-  leader_epoch.committer =
-      std::make_unique<EtcdCommitter>(context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
-                                      [this](ServerId id) { return unfit_to_vote(id); });
+  review_succession();
   const bool has_start = recovery_point.found || recovery_point.steps;
   leader_epoch.storage = std::make_unique<StorageManager>(
       StorageManager::Parts{context_, parts_.metadata, parts_.polls, parts_.retention_window, *leader_epoch.replicator,
@@ -195,9 +193,9 @@ void Leader::announce(Planned planned) {
              is_beyond_the_turn(config(), parts_.metadata.histories(), step, parts_.metadata.clock_ms());
     };
     leader_epoch.coordinator = std::make_unique<StepCoordinator>(
-        StepCoordinator::Parts{context_, parts_.metadata, session, *leader_epoch.replicator, *leader_epoch.committer,
-                               leader_epoch.participants, planner_,
-                               [this](const Plan& current) { return next_worker_set(current); }, is_beyond_its_turn},
+        StepCoordinator::Parts{context_, parts_.metadata, session, *leader_epoch.replicator, leader_epoch.participants,
+                               planner_, [this](const Plan& current) { return next_worker_set(current); },
+                               is_beyond_its_turn},
         start, std::move(planned), recovery_point.adopted);
   }
   // This may suspend the epoch's run, so it comes after the coordinator has read that run's physics.
@@ -276,9 +274,7 @@ void Leader::take(const net::Path& path, const pb::FailureReport& failure_report
   if (!in_epoch() || Epoch{failure_report.epoch()} != epoch_ || !participant(from)) return;
   spdlog::info("The failure report {} came from {}", quote_briefly(failure_report.ShortDebugString()),
                describe(config(), path));
-  if (failure_report.has_voter_died()) {
-    if (leader_epoch_->committer) leader_epoch_->committer->voter_died(from, failure_report.voter_died());
-  } else if (failure_report.has_off_grid()) {
+  if (failure_report.has_off_grid()) {
     if (leader_epoch_->coordinator)
       leader_epoch_->coordinator->fail_at({failure_report.step()}, failure_report.off_grid());
   } else if (failure_report.has_no_room_for()) {
@@ -369,8 +365,7 @@ void Leader::review_health() {
   }
 }
 
-// Asks one of the participants to take over, or returns false if none can. A voter is preferred, since it can commit at
-// once.
+// Asks one of the participants to take over, or returns false if none can. A voter is preferred.
 bool Leader::transfer_leadership(const pb::Relief& relief, const Participants& participants, Epoch epoch) {
   const std::set<ServerId> relieved(relief.servers().begin(), relief.servers().end());
   std::set<ServerId> others;
@@ -381,7 +376,7 @@ bool Leader::transfer_leadership(const pb::Relief& relief, const Participants& p
   const pb::NodeStatus* successor = nullptr;
   const auto merit = [&](const pb::NodeStatus& node_status) {
     const ServerId id = id_of(node_status.server());
-    return std::tuple(is_voter(config().etcd_cluster(), id), !context_.net.overlay.health().is_suspect(id),
+    return std::tuple(is_voter(config(), id), !context_.net.overlay.health().is_suspect(id),
                       has_whole_core(node_status));
   };
   for (const auto& [id, node_status] : participants) {
@@ -539,14 +534,6 @@ void Leader::review_stragglers() {
   reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
 }
 
-bool Leader::cannot_commit() {
-  EtcdCommitter& committer = *leader_epoch_->committer;
-  if (committer.take_success()) parts_.commit_watch.committed();
-  if (!committer.is_waiting()) return false;
-  parts_.commit_watch.waited(context_.options.timing.tick);
-  return parts_.commit_watch.is_overdue(context_.suspicion_timeout, committer.own_etcd_fails());
-}
-
 void Leader::overflow(ServerId server, uint64_t count) {
   context_.event("step given up for lack of memory");
   is_reopening_planned_ = true;  // The planner learns from this, and would forget it during another run's turn.
@@ -561,21 +548,10 @@ void Leader::tick(bool was_paused) {
   if (stage_ != Stage::running) return;
   review_health();
   if (!in_epoch()) return;
-  leader_epoch_->committer->tick();
+  if (context_.now() >= leader_epoch_->next_succession_review) review_succession();
   leader_epoch_->replicator->tick();
   issue_read_barrier();
   if (context_.now() >= next_disk_review_) review_disks(leader_epoch_->participants);
-  if (disks_.is_relieved(context_.self) && leader_epoch_->committer->has_lost_own_voter()) {
-    spdlog::warn("This server's disk has no room for etcd, so it lets another lead");
-    context_.event("leader with a full disk stepped down");
-    return resign({}, true);
-  }
-  if (cannot_commit()) {
-    spdlog::warn("This server cannot get its steps into etcd, so it lets another lead");
-    context_.event("leader that could not commit stepped down");
-    parts_.commit_watch.gave_up(context_.now());
-    return resign({}, true);
-  }
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
   review_departures();  // First, or each new epoch would seem to change who is leaving, and void all inventories.
   leader_epoch_->storage->tick(steps_under_way());

@@ -7,9 +7,9 @@
 #include <set>
 
 #include "cluster/consensus/campaign.h"
+#include "cluster/consensus/succession.h"
 #include "cluster/driver/recovery_point.h"
 #include "cluster/driver/step_coordinator.h"
-#include "cluster/health/commit_watch.h"
 #include "cluster/health/health_monitor.h"
 #include "cluster/health/slow_links.h"
 #include "cluster/health/step_pace.h"
@@ -26,7 +26,6 @@ class Leader {
     Polls& polls;
     RetentionWindow& retention_window;
     const StepPace& step_pace;
-    CommitWatch& commit_watch;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
     // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
     std::function<void(Campaign::Outcome lost, bool retires)> resign;
@@ -71,10 +70,10 @@ class Leader {
     pb::TrustOrder trust;
     RecoveryPoint recovery_point;
     std::unique_ptr<LogReplicator> replicator;
-    std::unique_ptr<EtcdCommitter> committer;
     std::unique_ptr<StorageManager> storage;
     std::unique_ptr<StepCoordinator> coordinator;
     Stragglers stragglers;
+    Instant next_succession_review{};
     Instant opened{};
     bool winding_down = false;  // A new epoch follows once the steps under way are committed.
     bool welcoming = false;
@@ -121,7 +120,6 @@ class Leader {
   void review_runs();
   void review_disks(const Participants& participants);
   void review_stragglers();
-  bool cannot_commit();
   void overflow(ServerId server, uint64_t count);
   bool in_epoch() const { return stage_ == Stage::planning || stage_ == Stage::running; }
   bool stepping() const;
@@ -137,10 +135,9 @@ class Leader {
   bool may_join(ServerId server) const;
   bool lacks_commits(const pb::NodeStatus& node_status, uint64_t pieces) const;
   void review_own_speed();
-  bool could_not_commit(ServerId server) const;
   bool is_leaving(const pb::NodeStatus& node_status) const;
   void spare_slow_links(WorkerSet& worker_set) const;
-  bool unfit_to_vote(ServerId server) const;
+  void review_succession();
   const pb::NodeStatus* participant(ServerId server) const;
   WorkerSet worker_set() const;
   WorkerSet next_worker_set(const Plan& current);

@@ -467,12 +467,9 @@ pb::Reply Leader::status() const {
     const ServerId id = id_of(member.server());
     pb::ServerStatus& status = *reply.add_servers() = servers[id];
     status.set_name(member.server().name());
-    status.set_voter(is_voter(config().etcd_cluster(), id));
+    status.set_voter(is_voter(config(), id));
     status.set_why(member.barred());
     if (const pb::DiskReport* disk = disks_.report_of(id)) *status.mutable_disk() = *disk;
-    if (could_not_commit(id)) {
-      status.set_why("it gave up the lead, as its etcd took no step; check it with `driftwell doctor`, and its clock");
-    }
     if (slow_links.contains(id)) status.set_why("its link is slow, so it works only if it is needed");
     if (disks_.is_slow(id)) status.set_why("its disk is slow, so it stores less");
     if (disks_.full_servers().contains(id)) status.set_why("its disk is full");

@@ -81,11 +81,6 @@ bool Leader::lacks_memory() const {
 
 bool Leader::shunned(ServerId server) const { return departing_.contains(server) || barred_servers().contains(server); }
 
-bool Leader::could_not_commit(ServerId server) const {
-  const pb::NodeStatus* node_status = participant(server);
-  return server != context_.self && node_status != nullptr && node_status->could_not_commit();
-}
-
 // The order for the last leader's departure reaches this one only after the first plan. If that plan gave it slices,
 // its removal would have to wait once more for the recent steps to expire.
 bool Leader::is_leaving(const pb::NodeStatus& node_status) const {
@@ -96,9 +91,19 @@ bool Leader::is_leaving(const pb::NodeStatus& node_status) const {
 }
 
 // Voters are the first to stand for election, and every round of a step waits for the leader.
-bool Leader::unfit_to_vote(ServerId server) const {
-  return shunned(server) || could_not_commit(server) ||
-         (leader_epoch_->coordinator && leader_epoch_->coordinator->latest().very_slow.contains(server));
+void Leader::review_succession() {
+  leader_epoch_->next_succession_review = context_.now() + context_.options.timing.suspicion / 2;
+  LogReplicator& replicator = *leader_epoch_->replicator;
+  if (replicator.config().runs().empty()) return;
+  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  // A newcomer gets no append until a step with it has been committed, so it would not know of its turn.
+  const auto is_fit = [&](ServerId id) {
+    return !shunned(id) && replicator.reaches(id) && !(coordinator && coordinator->latest().very_slow.contains(id));
+  };
+  if (auto revised = revise_succession(replicator.config(), context_.self, leader_epoch_->participants, is_fit)) {
+    context_.event("voters named");
+    *replicator.amend().mutable_succession() = std::move(*revised);
+  }
 }
 
 // Its own account must agree with the balancer's, to which a leader's other duties look like slowness. By now it may
@@ -176,8 +181,7 @@ WorkerSet Leader::worker_set() const {
         node_status.force_speed() > 0 ? node_status.force_speed() : node_status.cpu_share() * threads * core_speed;
     const pb::DiskReport* disk = disks_.report_of(id);
     worker_set.servers.push_back({id, server.lab(), server.machine(), threads, memory.at(id),
-                                  disk ? disk->usable_bytes() : server.disk_bytes(),
-                                  is_voter(config().etcd_cluster(), id),
+                                  disk ? disk->usable_bytes() : server.disk_bytes(), is_voter(config(), id),
                                   is_leaving(node_status) || faulty.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
@@ -253,13 +257,13 @@ bool Leader::are_enough(const pb::ClusterConfig& config, const Participants& par
   return is_majority(config, rest) && (machines.size() >= 2 || config.runs().empty());
 }
 
-// A departing server leaves the worker set once it has held nothing for a step, and has no vote.
+// A departing server leaves the worker set once it has held nothing for a step, and is no voter.
 WorkerSet Leader::next_worker_set(const Plan& current) {
   for (const auto& entry : departing_) {
     const ServerId id = entry.first;
     const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
     const bool relieved = entry.second.copied && std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
-                          !is_voter(config().etcd_cluster(), id) && !is_voter(config().next_etcd_cluster(), id);
+                          !is_voter(config(), id);
     if (relieved && id != context_.self && leader_epoch_->participants.contains(id) &&
         can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->has_caught_up(id)) {
       leader_epoch_->released[id] = {std::move(leader_epoch_->participants.extract(id).mapped()),

@@ -124,8 +124,8 @@ void Member::become_leader(Campaign::Outcome won, const std::optional<pb::Relief
   role_ = Role::leader;
   campaign_.reset();
   leader_ = std::make_unique<Leader>(
-      Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, commit_watch_, session_, resign},
-      std::move(won), publisher_.draft().plan, inherited);
+      Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, session_, resign}, std::move(won),
+      publisher_.draft().plan, inherited);
 }
 
 void Member::become_dismissed(const pb::Decommission& order) {
@@ -185,7 +185,6 @@ void Member::tick() {
     auditor_.tick(leader());
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
-    report_dead_voters();
     report_slow_link();
     report_block();
     call_roll();
@@ -232,15 +231,6 @@ void Member::seek_leader() {
 void Member::ask_to_join() {
   const Duration pause = session_ ? context_.suspicion_timeout / 2 : 2 * context_.suspicion_timeout;
   finder_.ask(context_.now() - leaderless_since_.value_or(context_.now()), turn().is_far_back() ? pause : Duration{});
-}
-
-void Member::report_dead_voters() {
-  for (const EtcdCluster& seat : seats_) {
-    if (!in_open_epoch() || context_.consensus.sitting(seat.id)) continue;
-    pb::FailureReport report;
-    report.set_voter_died(seat.id);
-    session_->complain(std::move(report));
-  }
 }
 
 void Member::report_slow_link() {
@@ -757,10 +747,6 @@ void Member::promise(const pb::Poll::Question& question) {
 void Member::accepted() {
   // The view must have the new commits' numbers before this server acknowledges them. LatestRegister relies on that.
   if (publisher_.has_new_commits()) publish();
-  std::vector<EtcdCluster> seats = seats_of(*metadata_.config(), context_.self, context_.incarnation);
-  if (seats == seats_) return;
-  seats_ = std::move(seats);
-  context_.consensus.sit(seats_);
 }
 
 void Member::committed(const pb::Append& append) {
@@ -847,7 +833,6 @@ pb::NodeStatus Member::node_status() const {
   status.set_informed(metadata_.informed());
   status.set_caught_up(log_is_current_);
   status.set_unfit(disk_.why_unfit());
-  status.set_could_not_commit(commit_watch_.has_lately_given_up(context_.now()));
   status.set_has_handed_over(context_.now() < leaving_until_);
   for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
   status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));

@@ -6,9 +6,8 @@
 
 namespace driftwell {
 
-// A server's ports follow its first: other servers, two for etcd, then HTTP.
+// A server listens for other servers on its first port, and for HTTP three above it. The two between are not used.
 constexpr uint16_t kDefaultPort = 7400;
-constexpr int kEtcdPortOffset = 1;
 constexpr int kHttpPortOffset = 3;
 constexpr int kPortsPerServer = 4;
 

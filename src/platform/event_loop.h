@@ -58,7 +58,7 @@ class JobThread {
   std::thread thread_;
 };
 
-// Long jobs run at a lower priority, so that heartbeats, relays and etcd never wait for them on a one-core machine.
+// Long jobs run at a lower priority, so that heartbeats and relays never wait for them on a one-core machine.
 class ThreadWorkers final : public Executor {
  public:
   // No more than `threads` take part in any parallel loop of this process.

@@ -13,10 +13,6 @@ namespace driftwell {
 inline std::filesystem::path store_folder(const std::filesystem::path& server_dir) { return server_dir / "store"; }
 // The digest of every step of every run.
 inline std::filesystem::path digests_folder(const std::filesystem::path& server_dir) { return server_dir / "digests"; }
-// etcd's data, which is never used again after a restart.
-inline std::filesystem::path etcd_clusters_folder(const std::filesystem::path& server_dir) {
-  return server_dir / "etcd";
-}
 // Where large answers are put together.
 inline std::filesystem::path scratch_folder(const std::filesystem::path& server_dir) { return server_dir / "scratch"; }
 

@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A walk costs about 2 microseconds a file, and etcd's data grows by kilobytes a second.
+// A walk costs about 2 microseconds a file, and the digests grow by a few bytes a step.
 constexpr auto kMeasureEvery = std::chrono::seconds(2);
 // Snapshots are never deleted, and take their room from the kept steps. So they get only this part of it.
 constexpr uint64_t kSnapshotShare = 4;
@@ -43,8 +43,7 @@ uint64_t saturating_difference(uint64_t from, uint64_t taken) { return from - st
 }  // namespace
 
 FolderQuota::FolderQuota(Config config, PosixDisk& store_disk)
-    : config_{fs::weakly_canonical(config.server_dir), fs::weakly_canonical(config.snapshot_dir), config.limit_bytes,
-              config.etcd_bytes},
+    : config_{fs::weakly_canonical(config.server_dir), fs::weakly_canonical(config.snapshot_dir), config.limit_bytes},
       holds_snapshots_(lies_within(config_.snapshot_dir, config_.server_dir)),
       store_disk_(store_disk) {
   if (config_.limit_bytes == 0) return;
@@ -64,8 +63,7 @@ void FolderQuota::measure() {
   lock.unlock();
   const fs::path& dir = config_.server_dir;
   const std::vector<fs::path> counted_otherwise{store_folder(dir), scratch_folder(dir), config_.snapshot_dir};
-  const uint64_t etcd_to_come = saturating_difference(config_.etcd_bytes, bytes_under(etcd_clusters_folder(dir)));
-  const uint64_t overhead = PosixDisk::kSpareBytes + bytes_under(dir, counted_otherwise) + etcd_to_come;
+  const uint64_t overhead = PosixDisk::kSpareBytes + bytes_under(dir, counted_otherwise);
   const uint64_t snapshots = holds_snapshots_ ? bytes_under(config_.snapshot_dir, counted_otherwise) : 0;
   lock.lock();
   overhead_bytes_ = overhead;

@@ -29,7 +29,7 @@ class FolderQuotaTest : public testing::Test {
 };
 
 TEST_F(FolderQuotaTest, EveryOtherFileLowersTheCapacityOfTheStore) {
-  write("etcd/1/wal", 3 * kMebibyte);
+  write("digests/run", 3 * kMebibyte);
   write("snapshots/run/a.hdf5", 2 * kMebibyte);
   FolderQuota quota({dir_, dir_ / "snapshots", kLimit}, disk_);
   EXPECT_EQ(capacity_in_mebibytes(), (kLimit - PosixDisk::kSpareBytes) / kMebibyte - 5);
@@ -39,17 +39,8 @@ TEST_F(FolderQuotaTest, EveryOtherFileLowersTheCapacityOfTheStore) {
   EXPECT_EQ(capacity_in_mebibytes(), (kLimit - PosixDisk::kSpareBytes) / kMebibyte - 3);
 }
 
-TEST_F(FolderQuotaTest, EtcdCountsBeforeItHasGrown) {
-  FolderQuota quota({dir_, dir_ / "snapshots", kLimit, 10 * kMebibyte}, disk_);
-  const uint64_t planned = (kLimit - PosixDisk::kSpareBytes) / kMebibyte - 10;
-  EXPECT_EQ(capacity_in_mebibytes(), planned);
-  write("etcd/1/wal", 3 * kMebibyte);
-  quota.measure();
-  EXPECT_EQ(capacity_in_mebibytes(), planned);
-}
-
-TEST_F(FolderQuotaTest, EtcdTakesNothingFromASmallLimit) {
-  write("etcd/1/wal", 3 * kMebibyte);
+TEST_F(FolderQuotaTest, OtherFilesTakeNothingFromASmallLimit) {
+  write("digests/run", 3 * kMebibyte);
   const FolderQuota quota({dir_, dir_ / "snapshots", 20 * kMebibyte}, disk_);
   EXPECT_EQ(capacity_in_mebibytes(), 20U);
 }

@@ -28,9 +28,8 @@ def install(tmp_path):
         (tmp_path / name).chmod(0o755)
 
     def run(installed, in_the_way=""):
-        # With etcd there already, the installer leaves this machine's services alone.
         machine = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "MACHINE": str(tmp_path),
-                   "INSTALLED": f"etcd-server {installed}", "IN_THE_WAY": in_the_way}
+                   "INSTALLED": installed, "IN_THE_WAY": in_the_way}
         status = subprocess.run([ROOT / "tools/install-packages.sh", "build"], env=machine).returncode
         asked = tmp_path / "asked"
         return status, asked.read_text().split() if asked.exists() else []

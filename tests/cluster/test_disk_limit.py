@@ -1,11 +1,11 @@
-"""Everything under a server's --dir counts against its --disk: slices, etcd's data, snapshots and large answers."""
+"""Everything under a server's --dir counts against its --disk: slices, digests, snapshots and large answers."""
 
 import contextlib
 
 from support.consortium import Consortium
 from support.program import wait_until
 
-LIMIT = 300_000_000
+LIMIT = 220_000_000
 
 
 def bytes_under(folder):
@@ -34,19 +34,6 @@ def test_snapshots_stop_at_their_share_with_an_alert_and_the_run_goes_on(tmp_pat
         assert len(list(tmp_path.glob("*/snapshots/*/snapshot_*.hdf5"))) >= 3 * 10
         goal = max(labs.seen) + 100
         wait_until(lambda: alerts_within_the_limit() and max(labs.seen) >= goal, "the run to go on")
-
-
-def test_two_etcd_clusters_fit_beside_a_full_store(tmp_path):
-    """A voter has two side by side while one replaces the other."""
-    with Consortium(tmp_path, ["a", "b", "c"]) as labs:
-        for name in "abc":
-            labs.start(name, labs.invite(name), "--disk", LIMIT, *(["--found"] if name == "a" else []))
-        labs.wait_for_members(*"abc")
-        labs.operate("submit", "--ic", "plummer:n=1000")
-        labs.advance(20)
-        store = max(server["disk_usable_bytes"] for server in labs.status()["servers"])
-        clusters = [bytes_under(folder) for folder in tmp_path.glob("*/etcd/*")]
-        assert clusters and store + 2 * max(clusters) <= LIMIT
 
 
 def test_an_answer_that_would_not_fit_in_the_limit_is_refused(tmp_path):

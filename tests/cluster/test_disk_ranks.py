@@ -5,16 +5,13 @@ import contextlib
 import json
 import os
 import re
-import shutil
 import signal
 import threading
 import time
-from pathlib import Path
 
 import pytest
 
 from support.consortium import Consortium
-from support.pool import group_members
 from support.program import BINARY, driftwell, wait_until
 from support.stored_steps import exported_digest, get_json, pool_of, scheduled_steps, status_of, wait_for_step
 
@@ -155,19 +152,12 @@ def test_another_programs_files_cost_a_finished_run_no_kept_step(tmp_path):
 
 
 @needs_root
-def test_a_run_can_be_deleted_when_etcd_must_start_anew_on_full_file_systems(tmp_path):
+def test_a_run_can_be_deleted_on_full_file_systems(tmp_path):
     with pool_on_own_disks(tmp_path) as labs:
         labs.operate("submit", "--ic", "plummer:n=2000", "--name", "old")
         labs.advance()
-        # The servers stand still until the other program has also taken the room that the old etcd had.
         for server in labs.servers.values():
             server.signal(signal.SIGSTOP)
-            for pid, program in group_members(server.pid).items():
-                if program == "etcd":
-                    os.kill(pid, signal.SIGKILL)
-            wait_until(lambda: "etcd" not in group_members(server.pid).values(), "etcd to end")
-            for folder in Path(f"/proc/{server.pid}/root{server.dir}/etcd").glob("*/data"):
-                shutil.rmtree(folder)
         fill_disks(labs)
         with repeating(lambda: fill_disks(labs), pause_s=0.02):
             for server in labs.servers.values():

@@ -110,7 +110,7 @@ def test_checkpoints_go_on_while_one_disk_of_three_is_full(tmp_path):
 
 def test_kept_steps_that_outgrow_the_disks_are_thinned_evenly_with_an_alert(tmp_path, reference):
     ic, steps, every = "plummer:n=20000,seed=5", 200, 2
-    with pool_of(tmp_path, "abcd", "--disk", "200MB") as labs:
+    with pool_of(tmp_path, "abcd", "--disk", "150MB") as labs:
         submitted = labs.operate("submit", "--ic", ic, "--steps", steps, "--keep-every", every, "--keep-bytes", "30MB")
         wait_for_step(labs, steps)
         alert = wait_until(lambda: alerts_with(labs, "thinned"), "an alert", 60)[0]

@@ -1,15 +1,10 @@
-"""A server that answers heartbeats while one of its threads, its disk or its etcd hangs is named and left out."""
+"""A server that answers heartbeats while one of its threads or its disk hangs is named and left out."""
 
-import contextlib
 import os
-import signal
-import socket
 import subprocess
 import time
 
-from support.consortium import ETCD_PORTS
 from support.hangs import status_from, stopped_thread
-from support.pool import group_members
 from support.program import wait_until
 from support.stored_steps import pool_of, status_of
 
@@ -93,32 +88,3 @@ def test_a_server_whose_reads_hang_is_left_out_until_they_return(tmp_path):
         require_progress_and_a_reason(labs, "e", "its disk fails")
         flag.unlink()
         wait_until(lambda: labs.states().get("e") == "working", "e to work again")
-
-
-def try_to_listen(host, port):
-    with contextlib.suppress(OSError):
-        return socket.create_server((host, port))
-    return None
-
-
-def test_a_leader_whose_etcd_cannot_start_lets_another_lead(tmp_path):
-    with pool_of(tmp_path, "abcde") as labs, contextlib.ExitStack() as taken:
-        labs.operate("submit", "--ic", IC)
-        labs.advance()
-        leader = status_of(labs)["leader"]
-        listeners = {}
-
-        def take_ports():
-            for port in set(ETCD_PORTS) - set(listeners):
-                if listener := try_to_listen(labs.host(leader), port):
-                    listeners[port] = taken.enter_context(listener)
-            if len(listeners) == len(ETCD_PORTS):
-                return True
-            for pid, program in group_members(labs.servers[leader].pid).items():
-                with contextlib.suppress(ProcessLookupError):
-                    if program == "etcd":
-                        os.kill(pid, signal.SIGKILL)
-            return False
-
-        wait_until(take_ports, "etcd's ports to be free")
-        require_progress_and_a_reason(labs, leader, "etcd")

@@ -31,7 +31,7 @@ def start_namesake_of_c(labs):
 
 def copy_folder(source, target):
     with contextlib.suppress(OSError):  # A process may take a moment to stop, and delete a file meanwhile.
-        return shutil.copytree(source, target, ignore=shutil.ignore_patterns("etcd", "spare-room"), dirs_exist_ok=True)
+        return shutil.copytree(source, target, ignore=shutil.ignore_patterns("spare-room"), dirs_exist_ok=True)
 
 
 def await_refusal(labs, name):

@@ -47,7 +47,7 @@ def test_a_command_for_a_copy_leaves_the_original_alone(start_pool, tmp_path):
     runs.wait_for("old")
     for server in pool.servers:
         server.signal(signal.SIGSTOP)
-    shutil.copytree(pool.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("etcd", "spare-room"))
+    shutil.copytree(pool.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("spare-room"))
     for server in pool.servers:
         server.signal(signal.SIGCONT)
     assert driftwell("delete", "old", "--pool", tmp_path / "copy", check=False).returncode == 2

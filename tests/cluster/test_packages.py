@@ -34,7 +34,7 @@ def unpacked():
         yield folder
 
 
-def test_both_packages_run_a_pool_with_no_etcd_on_the_path(unpacked, tmp_path, reference):
+def test_both_packages_run_a_pool_with_nothing_on_the_path(unpacked, tmp_path, reference):
     for number, program in enumerate([unpacked / "driftwell/bin/driftwell", unpacked / "root/usr/bin/driftwell"]):
         printed = output_of(program, "run", "--ic", IC, "--steps", 2, "--threads", 1, "--json",
                             "--dir", tmp_path / f"run{number}", env={"PATH": "/nowhere"})

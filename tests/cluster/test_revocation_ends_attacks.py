@@ -1,7 +1,6 @@
 """Each test attacks a pool from a hostile lab, revokes the lab, and requires the pool to be whole again."""
 
 import contextlib
-import http.client
 import json
 import socket
 import ssl
@@ -161,51 +160,6 @@ def test_a_member_that_disputes_a_forged_sample_is_barred_itself(labs):
     labs.servers.pop(HOSTILE).kill()
     revoke_and_require_recovery(labs)
     assert barred == [HOSTILE] and status_of(labs)["alerts"] == []
-
-
-# ---- Writing to etcd ----
-
-def varint(number):
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
-
-
-def field(number, value):
-    """One field of a Protocol Buffers message. etcd's own schemas are not at hand."""
-    if isinstance(value, int):
-        return varint(number << 3) + varint(value)
-    return varint(number << 3 | 2) + varint(len(value)) + value
-
-
-def write_to_etcd(labs, voter, stolen_voter, value):
-    """Sends a Raft proposal to the voter's peer port, with the key of another voter."""
-    port = PEER_PORT + 1 + config_of(labs)["etcd_cluster"].get("slot", 0)
-    connection = http.client.HTTPSConnection(labs.host(voter), port, context=tls_context(labs, stolen_voter), timeout=10)
-    connection.request("GET", "/members")
-    answer = connection.getresponse()
-    ids = {member["name"]: member["id"] for member in json.load(answer)}
-    request = field(100, field(1, 1)) + field(4, field(1, b"register") + field(2, value))  # A header and a put.
-    proposal = field(1, 2) + field(2, ids.pop(f"{server_id(voter):08x}")) + field(3, min(ids.values())) + \
-        field(7, field(4, request))
-    connection.request("GET", "/version")
-    version = json.load(connection.getresponse())["etcdserver"]
-    connection.request("POST", "/raft", proposal, {"X-Etcd-Cluster-ID": answer.headers["X-Etcd-Cluster-ID"],
-                                                   "X-Server-Version": version, "X-Min-Cluster-Version": "3.0.0"})
-    assert connection.getresponse().status == 204
-    connection.close()
-
-
-@pytest.mark.parametrize("forged_commits", [0, 1000])
-def test_what_is_written_to_etcd_is_not_believed(invited, forged_commits):
-    labs = invited
-    config, step = config_of(labs), status_of(labs)["step"]
-    commits = [{"run": int(config["runs"][0]["id"]), "step": step + ahead, "tally": {"count": 2000}, "epoch": 2**63}
-               for ahead in range(forged_commits)]
-    leader, others = leader_and_others(labs)
-    voters = {voter["server"] for voter in config["etcd_cluster"]["voters"]}
-    stolen_voter = next(name for name in others if server_id(name) in voters)
-    write_to_etcd(labs, leader, stolen_voter, b"f" * 32 + pb.Register(commits=commits).SerializeToString())
-    revoke_and_require_recovery(labs)
-    assert config_of(labs)["etcd_cluster"]["id"] != config["etcd_cluster"]["id"], "the write did not reach etcd"
 
 
 # ---- Lesser damage ----

@@ -16,7 +16,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 
-from support.consortium import ETCD_PORTS, HTTP_PORT, PEER_PORT, Consortium
+from support.consortium import HTTP_PORT, PEER_PORT, Consortium
 from support.program import TIMEOUT_S, ROOT, wait_until
 from support.signing import authorization
 
@@ -54,19 +54,9 @@ def read_greeting(connection):
         return answers.read(struct.unpack("<I", answers.read(4))[0])
 
 
-def listening(host, port):
-    with socket.socket() as probe:
-        return probe.connect_ex((host, port)) == 0
-
-
 def member_ports(labs):
-    """Each server's port for other servers, and a voter's port for etcd."""
-    hosts = [labs.host(name) for name in "abc"]
-    wait_until(lambda: sum(server["voter"] for server in labs.status().get("servers", [])) == 3, "a full etcd cluster")
-    def voter_port():
-        ports = [port for port in ETCD_PORTS if listening(hosts[1], port)]
-        return len(ports) == 1 and ports[0]
-    return [(host, PEER_PORT) for host in hosts] + [(hosts[1], wait_until(voter_port, "one etcd port"))]
+    """Each server's port for other servers."""
+    return [(labs.host(name), PEER_PORT) for name in "abc"]
 
 
 def connect(address, identity=None):
@@ -149,7 +139,7 @@ def test_certificates_renew_themselves_on_every_port(tmp_path, reference):
         wait_until(lambda: datetime.datetime.utcnow() > first_ones_expire, "the first certificates to expire")
         wait_until(lambda: min(map(expiry, ports)) > first_ones_expire, "new certificates")
 
-        # Open links outlast their certificates, but a server that restarts needs new ones, and a new etcd cluster.
+        # Open links outlast their certificates, but a server that restarts needs new ones.
         labs.servers["b"].kill()
         labs.servers["b"].start()
         wait_until(lambda: labs.request_succeeds("b", "/v1/admin/config"), "it to be taken in")
@@ -181,8 +171,6 @@ def test_revocation_cuts_off_a_running_server(labs, kind, name):
 
     revoked.start()
     assert revoked.wait() == 2 and "revoked" in labs.log("d").read_text()
-    etcd = member_ports(labs)[-1]
-    assert is_answered(etcd, identity_of(labs, "c")) and not is_answered(etcd, identity_of(labs, "d"))
 
     labs.operate("revoke", kind, name, "--undo")
     revoked.start()

@@ -28,7 +28,7 @@ FEW_STEPS = 8  # "The few steps that are under way at a pause".
 BEHIND_S = 3  # A step that was shown this long before a request is no longer news.
 WORKER_FAULTS = {"kill_worker", "pause_worker"}
 OTHER_BOUNDED_FAULTS = {"kill_leader", "cut_voters_power", "cut_leaders_power", "cut_labs_power", "pause_leader",
-                        "pause_leaders_lab", "cut_off_leader", "cut_off_lab", "pause_leaders_etcd", "kill_one_etcd",
+                        "pause_leaders_lab", "cut_off_leader", "cut_off_lab", "pause_leaders_in_turn", "kill_one_voter",
                         "return_on_empty_disk", "return_on_damaged_disk", "break_disk", "fill_disk", "fill_leaders_disk",
                         "hang_workers_compute_thread", "hang_leaders_compute_thread", "hang_leaders_planning_thread",
                         "hang_any_thread", "hang_leaders_disk", "hang_disk_again_and_again"}

@@ -11,7 +11,6 @@ import signal
 import struct
 import subprocess
 
-from support.pool import group_members
 from support.program import wait_until
 
 DISK_BYTES = 1 << 30
@@ -71,9 +70,6 @@ class Machine:
 
     def wake(self):
         self.server.signal(signal.SIGCONT)
-
-    def etcd_pids(self):
-        return [pid for pid, name in group_members(self.server.pid).items() if name == "etcd"]
 
     def break_disk(self):
         """Every read and write fails from now on, and what was not synced is lost. `cut_power` brings the disk back."""

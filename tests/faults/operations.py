@@ -20,7 +20,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from faults import campaign, record
 from faults.actors import MAIN, Desk, Operator, Researcher
-from faults.catalogue import crashes, disks, etcd, network, outages
+from faults.catalogue import crashes, disks, network, outages, voters
 from faults.stage import STALL_S
 
 QUIET_S = 3  # The status takes a moment to reflect a loss.
@@ -135,7 +135,7 @@ OWN_FAULTS = [repair_over_slow_link, black_out_after_pin, remove_running_server,
 # Damaged files are left out, since they count as copies until somebody reads them.
 COMMON_FAULTS = [crashes.kill_worker, crashes.kill_leader, crashes.cut_leaders_power, crashes.cut_labs_power,
                  crashes.crash_during_recovery, crashes.terminate, crashes.pause_leader, crashes.pause_leaders_lab,
-                 crashes.stutter, etcd.kill_every_etcd, network.cut_off_leader, network.cut_off_lab,
+                 crashes.stutter, voters.kill_every_voter, network.cut_off_leader, network.cut_off_lab,
                  network.split_by_lab, network.kill_majority, network.deafen_leader, network.flap, network.lose_packets,
                  disks.return_on_old_disk, disks.return_on_empty_disk, disks.fill_disk, disks.break_disk,
                  outages.black_out, outages.black_out_during_recovery, outages.black_out_with_old_lab,

@@ -60,7 +60,7 @@ class Sickness:
 
     @contextlib.contextmanager
     def wrong_clock(self, ahead_s):
-        """The wall clock of the server and its etcd jumps, and then jumps back. Monotonic clocks are untouched."""
+        """The wall clock of the server jumps, and then jumps back. Monotonic clocks are untouched."""
         self._clock[0] = ahead_s
         yield
         self._clock[0] = 0

@@ -114,12 +114,17 @@ class Stage:
         return self.expect(lambda: by_name.get(self.status().get("leader")), "a leader")
 
     def voters(self):
-        """Those that run etcd, the leader aside."""
-        return wait_until(lambda: [m for m in self.others([self.leader()]) if m.etcd_pids()], "voters", STALL_S)
+        """Those that are next in line for the lead."""
+        def running():
+            leader = self.leader()
+            names = {server["name"] for server in self.status().get("servers", []) if server["voter"]}
+            return [machine for machine in self.others([leader]) if machine.name in names and machine.server.alive()]
+
+        return self.expect(running, "voters")
 
     def worker(self):
-        others = self.others([self.leader()])
-        return self.random.choice([machine for machine in others if not machine.etcd_pids()] or others)
+        others, voters = self.others([self.leader()]), self.voters()
+        return self.random.choice([machine for machine in others if machine not in voters] or others)
 
     def anyone(self):
         return self.random.choice(self.machines)

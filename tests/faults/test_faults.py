@@ -18,8 +18,8 @@ CAMPAIGNS = {
     **{group: [group] for group in GROUPS},
     "copies": ["copies", "--servers=3"],  # With more, the cut links would be part of the relay tree.
     "losses_with_only_a_checkpoint": ["losses", "--from-file"],
-    "a_minority_with_every_slice": ["--copies=5", "cut_off_etcd", "split_by_lab", "kill_majority"],
-    "three_servers": ["--servers=3", "kill_leader", "pause_worker", "cut_off_leader", "terminate", "kill_one_etcd",
+    "a_minority_with_every_slice": ["--copies=5", "cut_off_voters", "split_by_lab", "kill_majority"],
+    "three_servers": ["--servers=3", "kill_leader", "pause_worker", "cut_off_leader", "terminate", "kill_one_voter",
                       "return_on_old_disk", "return_on_empty_disk", "return_on_damaged_disk", "black_out"],
 }
 # With several runs, branches, replacements, deletions, pins and replays.

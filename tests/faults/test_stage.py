@@ -46,7 +46,7 @@ def test_reports_of_sanitizers_and_assertions_are_found_in_the_logs(tmp_path):
                "src/query/holder/binner.cpp:31:7: runtime error: signed integer overflow",
                "terminate called after throwing an instance of 'std::out_of_range'",
                "warning server-2 was killed by signal 11"]
-    harmless = ["warning server-2 was killed by signal 9", "panic: runtime error: etcd's files are damaged"]
+    harmless = ["warning server-2 was killed by signal 9", "info a runtime error: the disk is full"]
     for number, line in enumerate(reports + harmless):
         (tmp_path / f"{number}.log").write_text(f"info Epoch 1 opens\n{line}\ninfo Epoch 2 opens\n")
     assert list(stage.crash_reports(sorted(tmp_path.iterdir())).values()) == reports

@@ -28,7 +28,6 @@ void Attack::run(const std::string& only) {
 
   // The usual referee assumes that no server lies.
   referee_.stop_judging();
-  world_.etcd_clusters.strict = false;
   world_.on_exit = [this](Host& host) { require(&host == &hostile_, "{} was made to exit", host.name()); };
   {
     HostileMember attacker(world_, hostile_, only);

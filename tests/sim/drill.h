@@ -31,7 +31,6 @@ class Drill {
   void pause_worker();
   void crash_worker();
   void cut_relays_power();
-  void kill_leaders_etcd();
   void cut_leaders_power();
   void crash_leader();
   void cut_off_relays_lab();
@@ -42,7 +41,7 @@ class Drill {
   void deafen_lab();
   void make_lab_lossy();
   void make_leaders_lab_lossy();
-  void cut_link_to_etcds_leader();
+  void cut_link_to_voter();
   void cut_link_to_relay();
   void split_three_ways();
   void hang_as_epoch_opens();

@@ -1,6 +1,7 @@
 // Whom each of the drill's faults strikes, and how.
 #include <algorithm>
 
+#include "cluster/consensus/succession.h"
 #include "proto/cluster.pb.h"
 #include "store/wire.h"
 #include "tests/sim/drill.h"
@@ -130,8 +131,6 @@ void Drill::crash_leader() {
   restart_later(victim);
 }
 
-void Drill::kill_leaders_etcd() { leader().kill_voters(); }
-
 void Drill::cut_off_relays_lab() { cut_off_lab(relay().server.lab()); }
 
 void Drill::cut_off_leaders_lab() { cut_off_lab(leader().server.lab()); }
@@ -169,10 +168,13 @@ void Drill::split_three_ways() {
   for (const Fabric::Cut& cut : cuts) cut_for_a_while(cut, {}, absence_);
 }
 
-// Or to any other server, if the pool's leader is etcd's too.
-void Drill::cut_link_to_etcds_leader() {
-  const ServerId chief = world_.etcd_clusters.chief(leaders_view()->config->etcd_cluster().id());
-  const ServerId voter = chief != leader().id ? chief : relay().id;
+void Drill::cut_link_to_voter() {
+  const auto is_successor = [&](const Host& host) {
+    return host.id != leader().id && is_voter(*leaders_view()->config, host.id);
+  };
+  const auto successor = std::ranges::find_if(world_.hosts, is_successor);
+  require(successor != world_.hosts.end(), "the leader has named no successor");
+  const ServerId voter = successor->id;
   struck_.insert(voter);
   cut_for_a_while({{leader().id}, {voter}}, {}, absence_);
   cut_for_a_while({{voter}, {leader().id}}, {}, absence_);

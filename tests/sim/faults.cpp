@@ -1,5 +1,7 @@
 #include "tests/sim/faults.h"
 
+#include "cluster/consensus/succession.h"
+
 namespace driftwell::sim {
 namespace {
 
@@ -240,7 +242,12 @@ bool Faults::slow_down() {
 }
 
 bool Faults::kill_voter() {
-  for (Host* host : victims()) host->kill_voters();
+  Group voters = wanted();
+  std::erase_if(voters, [&](const Host* host) { return !is_voter(referee_.config(), host->id); });
+  if (voters.empty()) return false;
+  Host& voter = *chance_.among(voters);
+  voter.crash();
+  restart_later(voter);
   return true;
 }
 

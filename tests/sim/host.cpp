@@ -16,10 +16,7 @@ Bytes sign_as_server(const pb::Server& server, ByteView text) {
 }
 
 World::World(uint64_t seed, const Options& options)
-    : timeline(seed, options.log),
-      scenario(timeline.chance, options),
-      fabric(timeline, scenario.between_labs),
-      etcd_clusters(timeline, fabric) {
+    : timeline(seed, options.log), scenario(timeline.chance, options), fabric(timeline, scenario.between_labs) {
   // Half of the runs count as large, so that `latest` lags, and in half of them the caches hold nothing.
   if (seed / 4 % 2 == 0) query_options.small_run_particles_per_server = 0;
   if (seed / 8 % 2 == 0) query_options.memory_bytes = 0;
@@ -35,7 +32,6 @@ Host::Process::Process(World& world, Host& host)
           host.core.get()),
       port(world.fabric, host.id, runtime),
       net(runtime, port, host.overlay_options()),
-      seat(world.etcd_clusters, host.id, runtime),
       store(host.disk, world.scenario.store) {
   QueryEngineOptions options = world.query_options;
   options.copy_slice = [this](auto&&... arguments) { node->copy_slice(arguments...); };
@@ -146,8 +142,7 @@ void Host::start() {
   world_.on_start(*this);
   Process& process = *process_;
   process.node = std::make_unique<Node>(
-      Environment{process.runtime, process.runtime, process.net, process.seat, disk, process.store, world_.signatures},
-      config());
+      Environment{process.runtime, process.runtime, process.net, disk, process.store, world_.signatures}, config());
 }
 
 bool Host::upload(const SliceRecord& record) {
@@ -218,10 +213,6 @@ void Host::slow_down(Queue queue, int factor) {
 
 void Host::set_hang(Queue queue, Runtime::Hang hang) {
   if (up()) process_->runtime.set_hang(queue, hang);
-}
-
-void Host::kill_voters() {
-  if (up()) process_->seat.kill_voters();
 }
 
 void Host::request(HttpRequest request, std::function<void(const HttpResponse&)> done) {

@@ -9,7 +9,6 @@
 #include "env/memory_disk.h"
 #include "query/engine/engine.h"
 #include "query/service.h"
-#include "tests/sim/etcd_clusters.h"
 #include "tests/sim/scenario.h"
 #include "tests/sim/stand_in_signatures.h"
 
@@ -30,7 +29,6 @@ struct World {
   Timeline timeline;
   const Scenario scenario;
   Fabric fabric;
-  EtcdClusters etcd_clusters;
   StandInSignatures signatures;
   std::deque<Host> hosts;
   QueryEngineOptions query_options;
@@ -77,7 +75,6 @@ class Host {
   void resume();
   void slow_down(Queue queue, int factor);
   void set_hang(Queue queue, Runtime::Hang hang);
-  void kill_voters();
   void command(const pb::Command& command, std::function<void(pb::Reply)> done);
 
   // Also calls off a power cut that has not come yet.
@@ -106,7 +103,6 @@ class Host {
     Runtime runtime;
     Fabric::Port port;
     net::Endpoint net;
-    EtcdClusters::Seat seat;
     Store store;
     LockstepThreads threads{runtime};
     std::optional<QueryEngine> queries;

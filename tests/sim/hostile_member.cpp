@@ -27,7 +27,6 @@ HostileMember::HostileMember(World& world, Host& host, const std::string& only)
                                   {"join requests", &HostileMember::forge_join_request},
                                   {"redirects and transfers", &HostileMember::end_epoch},
                                   {"latest steps", &HostileMember::name_latest_step},
-                                  {"writes to etcd", &HostileMember::write_to_etcd},
                                   {"drop orders", &HostileMember::order_drops},
                                   {"appends", &HostileMember::forge_append},
                                   {"poll answers", nullptr},
@@ -117,7 +116,7 @@ void HostileMember::report_failure() {
   pb::FailureReport report;
   report.set_epoch(epoch_);
   report.set_step(any_number(view().history().end().value));
-  switch (chance_.below(5)) {
+  switch (chance_.below(4)) {
     case 0:
       report.set_stuck("it is stuck");
       break;
@@ -125,9 +124,6 @@ void HostileMember::report_failure() {
       report.set_off_grid("a particle has left the grid");
       break;
     case 2:
-      report.set_voter_died(view().config->etcd_cluster().id());
-      break;
-    case 3:
       report.set_no_room_for(any_number(0));
       break;
     default:
@@ -220,10 +216,6 @@ void HostileMember::name_latest_step() {
   proposal.set_run(view().selected);
   proposal.set_step(any_number(view().history().end().value));
   ask_as_tree(any_honest().id, pb::METHOD_LATEST, proposal.SerializeAsString());
-}
-
-void HostileMember::write_to_etcd() {
-  world_.etcd_clusters.write_from_outside(view().config->etcd_cluster().id(), Epoch{UINT64_MAX});
 }
 
 void HostileMember::order_drops() {
@@ -350,7 +342,7 @@ void HostileMember::alter_config(pb::ClusterConfig& config) {
     case 10:
       return config.mutable_retention()->set_clock_ms(any_number(config.retention().clock_ms()));
     default:
-      return config.mutable_etcd_cluster()->set_id(chance_.bits());
+      return config.mutable_succession()->add_voters()->set_server(static_cast<ServerId>(chance_.bits()));
   }
 }
 

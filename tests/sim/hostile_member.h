@@ -32,7 +32,6 @@ class HostileMember {
   void forge_join_request();
   void end_epoch();
   void name_latest_step();
-  void write_to_etcd();
   void order_drops();
   void forge_append();
 

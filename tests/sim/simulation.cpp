@@ -237,7 +237,6 @@ class Simulation {
 
   void garble() {
     referee_.stop_judging();
-    world_.etcd_clusters.strict = false;
     garble_packets(world_);
     for (int round = 0; round < 10; ++round) {
       timeline().run(1500ms);

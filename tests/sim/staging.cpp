@@ -3,7 +3,7 @@
 #include "balance/balancer.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/consensus/params.h"
-#include "cluster/driver/etcd_committer.h"
+#include "cluster/consensus/succession.h"
 #include "cluster/health/audit_signatures.h"
 #include "cluster/health/suspicion_timeout.h"
 #include "dynamics/model.h"
@@ -597,20 +597,6 @@ class Stage : Actors {
     }
   }
 
-  // The leader's etcd cannot start, or reaches no other, and that does not heal while the others must go on.
-  void break_leaders_etcd() {
-    advance(run_, 5);
-    Host& host = leader();
-    std::set<ServerId>& broken =
-        world.timeline.chance.happens(0.5) ? world.etcd_clusters.cannot_start : world.etcd_clusters.shut_out;
-    broken.insert(host.id);
-    host.kill_voters();
-    require_left_out(host, "etcd", 30s);
-    advance(run_, 20);
-    require(!is_voter(referee.config().etcd_cluster(), host.id), "{} keeps its seat in etcd", host.name());
-    broken.clear();
-  }
-
   // A storm in which queues hang too, each for as long as the storm lasts or until its server restarts.
   void hang_in_a_storm() {
     Chance& chance = world.timeline.chance;
@@ -1109,17 +1095,16 @@ class Stage : Actors {
 
   // Two steps and 2 s for a worker, and two steps and 5 s for the leader or a voter.
   Duration promised_gap(const Host& host) const {
-    const bool is_voting = is_voter(referee.config().etcd_cluster(), host.id);
+    const bool is_voting = is_voter(referee.config(), host.id);
     return 2 * referee.longest_gap(referee.shown() - 4) + (is_voting ? 5s : 2s);
   }
 
-  // The fault befalls a server that has slices and no seat in etcd, and lasts while the run makes 40 steps.
+  // The fault befalls a server that has slices and is no voter, and lasts while the run makes 40 steps.
   void require_promised_gap(const std::function<void(Host&)>& strike, Duration allowance) {
     advance(run_, 10);
     const std::shared_ptr<const Plan> plan = leader().view()->plan;
     const auto is_worker = [&](const Host& host) {
-      return std::ranges::count(plan->slices, host.id, &SlicePlan::owner) > 0 &&
-             !is_voter(referee.config().etcd_cluster(), host.id);
+      return std::ranges::count(plan->slices, host.id, &SlicePlan::owner) > 0 && !is_voter(referee.config(), host.id);
     };
     const auto host = std::ranges::find_if(world.hosts, is_worker);
     if (host == world.hosts.end()) return;
@@ -1335,7 +1320,6 @@ const std::map<std::string, Situation>& situations() {
       {"dead-links-inside-a-lab", {&Stage::cut_links_inside_a_lab, keep_true_time}},
       {"hangs-again", {&Stage::hang_again_and_again, keep_true_time}},
       {"long-writes", {&Stage::block_all_writes_for_long}},
-      {"leader-without-etcd", {&Stage::break_leaders_etcd, keep_true_time}},
       {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
       {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
       {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},

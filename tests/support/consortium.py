@@ -10,7 +10,6 @@ from support.program import BINARY, driftwell, wait_until
 from support.signing import signed_request
 
 PEER_PORT = 17400
-ETCD_PORTS = (PEER_PORT + 1, PEER_PORT + 2)
 HTTP_PORT = PEER_PORT + 3
 
 

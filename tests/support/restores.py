@@ -69,7 +69,7 @@ def backup_of(labs, names, whole_machines):
     def copy():
         shutil.rmtree(backup, ignore_errors=True)
         with contextlib.suppress(OSError):  # A process may take a moment to stop, and delete a file meanwhile.
-            return [shutil.copytree(path, backup / path.name, ignore=shutil.ignore_patterns("etcd", "spare-room")) for path in paths]
+            return [shutil.copytree(path, backup / path.name, ignore=shutil.ignore_patterns("spare-room")) for path in paths]
 
     send(labs, names, signal.SIGSTOP)
     wait_until(copy, "a backup")

@@ -46,7 +46,7 @@ time_t time(time_t* out) {
   return now.tv_sec;
 }
 
-// Abseil, under gRPC, gives the kernel deadlines by the wall clock.
+// The C++ library may give the kernel a deadline by the wall clock.
 long syscall(long number, ...) {
   static long (*real)(long, ...);
   if (!real) real = dlsym(RTLD_NEXT, "syscall");

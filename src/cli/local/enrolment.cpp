@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "app/server.h"
+#include "app/server_folder.h"
 #include "cli/admin/pool_folder.h"
 #include "cli/local/recipients.h"
 #include "cli/new_run.h"
@@ -177,7 +178,7 @@ void keep_bars(const pb::ClusterConfig& earlier, pb::ClusterConfig& config) {
   }
 }
 
-// Opens an epoch later than any before, with these members and no etcd cluster.
+// Opens an epoch later than any before, with these members and no voters.
 void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Server>& members,
            MetadataRecord& metadata_record) {
   pb::ClusterConfig& config = metadata_record.config;
@@ -185,8 +186,7 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
   issue_credentials(folder, members, config);
   metadata_record.promised = std::max(metadata_record.promised, Epoch{config.epoch()}) + kNextEpoch;
   config.set_epoch(metadata_record.promised.value);
-  config.clear_etcd_cluster();
-  config.clear_next_etcd_cluster();
+  config.clear_succession();
   config.mutable_retention()->clear_owed();
   auto& holds = *config.mutable_retention()->mutable_holds();
   holds.erase(std::remove_if(holds.begin(), holds.end(), is_dropped_on_restart), holds.end());
@@ -276,7 +276,8 @@ bool can_read_digests(const fs::path& dir) try {
 void remove_server_folder(const fs::path& dir) {
   std::error_code ignored;
   if (!fs::is_symlink(dir) && fs::exists(store_folder(dir), ignored)) {
-    for (const auto part : {digests_folder, etcd_clusters_folder, scratch_folder, pid_file, store_folder}) {
+    remove_etcd_data(dir);
+    for (const auto part : {digests_folder, scratch_folder, pid_file, store_folder}) {
       fs::remove_all(part(dir), ignored);
     }
   }

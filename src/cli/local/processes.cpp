@@ -70,8 +70,6 @@ void wait_until(std::chrono::seconds limit, const Done& done) {
 
 ServerProcesses::ServerProcesses(const RunFolder& folder, std::vector<LocalServer> servers)
     : servers_(std::move(servers)) {
-  // A dead server's etcd then becomes our child, so we can tell when it is gone.
-  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   std::filesystem::create_directories(folder.logs());
   for (LocalServer& server : servers_) {
     server.pid = spawn(server.command, folder.log_file(server.name));

@@ -21,7 +21,6 @@ using Config = pb::ClusterConfig;
 constexpr size_t kMaxTextBytes = 2048;
 constexpr size_t kMaxHoldBytes = 512;
 constexpr size_t kMaxUnsignedNoteBytes = 256 << 10;  // For all of them together.
-constexpr size_t kMaxEtcdClusterBytes = 32 << 10;
 constexpr size_t kMaxUsedSignatures = 1 << 14;
 constexpr int kMaxRangesOfAKind = 8;  // Holds on more than one step, for one run and one reason.
 
@@ -250,15 +249,9 @@ void end_impossible_pins(Config& config, const RetentionInputs& inputs, Signatur
   }
 }
 
-// The leader replaces an etcd cluster that does not work, and forgets old cold starts and expired signatures.
+// The leader forgets old cold starts and expired signatures. The voters are left out, since it soon names new ones.
 void copy_what_mends_itself(const Config& old, Config& config) {
   for (const pb::ColdStart& start : old.cold_starts()) add_cold_start(config, start);
-  if (old.has_etcd_cluster() && old.etcd_cluster().ByteSizeLong() <= kMaxEtcdClusterBytes) {
-    *config.mutable_etcd_cluster() = old.etcd_cluster();
-  }
-  if (old.has_next_etcd_cluster() && old.next_etcd_cluster().ByteSizeLong() <= kMaxEtcdClusterBytes) {
-    *config.mutable_next_etcd_cluster() = old.next_etcd_cluster();
-  }
   if (old.used_signatures().size() <= kMaxUsedSignatures) *config.mutable_used_signatures() = old.used_signatures();
 }
 

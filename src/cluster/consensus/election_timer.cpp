@@ -3,15 +3,13 @@
 #include <algorithm>
 #include <tuple>
 
-#include "cluster/driver/etcd_committer.h"
+#include "cluster/consensus/succession.h"
 
 namespace driftwell {
 
 Turn::Turn(const pb::ClusterConfig& config, ServerId self, ServerId last_leader, Duration suspicion_timeout)
     : timeout(suspicion_timeout) {
-  const auto priority = [&](ServerId id) {
-    return std::tuple(!is_voter(config.etcd_cluster(), id), id == last_leader, id);
-  };
+  const auto priority = [&](ServerId id) { return std::tuple(!is_voter(config, id), id == last_leader, id); };
   const auto own = priority(self);
   const auto is_ahead = [&](const pb::MemberEntry& member) { return priority(id_of(member.server())) < own; };
   rank = std::count_if(config.members().begin(), config.members().end(), is_ahead);

@@ -11,7 +11,7 @@ namespace driftwell {
 
 // A server's place in the order of candidates.
 struct Turn {
-  // The voters of etcd come first, as they can commit at once. The others follow in an order that scatters the labs.
+  // The voters come first (succession.h). The others follow in an order that scatters the labs.
   // The last leader comes last among its kind.
   Turn(const pb::ClusterConfig& config, ServerId self, ServerId last_leader, Duration suspicion_timeout);
 

@@ -37,11 +37,10 @@ uint64_t digest_after_poll(const MetadataLog& log) {
 TEST(MetadataLog, ThatHasForgottenItsHistoriesLendsItsEpochToNoOtherHistory) {
   net::TestPool pool{{1}};
   SlowExecutor executor{pool};
-  NoConsensus consensus;
   NoSignatures signatures;
   MemoryDisk disk;
   Store store{disk, {}};
-  Context context{{pool, executor, pool[1], consensus, disk, store, signatures}, {}};
+  Context context{{pool, executor, pool[1], disk, store, signatures}, {}};
   MetadataRecord of_epoch_7;
   of_epoch_7.config.set_epoch(7);
   write_metadata_record(disk, of_epoch_7);

@@ -21,12 +21,6 @@ struct SlowExecutor final : Executor {
   Clock& clock;
 };
 
-struct NoConsensus final : Consensus {
-  void sit(const std::vector<EtcdCluster>&) override {}
-  bool sitting(uint64_t) const override { return false; }
-  void write(uint64_t, Epoch, Bytes, std::function<void(Outcome)>) override {}
-};
-
 struct NoSignatures final : Signatures {
   Order read_order(const pb::Command::SignedRequest&) override { return {}; }
   uint32_t read_enrolment(const pb::Server&, const pb::Enrolment&, const std::string&) override { return 0; }

@@ -27,7 +27,7 @@ class FailureReports {
   Context& context_;
   const Epoch epoch_;
   const ServerId leader_;
-  std::map<std::pair<pb::FailureReport::KindCase, uint64_t>, net::Handle> made_;
+  std::map<pb::FailureReport::KindCase, net::Handle> made_;
   net::Handle overdue_;
   std::optional<Instant> stuck_since_;
   pb::Delays last_delays_;

@@ -190,7 +190,7 @@ void StepCoordinator::check_stored() {
     stored.plan = std::move(plans_.extract(step).mapped());
     checked_ = step + 1;
     last_progress_ = parts_.context.now();
-    parts_.committer.commit(std::move(stored));
+    parts_.replicator.record(std::move(stored));
   }
 }
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "cluster/driver/etcd_committer.h"
+#include "cluster/consensus/log_replicator.h"
 #include "cluster/driver/planner.h"
 
 namespace driftwell {
@@ -17,7 +17,6 @@ class StepCoordinator {
     MetadataLog& metadata;
     Session& session;
     LogReplicator& replicator;
-    EtcdCommitter& committer;
     const Participants& participants;
     std::shared_ptr<Planner> planner;
     // The servers for the plan after `current`.

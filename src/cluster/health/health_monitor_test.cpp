@@ -15,12 +15,6 @@ using namespace std::chrono_literals;
 constexpr int kLabs = 6;
 constexpr int kLabSize = 4;
 
-struct NoConsensus final : Consensus {
-  void sit(const std::vector<EtcdCluster>&) override {}
-  bool sitting(uint64_t) const override { return false; }
-  void write(uint64_t, Epoch, Bytes, std::function<void(Outcome)>) override {}
-};
-
 struct NoSignatures final : Signatures {
   Order read_order(const pb::Command::SignedRequest&) override { return {}; }
   uint32_t read_enrolment(const pb::Server&, const pb::Enrolment&, const std::string&) override { return 0; }
@@ -77,11 +71,10 @@ class HealthMonitorTest : public testing::Test {
 
   net::TestPool pool{{1}};
   TestExecutor executor{pool};
-  NoConsensus consensus;
   MemoryDisk disk;
   Store store{disk, {}};
   NoSignatures signatures;
-  Context context{{pool, executor, pool[1], consensus, disk, store, signatures}, {.self = server(0, 0)}};
+  Context context{{pool, executor, pool[1], disk, store, signatures}, {.self = server(0, 0)}};
   HealthMonitor monitor{context, std::nullopt};
 };
 

@@ -66,7 +66,7 @@ constexpr Duration kMinTermAfterTransfers = 15s;
 constexpr unsigned kFreeTransfers = 2;
 constexpr Duration kQuickTransferWithin = 30s;
 
-// ---- Work that makes no progress (health/progress_watch.h and commit_watch.h) ----
+// ---- Work that makes no progress (health/progress_watch.h) ----
 
 // In units of Timing::suspicion: how long a job may be blocked, or the disk may take for one operation. That is 7 s.
 constexpr int kLongestWaitUnits = 8;
@@ -80,8 +80,6 @@ constexpr int kRaisedLimitLasts = 16;
 // alone. It allows itself longer, since an election costs more than a new epoch.
 constexpr double kReportBlockEvery = 1.0 / 10;
 constexpr int kLeaderBlockedTimeouts = 3;
-// How long a stored step may wait for etcd. That gives three etcd clusters in turn their time to form.
-constexpr int kLongestCommitTimeouts = 20;
 
 // ---- Slow links (slow_links.h) ----
 

@@ -29,11 +29,10 @@ class StoreWorkerTest : public testing::Test {
   SampleRun run{2, 90, 1};
   net::TestPool pool{{1}};
   SlowExecutor executor{pool};
-  NoConsensus consensus;
   NoSignatures signatures;
   MemoryDisk disk;
   Store store{disk, {.log_bytes = 1}};
-  Context context{{pool, executor, pool[1], consensus, disk, store, signatures}, {}};
+  Context context{{pool, executor, pool[1], disk, store, signatures}, {}};
   StoreWorker worker{context, {[] {}, [](const std::exception_ptr&) {}}};
 };
 

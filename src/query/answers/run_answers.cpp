@@ -112,7 +112,7 @@ Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
 // What this server's own plan and cluster configuration say of the others, for when there is no leader to ask.
 std::map<ServerId, pb::ServerStatus> guess_statuses(const PoolView& view) {
   std::map<ServerId, pb::ServerStatus> statuses;
-  for (const auto& voter : view.config->etcd_cluster().voters()) statuses[voter.server()].set_voter(true);
+  for (const auto& voter : view.config->succession().voters()) statuses[voter.server()].set_voter(true);
   for (const auto& [server, parent] : view.plan->parents) statuses[parent].set_relay(true);
   for (const SlicePlan& slice : view.plan->slices) {
     statuses[slice.owner].set_owned(statuses[slice.owner].owned() + 1);

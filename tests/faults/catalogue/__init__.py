@@ -3,14 +3,15 @@
 With 7 servers in 3 labs, any one lab is a minority. The balancer is scrambled, so slices are always on the move.
 """
 
-from faults.catalogue import crashes, disks, etcd, network, outages, rows
+from faults.catalogue import crashes, disks, network, outages, rows, voters
 
 GROUPS = {
     "crashes": [crashes.kill_worker, crashes.kill_leader, crashes.cut_voters_power, crashes.cut_leaders_power,
                 crashes.cut_labs_power, crashes.crash_during_recovery, crashes.terminate],
     "pauses": [crashes.pause_worker, crashes.pause_leader, crashes.pause_leaders_lab, crashes.stutter],
-    "etcd": [etcd.kill_one_etcd, etcd.kill_every_etcd, etcd.pause_leaders_etcd, etcd.lose_voters_in_turn],
-    "partitions": [network.cut_off_leader, network.cut_off_lab, network.cut_off_etcd, network.split_by_lab,
+    "voters": [voters.kill_one_voter, voters.kill_every_voter, voters.pause_leaders_in_turn,
+               voters.lose_voters_in_turn],
+    "partitions": [network.cut_off_leader, network.cut_off_lab, network.cut_off_voters, network.split_by_lab,
                    network.kill_majority],
     "links": [network.deafen_leader, network.mute_anyone, network.cut_link_between_workers, network.cut_link_to_leader,
               network.flap, network.lose_packets, network.make_lab_lossy],

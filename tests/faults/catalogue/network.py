@@ -23,8 +23,8 @@ def cut_off_lab(stage):
     cut_off(stage, stage.lab_of(stage.anyone()))
 
 
-def cut_off_etcd(stage):
-    """The minority has the leader and a majority of etcd. It may also have both copies of a slice, so all may wait."""
+def cut_off_voters(stage):
+    """The minority has the leader and a majority of the voters. It may have both copies of a slice, so all may wait."""
     minority = [stage.leader(), *stage.voters()][:3]
     stage.links.partition(minority, stage.others(minority))
     with stage.without_majority(minority):

@@ -205,11 +205,11 @@ def hang_reads(stage):
 # Bad sectors.
 
 def spoil_sectors(stage, victim):
-    """About half of the files get a sector that can never be read again. etcd's are left out, as nobody reads them."""
+    """About half of the files get a sector that can never be read again."""
     stage.note("victims", names=[victim])
     for path in victim.files():
         with contextlib.suppress(FileNotFoundError):
-            if "etcd" not in path.relative_to(victim.dir).parts and stage.random.random() < 0.5:
+            if stage.random.random() < 0.5:
                 stage.sickness[victim].spoil_sector(path, stage.random.randrange(path.stat().st_size or 1))
 
 
@@ -241,7 +241,7 @@ def set_clock_wrong(stage, victim, meanwhile):
 
 
 def set_leaders_clock_wrong(stage):
-    """A voter restarts meanwhile, so the leader needs new connections and a new etcd cluster."""
+    """A voter restarts meanwhile, so the leader needs new connections."""
     def restart_a_voter():
         voter = stage.random.choice([voter for voter in stage.voters() if voter is not victim])
         voter.kill()

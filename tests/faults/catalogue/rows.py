@@ -32,9 +32,9 @@ def cut_scattered_links(stage):
 
 
 def cut_off_bare_minority(stage):
-    """It has the leader, all of etcd and servers of every row. The others lack slices, so all may wait."""
-    etcd_cluster = [stage.leader(), *stage.voters()]
-    minority = etcd_cluster + stage.random.sample(stage.others(etcd_cluster), (len(stage.machines) - 1) // 2 - len(etcd_cluster))
+    """It has the leader, all the voters and servers of every row. The others lack slices, so all may wait."""
+    voters = [stage.leader(), *stage.voters()]
+    minority = voters + stage.random.sample(stage.others(voters), (len(stage.machines) - 1) // 2 - len(voters))
     stage.links.partition(minority, stage.others(minority))
     with stage.without_majority(minority):
         time.sleep(3 * CUT_OFF_S)
