@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint64_t kLeastRows = 16;     // A few bodies are typed in, and often end with massless or resting ones.
 constexpr uint64_t kLeastZeroRows = 2;  // One is a central body, or a test particle.
-constexpr uint64_t kMostPrimaries = 2;  // One or two masses and then tracers are the restricted problem.
+constexpr uint64_t kMostPrimaries = 2;  // The restricted problem has one or two bodies, and then tracers.
 constexpr double kLeastChance = 1e-6;   // Zeros that are scattered over a table may also fall at its end.
 
 }  // namespace
@@ -49,9 +49,10 @@ std::optional<std::string> ZeroRowFinder::find() const {
     // A whole type at the origin is meant only if the snapshot is one heap with mass.
     const bool is_blank = coordinates_[type].is_all_zeros() && (!all_at_origin || masses_[type].is_all_zeros());
     if (is_blank || coordinates_[type].ends_in_unexpected_zeros()) return describe("Coordinates", coordinates_[type]);
-    if (velocities_[type].ends_in_unexpected_zeros()) return describe("Velocities", velocities_[type]);
-    const bool is_restricted = masses_[type].rows - masses_[type].last_zero_rows <= kMostPrimaries;
-    if (!is_restricted && masses_[type].ends_in_unexpected_zeros()) return describe("Masses", masses_[type]);
+    for (const auto& [name, table] : {std::pair("Velocities", velocities_[type]), std::pair("Masses", masses_[type])}) {
+      const bool is_restricted_problem = table.rows - table.last_zero_rows <= kMostPrimaries;
+      if (!is_restricted_problem && table.ends_in_unexpected_zeros()) return describe(name, table);
+    }
   }
   return std::nullopt;
 }
