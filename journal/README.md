@@ -297,7 +297,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A valid cutout got a final 413 while others were downloading](bug-busy-server-calls-a-cutout-too-large.md)
 - [A write-protected snapshot could not be downloaded](bug-write-protected-snapshot.md)
 - [After a revocation, a step that was thinned out is reported as lost (fixed)](bug-revocation-lists-a-thinned-step.md)
-- [Four answers that were not true: a 429, a 413, a confirmed pin and a silent pool](bug-four-untrue-answers.md)
+- [Three answers that were not true: a 429, a 413 and a silent pool](bug-three-untrue-answers.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seed-blocks-a-restart.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](bug-revoked-seeds-block-a-restart.md)
 - [An expired invitation could still enrol a server](bug-expired-invitation-enrols.md)

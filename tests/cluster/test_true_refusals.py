@@ -1,10 +1,8 @@
-"""A refusal names its run and its true cause, and a confirmation is given only for what has been done."""
+"""A refusal names its run and its true cause."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from support.pool import ask
 from support.program import driftwell, wait_until
-from support.stored_steps import pool_of, wait_for_step
 
 
 def run_named_by(answer):
@@ -38,21 +36,6 @@ def test_a_refusal_of_a_token_or_of_its_rate_names_the_run_and_tells_a_stranger_
         answers = list(clients.map(lambda _: pool.request("/v1/history?from=9&wait=10", server), range(300)))
     refusals = [answer for answer in answers if answer.status == 429]
     assert refusals and all(run_named_by(refusal)[0] == "a" for refusal in refusals)
-
-
-def test_a_pin_is_not_confirmed_while_a_machine_for_its_third_copy_is_down(tmp_path):
-    with pool_of(tmp_path, "abc") as labs:
-        labs.operate("submit", "--ic", "plummer:n=300,seed=1", "--steps", 4, "--keep-every", 2, "--copies", 3)
-        wait_for_step(labs, 4)
-        labs.servers["c"].kill()
-
-        def pin():
-            return ask(labs.servers["a"].url + "/v1/steps/2/pin", labs.token, None, 60, "POST")
-
-        answer = wait_until(lambda: ((now := pin()).status == 200 or b"copies" in now.body) and now, "a verdict", 90)
-        assert answer.status == 503
-        labs.servers["c"].start()
-        wait_until(lambda: pin().status == 200, "the pin to be confirmed", 90)
 
 
 def test_a_lasting_refusal_through_a_runs_folder_is_not_called_silence(start_pool):

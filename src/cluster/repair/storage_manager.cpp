@@ -448,9 +448,7 @@ void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPl
       parts_.context.event("checkpoint completed");
     }
     if (!plan.complete.contains(step)) continue;
-    if (awaits_confirmation(hold) && plan.copies.at(step) >= copies_to_confirm(parts_.replicator.config(), hold)) {
-      hold.set_copies_seen_ms(inventory_began_ms_);
-    }
+    if (awaits_confirmation(hold) && plan.copies.at(step) >= 2) hold.set_copies_seen_ms(inventory_began_ms_);
     if (!is_checkpoint(hold) || hold.complete()) continue;
     hold.set_complete(true);
     parts_.context.event("checkpoint completed");

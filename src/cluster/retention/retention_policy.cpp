@@ -559,15 +559,6 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
   return of_clients + std::max<int64_t>(released - kUncountedReleases, 0) >= kMaxClientsPins ? too_many : "";
 }
 
-size_t copies_to_confirm(const pb::ClusterConfig& config, const Hold& pin) {
-  std::set<std::string_view> machines;
-  for (const pb::MemberEntry& member : config.members()) {
-    if (machines.size() >= pin.copies()) break;
-    if (member.state() == pb::MemberEntry::ENROLLED) machines.insert(member.server().machine());
-  }
-  return std::max<size_t>(machines.size(), 2);
-}
-
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                     const pb::Command::Pin& pin) {
   const Step step{pin.step()};

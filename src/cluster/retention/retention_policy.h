@@ -50,9 +50,6 @@ pb::Reply reply_to_pin(pb::Retention& retention, const RetentionInputs& inputs, 
 // will get a pin, so that counts as one. Without an owner, the question is about a brief pin.
 std::string check_one_more_pin(const pb::Retention& retention, const pb::ClusterConfig& config,
                                const std::string& owner);
-// The copies without which a client's pin is not confirmed. Machines that are down count, since their copies are
-// missing.
-size_t copies_to_confirm(const pb::ClusterConfig& config, const pb::Hold& pin);
 // Promises the step for the pin's time without holding it. Returns why the token may be owed no more, or nothing.
 std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Pin& pin);
 // Their steps stay for Timing::retention more, since a server may have promised them to other clients. If the

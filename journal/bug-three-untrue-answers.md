@@ -1,4 +1,4 @@
-# Four answers that were not true: a 429, a 413, a confirmed pin and a silent pool
+# Three answers that were not true: a 429, a 413 and a silent pool
 
 **Found by.** An independent test under stress, and leads that earlier tests had left.
 
@@ -9,10 +9,11 @@ which the room on the disks and the limits for each token already bound. It now 
 We did not lengthen that list, since recent steps, replays, pins, snapshots and other programs' files can all go. A 413 now means that the answer would not fit on the empty disk.
 The cost is a 503 where kept steps take the room for good, so its message also says how to ask for less. The test is `LargeAnswerTest.AFullDiskIsNoFaultOfTheRequest`.
 
-**A pin in a run with `--copies 3` was confirmed with two copies** if only two machines answered, since repair calls a step complete once it has all the copies that it can get.
-The confirmation now counts the enrolled machines. The cost is that such a pin answers 503 until the third machine is back or removed, although the step is held meanwhile.
-
 **A lasting 429 through a folder ended with "the pool does not answer".** The command line kept no server's reason once it had tried them all. It now ends with the last reason.
-`tests/cluster/test_true_refusals.py` has this case and the one before.
+`tests/cluster/test_true_refusals.py` has this case.
 
-**One lead was no bug.** A queued branch answers 404 for its own first step. [It has not committed that step](bug-waiting-branch-refuses-its-past.md), which on another grid differs from the parent's, and the API guide says so.
+**Two leads were no bugs.** A queued branch answers 404 for its own first step. [It has not committed that step](bug-waiting-branch-refuses-its-past.md), which on another grid differs from the parent's, and the API guide says so.
+
+A pin in a run with `--copies 3` is confirmed with two copies, but only while no third machine answers. The run's commits then have two as well, and repair adds the third when it can.
+In ec81bd39 we made the confirmation wait for that machine. A pool of three could then confirm no pin while one server was paused, which `test_a_late_release_ends_no_newer_pin` relies on.
+Three copies would have been less available than two, so we undid that. The guide now states the rule.
