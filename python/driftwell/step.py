@@ -180,12 +180,14 @@ class Step:
                        *numbers("Range"), float(headers.get("Driftwell-Sample", 1)))
 
     def centres(self, count=2, **selection):
-        """At most `count` `centres`, densest first, with their `velocities`, `radii` and `densities`."""
+        """At most `count` `centres`, densest first, with their `velocities`, `radii` and `densities`. A system with fewer
+        than `resolution_count` particles, or less than `resolution_mass`, may have been missed."""
         return self._arrays("/centres", dict(selection, count=count))
 
     def bound(self, count=None, members=False, **selection):
-        """The part of the selection that its own gravity holds together: its `mass`, `type_masses`, `centre` and
-        `velocity`. It is found in a sample of about `count` particles. `members` adds the `ids` of the bound ones."""
+        """The most massive system in the selection that its own gravity holds together: its `mass`, `type_masses`,
+        `centre` and `velocity`. It is measured in a sample of about `count` particles. `members` adds the `ids` of the
+        bound ones. A system below `resolution_count` particles, or `resolution_mass`, may have been missed."""
         return self._arrays("/bound", dict(selection, count=count, members=members))
 
     def nearest(self, centre, count=1, **selection):

@@ -17,7 +17,7 @@ TIME, DENSITY, ENERGY, ACCELERATION = (1, 0, -1), (-3, 1, 0), (0, 1, 2), (-1, 0,
 DIMENSIONS = {
     **dict.fromkeys(["coordinates", "centre", "centres", "centre_of_mass", "edges", "radii"], LENGTH),
     **dict.fromkeys(["width", "height", "distances"], LENGTH),
-    **dict.fromkeys(["mass", "masses", "type_masses", "selected_mass"], MASS),
+    **dict.fromkeys(["mass", "masses", "type_masses", "selected_mass", "resolution_mass"], MASS),
     **dict.fromkeys(["velocities", "mean_velocity", "velocity", "circular_speed"], VELOCITY),
     **dict.fromkeys(["radial_velocity", "radial_dispersion", "tangential_speed"], VELOCITY),
     **dict.fromkeys(["time", "times"], TIME),

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "dynamics/neighbours.h"
 #include "gravity/force_pass.h"
 
 namespace driftwell {
@@ -15,6 +16,8 @@ constexpr size_t kSeedParticles = 31;
 // The frame is that of this fraction of the bound particles. Their mean velocity has a few percent of their dispersion
 // as noise.
 constexpr double kCoreFraction = 0.05;
+// But its velocity is that of at least this many, if so many are bound. A noisier frame wears a small remnant away.
+constexpr size_t kFewestForVelocity = 100;
 
 }  // namespace
 
@@ -41,48 +44,64 @@ Vector Unbinding::median_velocity(std::span<const size_t> some) const {
   return median;
 }
 
+std::vector<size_t> Unbinding::innermost_first() const {
+  std::vector<std::pair<double, size_t>> keyed(remaining_.size());
+  for (size_t i = 0; i < keyed.size(); ++i) {
+    keyed[i] = {anchor_ ? squared_distance(position_of(physics_.grid, remaining_, i), *anchor_) : potentials_[i], i};
+  }
+  std::ranges::sort(keyed);
+  std::vector<size_t> order(keyed.size());
+  std::ranges::transform(keyed, order.begin(), [](const auto& one) { return one.second; });
+  return order;
+}
+
 // Most of the particles may be a tidal stream or a host's halo, so a fixed fraction of them all would reach beyond a
 // small remnant. The particles count equally, so that a few heavy halo particles do not outweigh the stars that mark
 // the centre.
 void Unbinding::find_frame() {
-  std::vector<size_t> core(remaining_.size());
-  std::iota(core.begin(), core.end(), 0);
-  std::ranges::stable_sort(core, {}, [&](size_t i) { return potentials_[i]; });
+  std::vector<size_t> core = innermost_first();
   const Vector estimate = median_velocity(std::span(core).first(std::min(kSeedParticles, core.size())));
   const auto bound =
       std::stable_partition(core.begin(), core.end(), [&](size_t i) { return is_bound(i, estimate); }) - core.begin();
-  core.resize(std::max(kMinParticles, static_cast<size_t>(kCoreFraction * static_cast<double>(bound))));
+  const size_t for_centre = std::max(kMinParticles, static_cast<size_t>(kCoreFraction * static_cast<double>(bound)));
+  const size_t for_velocity = std::max(for_centre, std::min(kFewestForVelocity, static_cast<size_t>(bound)));
   for (int axis = 0; axis < 3; ++axis) {
     double position = 0, velocity = 0;
-    for (const size_t i : core) {
-      position += physics_.grid.position(axis, remaining_.position[axis][i]);
-      velocity += physics_.grid.velocity(remaining_.velocity[axis][i]);
-    }
-    centre_[axis] = position / static_cast<double>(core.size());
-    velocity_[axis] = velocity / static_cast<double>(core.size());
+    for (size_t k = 0; k < for_centre; ++k)
+      position += physics_.grid.position(axis, remaining_.position[axis][core[k]]);
+    for (size_t k = 0; k < for_velocity; ++k) velocity += physics_.grid.velocity(remaining_.velocity[axis][core[k]]);
+    centre_[axis] = position / static_cast<double>(for_centre);
+    velocity_[axis] = velocity / static_cast<double>(for_velocity);
   }
 }
 
-void Unbinding::run_round() {
-  if (remaining_.size() < kMinParticles) {
-    remaining_ = {};
-    centre_ = velocity_ = {NAN, NAN, NAN};
-    finished_ = true;
-    return;
-  }
-  const double unit = force_units(physics_).potential;
-  potentials_.clear();
-  for (const Force& force : compute_forces(physics_, remaining_)) potentials_.push_back(unit * force.potential);
-  mass_ = std::accumulate(remaining_.mass.begin(), remaining_.mass.end(), 0.0);
-  if (!deepest_) deepest_ = remaining_.get(std::ranges::min_element(potentials_) - potentials_.begin());
-  find_frame();
-
+Particles Unbinding::bound_particles() const {
   Particles bound;
   for (size_t i = 0; i < remaining_.size(); ++i) {
     if (is_bound(i, velocity_)) bound.push_back(remaining_.get(i));
   }
-  finished_ = bound.size() == remaining_.size();
-  remaining_ = std::move(bound);
+  return bound;
+}
+
+void Unbinding::run_round() {
+  if (remaining_.size() >= kMinParticles) {
+    const double unit = force_units(physics_).potential;
+    potentials_.clear();
+    for (const Force& force : compute_forces(physics_, remaining_)) potentials_.push_back(unit * force.potential);
+    mass_ = std::accumulate(remaining_.mass.begin(), remaining_.mass.end(), 0.0);
+    find_frame();
+    Particles bound = bound_particles();
+    if (bound.size() == remaining_.size()) {
+      finished_ = !anchor_;
+      anchor_.reset();
+    }
+    remaining_ = std::move(bound);
+  }
+  if (remaining_.size() < kMinParticles) {
+    remaining_ = {};
+    centre_ = velocity_ = {NAN, NAN, NAN};
+    finished_ = true;
+  }
 }
 
 }  // namespace driftwell

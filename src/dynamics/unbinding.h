@@ -14,7 +14,10 @@ namespace driftwell {
 // bits on every machine, provided that the particles come in the same order.
 class Unbinding {
  public:
-  Unbinding(const Physics& physics, Particles particles) : physics_(physics), remaining_(std::move(particles)) {}
+  // Debris or a host may lie deeper than the system that is wanted. With an `anchor`, the frame is that of the
+  // particles nearest to it, until all that is not bound in that frame has gone.
+  Unbinding(const Physics& physics, Particles particles, const std::optional<Vector>& anchor = std::nullopt)
+      : physics_(physics), remaining_(std::move(particles)), anchor_(anchor) {}
 
   // Costs about one force calculation. Call it until `finished`.
   void run_round();
@@ -25,19 +28,19 @@ class Unbinding {
   // The mean position and velocity of the deepest particles. Both are NaN if none remain.
   const Vector& centre() const { return centre_; }
   const Vector& velocity() const { return velocity_; }
-  // The particle that lay deepest in the first round, bound or not. Nothing if there were too few for a round.
-  const std::optional<Particle>& deepest() const { return deepest_; }
 
  private:
   bool is_bound(size_t i, const Vector& frame) const;
   Vector median_velocity(std::span<const size_t> some) const;
+  std::vector<size_t> innermost_first() const;
   void find_frame();
+  Particles bound_particles() const;
 
   Physics physics_;
   Particles remaining_;
   std::vector<double> potentials_;  // During a round, of the remaining particles.
   double mass_ = 0;                 // Likewise.
-  std::optional<Particle> deepest_;
+  std::optional<Vector> anchor_;
   Vector centre_{};
   Vector velocity_{};
   bool finished_ = false;

@@ -12,7 +12,7 @@ PARTICLES_A_THREAD = 100_000  # With fewer, NumPy's calls are too short to overl
 SPLINE_WIDTH = 2.8  # In Plummer-equivalent lengths.
 
 
-def _spline(r, softening):
+def spline(r, softening):
     """Force over distance, and minus the potential, of a unit mass (Monaghan and Lattanzio 1985)."""
     h = SPLINE_WIDTH * softening
     outside = 1 / np.maximum(r, h)
@@ -34,7 +34,7 @@ def _plummer(r, softening):
 
 def field(snapshot, workload, targets):
     """For the particles at these rows: acceleration, potential, and the sum of the sizes of all the pulls."""
-    kernel = {"spline": _spline, "plummer": _plummer}[workload.kernel]
+    kernel = {"spline": spline, "plummer": _plummer}[workload.kernel]
     softening = workload.softenings()[snapshot.type]
     axes = np.ascontiguousarray(snapshot.position.T)
 

@@ -1,99 +1,200 @@
-// The self-bound part of a selection. It is found in a sample, on the server that takes the query. If only a small part
-// of the sample is bound, a denser sample is drawn from around that part. journal/bound-mass-and-nuclei.md says why.
+// The most massive self-bound system in a selection. It is found in samples, on the server that takes the query. Unless
+// most of the selection is bound, each peak of density is tried, since the deepest potential may be that of unbound
+// debris. journal/finding-satellites.md and journal/bound-mass-and-nuclei.md have the trials.
 #include <algorithm>
 #include <cmath>
 #include <numeric>
 
 #include "dynamics/unbinding.h"
 #include "query/answers/answers.h"
-#include "query/answers/samples.h"
+#include "query/answers/survey.h"
 
 namespace driftwell {
 namespace {
 
 constexpr uint64_t kDefaultSample = 30'000;  // Gives the mass to about 1%, and a round takes about 10 ms.
 constexpr uint64_t kMaxSample = 200'000;
+constexpr uint64_t kSurveySample = 131'072;
 // A force calculation takes about as long for one particle as encoding this many items of an answer.
 constexpr uint64_t kItemsInForce = 8;
 // Most selections settle within twenty rounds. By this one, a round removes only a handful of particles.
 constexpr int kMaxRounds = 100;
 
-// The cube of the next sample reaches this many times as far as any bound particle, and holds at least this share of
-// the present sample. It is worth drawing if it holds at most half.
-constexpr double kCubeMargin = 1.5;
-constexpr double kMinShareInCube = 0.125;
-constexpr int kMaxSamples = 4;
+// So many of the most massive significant peaks are tried, and then the most prominent of the rest, up to this total.
+constexpr size_t kMassivePeaks = 6;
+constexpr size_t kMaxPeaks = 12;
+// At most so many of the systems that were found are measured in a sample of their own.
+constexpr size_t kMaxMeasured = 4;
+// A first estimate of a mass is seldom below this share of the truth.
+constexpr double kLowestEstimate = 0.8;
+// A system's own sample is from a cube that reaches this many times as far as its particles. In a zoomed sample, so
+// many of the farthest may be bound only by chance.
+constexpr double kCubeMargin = 2;
+constexpr size_t kStrays = 2;
 
-Unbinding unbind(StepReader& reader, const Particles& sample) {
-  Unbinding unbinding(reader.physics(), sample);
+// What is bound in one sample.
+struct System {
+  Particles members;
+  double mass = 0;
+  Vector centre{NAN, NAN, NAN};
+  Vector velocity{NAN, NAN, NAN};
+  uint64_t sample_count = 0;
+  bool is_from_zoom = false;
+};
+
+System unbind(StepReader& reader, const Particles& sample, const std::optional<Vector>& anchor) {
+  Unbinding unbinding(reader.physics(), sample, anchor);
   for (int round = 0; round < kMaxRounds && !unbinding.finished(); ++round) {
     reader.compute(kItemsInForce * unbinding.remaining().size(), [&] { unbinding.run_round(); });
   }
-  return unbinding;
+  const Particles& members = unbinding.remaining();
+  return {members, std::accumulate(members.mass.begin(), members.mass.end(), 0.0), unbinding.centre(),
+          unbinding.velocity(), sample.size()};
 }
 
 // For each particle, the half-width of the cube about the centre that just holds it. They are sorted.
 std::vector<double> reaches_of(const Grid& grid, const Particles& particles, const Vector& centre) {
   std::vector<double> reaches(particles.size());
-  for (size_t i = 0; i < particles.size(); ++i) {
-    for (int axis = 0; axis < 3; ++axis) {
-      reaches[i] = std::max(reaches[i], std::abs(grid.position(axis, particles.position[axis][i]) - centre[axis]));
-    }
-  }
+  for (size_t i = 0; i < particles.size(); ++i) reaches[i] = reach_from(centre, position_of(grid, particles, i));
   std::ranges::sort(reaches);
   return reaches;
 }
 
-// The part of the selection from which to draw a denser sample, or nothing if that would gain little. A remnant may
-// have too few particles in this sample to hold together, so if none is bound, the cube lies about the deepest one.
-std::optional<pb::Selection> narrowed(const pb::Selection& selection, const Grid& grid, const Particles& sample,
-                                      const Unbinding& unbinding) {
-  if (!unbinding.deepest()) return std::nullopt;
-  const Particles& bound = unbinding.remaining();
-  Vector centre = unbinding.centre();
-  for (int axis = 0; axis < 3 && bound.empty(); ++axis) {
-    centre[axis] = grid.position(axis, unbinding.deepest()->position[axis]);
+std::vector<DensityPeak> peaks_to_try(std::vector<DensityPeak> peaks) {
+  std::ranges::stable_sort(peaks, std::greater(), &DensityPeak::prominence);
+  const auto significant = std::span(peaks).first(std::ranges::count_if(peaks, &DensityPeak::is_significant));
+  std::ranges::stable_sort(significant, std::greater(), &DensityPeak::mass);
+  std::ranges::stable_sort(std::span(peaks).subspan(std::min(kMassivePeaks, significant.size())), std::greater(),
+                           &DensityPeak::prominence);
+  peaks.resize(std::min(kMaxPeaks, peaks.size()));
+  return peaks;
+}
+
+// The densest point near a peak of the survey, whose cells may be far wider than a small remnant.
+Vector pinpoint(const Grid& grid, const Particles& sample, const DensityPeak& peak, double softening) {
+  constexpr double kReachInRadii = 2.5;
+  std::vector<Parcel> near;
+  for (size_t i = 0; i < sample.size(); ++i) {
+    const Vector position = position_of(grid, sample, i);
+    if (std::sqrt(squared_distance(position, peak.centre)) > kReachInRadii * peak.radius) continue;
+    const double mass = sample.mass[i];
+    near.push_back({.centre = position, .mass = mass, .squared_masses = mass * mass, .count = 1});
   }
-  const std::vector<double> reaches = reaches_of(grid, sample, centre);
-  double half_width = reaches[static_cast<size_t>(kMinShareInCube * static_cast<double>(reaches.size()))];
-  if (!bound.empty()) half_width = std::max(half_width, kCubeMargin * reaches_of(grid, bound, centre).back());
-  if (half_width >= reaches[reaches.size() / 2]) return std::nullopt;
-  return within_cube(selection, centre, half_width);
+  const std::vector<DensityPeak> finer = find_density_peaks(near, softening);
+  return finer.empty() ? peak.centre : finer.front().centre;
+}
+
+class BoundSearch {
+ public:
+  BoundSearch(StepReader& reader, const pb::Selection& selection, const Cells& types, uint64_t count)
+      : reader_(reader),
+        selection_(selection),
+        types_(types),
+        count_(count),
+        sample_(draw_weighted_sample(reader, selection, types, count)) {}
+
+  double selected_mass() const { return sample_.selected_mass; }
+
+  System most_massive() const {
+    std::vector<System> found{unbind(reader_, sample_.particles, std::nullopt)};
+    if (found.front().mass <= sample_.selected_mass / 2) try_peaks(found);
+    std::ranges::stable_sort(found, std::greater(), &System::mass);
+
+    System best{.sample_count = sample_.particles.size()};
+    size_t measured = 0;
+    for (const System& estimate : found) {
+      if (estimate.mass <= kLowestEstimate * best.mass || measured == kMaxMeasured) break;
+      if (is_near_centre(best, estimate.centre)) continue;
+      ++measured;
+      System system = measure(estimate, count_);
+      // A small `count` may cost precision, but must not lose the system.
+      if (system.members.empty() && count_ < kDefaultSample) system = measure(estimate, kDefaultSample);
+      if (system.mass > best.mass) best = std::move(system);
+    }
+    return best;
+  }
+
+ private:
+  const Grid& grid() const { return reader_.physics().grid; }
+
+  void try_peaks(std::vector<System>& found) const {
+    const Survey survey = survey_peaks(reader_, selection_, types_, kSurveySample);
+    const std::vector<DensityPeak> peaks = peaks_to_try(survey.peaks);
+    const std::vector<Particles> samples = draw_zoomed_samples(reader_, survey, peaks);
+    for (size_t i = 0; i < peaks.size(); ++i) {
+      Vector anchor{};
+      reader_.compute(kItemsInForce * samples[i].size(),
+                      [&] { anchor = pinpoint(grid(), samples[i], peaks[i], survey.softening); });
+      found.emplace_back(unbind(reader_, samples[i], anchor)).is_from_zoom = true;
+    }
+  }
+
+  // Whether the point is nearer than half of the system's particles are. Several peaks may lead to one system.
+  bool is_near_centre(const System& system, const Vector& point) const {
+    if (system.members.empty()) return false;
+    const std::vector<double> reaches = reaches_of(grid(), system.members, system.centre);
+    return reach_from(system.centre, point) <= reaches[reaches.size() / 2];
+  }
+
+  // The same system in an even sample of about `count` particles, from as small a cube as holds it.
+  System measure(const System& estimate, uint64_t count) const {
+    const std::vector<double> own = reaches_of(grid(), estimate.members, estimate.centre);
+    const double half_width = std::max(kCubeMargin * own[own.size() - 1 - (estimate.is_from_zoom ? kStrays : 0)],
+                                       std::ranges::max(reader_.physics().softening));
+    const std::vector<double> all = reaches_of(grid(), sample_.particles, estimate.centre);
+    if (count == count_ && (sample_.is_whole || half_width >= all[all.size() / 2])) {
+      return estimate.is_from_zoom ? unbind(reader_, sample_.particles, estimate.centre) : estimate;
+    }
+    const pb::Selection cube = within_cube(selection_, estimate.centre, half_width);
+    const WeightedSample sample = draw_weighted_sample(reader_, cube, count_types(reader_, cube), count);
+    return unbind(reader_, sample.particles, estimate.centre);
+  }
+
+  StepReader& reader_;
+  const pb::Selection& selection_;
+  const Cells& types_;
+  const uint64_t count_;
+  const WeightedSample sample_;  // Of the whole selection.
+};
+
+// Those that the asker's `sample` selects.
+std::vector<uint64_t> ids_within(std::vector<uint64_t> ids, const pb::Selection& asked, uint64_t salt) {
+  if (!asked.has_sample() || asked.sample() >= 1) return ids;
+  std::erase_if(ids, [&](uint64_t id) { return sample_hash(id, salt) >= hash_limit_of(asked.sample()); });
+  return ids;
 }
 
 }  // namespace
 
 Answerer ask_bound(Parameters& parameters) {
-  const pb::Selection selection = parameters.selection();
+  const pb::Selection asked = parameters.selection();
   const uint64_t count = parameters.whole("count", 100, kMaxSample).value_or(kDefaultSample);
   // Off by default, since it makes the answer longer. Turn it on to follow the bound particles by their IDs. The gain
   // was not measured. See journal/bound-mass-and-nuclei.md.
   const bool lists_members = parameters.choice("members", {"false", "true"}) == "true";
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
-    const Admission::Ticket ticket = room.admit_wide(reader, selection, 0, count);
-    WeightedSample sample = draw_weighted_sample(reader, selection, count);
-    const double selected_mass = sample.selected_mass;
-    Unbinding unbinding = unbind(reader, sample.particles);
-    std::optional<pb::Selection> region = selection;
-    for (int samples = 1; samples < kMaxSamples && !sample.is_whole; ++samples) {
-      region = narrowed(*region, reader.physics().grid, sample.particles, unbinding);
-      if (!region) break;
-      sample = draw_weighted_sample(reader, *region, count);
-      unbinding = unbind(reader, sample.particles);
-    }
+    pb::Selection selection = asked;
+    selection.clear_sample();  // The particles that a sample leaves out still hold the system together.
+    const Admission::Ticket ticket = room.admit_wide(reader, selection, 0, std::max(count, kSurveySample / 2));
+    const Cells types = count_types(reader, selection);
+    const BoundSearch search(reader, selection, types, count);
+    const System system = search.most_massive();
 
-    const Particles& bound = unbinding.remaining();
+    const Particles& bound = system.members;
     std::vector<double> type_masses(kTypes);
     for (size_t i = 0; i < bound.size(); ++i) type_masses[bound.type[i]] += bound.mass[i];
     const auto listed = [](const Vector& vector) { return std::vector(vector.begin(), vector.end()); };
     std::vector<Array> arrays{make_scalar("mass", std::accumulate(type_masses.begin(), type_masses.end(), 0.0)),
                               make_array("type_masses", type_masses),
-                              make_array("centre", listed(unbinding.centre())),
-                              make_array("velocity", listed(unbinding.velocity())),
-                              make_scalar("selected_mass", selected_mass),
-                              make_scalar("sample_count", uint64_t{sample.particles.size()}),
+                              make_array("centre", listed(system.centre)),
+                              make_array("velocity", listed(system.velocity)),
+                              make_scalar("selected_mass", search.selected_mass()),
+                              make_scalar("sample_count", system.sample_count),
                               make_scalar("bound_count", uint64_t{bound.size()})};
-    if (lists_members) arrays.push_back(make_array("ids", bound.id));
+    add_resolution(arrays, types, kSurveySample);
+    if (lists_members) {
+      arrays.push_back(make_array("ids", ids_within(bound.id, asked, reader.map().tally().identity())));
+    }
     return table_response(reader, std::move(arrays), format);
   };
 }

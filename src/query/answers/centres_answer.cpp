@@ -1,33 +1,32 @@
-// The densest centres. A sample shows roughly where they are. Shrinking spheres (Power et al. 2003) then find each one
+// The densest centres. A survey shows roughly where they are. Shrinking spheres (Power et al. 2003) then find each one
 // in denser samples from around it. journal/bound-mass-and-nuclei.md has the measurements behind the constants.
 //
 // Each scan of the pool waits for its slowest server, so all the samples that will probably be needed are drawn at the
-// same time. An answer usually takes four rounds: a count, the first sample, the local samples, and the exact sums.
+// same time. An answer usually takes five rounds: a count, two for the survey, the local samples, and the exact sums.
 #include <algorithm>
 #include <cmath>
 #include <numbers>
-#include <numeric>
 #include <span>
 #include <utility>
 
 #include "query/answers/answers.h"
 #include "query/answers/cells.h"
-#include "query/answers/samples.h"
+#include "query/answers/survey.h"
 
 namespace driftwell {
 namespace {
 
-using Vector = std::array<double, 3>;
-
 constexpr uint64_t kSample = 32768;
-constexpr size_t kClumpParticles = 32;
-constexpr double kDominatedShare = 0.04;  // A centre is the densest of this share of the clumps around it.
-constexpr size_t kFewestDominated = 8;
+// A survey blurs a nucleus, and so may misjudge which is densest. This many more peaks are measured than were asked
+// for.
+constexpr size_t kSparePeaks = 16;
+constexpr double kStartInRadii = 2;  // The first sphere about a peak, in the peak's radii.
 
 constexpr double kShrink = 0.7;
 constexpr int kMaxShrinks = 32;
-constexpr int kMaxWidenings = 6;
+constexpr int kMaxWidenings = 10;
 constexpr size_t kFewestInSphere = 200;
+constexpr size_t kFewestToClose = 50;         // A sphere may shrink to this count, if a larger one slides off its peak.
 constexpr double kMinRadiusInSoftenings = 2;  // The softened force erases smaller peaks.
 // A sphere is recentred until it moves by less than this share of its radius.
 constexpr double kStill = 1e-3;
@@ -44,8 +43,6 @@ constexpr double kNesting = 2.2;
 // More are drawn if a sphere stands still with fewer sampled particles than this, but only so often.
 constexpr size_t kFewestSampled = 1000;
 constexpr int kMaxDrawsForASphere = 3;
-// A type with no more particles than this, such as black holes, is not sampled, but taken whole.
-constexpr uint64_t kMaxOfRareType = 1000;
 
 struct Point {
   Vector position;
@@ -59,63 +56,7 @@ struct Clump {
   Vector velocity{};
 };
 
-double squared_distance(const Vector& a, const Vector& b) {
-  return (a[0] - b[0]) * (a[0] - b[0]) + (a[1] - b[1]) * (a[1] - b[1]) + (a[2] - b[2]) * (a[2] - b[2]);
-}
-
 double density_of(double mass, double radius) { return mass / (4 * std::numbers::pi / 3 * radius * radius * radius); }
-
-Clump summarise(std::span<const Point> points, double softening) {
-  const auto count = static_cast<double>(points.size());
-  Clump clump;
-  double mass = 0, spread = 0;
-  for (const Point& point : points) {
-    mass += point.mass;
-    for (int axis = 0; axis < 3; ++axis) clump.centre[axis] += point.position[axis] / count;
-  }
-  for (const Point& point : points) spread += squared_distance(point.position, clump.centre) / count;
-  clump.radius = std::sqrt(spread + softening * softening);  // A plain lower limit would make all dense clumps tie.
-  clump.density = density_of(mass, clump.radius);
-  return clump;
-}
-
-// The leaves of a k-d tree.
-void split_into_clumps(std::span<Point> points, double softening, std::vector<Clump>& clumps) {
-  if (points.size() <= kClumpParticles * 3 / 2) return clumps.push_back(summarise(points, softening));
-  const auto by = [](size_t axis) {
-    return [axis](const Point& a, const Point& b) { return a.position[axis] < b.position[axis]; };
-  };
-  Vector extent;
-  for (size_t axis = 0; axis < 3; ++axis) {
-    const auto [least, greatest] = std::minmax_element(points.begin(), points.end(), by(axis));
-    extent[axis] = greatest->position[axis] - least->position[axis];
-  }
-  const size_t half = points.size() / 2;
-  const size_t longest = std::max_element(extent.begin(), extent.end()) - extent.begin();
-  std::nth_element(points.begin(), points.begin() + static_cast<ptrdiff_t>(half), points.end(), by(longest));
-  split_into_clumps(points.first(half), softening, clumps);
-  split_into_clumps(points.subspan(half), softening, clumps);
-}
-
-// Those with many others nearer than any denser one (after Rodriguez and Laio 2014), densest first.
-std::vector<Clump> find_peaks(std::vector<Clump> clumps, size_t most) {
-  std::stable_sort(clumps.begin(), clumps.end(), [](const Clump& a, const Clump& b) { return a.density > b.density; });
-  const auto enough =
-      std::max(kFewestDominated, static_cast<size_t>(kDominatedShare * static_cast<double>(clumps.size())));
-  std::vector<Clump> peaks;
-  for (auto clump = clumps.begin(); clump != clumps.end() && peaks.size() < most && clump->density > 0; ++clump) {
-    double to_denser = INFINITY;
-    for (auto other = clumps.begin(); other != clump; ++other) {
-      to_denser = std::min(to_denser, squared_distance(clump->centre, other->centre));
-    }
-    const auto is_nearer = [&](const Clump& other) {
-      return squared_distance(clump->centre, other.centre) < to_denser;
-    };
-    const auto dominated = static_cast<size_t>(std::count_if(clump, clumps.end(), is_nearer));
-    if (peaks.empty() || dominated >= enough) peaks.push_back(*clump);
-  }
-  return peaks;
-}
 
 // For particles that were drawn from `selection` with this share. Those whose type has no bit in `types` are left out.
 std::vector<Point> points_of(const Grid& grid, const Particles& particles, const pb::Selection& selection, double share,
@@ -181,12 +122,6 @@ Sphere recentre(const Sphere& sphere, std::span<const Point> points) {
   return moved;
 }
 
-// The half-width of the smallest cube about `centre` that holds `position`.
-double reach_from(const Vector& centre, const Vector& position) {
-  return std::max(
-      {std::abs(position[0] - centre[0]), std::abs(position[1] - centre[1]), std::abs(position[2] - centre[2])});
-}
-
 // A share of the selected particles in a cube, without the rare types.
 struct CubeSample {
   Vector centre{};
@@ -223,6 +158,12 @@ class SphereSettler {
         least_radius_(least_radius) {}
 
   double least_radius() const { return least_radius_; }
+
+  // Draws nothing.
+  Sphere move_once(const Sphere& sphere) const {
+    return recentre(sphere,
+                    points_within(densest_covering(sphere.centre, sphere.radius), sphere.centre, sphere.radius));
+  }
 
   // Draws nothing.
   Sphere settle_roughly(Sphere sphere) const {
@@ -316,11 +257,23 @@ class SphereSettler {
 };
 
 // The smallest sphere that still holds a peak. In a smaller one, or in a flat core, the centre would follow the noise.
-Sphere find_nucleus(SphereSettler& settler, const Sphere& start) {
+// A sphere that takes in too much of a host slides down to it, so one that passes the peak's saddle is not taken.
+Sphere find_nucleus(SphereSettler& settler, const DensityPeak& peak, const Sphere& start) {
+  const auto has_strayed = [&](const Sphere& sphere) {
+    return std::sqrt(squared_distance(sphere.centre, peak.centre)) > std::max(peak.saddle_distance, start.radius);
+  };
   Sphere best = settler.settle(start.centre, start.radius);
+  for (Sphere closer = start; has_strayed(best);) {
+    closer = settler.move_once(closer);
+    if (closer.count < kFewestToClose || kShrink * closer.radius < settler.least_radius()) return closer;
+    closer.radius *= kShrink;
+    best = settler.settle(closer.centre, closer.radius);
+  }
   if (!best.holds_a_peak()) {
     for (int widenings = 0; widenings < kMaxWidenings && !best.holds_a_peak(); ++widenings) {
-      best = settler.settle(best.centre, best.radius / kShrink);
+      const Sphere wider = settler.settle(best.centre, best.radius / kShrink);
+      if (has_strayed(wider)) break;
+      best = wider;
     }
     return best;
   }
@@ -357,76 +310,44 @@ std::vector<Clump> measure(StepReader& reader, const pb::Selection& selection, c
   return clumps;
 }
 
-// A sample of all of a selection, and what is needed to draw local ones.
-struct FirstSample {
-  Particles particles;  // Of all types.
-  double share = 1;
-  uint32_t common_types = 0;  // A bit for each type that is selected and not rare.
-  Particles rare;             // All the selected particles of the other types.
-};
-
-// Makes the selection favour heavy particles, if it must.
-FirstSample draw_first_sample(StepReader& reader, pb::Selection& selection) {
-  const Cells types = count_types(reader, selection);
-  const std::vector<uint64_t> counts = types.counts();
-  const uint64_t selected = std::accumulate(counts.begin(), counts.end(), uint64_t{0});
-  if (selected == 0) return {};
-
-  FirstSample first{.share = std::min(static_cast<double>(kSample) / static_cast<double>(selected), 1.0)};
-  uint32_t rare_types = 0;
-  for (int type = 0; type < kTypes; ++type) {
-    const bool is_rare = first.share < 1 && counts[type] <= kMaxOfRareType;
-    if (counts[type] > 0) (is_rare ? rare_types : first.common_types) |= 1U << type;
+// The densest point of a selection always counts, even if nothing stands out.
+std::vector<DensityPeak> peaks_to_measure(const Survey& survey, size_t most) {
+  std::vector<DensityPeak> peaks;
+  for (const DensityPeak& peak : survey.peaks) {
+    if (peaks.empty() || (peak.is_significant() && peaks.size() < most + kSparePeaks)) peaks.push_back(peak);
   }
-  std::vector<pb::Selection> selections{selection};
-  thin(selections.front(), first.share);
-  if (rare_types != 0) selections.emplace_back(selection).set_types(rare_types);
-  std::vector<Particles> drawn = reader.pick_each(selections, positions_only());
-  first.particles = std::move(drawn.front());
-  if (rare_types != 0) first.rare = std::move(drawn.back());
-  if (favour_heavy_if_misjudged(selection, types, first.particles)) {
-    pb::Selection thinned = selection;
-    thin(thinned, first.share);
-    first.particles = std::move(reader.pick_each({&thinned, 1}, positions_only()).front());
-  }
-  return first;
+  return peaks;
 }
 
-std::vector<Sphere> find_nuclei(StepReader& reader, pb::Selection selection, size_t most) {
-  const FirstSample first = draw_first_sample(reader, selection);
-  if (first.particles.empty()) return {};
+std::vector<Sphere> find_nuclei(StepReader& reader, const Survey& survey, std::span<const DensityPeak> peaks) {
   const Grid& grid = reader.physics().grid;
-  double softening = INFINITY;
-  for (const uint8_t type : first.particles.type) softening = std::min(softening, reader.physics().softening[type]);
-  std::vector<Point> points = points_of(grid, first.particles, selection, first.share);
-  std::vector<Clump> clumps;
-  split_into_clumps(points, softening, clumps);
-
-  pb::Selection common = selection;
-  common.set_types(first.common_types);
-  SphereSettler settler(
-      reader, std::move(common),
-      {.share = first.share, .points = points_of(grid, first.particles, selection, first.share, first.common_types)},
-      points_of(grid, first.rare, selection, 1), kMinRadiusInSoftenings * softening);
+  pb::Selection common = survey.selection;
+  common.set_types(survey.common_types);
+  SphereSettler settler(reader, std::move(common),
+                        {.share = survey.share,
+                         .points = points_of(grid, survey.sample, survey.selection, survey.share, survey.common_types)},
+                        points_of(grid, survey.rare, survey.selection, 1), kMinRadiusInSoftenings * survey.softening);
   std::vector<Sphere> spheres;
-  for (const Clump& peak : find_peaks(std::move(clumps), most)) {
-    spheres.push_back(settler.settle_roughly({peak.centre, 3 * peak.radius}));
+  for (const DensityPeak& peak : peaks) {
+    spheres.push_back({peak.centre, std::max(kStartInRadii * peak.radius, settler.least_radius())});
   }
   settler.draw_about(spheres);
-  for (Sphere& sphere : spheres) sphere = find_nucleus(settler, sphere);
+  for (size_t i = 0; i < peaks.size(); ++i) spheres[i] = find_nucleus(settler, peaks[i], spheres[i]);
   return spheres;
 }
 
-std::vector<Clump> find_centres(StepReader& reader, const pb::Selection& selection, size_t most) {
+std::vector<Clump> find_centres(StepReader& reader, const pb::Selection& selection, const Cells& types, size_t most) {
+  const Survey survey = survey_peaks(reader, selection, types, kSample);
   std::vector<Clump> centres;
-  for (const Clump& centre : measure(reader, selection, find_nuclei(reader, selection, most))) {
+  for (const Clump& centre : measure(reader, selection, find_nuclei(reader, survey, peaks_to_measure(survey, most)))) {
     const auto is_same = [&](const Clump& other) {
-      return std::sqrt(squared_distance(centre.centre, other.centre)) < std::max(centre.radius, other.radius);
+      return std::sqrt(squared_distance(centre.centre, other.centre)) < std::min(centre.radius, other.radius);
     };
     if (std::none_of(centres.begin(), centres.end(), is_same)) centres.push_back(centre);
   }
   std::stable_sort(centres.begin(), centres.end(),
                    [](const Clump& a, const Clump& b) { return a.density > b.density; });
+  centres.resize(std::min(most, centres.size()));
   return centres;
 }
 
@@ -436,18 +357,19 @@ Answerer ask_centres(Parameters& parameters) {
   return [selection = parameters.selection(), most = parameters.whole("count", 1, 16).value_or(2),
           format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const Admission::Ticket ticket = room.admit_wide(reader, selection);
+    const Cells types = count_types(reader, selection);
     std::vector<double> positions, velocities, radii, densities;
-    for (const Clump& centre : find_centres(reader, selection, most)) {
+    for (const Clump& centre : find_centres(reader, selection, types, most)) {
       positions.insert(positions.end(), centre.centre.begin(), centre.centre.end());
       velocities.insert(velocities.end(), centre.velocity.begin(), centre.velocity.end());
       radii.push_back(centre.radius);
       densities.push_back(centre.density);
     }
-    return table_response(
-        reader,
-        {make_array("centres", positions, {radii.size(), 3}), make_array("velocities", velocities, {radii.size(), 3}),
-         make_array("radii", radii), make_array("densities", densities)},
-        format);
+    std::vector<Array> arrays{make_array("centres", positions, {radii.size(), 3}),
+                              make_array("velocities", velocities, {radii.size(), 3}), make_array("radii", radii),
+                              make_array("densities", densities)};
+    add_resolution(arrays, types, kSample);
+    return table_response(reader, std::move(arrays), format);
   };
 }
 

@@ -108,8 +108,7 @@ Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t coun
   return std::move(reader.pick_each({&selection, 1}, pick).front());
 }
 
-WeightedSample draw_weighted_sample(StepReader& reader, pb::Selection selection, uint64_t count) {
-  const Cells types = count_types(reader, selection);
+WeightedSample draw_weighted_sample(StepReader& reader, pb::Selection selection, const Cells& types, uint64_t count) {
   WeightedSample sample{.is_whole = true};
   double selected = 0;
   for (size_t type = 0; type < kTypes; ++type) {

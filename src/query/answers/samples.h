@@ -34,8 +34,8 @@ struct WeightedSample {
 };
 
 // About `count` particles, and more of any type that would otherwise have few. So black holes are all in it, unless
-// there are over a hundred. It has up to twice as many if it must favour heavy ones.
-WeightedSample draw_weighted_sample(StepReader& reader, pb::Selection selection, uint64_t count);
+// there are over a hundred. It has up to twice as many if it must favour heavy ones. `types` is from `count_types`.
+WeightedSample draw_weighted_sample(StepReader& reader, pb::Selection selection, const Cells& types, uint64_t count);
 
 // The part of the selection that lies within a cube.
 pb::Selection within_cube(pb::Selection selection, const Vector& centre, double half_width);

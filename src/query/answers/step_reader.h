@@ -111,6 +111,8 @@ class StepReader {
   // Several reductions at the same time. Each binning goes with the selection at its index.
   std::vector<Sums> bin_each(std::span<const pb::Selection> selections, std::span<const pb::Binning> binnings);
   std::array<uint64_t, kTypes> count_types();
+  // query/holder/census.h says what the sums are.
+  Sums take_census(const pb::Selection& selection, const pb::Census& census);
   // query/holder/fields.h says what the sums are.
   Sums field_at(Particles targets, pb::FieldAt::Method method);
 

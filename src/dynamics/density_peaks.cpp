@@ -1,0 +1,151 @@
+#include "dynamics/density_peaks.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+#include <numeric>
+
+#include "dynamics/portable_math.h"
+
+namespace driftwell {
+namespace {
+
+// A density is measured over at least this many particles, and paths lead through at least so many neighbours.
+constexpr double kFewestForDensity = 32;
+constexpr size_t kFewestNeighbours = 16;
+// In a smooth field, the logarithm of a contrast stays below the first of these, which comes from the shapes of the
+// parcels, plus the second over the root of the number of particles.
+constexpr double kContrastOfShapes = 0.5;
+constexpr double kContrastOfNoise = 3;
+constexpr double kLeastRadiusInSoftenings = 0.25;  // It keeps the density of a single heavy body finite.
+
+// The number of equal particles that would have the same shot noise.
+double effective_count(const Parcel& parcel) {
+  return std::clamp(parcel.mass * parcel.mass / parcel.squared_masses, 1.0, parcel.count);
+}
+
+Parcel joined(const Parcel& a, const Parcel& b) {
+  Parcel sum{
+      .mass = a.mass + b.mass, .squared_masses = a.squared_masses + b.squared_masses, .count = a.count + b.count};
+  const double of_a = a.mass / sum.mass, of_b = b.mass / sum.mass;
+  for (int axis = 0; axis < 3; ++axis) sum.centre[axis] = a.centre[axis] + of_b * (b.centre[axis] - a.centre[axis]);
+  sum.variance = of_a * a.variance + of_b * b.variance + of_a * of_b * squared_distance(a.centre, b.centre);
+  return sum;
+}
+
+// A parcel together with as many of its neighbours as a density needs.
+struct Patch {
+  Parcel sum;
+  double radius = 0;
+  double density = 0;
+};
+
+Patch patch_of(std::span<const Parcel> parcels, size_t index, std::span<const uint32_t> neighbours, double least_count,
+               double least_radius) {
+  Parcel sum = parcels[index];
+  for (const uint32_t neighbour : neighbours) {
+    if (sum.count >= least_count && effective_count(sum) >= kFewestForDensity) break;
+    sum = joined(sum, parcels[neighbour]);
+  }
+  const double radius = std::sqrt(sum.variance + least_radius * least_radius);
+  return {sum, radius, sum.mass / (4 * std::numbers::pi / 3 * radius * radius * radius)};
+}
+
+// The regions above a falling level of density. Each is named after its highest peak, and peaks are numbered in the
+// order in which they appear. When two regions meet, the lower peak has found its saddle.
+class Regions {
+ public:
+  uint32_t begin(const Patch& summit) {
+    const auto region = static_cast<uint32_t>(regions_.size());
+    regions_.push_back({.joined_to = region, .summit = summit});
+    return region;
+  }
+
+  uint32_t current(uint32_t region) {
+    while (regions_[region].joined_to != region) {
+      region = regions_[region].joined_to = regions_[regions_[region].joined_to].joined_to;
+    }
+    return region;
+  }
+
+  void add(uint32_t region, double mass) { regions_[region].mass += mass; }
+
+  // Takes two different current regions, and returns the one that goes on.
+  uint32_t meet(uint32_t one, uint32_t other, const Vector& saddle, double level) {
+    Region& lower = regions_[std::max(one, other)];
+    lower.joined_to = std::min(one, other);
+    const double by_chance = kContrastOfShapes + kContrastOfNoise / std::sqrt(effective_count(lower.summit.sum));
+    lower.prominence = portable::log(lower.summit.density / level) / by_chance;
+    lower.saddle_distance = std::sqrt(squared_distance(saddle, lower.summit.sum.centre));
+    regions_[lower.joined_to].mass += lower.mass;
+    return lower.joined_to;
+  }
+
+  std::vector<DensityPeak> peaks() const {
+    std::vector<DensityPeak> peaks;
+    for (const Region& region : regions_) {
+      const Patch& summit = region.summit;
+      peaks.push_back({.centre = summit.sum.centre,
+                       .radius = summit.radius,
+                       .density = summit.density,
+                       .prominence = region.prominence,
+                       .saddle_distance = region.saddle_distance,
+                       .mass = region.mass});
+    }
+    return peaks;
+  }
+
+ private:
+  struct Region {
+    uint32_t joined_to = 0;
+    Patch summit;
+    double mass = 0;
+    double prominence = INFINITY;
+    double saddle_distance = INFINITY;
+  };
+
+  std::vector<Region> regions_;
+};
+
+}  // namespace
+
+std::vector<DensityPeak> find_density_peaks(std::vector<Parcel> parcels, double softening) {
+  std::erase_if(parcels, [](const Parcel& parcel) { return !(parcel.mass > 0); });
+  if (parcels.empty()) return {};
+  std::vector<Vector> centres;
+  double count = 0;
+  for (const Parcel& parcel : parcels) {
+    centres.push_back(parcel.centre);
+    count += parcel.count;
+  }
+  const double mean_count = count / static_cast<double>(parcels.size());
+  const Neighbours neighbours(centres,
+                              std::max(kFewestNeighbours, static_cast<size_t>(kFewestForDensity / mean_count)));
+
+  // A thin disc or stream looks denser in a smaller patch, so all patches get about the same number of particles.
+  std::vector<Patch> patches(parcels.size());
+  std::vector<std::pair<double, uint32_t>> densest_first(parcels.size());
+  for (uint32_t i = 0; i < parcels.size(); ++i) {
+    patches[i] = patch_of(parcels, i, neighbours.of(i), mean_count, kLeastRadiusInSoftenings * softening);
+    densest_first[i] = {-patches[i].density, i};
+  }
+  std::ranges::sort(densest_first);
+
+  constexpr uint32_t kNone = UINT32_MAX;
+  Regions regions;
+  std::vector<uint32_t> region_of(parcels.size(), kNone);
+  for (const auto& [key, i] : densest_first) {
+    uint32_t region = kNone;
+    for (const uint32_t neighbour : neighbours.of(i)) {
+      if (region_of[neighbour] == kNone) continue;
+      const uint32_t other = regions.current(region_of[neighbour]);
+      const bool is_saddle = region != kNone && region != other;
+      region = is_saddle ? regions.meet(region, other, parcels[i].centre, patches[i].density) : other;
+    }
+    region_of[i] = region == kNone ? regions.begin(patches[i]) : region;
+    regions.add(region_of[i], parcels[i].mass);
+  }
+  return regions.peaks();
+}
+
+}  // namespace driftwell

@@ -1,0 +1,165 @@
+#include "query/holder/census.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+namespace driftwell {
+namespace {
+
+using Corner = CensusTree::Corner;
+
+// A leaf's words. Offsets are from its low corner, in units of its width, and are weighted by mass.
+enum Word : uint8_t { kCount, kMass, kSquaredMass, kOffsetX, kOffsetY, kOffsetZ, kSquaredOffset, kWordsInLeaf };
+
+// The mean mass, and its square, count as this many. The sums of 2^35 particles then fit in their words, provided that
+// no square counts for more than that of so many mean masses.
+constexpr double kMassSteps = 1 << 26;
+constexpr double kSquaredMassSteps = 1 << 18;
+constexpr double kHeaviestSquared = 1 << 10;
+constexpr double kHeaviest = 0x1p35;
+
+constexpr int kTopBit = 63;
+constexpr size_t kMaxSplitCells = 1 << 16;  // Their leaves' words take 25 MB.
+
+Corner corner_of(const Particles& particles, size_t i) {
+  const auto along = [&](int axis) { return static_cast<uint64_t>(particles.position[axis][i]) ^ 1ULL << kTopBit; };
+  return {along(0), along(1), along(2)};
+}
+
+unsigned octant_of(const Corner& position, int bit) {
+  return (position[0] >> bit & 1) << 2 | (position[1] >> bit & 1) << 1 | (position[2] >> bit & 1);
+}
+
+uint64_t whole(double value) { return static_cast<uint64_t>(static_cast<int64_t>(value)); }
+
+void split_cell(std::span<Corner> positions, int bit, size_t most_in_leaf, double least_width, Bytes& tree) {
+  const size_t place = tree.size();
+  tree.push_back(0);
+  if (bit == 0 || std::ldexp(1, bit - 1) < least_width) return;
+  unsigned split_children = 0;
+  for (unsigned octant = 0; octant < 8; ++octant) {
+    const size_t others =
+        std::ranges::partition(positions, [&](const Corner& each) { return octant_of(each, bit) == octant; }).size();
+    const std::span<Corner> inside = positions.first(positions.size() - others);
+    positions = positions.last(others);
+    if (inside.size() <= most_in_leaf) continue;
+    split_children |= 1U << octant;
+    split_cell(inside, bit - 1, most_in_leaf, least_width, tree);
+  }
+  tree[place] = static_cast<char>(split_children);
+}
+
+}  // namespace
+
+Bytes plan_census(const Particles& sample, size_t most_in_leaf, double least_width) {
+  std::vector<Corner> positions(sample.size());
+  for (size_t i = 0; i < sample.size(); ++i) positions[i] = corner_of(sample, i);
+  // Thousands of tiny clumps would each need a long chain of cells. Wider leaves still tell such clumps apart.
+  for (least_width = std::max(least_width, 1.0);; least_width *= 4) {
+    Bytes tree;
+    split_cell(positions, kTopBit, most_in_leaf, least_width, tree);
+    if (tree.size() <= kMaxSplitCells) return tree;
+  }
+}
+
+std::vector<Parcel> parcels_of(const pb::Census& census, const Sums& sums, const Grid& grid) {
+  if (sums.words.empty()) return {};
+  const CensusTree tree(census.tree());
+  if (sums.words.size() != tree.leaves.size() * kWordsInLeaf) throw DataError("a census has the wrong size");
+  std::vector<Parcel> parcels;
+  for (size_t index = 0; index < tree.leaves.size(); ++index) {
+    const auto sum = [&](int word) { return static_cast<double>(sums.words[index * kWordsInLeaf + word]); };
+    if (sum(kCount) == 0) continue;
+    const double weight = std::max(sum(kMass), 1.0);
+    const CensusTree::Leaf& leaf = tree.leaves[index];
+    const double width = std::ldexp(grid.position_unit, leaf.width_bits);
+    Parcel parcel{.mass = sum(kMass) / kMassSteps * census.mean_mass(), .count = sum(kCount)};
+    // The squares of very light particles are rounded away, but equal masses give the least that is possible.
+    parcel.squared_masses = std::max(sum(kSquaredMass) / kSquaredMassSteps * census.mean_mass() * census.mean_mass(),
+                                     parcel.mass * parcel.mass / parcel.count);
+    double variance = sum(kSquaredOffset) / weight;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double offset = sum(kOffsetX + axis) / weight;
+      parcel.centre[axis] =
+          grid.position(axis, static_cast<int64_t>(leaf.low[axis] ^ 1ULL << kTopBit)) + offset * width;
+      variance -= offset * offset;
+    }
+    // It is no finer than the rounding, so massless particles may be anywhere in their leaf.
+    parcel.variance = std::max(variance, std::min(sum(kCount) / weight, 1.0)) * width * width;
+    parcels.push_back(parcel);
+  }
+  return parcels;
+}
+
+CensusTree::CensusTree(ByteView tree) {
+  if (tree.size() > kMaxSplitCells) throw DataError("a census has too many cells");
+  children.reserve(tree.size());
+  leaves.reserve(7 * tree.size() + 1);
+  unpack_cell(tree, {}, kTopBit);
+}
+
+uint32_t CensusTree::unpack_cell(ByteView tree, const Corner& low, int child_bits) {
+  const auto cell = static_cast<uint32_t>(children.size());
+  if (cell >= tree.size() || child_bits < 0) throw DataError("the tree of a census is malformed");
+  children.emplace_back();
+  for (uint64_t octant = 0; octant < 8; ++octant) {
+    const Corner corner{low[0] | (octant >> 2) << child_bits, low[1] | (octant >> 1 & 1) << child_bits,
+                        low[2] | (octant & 1) << child_bits};
+    uint32_t child = kIsLeaf | static_cast<uint32_t>(leaves.size());
+    if ((static_cast<uint8_t>(tree[cell]) >> octant & 1) != 0) {
+      child = unpack_cell(tree, corner, child_bits - 1);
+    } else {
+      leaves.push_back({corner, child_bits});
+    }
+    children[cell][octant] = child;
+  }
+  return cell;
+}
+
+CensusTaker::CensusTaker(const pb::Census& census) : tree_(census.tree()), mean_mass_(census.mean_mass()) {
+  if (!(mean_mass_ > 0)) throw DataError("a census has no unit of mass");
+}
+
+inline uint32_t CensusTaker::find_leaf(const Corner& position) {
+  const uint64_t differing =
+      (position[0] ^ last_position_[0]) | (position[1] ^ last_position_[1]) | (position[2] ^ last_position_[2]);
+  last_position_ = position;
+  for (int depth = std::min(std::countl_zero(differing), last_depth_);; ++depth) {
+    const uint32_t child = tree_.children[path_[depth]][octant_of(position, kTopBit - depth)];
+    if (child >= CensusTree::kIsLeaf) {
+      last_depth_ = depth;
+      return child - CensusTree::kIsLeaf;
+    }
+    path_[depth + 1] = child;
+  }
+}
+
+void CensusTaker::take(uint8_t, const Particles& particles, IndexSpan indices) {
+  words_.resize(tree_.leaves.size() * kWordsInLeaf);
+  for (const uint32_t i : indices) {
+    const Corner position = corner_of(particles, i);
+    uint64_t* words = &words_[size_t{find_leaf(position)} * kWordsInLeaf];
+    const auto offset = [&, depth = last_depth_](int axis) {
+      return static_cast<double>(static_cast<int64_t>(position[axis] << depth & INT64_MAX)) * 0x1p-63;
+    };
+    const double x = offset(0), y = offset(1), z = offset(2);
+    const double relative_mass = std::min(particles.mass[i] / mean_mass_, kHeaviest);
+    const double capped = std::min(relative_mass, kHeaviestSquared);
+    const auto steps = static_cast<int64_t>(relative_mass * kMassSteps);
+    const auto weight = static_cast<double>(steps);
+    words[kCount] += 1;
+    words[kMass] += steps;
+    words[kSquaredMass] += whole(capped * capped * kSquaredMassSteps);
+    words[kOffsetX] += whole(weight * x);
+    words[kOffsetY] += whole(weight * y);
+    words[kOffsetZ] += whole(weight * z);
+    words[kSquaredOffset] += whole(weight * (x * x + y * y + z * z));
+  }
+}
+
+Bytes CensusTaker::encode_sums() const {
+  return driftwell::encode_sums(words_.size(), words_, 0, words_.size(), {}, {});
+}
+
+}  // namespace driftwell
