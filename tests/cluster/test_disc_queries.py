@@ -201,7 +201,7 @@ def test_a_sample_gives_the_bound_mass_and_a_stream_has_none(pool, world):
     whole, sampled = (arrays(pool, "bound", galaxy=2, count=count) for count in (200_000, 3000))
     assert whole["mass"] == pytest.approx(world.mass[world.id >> np.uint64(40) == 2].sum(), rel=0.01)
     assert sampled["mass"] == pytest.approx(whole["mass"], rel=0.03) and sampled["sample_count"] < 3500
-    for selection in dict(galaxy=2, sample=0.01), dict(galaxy=2, types=4):
+    for selection in dict(ids=world.id[world.id >> np.uint64(40) == 2][::100]), dict(galaxy=2, types=4):
         nothing = arrays(pool, "bound", **selection)
         assert nothing["mass"] == 0 and np.isnan(nothing["centre"]).all()
 
