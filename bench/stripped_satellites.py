@@ -104,7 +104,7 @@ def main() -> None:
             for trial in some:
                 if not trial.is_found or abs(trial.error) > (0.05 if "bound" in trial.query else 0.5):
                     print(trial, flush=True)
-    print("\n| Query | Remnants of 100 or more | Missed | Above the stated resolution | Missed | Median error | Worst |")
+    print("\n| Query | Remnants of 100 or more | Missed | Above the resolution | Missed | Median error | Worst |")
     print("|---" * 7 + "|")
     for query in sorted({trial.query for trial in trials}):
         living = [trial for trial in trials if trial.query == query and trial.count >= 100]

@@ -65,7 +65,8 @@ def test_satellites_as_small_as_the_stated_resolution(serve):
 
     step = client.connect(pool.servers[0].url, pool.token).at(0)
     peaks = step.centres(count=16)
-    assert 0.95 * count < peaks.resolution_count <= count and 0.05 < peaks.resolution_mass < 0.1
+    assert 0.95 * count < peaks.resolution_count <= count
+    assert peaks.resolution_mass == pytest.approx(peaks.resolution_count * world.mass[world.type == 4].mean())
     assert len(peaks.centres) == 15, "the host's disc and halo have no peaks of their own"
     assert all(np.linalg.norm(peaks.centres - place, axis=1).min() < 0.1 for place in [*places, [0, 0, 0]])
     np.testing.assert_array_equal(step.centres(count=3).centres, peaks.centres[:3])

@@ -33,7 +33,8 @@ def strip(seed: int, folder: Path, n: int, outputs: int) -> tuple[list[Snapshot]
     else:
         model = "galaxy:" + ",".join(f"{key}={value}" for key, value in keys.items())
         external = [["--external", f"logarithmic:speed={rng.uniform(160, 260)},core=1"],
-                    ["--external", "nfw:mass=80,scale=16", "--external", "miyamoto-nagai:mass=6.8,a=3,b=0.28"]][seed % 3]
+                    ["--external", "nfw:mass=80,scale=16",
+                     "--external", "miyamoto-nagai:mass=6.8,a=3,b=0.28"]][seed % 3]
     stem = f"satellite_{seed}_{n}"
     if not (folder / f"{stem}.hdf5").exists():
         substeps = round(apocentre * rng.uniform(25, 45) / outputs)
