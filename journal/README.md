@@ -100,6 +100,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
+- [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
 - [The Python package](python-package.md): a thin client, with its care spent on failures.
 
@@ -307,6 +308,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](bug-uploads-and-branches-on-another-grid.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
 - [`centres` and `bound` missed a heavy body among light ones](bug-samples-miss-heavy-bodies.md)
+- [`bound` lost a living satellite, and `centres` omitted galaxies](bug-satellites-were-missed.md)
 - [Clients of HTTP/1.0 could not download](bug-no-download-with-http-1-0.md)
 - [Damage to a snapshot of an older version went unnoticed](bug-old-snapshots-are-taken-on-trust.md)
 - [Dead servers hid what the pool waited for](bug-dead-servers-hid-the-reason.md)

@@ -20,8 +20,9 @@ We compared the result with unbinding by direct summation in NumPy, at 16 output
 and an eccentric orbit. The bound fractions ran from 8.4% to 0.73%. With the default arguments the worst difference was **0.7%**,
 and an answer took 0.1 to 0.2 s. With `count=3000` it was 5.3%. No constant was tuned on these.
 
-One limit remains. The search starts at the deepest point of the selection's potential. In a made-up case with a remnant of 0.1%
-beside a denser, perfectly cold stream, `bound` found the bound end of the stream.
+One limit remained. The search started at the deepest point of the selection's potential. In a made-up case with a remnant of 0.1%
+beside a denser, perfectly cold stream, `bound` found the bound end of the stream. Real debris later misled it too, and
+[a survey of peaks](finding-satellites.md) replaced that search.
 
 A sample could also miss a black hole. Each type is now sampled at its own rate, with at least 100 particles. A black hole that
 outweighs its stars has little potential energy of its own, so the test of binding uses the reduced mass.

@@ -25,7 +25,10 @@ void arrange(std::span<Entry> entries) {
       high[axis] = std::max(high[axis], entry.position[axis]);
     }
   }
-  const uint32_t longest = std::ranges::max({0U, 1U, 2U}, {}, [&](uint32_t axis) { return high[axis] - low[axis]; });
+  uint32_t longest = 0;
+  for (uint32_t axis = 1; axis < 3; ++axis) {
+    if (high[axis] - low[axis] > high[longest] - low[longest]) longest = axis;
+  }
   const size_t half = entries.size() / 2;
   std::ranges::nth_element(entries, entries.begin() + static_cast<ptrdiff_t>(half), {},
                            [longest](const Entry& entry) { return entry.position[longest]; });

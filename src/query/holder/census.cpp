@@ -39,10 +39,9 @@ void split_cell(std::span<Corner> positions, int bit, size_t most_in_leaf, doubl
   if (bit == 0 || std::ldexp(1, bit - 1) < least_width) return;
   unsigned split_children = 0;
   for (unsigned octant = 0; octant < 8; ++octant) {
-    const size_t others =
-        std::ranges::partition(positions, [&](const Corner& each) { return octant_of(each, bit) == octant; }).size();
-    const std::span<Corner> inside = positions.first(positions.size() - others);
-    positions = positions.last(others);
+    const auto is_inside = [&](const Corner& each) { return octant_of(each, bit) == octant; };
+    const std::span<Corner> inside(positions.begin(), std::partition(positions.begin(), positions.end(), is_inside));
+    positions = positions.subspan(inside.size());
     if (inside.size() <= most_in_leaf) continue;
     split_children |= 1U << octant;
     split_cell(inside, bit - 1, most_in_leaf, least_width, tree);
