@@ -46,7 +46,7 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
   };
   recovery_point = recovery_point_for(present);
   // If not all can be spared, those go first that were told to. The others are only slow or behind.
-  const auto is_ready_to_go = [&](ServerId id) { return departing_.contains(id) && departing_.at(id).copied; };
+  const auto is_ready_to_go = [&](ServerId id) { return departures_.is_free(id); };
   std::vector<ServerId> ids;
   for (const auto& entry : present) ids.push_back(entry.first);
   std::stable_partition(ids.begin(), ids.end(), is_ready_to_go);
@@ -60,9 +60,7 @@ Participants Leader::choose_worker_set(Participants present, RecoveryPoint& reco
     // Those on whose word a restarted server is taken in must all learn of that, since it may replace a live process.
     const bool must_learn = spared.mapped().caught_up() && !knows_everything(config(), present);
     // The run waits for room anyway if it has none but on a server that is removed by force.
-    const auto departure = departing_.find(id);
-    const bool is_given_up =
-        departure != departing_.end() && departure->second.force && departure->second.copied && disks_.outlook().full;
+    const bool is_given_up = departures_.is_forced(id) && departures_.is_free(id) && disks_.outlook().full;
     if (!must_learn && (is_as_good || is_given_up || (without.steps && !recovery_point.steps))) {
       recovery_point = std::move(without);
     } else {
@@ -78,23 +76,12 @@ void Leader::open(Campaign::Outcome won) {
   if (const bool retires = won.yielded; !won.won) return resign(std::move(won), retires);
   epoch_ = won.epoch;
   stage_ = Stage::planning;
+  departures_.read(config(), context_.signatures);
   for (auto& [id, node_status] : won.present) {
     disks_.take(node_status.disk());
     pending_joins_.erase(id);
-    note_process(node_status);
-  }
-  // An earlier leader found that nothing depends on such a member. The next append ends its removal, whatever it stores
-  // by then, so it must get nothing new.
-  for (const pb::MemberEntry& member : config().members()) {
-    const auto removal = config().removals().find(member.server().name());
-    if (member.state() != pb::MemberEntry::LEAVING || removal == config().removals().end()) continue;
-    const ServerId id = id_of(member.server());
-    Departure departure{.order = context_.signatures.read_order(removal->second).command, .for_good = true};
-    *departure.order.mutable_signed_request() = removal->second;
-    departure.force = departure.order.force();
-    departure.copied = true;
-    if (won.present.contains(id)) departure.incarnation = won.present.at(id).incarnation();
-    departing_.try_emplace(id, std::move(departure));
+    departures_.note_process(node_status);
+    cancel_unwanted_drain(node_status);
   }
 
   health_.begin_epoch(config(), won.present);
@@ -169,7 +156,8 @@ void Leader::announce(Planned planned) {
       context_, parts_.metadata, session, leader_epoch.participants, start.step, planned.plan,
       LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); },
                               [this] { return disks_.slow_to_sync(); }, [this] { committed(); },
-                              [this] { return parts_.polls.date_reached(); }});
+                              [this] { return parts_.polls.date_reached(); },
+                              [this](ServerId id) { return departures_.is_removal(id) && may_go(id); }});
   leader_epoch.committer =
       std::make_unique<EtcdCommitter>(context_, *leader_epoch.replicator, leader_epoch.participants, epoch_,
                                       [this](ServerId id) { return unfit_to_vote(id); });
@@ -462,9 +450,9 @@ void Leader::review_epoch() {
   const bool settling_in = context_.now() - leader_epoch.opened < context_.repeat_every();  // Lets newcomers gather.
   leader_epoch.winding_down |=
       !settling_in && (!pending_joins_.empty() || plan.parents.size() != leader_epoch.participants.size());
-  for (const auto& entry : departing_) {
+  for (const auto& entry : departures_.all()) {
     const ServerId id = entry.first;
-    leader_epoch.winding_down |= !settling_in && entry.second.copied && id != context_.self &&
+    leader_epoch.winding_down |= !settling_in && entry.second.is_free && id != context_.self &&
                                  plan.parents.contains(id) && can_spare(leader_epoch.participants, id);
   }
   if (!leader_epoch.winding_down) return;
@@ -508,8 +496,7 @@ void Leader::review_disks(const Participants& participants) {
   std::map<ServerId, std::string> machines;
   for (const auto& [id, node_status] : participants) {
     // A server that is removed by force must not be kept for its disk, even if the run then has to wait for room.
-    const auto departure = departing_.find(id);
-    if (departure == departing_.end() || !departure->second.force) machines[id] = node_status.server().machine();
+    if (!departures_.is_forced(id)) machines[id] = node_status.server().machine();
   }
   const bool was_full = disks_.outlook().full;
   disks_.review(machines, config().members_size(), context_.now(), [&](std::set<ServerId> without) {

@@ -82,17 +82,6 @@ class Leader {
     bool held_up = false;          // By a straggler, which is why it ends.
     Lifetime lifetime;
   };
-  struct Departure {
-    uint64_t incarnation = 0;
-    pb::Command order;  // The server checks its signature before it exits.
-    bool for_good = false;
-    bool force = false;                       // It goes even if it may have the last copy of something.
-    bool copied = false;                      // Nothing depends on what it stores, or that has been given up.
-    std::string given_up;                     // Why it was still needed, if it was forced to go.
-    std::optional<Instant> lacks_room_since;  // For its copies, of which none has been made since.
-    std::optional<Instant> outside_since;     // Of the epoch.
-    std::optional<std::map<RunId, uint64_t>> newest_stored;  // By its last request to join since then.
-  };
 
   // An audit has shown that a server computes wrongly.
   struct Conviction {
@@ -140,7 +129,6 @@ class Leader {
   bool lacks_commits(const pb::NodeStatus& node_status, uint64_t pieces) const;
   void review_own_speed();
   bool could_not_commit(ServerId server) const;
-  bool is_leaving(const pb::NodeStatus& node_status) const;
   void spare_slow_links(WorkerSet& worker_set) const;
   bool unfit_to_vote(ServerId server) const;
   const pb::NodeStatus* participant(ServerId server) const;
@@ -150,20 +138,29 @@ class Leader {
   static bool are_enough(const pb::ClusterConfig& config, const Participants& participants,
                          const std::set<ServerId>& without);
   bool can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const;
-  void note_process(const pb::NodeStatus& node_status);
-  void cancel_unwanted_drain(ServerId server);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
   void note_missing_changes(const pb::NodeStatus& node_status);
   void welcome();
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void note_newcomers();
-  StorageManager::Leaving observe(ServerId server, Departure& departure);
-  void review_departures();
-  void dismiss_departed();
-  void hand_over();
-  void dismiss(ServerId server, const Departure& departure);
   void tell_of_removal(const pb::NodeStatus& node_status);
   void turn_away(ServerId server, uint64_t incarnation, const std::string& why);
+
+  // leader_departures.cpp: drains and removals.
+  void commit_departures();
+  std::vector<pb::Request> requests_to_depart(ServerId server) const;
+  std::string why_spent(const pb::Command& order) const;
+  pb::Reply send_away(const pb::Command& order);
+  void call_off(ServerId server, const std::string& why);
+  void cancel_unwanted_drain(const pb::NodeStatus& node_status);
+  void forget_unawaited_drains();
+  Dependence dependence_on(ServerId server, const Leaving& state) const;
+  void review_departures();
+  bool may_go(ServerId server) const;
+  void dismiss_departed();
+  void confirm(const pb::Request& request);
+  void hand_over();
+  void dismiss(ServerId server);
 
   // leader_audits.cpp.
   void take_dispute(const net::Path& path, pb::Audit audit);
@@ -184,10 +181,6 @@ class Leader {
   pb::Reply write_note(const pb::Command::Note& note);
   std::string rebuild_config();
   pb::Reply amend_run(const pb::Command& command);
-  pb::Reply send_away(const pb::Command& order);
-  std::string why_spent(const pb::Command& order) const;
-  void refuse_departure(ServerId server, const std::string& why);
-  void confirm(const pb::Request& request);
   void respond(const pb::Request& request, pb::Reply reply);
   void forget_request(uint64_t id);
   void issue_read_barrier();
@@ -215,8 +208,7 @@ class Leader {
   Epoch highest_promise_;
   std::set<ServerId> suspected_;
   std::set<ServerId> pending_joins_;
-  std::map<ServerId, Departure> departing_;
-  std::map<ServerId, Departure> dismissed_;
+  Departures departures_{context_.options.timing};
   std::optional<Instant> lacking_since_;
   Duration stall_limit_;
   bool is_reopening_planned_ = false;  // The last epoch did not end for a fault.

@@ -25,8 +25,6 @@ constexpr size_t kMaxReadBarriers = 4096;  // An honest server waits for one at 
 constexpr std::chrono::milliseconds kReadBarrierEvery(250);
 constexpr size_t kMaxConfigBytes = 4 << 20;
 
-bool is_departure(const pb::Command& command) { return command.has_drain() || command.has_remove(); }
-
 // Removals and revocations are not among these, since they may be the only way to get a second machine back.
 bool is_order_about_a_run(const pb::Command& command) {
   return command.has_submit() || command.has_delete_run() || command.has_set_state() || command.has_set_last_step();
@@ -47,10 +45,6 @@ bool lacks_second_machine(const pb::ClusterConfig& config, const Participants& p
     return !participants.contains(id_of(member.server())) && member.server().machine() != machine;
   };
   return std::ranges::all_of(participants, is_here) && std::ranges::any_of(config.members(), is_away);
-}
-
-const std::string& name_to_depart(const pb::Command& order) {
-  return order.has_remove() ? order.remove() : order.drain();
 }
 
 // A forced revocation enters the servers' configurations before any leader has carried it out.
@@ -111,7 +105,7 @@ void Leader::take(const pb::Request& request, const net::Responder& responder, n
   if (!has_place_for(request.command())) return responder.refuse("it has too many commands to carry out");
   responders_[request.id()] = responder;
   if (requests_.try_emplace(request.id(), request).second && is_running) carry_out(request);
-  // The order stands in `departing_`, so the request is kept only for as long as somebody waits for its answer.
+  // The order stands in the configuration, so the request is kept only for as long as somebody waits for its answer.
   if (is_departure(request.command()))
     cancellation.on_cancel(lifetime_.guard([this, id = request.id()] { forget_request(id); }));
 }
@@ -217,30 +211,6 @@ void Leader::carry_out(const pb::Request& request, bool has_fresh_disk_reports) 
   leader_epoch_->replicator->when_committed([this, request, reply] { respond(request, reply); });
 }
 
-void Leader::refuse_departure(ServerId server, const std::string& why) {
-  departing_.erase(server);
-  for (const auto& [id, request] : std::map(requests_)) {
-    if (is_departure(request.command()) && server_id(name_to_depart(request.command())) == server)
-      respond(request, refuse(why));
-  }
-}
-
-// Answers a request for a departure once that is over. A removal has succeeded only if the server is no member any
-// more.
-void Leader::confirm(const pb::Request& request) {
-  const pb::Command& command = request.command();
-  const std::string& name = name_to_depart(command);
-  if (departing_.contains(server_id(name))) return;
-  if (command.has_remove() && find_member(*parts_.metadata.config(), server_id(name))) {
-    return respond(request, refuse(fmt::format("the removal of {} was called off; give the command again", name)));
-  }
-  pb::Reply reply;
-  if (const auto gone = dismissed_.find(server_id(name)); gone != dismissed_.end() && !gone->second.given_up.empty()) {
-    reply.set_message(fmt::format("the copies of {} are given up, although {}", name, gone->second.given_up));
-  }
-  respond(request, std::move(reply));
-}
-
 void Leader::respond(const pb::Request& request, pb::Reply reply) {
   const auto responder = responders_.find(request.id());
   if (responder != responders_.end()) responder->second.respond(share(reply.SerializeAsString()));
@@ -296,6 +266,7 @@ std::string Leader::rebuild_config() {
   const bool had_failed = active_run(config()).state() == pb::Run::FAILED;
   std::string message = driftwell::rebuild_config(leader_epoch_->replicator->amend(), leader_epoch_->storage->inputs(),
                                                   parts_.metadata.floor(), context_.signatures);
+  forget_unawaited_drains();
   // The epoch chose where to start by the holds that it found, and a step that has failed is still under way.
   const bool was_blocked = !leader_epoch_->recovery_point.blocked_reason.why.empty() && !stepping();
   leader_epoch_->winding_down |= was_blocked || (had_failed && active_run(config()).state() != pb::Run::FAILED);
@@ -400,61 +371,6 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
   return accept();
 }
 
-// Why this order can remove nobody any more, or nothing. A client that has missed the answer signs its command again,
-// but keeps the serial number that it chose to go above the last removal.
-std::string Leader::why_spent(const pb::Command& order) const {
-  const pb::MemberEntry* member = order.has_remove() ? find_member(config(), server_id(order.remove())) : nullptr;
-  if (!member || member->state() == pb::MemberEntry::LEAVING) return "";
-  if (order.serial() != 0 && order.serial() <= last_removal_of(config(), order.remove(), context_.signatures)) {
-    return fmt::format("{} was removed after this command was given, and has joined again since", order.remove());
-  }
-  return check_removal(config(), order.remove(), order.signed_request(), context_.signatures);
-}
-
-pb::Reply Leader::send_away(const pb::Command& order) {
-  if (const std::string why = why_spent(order); !why.empty()) return refuse(why);
-  const bool for_good = order.has_remove();
-  const bool force = for_good && order.force();
-  const std::string& name = name_to_depart(order);
-  const ServerId id = server_id(name);
-  const auto depart = [&] {
-    Departure& departure = departing_[id];
-    // The order that is kept must be enough for all that has been asked.
-    const bool is_as_strong = order.has_signed_request() || !departure.order.has_signed_request();
-    if (for_good || (is_as_strong && !departure.for_good)) departure.order = order;
-    departure.copied &= departure.for_good || !for_good;
-    departure.for_good |= for_good;
-    departure.force |= force;
-  };
-  const auto present = leader_epoch_->participants.find(id);
-  if (present == leader_epoch_->participants.end()) {
-    if (!find_member(config(), id) && !departing_.contains(id))
-      return refuse(fmt::format("no server is named {}", name));
-    depart();
-    return accept();
-  }
-  Participants staying = leader_epoch_->participants;
-  for (const auto& entry : departing_) staying.erase(entry.first);
-  // Removals are carried out one after another, and the earlier ones make the pool smaller, and its majority too.
-  pb::ClusterConfig then = config();
-  const auto goes_earlier = [&](const pb::MemberEntry& member) {
-    const auto other = departing_.find(id_of(member.server()));
-    return for_good && other != departing_.end() && other->first != id && other->second.for_good;
-  };
-  auto& members = *then.mutable_members();
-  members.erase(std::remove_if(members.begin(), members.end(), goes_earlier), members.end());
-  if (!are_enough(then, staying, {id})) {
-    const std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
-    // The same order may have been granted in an epoch that had more servers. A refused drain leaves a removal alone.
-    const auto granted = departing_.find(id);
-    if (granted != departing_.end() && granted->second.for_good == for_good) refuse_departure(id, why);
-    return refuse(why);
-  }
-  departing_[id].incarnation = present->second.incarnation();
-  depart();
-  return accept();
-}
-
 pb::Reply Leader::status() const {
   std::map<ServerId, pb::ServerStatus> servers;
   if (leader_epoch_->coordinator) describe_work(leader_epoch_->coordinator->latest(), servers);
@@ -484,7 +400,7 @@ pb::Reply Leader::status() const {
       status.set_state(pb::ServerStatus::CATCHING_UP);
     } else if (!member.barred().empty()) {
       status.set_state(pb::ServerStatus::BARRED);
-    } else if (departing_.contains(id)) {
+    } else if (departures_.contains(id)) {
       status.set_state(pb::ServerStatus::DRAINING);
     } else {
       status.set_state(status.owned() + status.followed() > 0 ? pb::ServerStatus::WORKING : pb::ServerStatus::IDLE);

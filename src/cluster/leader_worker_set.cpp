@@ -17,9 +17,6 @@
 namespace driftwell {
 namespace {
 
-// A server that an epoch has left out waits one suspicion timeout for a plan, and then for its turn to ask.
-constexpr int kTimeoutsToAskToJoin = 3;
-
 double median_or_one(std::vector<double> values) {
   std::erase_if(values, [](double value) { return !(std::isnormal(value) && value > 0); });
   if (values.empty()) return 1;
@@ -72,7 +69,7 @@ std::set<ServerId> Leader::draining_among(const Participants& participants) cons
   const std::set<ServerId> faulty = faulty_servers();
   std::set<ServerId> draining = ids_of(participants);
   std::erase_if(draining, [&](ServerId id) {
-    return !is_leaving(participants.at(id)) && !faulty.contains(id) && !disks_.is_relieved(id);
+    return !departures_.contains(id) && !faulty.contains(id) && !disks_.is_relieved(id);
   });
   return draining.size() == participants.size() ? faulty : draining;
 }
@@ -82,20 +79,13 @@ bool Leader::lacks_memory() const {
   return !lack_of_memory(leader_epoch_->recovery_point.particles, participants, draining_among(participants)).empty();
 }
 
-bool Leader::shunned(ServerId server) const { return departing_.contains(server) || barred_servers().contains(server); }
+bool Leader::shunned(ServerId server) const {
+  return departures_.contains(server) || barred_servers().contains(server);
+}
 
 bool Leader::could_not_commit(ServerId server) const {
   const pb::NodeStatus* node_status = participant(server);
   return server != context_.self && node_status != nullptr && node_status->could_not_commit();
-}
-
-// The order for the last leader's departure reaches this one only after the first plan. If that plan gave it slices,
-// its removal would have to wait once more for the recent steps to expire.
-bool Leader::is_leaving(const pb::NodeStatus& node_status) const {
-  const ServerId server = id_of(node_status.server());
-  const Duration time_for_order = election::kRetirementTimeouts * context_.suspicion_timeout;
-  const bool is_early = !leader_epoch_ || context_.now() - leader_epoch_->opened < time_for_order;
-  return departing_.contains(server) || (server != context_.self && node_status.has_handed_over() && is_early);
 }
 
 // Voters are the first to stand for election, and every round of a step waits for the leader.
@@ -144,8 +134,7 @@ bool Leader::yield_if_slow(const Participants& participants, Epoch epoch) {
 
 // While the run waits for lost slices, even a relieved server is asked once what it holds.
 bool Leader::may_join(ServerId server) const {
-  const auto departure = departing_.find(server);
-  if (departure != departing_.end() && (departure->second.copied || departure->second.force)) return false;
+  if (departures_.is_free(server) || departures_.is_forced(server)) return false;
   const Eligibility::Entry* obstacle = health_.eligibility().obstacle(server);
   if (!obstacle) return true;
   return obstacle->state != Eligibility::State::unfit && leader_epoch_ &&
@@ -182,7 +171,7 @@ WorkerSet Leader::worker_set() const {
     worker_set.servers.push_back({id, server.lab(), server.machine(), threads, memory.at(id),
                                   disk ? disk->usable_bytes() : server.disk_bytes(),
                                   is_voter(config().etcd_cluster(), id),
-                                  is_leaving(node_status) || faulty.contains(id) || disks_.is_relieved(id), speed});
+                                  departures_.contains(id) || faulty.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
   }
@@ -259,13 +248,13 @@ bool Leader::are_enough(const pb::ClusterConfig& config, const Participants& par
 
 // A departing server leaves the worker set once it has held nothing for a step, and has no vote.
 WorkerSet Leader::next_worker_set(const Plan& current) {
-  for (const auto& entry : departing_) {
+  for (const auto& entry : departures_.all()) {
     const ServerId id = entry.first;
+    if (id == context_.self || !leader_epoch_->participants.contains(id)) continue;
     const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
-    const bool relieved = entry.second.copied && std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
+    const bool relieved = entry.second.is_free && std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
                           !is_voter(config().etcd_cluster(), id) && !is_voter(config().next_etcd_cluster(), id);
-    if (relieved && id != context_.self && leader_epoch_->participants.contains(id) &&
-        can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->has_caught_up(id)) {
+    if (relieved && can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->has_caught_up(id)) {
       leader_epoch_->released[id] = {std::move(leader_epoch_->participants.extract(id).mapped()),
                                      leader_epoch_->coordinator->planned()};
     }
@@ -290,10 +279,10 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
       node_status.caught_up()) {
     return context_.event("replaced process ignored");
   }
-  if (!join_request.asked_to_leave()) cancel_unwanted_drain(from);
-  if (const auto gone = dismissed_.find(from); gone != dismissed_.end()) {
-    if (gone->second.incarnation == node_status.incarnation()) return dismiss(from, gone->second);  // It has not heard.
-    dismissed_.erase(gone);
+  departures_.note_join_request(node_status, context_.now());
+  cancel_unwanted_drain(node_status);
+  if (const Departures::Entry* gone = departures_.find(from); gone && gone->record.has_ended()) {
+    return dismiss(from);  // It has not heard.
   }
   if (stage_ == Stage::running) note_missing_changes(node_status);
   if (!can_outbid({node_status.promised()}, parts_.metadata.epoch_ceiling())) return climb_toward(path, node_status);
@@ -325,12 +314,6 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   }
   context_.notify(from, datagram);
 
-  const auto departure = departing_.find(from);
-  if (departure != departing_.end()) {
-    departure->second.newest_stored.emplace(node_status.newest_stored().begin(), node_status.newest_stored().end());
-    note_process(node_status);
-  }
-
   if (in_epoch() && participant(from)) {
     const bool restarted = participant(from)->incarnation() != node_status.incarnation();
     const Epoch promised{node_status.promised()};
@@ -339,30 +322,6 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
     }
   } else if (may_join(from) && !is_far_behind) {
     pending_joins_.insert(from);
-  }
-}
-
-// A drain is meant for the process that ran when it was ordered. One that has started since has not caught up.
-void Leader::note_process(const pb::NodeStatus& node_status) {
-  const auto departure = departing_.find(id_of(node_status.server()));
-  if (departure == departing_.end()) return;
-  const uint64_t known = std::exchange(departure->second.incarnation, node_status.incarnation());
-  const bool has_restarted = known == 0 ? !node_status.caught_up() : known != node_status.incarnation();
-  if (has_restarted && !departure->second.for_good) departing_.erase(departure);
-}
-
-// A drain that no operator has signed is the server's own wish, but a forwarder can make that up.
-void Leader::cancel_unwanted_drain(ServerId server) {
-  const auto is_unwanted = [&](const auto& entry) {
-    return entry.first == server && context_.options.is_signed && !entry.second.order.has_signed_request();
-  };
-  if (std::erase_if(departing_, is_unwanted) + std::erase_if(dismissed_, is_unwanted) == 0) return;
-  spdlog::warn("{} did not ask to be drained, and returns", name_and_lab(config(), server));
-  context_.event("drain cancelled");
-  for (const auto& [id, request] : std::map(requests_)) {
-    if (request.command().has_drain() && server_id(request.command().drain()) == server) {
-      respond(request, refuse("the server does not want to leave"));
-    }
   }
 }
 
@@ -442,149 +401,6 @@ void Leader::note_newcomers() {
   for (const pb::MemberEntry& member : config().members()) newcomers.erase(id_of(member.server()));
   for (const ServerId id : newcomers)
     note_newcomer(leader_epoch_->replicator->amend(), parts_.metadata.histories(), id);
-}
-
-// A server that is outside the epoch may well be running. It counts as down only once it has had time to ask to join.
-StorageManager::Leaving Leader::observe(ServerId server, Departure& departure) {
-  using Presence = StorageManager::Leaving::Presence;
-  StorageManager::Leaving state{.for_good = departure.for_good,
-                                .has_work = steps_under_way() && parts_.session->has_slices_for(server)};
-  if (participant(server)) {
-    departure.outside_since.reset();
-    departure.newest_stored.reset();
-    state.presence = Presence::takes_part;
-  } else if (departure.force) {
-    state.presence = Presence::down;
-  } else if (departure.newest_stored) {
-    state.presence = Presence::left_out;
-    if (departure.for_good) state.newest_stored = *departure.newest_stored;
-  } else {
-    if (!departure.outside_since) departure.outside_since = context_.now();
-    // The requests of a server that was relieved for its links may not get through.
-    const Eligibility::Entry* obstacle = health_.eligibility().obstacle(server);
-    const bool may_be_unheard =
-        departure.for_good && obstacle &&
-        (obstacle->state == Eligibility::State::relieved || obstacle->state == Eligibility::State::probation);
-    const Duration patience = std::max(kTimeoutsToAskToJoin * context_.suspicion_timeout,
-                                       may_be_unheard ? context_.options.timing.retention : Duration{});
-    state.presence = context_.now() < *departure.outside_since + patience ? Presence::unknown : Presence::down;
-  }
-  return state;
-}
-
-// A departing server stays in the epoch until others have copies of all that it stores.
-void Leader::review_departures() {
-  for (auto next = departing_.begin(); next != departing_.end();) {
-    const auto& [id, departure] = *next++;
-    if (const std::string why = why_spent(departure.order); !why.empty()) refuse_departure(id, why);
-  }
-  StorageManager& storage = *leader_epoch_->storage;
-  std::map<ServerId, StorageManager::Leaving> leaving;
-  for (auto& [id, departure] : departing_) {
-    leaving[id] = observe(id, departure);
-    departure.copied &= !leaving[id].has_work;
-  }
-  storage.set_leaving(leaving);
-  const auto lacks_room_for_two_copies = [&] {
-    const std::set<ServerId> faulty = faulty_servers();
-    std::set<std::string_view> machines;
-    for (const auto& [id, node_status] : leader_epoch_->participants) {
-      if (departing_.contains(id) || faulty.contains(id) || disks_.is_relieved(id)) continue;
-      machines.insert(node_status.server().machine());
-    }
-    return machines.size() < 2;
-  };
-
-  for (const auto& [id, state] : leaving) {
-    using Kind = StorageManager::Verdict::Kind;
-    Departure& departure = departing_.at(id);
-    // It would go on getting the second copies of new steps, so no inventory could ever judge it.
-    const bool is_second_machine = state.for_good && state.has_work && !departure.force && lacks_room_for_two_copies();
-    const StorageManager::Verdict verdict =
-        is_second_machine ? StorageManager::Verdict{.kind = Kind::needed,
-                                                    .why_needed = "no second machine has room for new steps",
-                                                    .lacks_only_room = true}
-                          : storage.verdict_on(id);
-    const bool is_gone_for_now = !state.for_good && state.presence == StorageManager::Leaving::Presence::down;
-    if (verdict.is_being_copied) departure.lacks_room_since.reset();
-    if (departure.copied || (verdict.kind == Kind::wait && !is_gone_for_now)) continue;
-    // A server that will return takes nothing away for good.
-    if (verdict.kind == Kind::needed && state.for_good && !departure.force) {
-      // Logs and promised steps fill the disks for a while, so a removal waits for room as long as a run would.
-      if (verdict.lacks_only_room) {
-        const Instant since = departure.lacks_room_since.value_or(context_.now());
-        departure.lacks_room_since = since;
-        if (context_.now() < since + 2 * context_.options.timing.retention) continue;
-      }
-      refuse_departure(id, fmt::format("the server's copies may still be needed, since {}. Bring absent servers back, "
-                                       "free some disk space, or give up its copies with --force",
-                                       verdict.why_needed));
-      continue;
-    }
-    departure.copied = true;
-    departure.given_up = state.for_good ? verdict.why_needed : "";
-  }
-}
-
-void Leader::dismiss_departed() {
-  LeaderEpoch& leader_epoch = *leader_epoch_;
-  const Plan* plan = leader_epoch.replicator->committed_plan();
-  // Its copies are not needed once a step has been stored without it.
-  if (!in_epoch() || !plan || (leader_epoch.coordinator && !leader_epoch.replicator->committed_version())) return;
-  if (const auto own = departing_.find(context_.self); own != departing_.end() && own->second.copied) {
-    // A successor would give slices to the others who are being removed, and their wait would begin again.
-    const auto is_removal = [](const auto& entry) { return entry.second.for_good; };
-    const bool goes_last =
-        own->second.for_good && !own->second.force && std::ranges::count_if(departing_, is_removal) > 1;
-    if (!goes_last) return hand_over();
-  }
-
-  std::erase_if(departing_, [&](const auto& entry) {
-    const ServerId id = entry.first;
-    const Departure& departure = entry.second;
-    if (participant(id) || plan->parents.contains(id) || !departure.copied) return false;
-    // While the newest step is being recomputed, an absent server may have one of its two copies.
-    const bool is_recomputing = leader_epoch.coordinator && leader_epoch.coordinator->replaying();
-    if (departure.for_good && is_recomputing && !departure.force) return false;
-    if (departure.for_good && find_member(*parts_.metadata.config(), id)) {
-      leader_epoch.replicator->strike(departure.order);
-      return false;
-    }
-    if (!leader_epoch.replicator->idle() && departure.for_good) return false;
-    context_.event("server dismissed");
-    dismiss(id, dismissed_[id] = departure);
-    return true;
-  });
-  for (const auto& entry : std::map(requests_)) {
-    if (entry.second.command().has_drain() || entry.second.command().has_remove()) confirm(entry.second);
-  }
-}
-
-// A departing leader gives its slices away like any server, and waits for the copies of what it stores, since the next
-// leader may take it for absent. Then it lets the steps under way settle, and steps down.
-void Leader::hand_over() {
-  LeaderEpoch& leader_epoch = *leader_epoch_;
-  if (StepCoordinator* coordinator = leader_epoch.coordinator.get()) {
-    const std::vector<SlicePlan>& slices = coordinator->latest().plan->slices;
-    const auto is_mine = [&](const SlicePlan& slice) { return holds(slice, context_.self); };
-    if (stepping() && std::any_of(slices.begin(), slices.end(), is_mine)) return;
-    if (!coordinator->held()) context_.event("leader began to hand over");
-    coordinator->hold();
-    leader_epoch.winding_down = true;  // If the handover is put off after all, only a new epoch takes steps again.
-    if (!coordinator->quiet()) return;
-  }
-  if (!leader_epoch.replicator->idle()) return;
-  context_.event("leader handed over");
-  resign({.leaves = true}, true);
-}
-
-void Leader::dismiss(ServerId server, const Departure& departure) {
-  pb::Datagram datagram;
-  pb::Decommission& order = *datagram.mutable_decommission();
-  order.set_incarnation(departure.incarnation);
-  order.set_why(departure.for_good ? "it was removed" : "its work is handed over");
-  *order.mutable_command() = departure.order;
-  context_.notify(server, datagram);
 }
 
 // Only the server can tell whether the removal was meant for it, or for an earlier process of the same name.

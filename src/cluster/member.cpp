@@ -118,7 +118,6 @@ void Member::become_leader(Campaign::Outcome won, const std::optional<pb::Relief
   DW_CHECK(role_ == Role::candidate && session_ && session_->leader() == context_.self);
   const auto resign = [this](Campaign::Outcome lost, bool retires) {
     if (retires) election_timer_.retire(context_.now(), context_.suspicion_timeout);
-    if (lost.leaves) leaving_until_ = context_.now() + election::kRetirementTimeouts * context_.suspicion_timeout;
     take_defeat(std::move(lost));
   };
   role_ = Role::leader;
@@ -845,7 +844,7 @@ pb::NodeStatus Member::node_status() const {
   status.set_caught_up(log_is_current_);
   status.set_unfit(disk_.why_unfit());
   status.set_could_not_commit(commit_watch_.has_lately_given_up(context_.now()));
-  status.set_has_handed_over(context_.now() < leaving_until_);
+  status.set_asked_to_leave(asked_to_leave_);
   for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
   status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
   status.set_cpu_share(static_cast<float>(context_.cpu_share));
@@ -877,7 +876,6 @@ pb::JoinRequest Member::join_request() const {
   *request.mutable_node_status()->mutable_enrolment() = enrolment();
   if (disk_.is_fit()) list_newest_steps(context_.store, *metadata_.config(), *request.mutable_node_status());
   request.set_orphaned(!session_ || session_->closed());
-  request.set_asked_to_leave(asked_to_leave_);
   request.set_link_was_slow(congestion_watch_.was_lately_congested(context_.now()));
   request.set_member_keys_checksum(checksum_of(keys_of(*metadata_.config())));
   return request;

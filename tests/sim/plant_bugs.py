@@ -63,12 +63,14 @@ BUGS = {
          "commit.epoch() > known->epoch()"),
     ],
     "forced-removal-waits": [
-        ("cluster/leader_worker_set.cpp", "is_recomputing && !departure.force)", "is_recomputing)"),
+        ("cluster/leader_departures.cpp", "!may_have_newest || departures_.is_forced(server)", "!may_have_newest"),
     ],
     "removals-crowd-out-commands": [
         ("cluster/leader_commands.cpp", "return is_departure(entry.second.command()) == is_departure(command);", "return true;"),
     ],
-    "removed-leader-gets-slices": [("cluster/member.cpp", "if (lost.leaves)", "if (false)")],
+    "removed-leader-gets-slices": [
+        ("cluster/repair/departures.cpp", "!member.has_departure()) continue;", "!before) continue;"),
+    ],
     "trust-disks-undone": [
         ("cluster/catalog/config_check.cpp", "    rules.check_trust(next);", ""),
         ("cluster/consensus/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
@@ -77,12 +79,11 @@ BUGS = {
     "missing-commits-without-an-alert": [
         ("cluster/leader_worker_set.cpp", "if (!has_changes_missing_from(config(), node_status))", "if (true)"),
     ],
-    "inherited-removal-ignored": [("cluster/leader.cpp", "departing_.try_emplace(id, std::move(departure));", "")],
+    "inherited-removal-ignored": [
+        ("cluster/repair/departures.cpp", "if (!order) continue;", "if (!order || is_struck) continue;"),
+    ],
     "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_", "false")],
     "one-machine-is-enough": [("cluster/repair/storage_manager.cpp", "machines_here.size() == 1", "false")],
-    "handover-holds-for-ever": [
-        ("cluster/leader_worker_set.cpp", "leader_epoch.winding_down = true;  // If the handover", "//"),
-    ],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],

@@ -159,6 +159,26 @@ class Stage : Actors {
             "the removal of the leader begins again under its successor");
   }
 
+  // The leader dies after the order has ceased to be sent again. Its successor must end the departure by itself.
+  void crash_leader_during_a_departure() {
+    advance(run_, 12);
+    world.are_digests_being_fetched = true;  // That holds the departure up.
+    Host& leaver = *followers(1).front();
+    pb::Command order = removal_of(leaver);
+    const bool for_good = world.timeline.chance.happens(0.5);
+    for_good ? admin.remove(leaver) : order.set_drain(leaver.name());
+    Host& first_leader = leader();
+    first_leader.command(signed_by_operator(order, world.timeline), [](const pb::Reply&) {});
+    world.timeline.run(60s);
+    first_leader.crash();
+    world.timeline.run(5s);
+    first_leader.start();
+    world.are_digests_being_fetched = false;
+    await("go on with the departure", [&] {
+      return world.timeline.counts().contains("(sim) exits, dismissed") && !(for_good && referee.is_member(leaver));
+    });
+  }
+
   // A drained leader misses its successor's prepare round. It still runs, so it must not pass for gone.
   void drain_leader_that_misses_the_election() {
     advance(run_, 12);
@@ -208,7 +228,7 @@ class Stage : Actors {
             "a running server is removed while it stores a recent step");
   }
 
-  // The leader's successor would know nothing of the other removal, and give that server new steps to wait for.
+  // The leader's successor must go on with the other removal, and give that server no new steps to wait for.
   void remove_leader_and_follower() {
     advance(run_, 12);
     const std::vector<Host*> leavers{&leader(), followers(1).front()};
@@ -278,7 +298,7 @@ class Stage : Actors {
     }
   }
 
-  // A second removal is ordered while the leader lets the last steps settle for its own. It then stays to go last.
+  // A second removal is ordered while the leader lets the last steps settle for its own.
   void remove_follower_during_a_handover() {
     advance(run_, 12);
     const std::vector<Host*> leavers{&leader(), followers(1).front()};
@@ -1362,6 +1382,7 @@ const std::map<std::string, Situation>& situations() {
       {"pin-with-one-copy", {&Stage::pin_step_with_one_copy, keep_all_steps_as_recent}},
       {"drain-during-removals",
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
+      {"leader-dies-during-a-departure", {&Stage::crash_leader_during_a_departure}},
       {"drained-leader", {&Stage::drain_leader_that_misses_the_election}},
       {"removed-while-left-out", {&Stage::remove_server_that_is_left_out, scramble_recent_steps}},
       {"removed-leader", {&Stage::remove_leader, scramble_recent_steps}},

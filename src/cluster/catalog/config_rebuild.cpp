@@ -98,6 +98,7 @@ std::vector<std::string> copy_members(const Config& old, Config& config) {
   const bool are_false = are_bars_ignored(old);
   std::vector<std::string> barred;
   for (pb::MemberEntry& member : *config.mutable_members()) {
+    member.clear_departure();  // The leader writes back those that it has verified.
     member.set_barred(are_false ? "" : shortened(member.barred()));
     member.set_failed_audit(shortened(member.failed_audit()));
     if (!member.barred().empty() || !member.failed_audit().empty()) barred.push_back(member.server().name());

@@ -45,7 +45,6 @@ class Campaign {
     // If it was lost:
     BlockedReason blocked_reason;
     bool yielded = false;  // Another has been asked to lead.
-    bool leaves = false;   // It has given up the lead in order to leave.
     std::optional<pb::Contact> leader;
     ServerId informant = 0;  // Who has named that leader.
   };

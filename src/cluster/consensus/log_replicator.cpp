@@ -70,17 +70,6 @@ void LogReplicator::when_committed(Task done) {
   schedule();
 }
 
-void LogReplicator::strike(const pb::Command& order) {
-  const ServerId server = server_id(order.remove());
-  if (striking_.contains(server) || !may_strike(order)) return;
-  striking_[server] = order;
-  schedule();
-}
-
-bool LogReplicator::may_strike(const pb::Command& order) const {
-  return check_removal(draft_, order.remove(), order.signed_request(), context_.signatures).empty();
-}
-
 // A server whose lab has no room for it is not listed. The others then close their links to it.
 void LogReplicator::enrol_participant(ServerId server) {
   const pb::NodeStatus& status = participants_.at(server);
@@ -129,16 +118,16 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
   for (const ServerId id : tree) {
     if (enrolled_.insert(id).second) enrol_participant(id);
   }
-  std::erase_if(striking_, [&](const auto& entry) {
-    const auto& [id, order] = entry;
-    if (tree.contains(id)) return false;
-    if (pb::MemberEntry* member = find_member(draft_, id); member && may_strike(order)) {
-      member->set_state(pb::MemberEntry::LEAVING);
-      (*draft_.mutable_removals())[order.remove()] = order.signed_request();
-      note_removal(amend(), id);
-    }
-    return true;
-  });
+  for (pb::MemberEntry& member : members) {
+    if (!member.has_departure()) continue;
+    const ServerId id = id_of(member.server());
+    if (tree.contains(id) || !handlers_.is_removal_done(id)) continue;
+    const std::string& name = member.server().name();
+    if (!check_removal(draft_, name, member.departure().order(), context_.signatures).empty()) continue;
+    member.set_state(pb::MemberEntry::LEAVING);
+    (*draft_.mutable_removals())[name] = member.departure().order();
+    note_removal(amend(), id);
+  }
   if (std::any_of(members.begin(), members.end(), is_pending)) waiters_.push_back([this] { schedule(); });
 }
 

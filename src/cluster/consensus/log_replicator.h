@@ -27,6 +27,8 @@ class LogReplicator {
     std::function<std::vector<ServerId>()> slow_to_sync;
     Task committed;
     std::function<int64_t()> date;  // For Append.date.
+    std::function<bool(ServerId)>
+        is_removal_done;  // Whether this member, which is departing, is to be taken off the list.
   };
   // The first append travels on `plan`, the plan of `step`.
   LogReplicator(Context& context, const MetadataLog& metadata, Session& session, const Participants& participants,
@@ -40,9 +42,6 @@ class LogReplicator {
   bool set_alert(const std::string& key, const std::string& text, RunId run = 0);
   // Runs `done` once all amendments so far are committed, or never if the epoch ends first.
   void when_committed(Task done);
-  // Strikes an absent server from the membership. Does nothing if the others would not accept the signed `order` to
-  // remove it, so that it takes a new one.
-  void strike(const pb::Command& order);
 
   void record(StoredStep step);
   // From now on `record` does nothing. Amendments are still committed.
@@ -72,7 +71,6 @@ class LogReplicator {
   void excuse_slow_disks(std::set<ServerId> tree, pb::Append& append) const;
   void update_membership(const std::set<ServerId>& tree);
   void enrol_participant(ServerId server);
-  bool may_strike(const pb::Command& order) const;
   void catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
 
   Context& context_;
@@ -87,7 +85,6 @@ class LogReplicator {
   bool retention_changed_ = false;
   bool due_ = false;
   bool refuses_steps_ = false;
-  std::map<ServerId, pb::Command> striking_;
   std::vector<Task> waiters_;
   std::vector<pb::Commit> commits_;
   Step tree_step_;

@@ -15,7 +15,7 @@ namespace driftwell {
 namespace {
 
 using Hold = pb::Hold;
-using Presence = StorageManager::Leaving::Presence;
+using Presence = Leaving::Presence;
 
 // All of a large run's. A small run may have many more, which are only recomputed if they are lost.
 constexpr uint64_t kMaxVisitedStepsToRepair = kMaxPinsOfALargeRun;
@@ -194,8 +194,7 @@ StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) co
 }
 
 // A server that is present says what it stores. One that is absent may have any copy that is lacking.
-StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan& plan,
-                                              const std::set<ServerId>& present) const {
+Dependence StorageManager::judge(ServerId server, const RepairPlan& plan, const std::set<ServerId>& present) const {
   const pb::ClusterConfig& config = parts_.replicator.config();
   const bool is_present = present.contains(server);
   const bool is_left_out = leaving_.at(server).state.presence == Presence::left_out;
@@ -239,7 +238,7 @@ StorageManager::Verdict StorageManager::judge(ServerId server, const RepairPlan&
   if (!without_room.empty()) {
     reasons.push_back(fmt::format("there is no room for more copies of {}", name_steps(config, without_room)));
   }
-  return {reasons.empty() ? Verdict::Kind::free : Verdict::Kind::needed, fmt::to_string(fmt::join(reasons, "; ")),
+  return {reasons.empty() ? Dependence::Kind::free : Dependence::Kind::needed, fmt::to_string(fmt::join(reasons, "; ")),
           false, unreadable.empty() && !without_room.empty() && !awaits_second_machine};
 }
 
@@ -405,7 +404,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
 void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, const std::set<ServerId>& present) {
   for (auto& [server, leaving] : leaving_) {
     const bool can_be_judged = std::exchange(leaving.unrepaired, std::nullopt) && parts_.ledger.knows_all();
-    leaving.verdict = can_be_judged ? judge(server, summary, present) : Verdict{};
+    leaving.verdict = can_be_judged ? judge(server, summary, present) : Dependence{};
   }
   pb::Retention retention = parts_.replicator.config().retention();
   if (retention.losses().are_certain() && !std::ranges::includes(*unreadable_, summary.unreadable)) {
@@ -428,7 +427,7 @@ void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, cons
   bool waits = !plan.orders.empty() || !summary.being_copied.empty() || parts_.ledger.is_sweeping() ||
                parts_.replicator.config().retention().shortfall().bytes() > 0;
   for (const auto& entry : leaving_)
-    waits |= entry.second.verdict.kind == Verdict::Kind::wait || entry.second.verdict.lacks_only_room;
+    waits |= entry.second.verdict.kind == Dependence::Kind::wait || entry.second.verdict.lacks_only_room;
   if (!waits) next_inventory_ = parts_.context.now() + std::max(rest(), parts_.context.options.timing.inventory_every);
 }
 

@@ -7,6 +7,7 @@
 
 #include "cluster/consensus/log_replicator.h"
 #include "cluster/consensus/polls.h"
+#include "cluster/repair/departures.h"
 #include "cluster/repair/inventory_ledger.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/repair/repair_plan.h"
@@ -41,36 +42,10 @@ class StorageManager {
   // Steps are held again that may be gone by now.
   void take_inventory_soon() { next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest()); }
 
-  // A server that leaves. Its copies no longer count, so repair replaces them.
-  struct Leaving {
-    enum class Presence {
-      takes_part,  // It is in this epoch, even if it has joined so lately that no committed plan has it yet.
-      unknown,     // It is not, and has had too little time to ask to join.
-      left_out,    // It is not, but it runs.
-      down,
-    };
-    bool for_good = false;  // Its disk will never return, so it must also outlast its recent steps.
-    Presence presence = Presence::unknown;
-    bool has_work = false;                    // It has a part in a step that is under way.
-    std::map<RunId, uint64_t> newest_stored;  // If it is left out, since no inventory asks it then.
-
-    bool operator==(const Leaving&) const = default;
-  };
-  // A server is free to go when an inventory that began after its last work shows that nothing depends on it.
-  struct Verdict {
-    enum class Kind {
-      wait,
-      free,
-      needed,  // Promised steps depend on it, or may, and repair can do nothing about that.
-    };
-    Kind kind = Kind::wait;
-    std::string why_needed;
-    bool is_being_copied = false;  // It waits for copies that are on their way.
-    bool lacks_only_room = false;  // It is needed, but would not be if a disk had room.
-  };
-  // Replaces the list of servers that leave.
+  // Replaces the list of servers that leave. Their copies no longer count, so repair replaces them.
   void set_leaving(const std::map<ServerId, Leaving>& leaving);
-  const Verdict& verdict_on(ServerId server) const { return leaving_.at(server).verdict; }
+  // A server is free to go when an inventory that began after its last work shows that no step depends on it.
+  const Dependence& dependence_on(ServerId server) const { return leaving_.at(server).verdict; }
 
  private:
   // For each run, the first step that a leaving server must not store. Repair covers the earlier ones.
@@ -78,11 +53,11 @@ class StorageManager {
   struct LeavingServer {
     Leaving state;
     std::optional<Unrepaired> unrepaired;  // Set while an inventory is under way by which it can be judged.
-    Verdict verdict;
+    Dependence verdict;
   };
 
   Unrepaired unrepaired_steps(bool with_recent) const;
-  Verdict judge(ServerId server, const RepairPlan& plan, const std::set<ServerId>& present) const;
+  Dependence judge(ServerId server, const RepairPlan& plan, const std::set<ServerId>& present) const;
   std::map<RunStep, WantedStep> wanted_steps() const;
   void note_servers();
   void take_inventory();

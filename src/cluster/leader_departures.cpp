@@ -1,0 +1,221 @@
+// The leader's part in drains and removals. It tells `Departures` what it sees, and acts on what that decides.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/catalog/config_check.h"
+#include "cluster/consensus/log_text.h"
+#include "cluster/leader.h"
+
+namespace driftwell {
+
+void Leader::commit_departures() {
+  if (stage_ == Stage::running && departures_.differs_from(config())) {
+    departures_.write(leader_epoch_->replicator->amend());
+  }
+}
+
+std::vector<pb::Request> Leader::requests_to_depart(ServerId server) const {
+  std::vector<pb::Request> requests;
+  for (const auto& [id, request] : requests_) {
+    const pb::Command& command = request.command();
+    if (is_departure(command) && server_id(name_to_depart(command)) == server) requests.push_back(request);
+  }
+  return requests;
+}
+
+// Why this order can remove nobody any more, or nothing. A client that has missed the answer signs its command again,
+// but keeps the serial number that it chose to go above the last removal.
+std::string Leader::why_spent(const pb::Command& order) const {
+  const pb::MemberEntry* member = order.has_remove() ? find_member(config(), server_id(order.remove())) : nullptr;
+  if (!member || member->state() == pb::MemberEntry::LEAVING) return "";
+  if (order.serial() != 0 && order.serial() <= last_removal_of(config(), order.remove(), context_.signatures)) {
+    return fmt::format("{} was removed after this command was given, and has joined again since", order.remove());
+  }
+  return check_removal(config(), order.remove(), order.signed_request(), context_.signatures);
+}
+
+pb::Reply Leader::send_away(const pb::Command& order) {
+  if (const std::string why = why_spent(order); !why.empty()) return refuse(why);
+  const std::string& name = name_to_depart(order);
+  const ServerId id = server_id(name);
+  const pb::MemberEntry* member = find_member(config(), id);
+  const auto present = leader_epoch_->participants.find(id);
+  if (present == leader_epoch_->participants.end()) {
+    if (!member && !departures_.contains(id)) return refuse(fmt::format("no server is named {}", name));
+    departures_.order(order, departures_.process_outside(id, context_.now(), context_.suspicion_timeout));
+    commit_departures();
+    return accept();
+  }
+  Participants staying = leader_epoch_->participants;
+  for (const auto& entry : departures_.all()) staying.erase(entry.first);
+  // Removals are carried out one after another, and the earlier ones make the pool smaller, and its majority too.
+  pb::ClusterConfig then = config();
+  const auto goes_earlier = [&](const pb::MemberEntry& other) {
+    return order.has_remove() && id_of(other.server()) != id && departures_.is_removal(id_of(other.server()));
+  };
+  auto& members = *then.mutable_members();
+  members.erase(std::remove_if(members.begin(), members.end(), goes_earlier), members.end());
+  if (!are_enough(then, staying, {id})) {
+    const std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
+    // The same order may have been granted in an epoch that had more servers. A refused drain leaves a removal alone.
+    if (departures_.contains(id) && departures_.is_removal(id) == order.has_remove()) call_off(id, why);
+    return refuse(why);
+  }
+  departures_.order(order, present->second.incarnation());
+  commit_departures();
+  return accept();
+}
+
+void Leader::call_off(ServerId server, const std::string& why) {
+  spdlog::warn("The departure of {} is called off: {}", name_and_lab(config(), server), why);
+  departures_.forget(server);
+  commit_departures();
+  for (const pb::Request& request : requests_to_depart(server)) respond(request, refuse(why));
+}
+
+void Leader::cancel_unwanted_drain(const pb::NodeStatus& node_status) {
+  if (!departures_.is_unwanted(node_status)) return;
+  context_.event("drain cancelled");
+  call_off(id_of(node_status.server()), "the server did not ask to be drained");
+}
+
+// A hostile leader may have used the signature of an old drain again. A removal's can be used only once.
+void Leader::forget_unawaited_drains() {
+  for (const ServerId id : ids_of(departures_.all())) {
+    if (!departures_.is_removal(id) && requests_to_depart(id).empty()) departures_.forget(id);
+  }
+  commit_departures();
+}
+
+Dependence Leader::dependence_on(ServerId server, const Leaving& state) const {
+  // It would go on getting the second copies of new steps, so no inventory could ever judge it.
+  if (state.for_good && state.has_work && !departures_.is_forced(server)) {
+    const std::set<ServerId> faulty = faulty_servers();
+    std::set<std::string_view> machines;
+    for (const auto& [id, node_status] : leader_epoch_->participants) {
+      if (departures_.contains(id) || faulty.contains(id) || disks_.is_relieved(id)) continue;
+      machines.insert(node_status.server().machine());
+    }
+    if (machines.size() < 2) {
+      return {.kind = Dependence::Kind::needed,
+              .why_needed = "no second machine has room for new steps",
+              .lacks_only_room = true};
+    }
+  }
+  return leader_epoch_->storage->dependence_on(server);
+}
+
+// A departing server stays in the epoch until others have copies of all that it stores.
+void Leader::review_departures() {
+  std::map<ServerId, Leaving> leaving;
+  for (const ServerId id : ids_of(departures_.all())) {
+    const Departures::Entry& departure = *departures_.find(id);
+    if (const std::string why = why_spent(departure.order); !why.empty()) {
+      call_off(id, why);
+    } else if (!departure.record.has_ended() || participant(id)) {
+      const Eligibility::Entry* obstacle = health_.eligibility().obstacle(id);
+      const bool is_relieved = obstacle && (obstacle->state == Eligibility::State::relieved ||
+                                            obstacle->state == Eligibility::State::probation);
+      leaving[id] = departures_.observe(id, {.now = context_.now(),
+                                             .suspicion_timeout = context_.suspicion_timeout,
+                                             .takes_part = participant(id) != nullptr,
+                                             .has_work = steps_under_way() && parts_.session->has_slices_for(id),
+                                             .is_relieved = is_relieved});
+    }
+  }
+  leader_epoch_->storage->set_leaving(leaving);
+  for (const auto& [id, state] : leaving) {
+    const std::string why = departures_.weigh(id, state, dependence_on(id, state), context_.now());
+    if (why.empty()) continue;
+    call_off(id, fmt::format("the server's copies may still be needed, since {}. Bring absent servers back, "
+                             "free some disk space, or give up its copies with --force",
+                             why));
+  }
+  commit_departures();
+}
+
+// Whether the server has no part in the pool any more, and nothing waits for it.
+bool Leader::may_go(ServerId server) const {
+  const LogReplicator& replicator = *leader_epoch_->replicator;
+  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  const Plan* plan = replicator.committed_plan();
+  if (!departures_.is_free(server) || participant(server) || !plan || plan->parents.contains(server)) return false;
+  if (!coordinator) return true;
+  // Its copies are not needed once a step has been stored without it. But while the newest step is being recomputed,
+  // it may have one of the two.
+  const bool may_have_newest = coordinator->replaying() && departures_.is_removal(server);
+  return replicator.committed_version() && (!may_have_newest || departures_.is_forced(server));
+}
+
+void Leader::dismiss_departed() {
+  LogReplicator& replicator = *leader_epoch_->replicator;
+  if (!in_epoch() || !replicator.committed_plan()) return;
+  if (leader_epoch_->coordinator && !replicator.committed_version()) return;
+  for (const ServerId id : ids_of(departures_.all())) {
+    const Departures::Entry& departure = *departures_.find(id);
+    if (departure.record.has_ended() || !may_go(id)) continue;
+    if (departure.for_good() && !replicator.idle()) continue;
+    if (departure.for_good() && find_member(config(), id)) {
+      // The next two appends take it off the list.
+      if (why_spent(departure.order).empty()) replicator.when_committed([] {});
+      continue;
+    }
+    context_.event("server dismissed");
+    dismiss(id);
+    pb::Reply reply;
+    if (!departure.given_up.empty()) {
+      reply.set_message(fmt::format("the copies of {} are {}, although {}", name_to_depart(departure.order),
+                                    departure.for_good() ? "given up" : "out of reach until it returns",
+                                    departure.given_up));
+    }
+    for (const pb::Request& request : requests_to_depart(id)) respond(request, reply);
+    departure.for_good() ? departures_.forget(id) : departures_.end_drain(id);
+    commit_departures();
+  }
+  for (const auto& entry : std::map(requests_)) {
+    if (is_departure(entry.second.command())) confirm(entry.second);
+  }
+  if (departures_.is_free(context_.self)) hand_over();
+}
+
+// Answers a request for a departure that is over. A removal has succeeded only if the server is no member any more.
+void Leader::confirm(const pb::Request& request) {
+  const std::string& name = name_to_depart(request.command());
+  const Departures::Entry* departure = departures_.find(server_id(name));
+  if (departure && !departure->record.has_ended()) return;
+  if (request.command().has_remove() && find_member(*parts_.metadata.config(), server_id(name))) {
+    return respond(request, refuse(fmt::format("the removal of {} was called off; give the command again", name)));
+  }
+  respond(request, accept());
+}
+
+// A departing leader gives its slices away like any server, and waits for the copies of what it stores, since the next
+// leader may leave it out. Then it lets the steps under way settle, and steps down.
+void Leader::hand_over() {
+  LeaderEpoch& leader_epoch = *leader_epoch_;
+  if (StepCoordinator* coordinator = leader_epoch.coordinator.get()) {
+    const std::vector<SlicePlan>& slices = coordinator->latest().plan->slices;
+    const auto is_mine = [&](const SlicePlan& slice) { return holds(slice, context_.self); };
+    if (stepping() && std::any_of(slices.begin(), slices.end(), is_mine)) return;
+    if (!coordinator->held()) context_.event("leader began to hand over");
+    coordinator->hold();
+    leader_epoch.winding_down = true;  // If the departure is called off after all, only a new epoch takes steps again.
+    if (!coordinator->quiet()) return;
+  }
+  if (!leader_epoch.replicator->idle()) return;
+  context_.event("leader handed over");
+  resign({}, true);
+}
+
+void Leader::dismiss(ServerId server) {
+  const Departures::Entry& departure = *departures_.find(server);
+  pb::Datagram datagram;
+  pb::Decommission& order = *datagram.mutable_decommission();
+  order.set_incarnation(departure.record.incarnation());
+  order.set_why(departure.for_good() ? "it was removed" : "its work is handed over");
+  *order.mutable_command() = departure.order;
+  context_.notify(server, datagram);
+}
+
+}  // namespace driftwell
