@@ -229,6 +229,7 @@ class Server {
     };
     node.date = [] { return system_clock::to_time_t(system_clock::now()); };
     node.lacks_digests = [this] { return queries_.lacks_digests(); };
+    node.snapshot_handover = [this](ServerId server) { return queries_.snapshot_handover(server); };
     node.on_member_keys = [this](const pb::MemberKeys& keys, const std::vector<ServerId>& senders) {
       peer_authorizer_.vouch_for({keys.fingerprints().begin(), keys.fingerprints().end()}, senders);
     };
@@ -349,7 +350,7 @@ class Server {
     ask_to_leave();
   }
 
-  // Again and again, as a new leader may not know of it.
+  // Again and again, as a leader may fail before it has committed the wish.
   void ask_to_leave() {
     if (leaderless()) exit(EXIT_SUCCESS, "there is no leader to hand over to");
     pb::Command command;

@@ -103,7 +103,14 @@ Dependence Leader::dependence_on(ServerId server, const Leaving& state) const {
               .lacks_only_room = true};
     }
   }
-  return leader_epoch_->storage->dependence_on(server);
+  Dependence dependence = leader_epoch_->storage->dependence_on(server);
+  // The snapshots of a server that is down are written again.
+  if (dependence.kind == Dependence::Kind::wait || state.presence == Leaving::Presence::down) return dependence;
+  const std::optional<std::string> failure = context_.options.snapshot_handover(server);
+  if (!failure) return {};
+  if (failure->empty()) return dependence;
+  return {.kind = Dependence::Kind::needed,
+          .why_needed = dependence.why_needed + (dependence.why_needed.empty() ? "" : "; ") + *failure};
 }
 
 // A departing server stays in the epoch until others have copies of all that it stores.

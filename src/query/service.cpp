@@ -177,6 +177,10 @@ void QueryService::forget_digests() { parts_->digests.start_afresh(); }
 
 bool QueryService::lacks_digests() const { return parts_->digests.is_behind(); }
 
+std::optional<std::string> QueryService::snapshot_handover(ServerId server) const {
+  return parts_->snapshots.handover_of(server);
+}
+
 void QueryService::stop() { parts_->watch.stop(); }
 
 std::vector<Route> QueryService::routes() {

@@ -59,6 +59,8 @@ class QueryService {
 
   // Whether this server has yet to fetch the digests of old steps from the others. Any thread.
   bool lacks_digests() const;
+  // For NodeOptions::snapshot_handover.
+  std::optional<std::string> snapshot_handover(ServerId server) const;
 
   // Makes every handler return soon, so that the HTTP server can stop.
   void stop();

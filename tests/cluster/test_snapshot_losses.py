@@ -1,6 +1,7 @@
 """A scheduled snapshot that has lost a file is not taken for whole, and is written again."""
 
 import os
+import re
 import shutil
 
 import h5py
@@ -105,6 +106,33 @@ def test_snapshots_are_whole_again_after_a_server_is_removed(reference, tmp_path
         for step in 0, 10, 20:
             files = tmp_path.glob(f"[abc]/snapshots/*/snapshot_{step:06}.*.hdf5")
             assert digest_of_files(files, step, tmp_path / str(step)) == reference(IC, 20)[step]
+
+
+@pytest.mark.parametrize("command", ["leave", "remove"])
+def test_servers_hand_their_files_over_before_they_go(command, reference, tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.operate("submit", "--ic", IC, "--steps", 20, "--snapshot-every", 10)
+        wait_for_step(labs, 20)
+        wait_until(lambda: whole_steps(listing := get_json(labs, "/v1/snapshots")) == {0, 10, 20} and not listing["pending"],
+                   "the snapshots")
+
+        def files_of(*names):
+            return [file for name in names for file in tmp_path.glob(f"{name}/snapshots/*/snapshot_*.hdf5")]
+
+        def send_away(name):
+            labs.operate(command, name)
+            labs.servers.pop(name).kill()
+            assert {file.name: file.read_bytes() for file in files_of(*labs.servers)} == written
+
+        written = {file.name: file.read_bytes() for file in files_of(*labs.servers)}
+        send_away(status_of(labs)["leader"])
+        send_away(max(labs.servers, key=lambda name: len(files_of(name))))  # Its heir.
+        listing = wait_until(lambda: whole_steps(listed := get_json(labs, "/v1/snapshots")) == {0, 10, 20} and listed,
+                             "the listing")
+        assert all(ask(file["url"], labs.token, None, 60).body == written[file["name"]] for file in listing["files"])
+        last = [file for file in files_of(*labs.servers) if file.name.startswith("snapshot_000020")]
+        assert digest_of_files(last, 20, tmp_path / "20") == reference(IC, 20)[20]
+        assert not any(re.search("wrote the snapshot .* again", labs.log(name).read_text()) for name in labs.servers)
 
 
 def test_a_snapshot_of_which_nothing_is_left_is_written_again_unless_it_was_taken_away(start_pool, reference, tmp_path):

@@ -113,9 +113,12 @@ SharedBytes EngineClient::call(ServerId server, pb::Method method, SharedBytes r
   });
 }
 
-net::TreeResult EngineClient::ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout) {
-  const net::TreeOptions options{
-      .call = {.lane = Lane::query, .timeout = timeout, .max_silence = 4 * net::kDefaultMaxSilence}};
+net::TreeResult EngineClient::ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout,
+                                  Duration max_silence_unconnected) {
+  const net::TreeOptions options{.call = {.lane = Lane::query,
+                                          .timeout = timeout,
+                                          .max_silence = 4 * net::kDefaultMaxSilence,
+                                          .max_silence_unconnected = max_silence_unconnected}};
   Cancellation never;
   return await<net::TreeResult>(never, [=, this, question = std::move(question),
                                         targets = std::move(targets)](QueryCallback<net::TreeResult> done) {

@@ -34,7 +34,8 @@ class EngineClient {
   SharedBytes call(ServerId server, pb::Method method, SharedBytes request, Duration timeout,
                    Cancellation& cancellation);
   // Puts a question of the caller's own to those servers.
-  net::TreeResult ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout);
+  net::TreeResult ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout,
+                      Duration max_silence_unconnected = net::CallOptions{}.max_silence_unconnected);
 
   // Runs `work` when it is that user's turn, within the queries' share of this server. Rethrows what it throws.
   void compute(WorkClass work_class, const std::string& user, double estimated_seconds, const Task& work);

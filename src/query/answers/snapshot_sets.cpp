@@ -210,6 +210,10 @@ void seal_receipt(const fs::path& file, pb::SnapshotReceipt receipt) {
   store_receipt(file, receipt);
 }
 
+bool has_checksum_of(const OpenFile& file, const pb::SnapshotReceipt& receipt) {
+  return !receipt.has_file_bytes() || checksum_of(file) == receipt.file_checksum();
+}
+
 void remove_with_receipt(const fs::path& file) {
   fs::remove(file);
   fs::remove(receipt_path(file));
@@ -249,6 +253,11 @@ std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> fil
     break;
   }
   return whole;
+}
+
+bool is_replaced(const ListedFile& file, const std::map<std::string, ListedFile>& whole) {
+  if (whole.empty() || !file.has_receipt()) return false;
+  return file.is_damaged() || file.receipt().layout() != whole.begin()->second.receipt().layout();
 }
 
 bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>& silent, uint64_t new_layout) {

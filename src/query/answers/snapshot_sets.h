@@ -22,6 +22,14 @@ namespace driftwell {
 
 using ListedFile = pb::SnapshotFiles::File;
 
+// What the members have said of one run's snapshots.
+struct SnapshotListing {
+  std::map<Step, std::vector<ListedFile>> files;
+  std::set<Step> taken_away;  // A receipt is left without its file, so the disk was not lost.
+  std::set<ServerId> silent;
+  std::set<ServerId> excused;  // The writers whose files may be on a silent server.
+};
+
 // Throws DataError unless the task gives every particle of the map to exactly one file, and its totals are the map's.
 void check_snapshot_task(const pb::SnapshotTask& task, const pb::StepMap& map);
 
@@ -33,6 +41,8 @@ void add_to_receipt(const Particles& particles, pb::SnapshotReceipt& receipt);
 void write_receipt(const std::filesystem::path& file, const pb::SnapshotReceipt& receipt);
 // Adds the size and the checksum of the finished file to its receipt. Throws DiskError.
 void seal_receipt(const std::filesystem::path& file, pb::SnapshotReceipt receipt);
+// True also if the receipt is of an older version, which noted no checksum.
+bool has_checksum_of(const OpenFile& file, const pb::SnapshotReceipt& receipt);
 void remove_with_receipt(const std::filesystem::path& file);
 // Nothing if the file has no receipt. A damaged one reads as empty.
 std::optional<pb::SnapshotReceipt> read_receipt(const std::filesystem::path& file);
@@ -42,6 +52,9 @@ std::optional<pb::SnapshotReceipt> read_receipt(const std::filesystem::path& fil
 // version wrote no receipts. What such files hold must add up too, but those that are not read yet are given the
 // benefit of the doubt.
 std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> files, const pb::Tally* commit);
+
+// Whether the file is left over from another writing of a snapshot that is whole without it.
+bool is_replaced(const ListedFile& file, const std::map<std::string, ListedFile>& whole);
 
 // For files that make no whole snapshot: whether the servers that did not answer cannot account for those that are
 // lacking. Each has at most one, and only one that it was asked to write. The layout that is being written, if any, is

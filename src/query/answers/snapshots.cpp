@@ -9,6 +9,7 @@
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/snapshot_schedule.h"
 #include "cluster/consensus/quorum.h"
+#include "formats/destination.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
 #include "query/engine/step_map.h"
@@ -37,9 +38,10 @@ constexpr auto kWritingTime = 10min;
 constexpr auto kReplayedStepStays = 60s;  // Writing it keeps it longer. The next replay starts from it.
 constexpr auto kListingTime = 5s;
 constexpr auto kCheckingTime = 500ms;  // A listing reads files for this long, so in time it finds rot in any of them.
-// The leader looks for lost files this often, but spends at most one part in so many of its time on that.
+// The leader looks for lost files this often, and whenever a member has gone. It rests longer after a slow look.
 constexpr Duration kLookEvery = 10s;
 constexpr int kTimeOverLooking = 20;
+constexpr Duration kLongestRest = 60s;
 constexpr Duration kMendingPoll = 500ms;
 constexpr Duration kAfterVainMending = 10min;
 constexpr auto kAfterFailure = 2s;
@@ -149,9 +151,13 @@ bool is_own_duty(const PoolView& view) {
   return view.leader == view.self && (any_snapshots_pending(view) || run_with_false_note(view) != nullptr);
 }
 
-bool leads_runs_with_snapshots(const PoolView& view) {
+bool has_runs_with_snapshots(const PoolView& view) {
   const auto has_snapshots = [](const pb::Run& run) { return snapshot_period(run) > 0; };
-  return view.leader == view.self && std::ranges::any_of(view.config->runs(), has_snapshots);
+  return std::ranges::any_of(view.config->runs(), has_snapshots);
+}
+
+bool leads_runs_with_snapshots(const PoolView& view) {
+  return view.leader == view.self && has_runs_with_snapshots(view);
 }
 
 // Whether the run's schedule has dealt with a snapshot of that step, which is still of use. An earlier period may have
@@ -169,10 +175,21 @@ std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, s
   return whole_snapshot(files, commit != nullptr ? &commit->tally() : nullptr);
 }
 
-// Whether the file is left over from another writing of a snapshot that is whole without it.
-bool is_replaced(const ListedFile& file, const std::map<std::string, ListedFile>& whole) {
-  if (whole.empty() || !file.has_receipt()) return false;
-  return file.is_damaged() || file.receipt().layout() != whole.begin()->second.receipt().layout();
+std::set<ServerId> members_of(const PoolView& view) { return ids_of(targets_of(view, Audience::everyone)); }
+
+// The shares of departing servers go to one that stays, or their handover would miss the new files.
+std::map<ServerId, pb::Share> shares_of_writers(const PoolView& view, const pb::StepMap& map) {
+  std::map<ServerId, pb::Share> shares = first_holders(map);
+  const std::set<ServerId> departing = departing_members(*view.config);
+  std::set<ServerId> staying = ids_of(view.plan->parents);
+  for (const ServerId server : departing) staying.erase(server);
+  for (const ServerId server : departing) {
+    if (staying.empty() || !shares.contains(server)) continue;
+    const auto next = staying.upper_bound(server);
+    const pb::Share share = std::move(shares.extract(server).mapped());
+    shares[next == staying.end() ? *staying.begin() : *next].MergeFrom(share);
+  }
+  return shares;
 }
 
 // It is part of a file's URL, so that a client never gets files of two writings under the names of one.
@@ -261,7 +278,13 @@ void begin_new_snapshot_period(pb::ClusterConfig& config, const pb::Run& before,
 
 Snapshots::Snapshots(const PoolAccess& pool, DigestLog& digests, net::TreeReduce& tree, fs::path folder,
                      DiskQuota* quota)
-    : pool_(pool), digests_(digests), folder_(std::move(folder)), quota_(quota) {
+    : pool_(pool),
+      digests_(digests),
+      folder_(std::move(folder)),
+      quota_(quota),
+      handover_(pool, [this](const PoolView& view) {
+        return ask_for_files(view, Audience::everyone, std::nullopt, Purpose::look);
+      }) {
   tree.serve(pb::METHOD_SNAPSHOT, appending_service(std::bind_front(&Snapshots::take_task, this)));
 }
 
@@ -281,9 +304,14 @@ void Snapshots::notice(const PoolView& view) {
     Step& end = finished_end_.try_emplace(run.id(), noted).first->second;
     end = std::min(noted <= limit ? std::max(end, noted) : end, limit);
   }
+  handover_.notice(view);
   if (!leads_runs_with_snapshots(view)) return;
   const std::lock_guard lock(mutex_);
   if (!leading_.joinable()) leading_ = std::thread([this] { lead(); });
+}
+
+std::optional<std::string> Snapshots::handover_of(ServerId server) const {
+  return has_runs_with_snapshots(*pool_.watch.view()) ? handover_.outcome(server) : std::string();
 }
 
 void Snapshots::lead() {
@@ -297,7 +325,9 @@ void Snapshots::lead() {
       }
       const ViewPtr view = pool_.watch.wait(kMendingPoll, is_own_duty);
       if (view->leader != view->self) continue;
-      if (pool_.watch.now() >= next_look_) look_for_losses(*view);
+      const bool has_member_gone = !std::ranges::includes(members_of(*view), members_at_last_look_);
+      if (has_member_gone || pool_.watch.now() >= next_look_) look_for_losses(*view);
+      handover_.advance();
       for (auto& [id, mending] : mending_) {
         if (const pb::Run* run = find_run(*view->config, id)) mend_next(*view, *run, mending);
       }
@@ -365,6 +395,7 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
 void Snapshots::look_for_losses(const PoolView& view) {
   const Instant began = pool_.watch.now();
   next_look_ = began + kLookEvery;
+  members_at_last_look_ = members_of(view);
   std::erase_if(mending_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
   for (const pb::Run& run : view.config->runs()) {
     if (snapshot_period(run) == 0) continue;
@@ -374,9 +405,9 @@ void Snapshots::look_for_losses(const PoolView& view) {
     for (const auto& [step, files] : listing.files) {
       if (!was_scheduled(view, run, step)) continue;
       const std::map<std::string, ListedFile> whole = whole_files(of_run, step, files);
-      if (whole.empty() && has_lost_a_file(files, listing.silent)) lost.insert(step);
+      if (whole.empty() && has_lost_a_file(files, listing.excused)) lost.insert(step);
       if (std::ranges::any_of(files, [&whole](const ListedFile& file) { return is_replaced(file, whole); })) {
-        ask_for_files(of_run, Audience::everyone, step, true);
+        ask_for_files(of_run, Audience::everyone, step, Purpose::tidy);
       }
     }
     // A small snapshot may have had all of its files on the servers that have gone.
@@ -388,7 +419,8 @@ void Snapshots::look_for_losses(const PoolView& view) {
     }
     mending_[run.id()].steps = std::move(lost);
   }
-  next_look_ = std::max(next_look_, began + kTimeOverLooking * (pool_.watch.now() - began));
+  const Instant ended = pool_.watch.now();
+  next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
   report_losses(view);
 }
 
@@ -399,7 +431,7 @@ void Snapshots::mend_next(const PoolView& view, const pb::Run& run, Mending& men
   mending.next_try = pool_.watch.now() + kAfterFailure;  // Unless it turns out better or worse.
   try {
     write_step({run.id(), step}, true, mending.failures_in_a_row);
-    ask_for_files(view.for_run(run.id()), Audience::everyone, step, true);
+    ask_for_files(view.for_run(run.id()), Audience::everyone, step, Purpose::tidy);
     spdlog::info("wrote the snapshot of step {} of run {} again", step.value, run.name());
     mending = {.steps = std::move(mending.steps)};
   } catch (const HttpError& error) {
@@ -512,7 +544,7 @@ void Snapshots::write_step(const StepKey& step, bool is_mending, int& failures_i
   const std::array<uint64_t, kTypes> type_counts = reader.count_types();
   std::vector<pb::Share> files;
   std::map<ServerId, uint32_t> writers;
-  for (const auto& [server, share] : first_holders(reader.map())) {
+  for (const auto& [server, share] : shares_of_writers(*pool_.watch.view(), reader.map())) {
     writers[server] = files.size();
     files.push_back(share);
   }
@@ -539,6 +571,7 @@ void Snapshots::write_step(const StepKey& step, bool is_mending, int& failures_i
     failed.insert(result.failed.begin(), result.failed.end());
     writers.clear();
     const ViewPtr view = pool_.watch.view();
+    failed.merge(departing_members(*view->config));
     for (const auto& [server, parent] : view->plan->parents) {
       if (writers.size() < unwritten.size() && !failed.contains(server))
         writers.emplace(server, unwritten[writers.size()]);
@@ -565,7 +598,17 @@ void Snapshots::take_task(const net::TreeTask& request, const net::Responder& re
     try {
       if (task.list() && task.tidies()) remove_replaced_files(task.version().run(), {task.version().step()});
       pb::SnapshotFiles files;
-      run_serially([&] { task.list() ? void(files = list_files(task)) : write_file(task); });
+      run_serially([&] {
+        if (task.list()) {
+          files = list_files(task);
+        } else if (!task.piece_of().empty()) {
+          files.set_piece(give_piece(task));
+        } else if (!task.inherit().empty()) {
+          for (const ListedFile& file : task.inherit()) inherit(task.run(), file);
+        } else {
+          write_file(task);
+        }
+      });
       responder.respond(share(files.SerializeAsString()));
     } catch (const std::exception& error) {
       spdlog::info("cannot do its part for a snapshot of step {}: {}", task.version().step(), error.what());
@@ -627,7 +670,7 @@ bool Snapshots::is_to_be_mended(RunId run, Step step, uint64_t new_layout) {
   Listing listing = ask_for_files(view, Audience::everyone, step);
   const std::vector<ListedFile>& files = listing.files[step];
   return whole_files(view, step, files).empty() &&
-         (files.empty() || has_lost_a_file(files, listing.silent, new_layout));
+         (files.empty() || has_lost_a_file(files, listing.excused, new_layout));
 }
 
 // Any member may lead, and a leader can turn the note back. So this server also goes by what it has seen of the note
@@ -676,11 +719,7 @@ void Snapshots::write_file(const pb::SnapshotTask& task) {
   const fs::path path = folder / fmt::format("{}{:06}.{}{}", kPrefix, reader.step().value, number->second, kSuffix);
   SnapshotWriter writer(path, options);
   DiskQuota::Reservation reservation;
-  const auto check_room = [&](uint64_t count) {
-    if (count * kBytesPerParticle > fs::space(folder).available / kDiskShare)
-      throw DiskError("{} is too full", folder.string());
-    if (quota_ != nullptr) reservation = quota_->reserve(DiskQuota::Use::snapshot, count * kBytesPerParticle);
-  };
+  const auto check_room = [&](uint64_t count) { reservation = reserve_room(folder, count * kBytesPerParticle); };
   reader.pick({}, {}, check_room, [&](std::span<const Bytes> batch) {
     reader.compute(query_params::kParticlesInLaterScan, [&] {
       for (const Bytes& packed : batch) {
@@ -698,22 +737,76 @@ void Snapshots::write_file(const pb::SnapshotTask& task) {
   seal_receipt(path, std::move(receipt));
 }
 
+DiskQuota::Reservation Snapshots::reserve_room(const fs::path& folder, uint64_t bytes) {
+  if (bytes > fs::space(folder).available / kDiskShare) throw DiskError("{} is too full", folder.string());
+  return quota_ != nullptr ? quota_->reserve(DiskQuota::Use::snapshot, bytes) : nullptr;
+}
+
+// Any member may ask for this. So it takes only files of servers that depart, and replaces no sound file.
+void Snapshots::inherit(RunId run, const ListedFile& file) {
+  const auto is_heir = [&](const PoolView& view) {
+    return departing_members(*view.config).contains(file.server()) &&
+           heirs_in(*view.config).contains({file.server(), view.self});
+  };
+  const PoolView view = pool_.watch.wait(kListingTime, is_heir)->for_run(run);
+  if (!is_heir(view) || view.run().id() != run || !is_snapshot_name(file.name())) {
+    throw DataError("this server is no heir to that file");
+  }
+  const fs::path path = folder_of(run) / file.name();
+  const auto is_here = [&] {
+    const std::optional<ListedFile> own = checker_.glance_at(path, view.run(), step_of_snapshot(file.name()), {});
+    if (!own || own->is_damaged()) return false;
+    if (own->receipt().layout() != file.receipt().layout()) throw DataError("it has another {}", file.name());
+    return true;
+  };
+  if (is_here()) return;
+  fs::create_directories(folder_of(run));
+  const DiskQuota::Reservation reservation = reserve_room(folder_of(run), file.bytes());
+  Draft draft(path);
+  fetch_snapshot_file(pool_.engine, run, file, draft.path());
+  draft.sync();
+  const std::lock_guard lock(publishing_mutex_);
+  if (is_here()) return;
+  file.has_receipt() ? write_receipt(path, file.receipt()) : remove_with_receipt(path);
+  draft.publish();
+  draft.sync_folder();
+}
+
+Bytes Snapshots::give_piece(const pb::SnapshotTask& task) {
+  const ViewPtr view = pool_.watch.view();
+  const pb::Run* run = find_run(*view->config, task.run());
+  if (!run || !is_snapshot_name(task.piece_of())) throw DataError("this server has no such file");
+  const fs::path path = folder_of(run->id()) / task.piece_of();
+  // The next listing then shows the damage, and the handover goes on without this file.
+  if (task.offset() == 0 &&
+      checker_.check(path, OpenFile(path), *run, step_of_snapshot(task.piece_of())).is_damaged()) {
+    throw DataError("{} is damaged", path.string());
+  }
+  return read_snapshot_piece(path, task.offset());
+}
+
 fs::path Snapshots::folder_of(RunId run) const { return folder_ / fmt::format("run-{:016x}", run); }
 
 Snapshots::Listing Snapshots::ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step,
-                                            bool tidy) {
+                                            Purpose purpose) {
   pb::SnapshotTask task;
   task.mutable_version()->set_run(view.selected);
   task.mutable_version()->set_step(only_step.value_or(Step{}).value);
   task.set_list(true);
-  task.set_tidies(tidy);
+  task.set_tidies(purpose == Purpose::tidy);
   task.set_lists_one_step(only_step.has_value());
-  const net::TreeResult result =
-      pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets_of(view, audience), kListingTime);
+  const net::TreeResult result = pool_.engine.ask(
+      pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets_of(view, audience), kListingTime,
+      purpose == Purpose::look ? query_params::kMaxSilenceOfDoubtful : net::CallOptions{}.max_silence_unconnected);
   auto listed = parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
   Listing listing;
   listing.silent.insert(result.failed.begin(), result.failed.end());
   listing.silent.insert(result.unasked.begin(), result.unasked.end());
+  listing.excused = with_their_givers(listing.silent, heirs_in(*view.config));
+  // Of two copies of a file, clients are sent to the later one.
+  const std::set<ServerId> departing = departing_members(*view.config);
+  std::stable_partition(listed.mutable_files()->begin(), listed.mutable_files()->end(),
+                        [&](const ListedFile& file) { return departing.contains(file.server()); });
   for (ListedFile& file : *listed.mutable_files()) {
     if (const std::string gone = name_on_receipt(file.name()); is_snapshot_name(gone)) {
       listing.taken_away.insert(step_of_snapshot(gone));

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "env/disk_quota.h"
+#include "query/answers/snapshot_handover.h"
 #include "query/answers/snapshot_sets.h"
 #include "query/answers/step_reader.h"
 #include "query/digests/digest_log.h"
@@ -46,16 +47,19 @@ class Snapshots {
 
   // Starts the leader's part when it is first needed. Cheap.
   void notice(const PoolView& view);
+  // See NodeOptions::snapshot_handover.
+  std::optional<std::string> handover_of(ServerId server) const;
 
   // Both are about the selected run, with the snapshots that it shares with its ancestors.
   HttpResponse answer_list(const PoolView& view, const HttpRequest& request);
   HttpResponse answer_file(const PoolView& view, const HttpRequest& request);
 
  private:
-  struct Listing {
-    std::map<Step, std::vector<ListedFile>> files;
-    std::set<Step> taken_away;  // A receipt is left without its file, so the disk was not lost.
-    std::set<ServerId> silent;
+  using Listing = SnapshotListing;
+  enum class Purpose {
+    answer,
+    look,  // A server that seems to be down is hardly waited for.
+    tidy,  // The servers first remove the files that have been replaced.
   };
 
   // What the leader knows of one run's snapshots that have lost a file.
@@ -66,7 +70,8 @@ class Snapshots {
     int failures_in_a_row = 0;
   };
 
-  Listing ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step, bool tidy = false);
+  Listing ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step,
+                        Purpose purpose = Purpose::answer);
   bool is_known_to_be_spoiled(const StepKey& step);
   void take_task(const net::TreeTask& request, const net::Responder& responder);
   pb::SnapshotFiles list_files(const pb::SnapshotTask& task);
@@ -75,6 +80,9 @@ class Snapshots {
   bool is_finished(RunId run, Step step) const;
   bool is_to_be_written(RunId run, Step step) const;
   void write_file(const pb::SnapshotTask& task);
+  DiskQuota::Reservation reserve_room(const std::filesystem::path& folder, uint64_t bytes);
+  void inherit(RunId run, const ListedFile& file);
+  Bytes give_piece(const pb::SnapshotTask& task);
   void lead();
   void pin_due_steps(const PoolView& view);
   void write_due(const PoolView& view, const pb::Run& run);
@@ -96,6 +104,7 @@ class Snapshots {
   std::mutex mutex_;
   std::thread leading_;
   SnapshotChecker checker_;
+  SnapshotHandover handover_;
   std::mutex publishing_mutex_;  // Keeps a file and its receipt together.
   mutable std::mutex finished_mutex_;
   std::map<RunId, Step> finished_end_;  // Each run's snapshots before this step have been seen to be dealt with.
@@ -105,6 +114,7 @@ class Snapshots {
   RunId last_served_ = 0;
   std::map<RunId, Mending> mending_;
   Instant next_look_{};
+  std::set<ServerId> members_at_last_look_;
 };
 
 }  // namespace driftwell

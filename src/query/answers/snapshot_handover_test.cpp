@@ -1,0 +1,34 @@
+#include "query/answers/snapshot_handover.h"
+
+#include <gtest/gtest.h>
+
+namespace driftwell {
+namespace {
+
+ListedFile file_on(ServerId server, uint64_t layout, bool is_damaged = false) {
+  ListedFile file;
+  file.set_server(server);
+  file.set_name("snapshot_000010.0.hdf5");
+  file.mutable_receipt()->set_layout(layout);
+  file.set_is_damaged(is_damaged);
+  return file;
+}
+
+TEST(SnapshotHandover, OnlyASoundCopyOfTheSameWritingOnAServerThatStaysCounts) {
+  const auto to_copy = [](const ListedFile& other) {
+    return sole_files(std::vector{file_on(1, 7), other}, 1, {1, 2}).size();
+  };
+  EXPECT_EQ(to_copy(file_on(3, 7)), 0U);
+  EXPECT_EQ(to_copy(file_on(2, 7)), 1U);
+  EXPECT_EQ(to_copy(file_on(3, 8)), 1U);
+  EXPECT_EQ(to_copy(file_on(3, 7, true)), 1U);
+}
+
+TEST(SnapshotHandover, FilesMayHavePassedThroughSeveralHeirs) {
+  const Heirs heirs{{1, 2}, {2, 3}, {3, 2}, {4, 5}};
+  EXPECT_EQ(with_their_givers({3}, heirs), (std::set<ServerId>{1, 2, 3}));
+  EXPECT_EQ(with_their_givers({4}, heirs), std::set<ServerId>{4});
+}
+
+}  // namespace
+}  // namespace driftwell
