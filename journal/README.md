@@ -67,6 +67,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The receiver fetches its copies](fetching-copies.md): pushed copies collapsed on a slow link.
 - [Checking a peer's slices](checking-copies.md): a member could replace stored steps, and a leader could add false slices to them.
 - [When a server may be removed](removing-a-server.md): one rule in place of a remembered step number.
+- [A departure is part of the member's entry](committed-departures.md): the order is committed, and each leader makes its own findings.
+- [A server hands its snapshots over before it goes](handing-snapshots-over.md): files are copied to an heir, and no step is computed again.
 - [Copies of kept steps](copies-of-kept-steps.md): repair that went two steps at a time lost half of them.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
 - [Branching a run](branching-a-run.md): the holders of a kept step store it again, and no particle moves.
@@ -439,7 +441,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The pool went on committing forces that it knew to be wrong](bug-known-wrong-forces-go-on.md)
 - [The program's own advice for keeping a replaced run deleted it](bug-keeping-a-replaced-run-deleted-it.md)
 - [The referee checked only the newest of the steps that were shown together](bug-adopted-steps-not-checked.md)
-- [The removal of a leader begins again if its successor gives it a copy (open)](bug-removed-leader-gets-a-copy.md)
+- [The removal of a leader begins again if its successor gives it a copy](bug-removed-leader-gets-a-copy.md)
 - [The removal of the leader began again under its successor](bug-removal-of-the-leader-begins-again.md)
 - [The restored server could exit in place of the old one that woke](bug-wrong-namesake-exits.md)
 - [The run gets far less than a third of the pool while lost steps are restored (open)](bug-run-crawls-during-a-restoration.md)

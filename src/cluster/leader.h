@@ -205,7 +205,7 @@ class Leader {
   Epoch highest_promise_;
   std::set<ServerId> suspected_;
   std::set<ServerId> pending_joins_;
-  Departures departures_{context_.options.timing};
+  DepartureList departures_{context_.options.timing};
   std::optional<Instant> lacking_since_;
   Duration stall_limit_;
   bool is_reopening_planned_ = false;  // The last epoch did not end for a fault.

@@ -136,7 +136,7 @@ ServerId Leader::choose_third(const pb::Audit& audit, const std::vector<ServerId
   ServerId third = 0;
   std::pair<bool, int> best_merit;
   for (const auto& [id, status] : leader_epoch_->participants) {
-    if (id == audit.subject() || id == audit.auditor() || departing_.contains(id) || faulty.contains(id)) continue;
+    if (id == audit.subject() || id == audit.auditor() || departures_.contains(id) || faulty.contains(id)) continue;
     const std::pair merit(std::ranges::count(asked, id) == 0,
                           1 + (status.server().lab() != subjects_lab) + (status.server().lab() != auditors_lab));
     if (merit > best_merit) std::tie(third, best_merit) = std::pair(id, merit);

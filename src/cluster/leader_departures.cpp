@@ -1,9 +1,10 @@
-// The leader's part in drains and removals. It tells `Departures` what it sees, and acts on what that decides.
+// The leader's part in drains and removals. It tells `DepartureList` what it sees, and acts on what that decides.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "cluster/catalog/config_check.h"
+#include "cluster/catalog/run_list.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/leader.h"
 
@@ -117,7 +118,7 @@ Dependence Leader::dependence_on(ServerId server, const Leaving& state) const {
 void Leader::review_departures() {
   std::map<ServerId, Leaving> leaving;
   for (const ServerId id : ids_of(departures_.all())) {
-    const Departures::Entry& departure = *departures_.find(id);
+    const DepartureList::Entry& departure = *departures_.find(id);
     if (const std::string why = why_spent(departure.order); !why.empty()) {
       call_off(id, why);
     } else if (!departure.record.has_ended() || participant(id)) {
@@ -160,7 +161,7 @@ void Leader::dismiss_departed() {
   if (!in_epoch() || !replicator.committed_plan()) return;
   if (leader_epoch_->coordinator && !replicator.committed_version()) return;
   for (const ServerId id : ids_of(departures_.all())) {
-    const Departures::Entry& departure = *departures_.find(id);
+    const DepartureList::Entry& departure = *departures_.find(id);
     if (departure.record.has_ended() || !may_go(id)) continue;
     if (departure.for_good() && !replicator.idle()) continue;
     if (departure.for_good() && find_member(config(), id)) {
@@ -189,7 +190,7 @@ void Leader::dismiss_departed() {
 // Answers a request for a departure that is over. A removal has succeeded only if the server is no member any more.
 void Leader::confirm(const pb::Request& request) {
   const std::string& name = name_to_depart(request.command());
-  const Departures::Entry* departure = departures_.find(server_id(name));
+  const DepartureList::Entry* departure = departures_.find(server_id(name));
   if (departure && !departure->record.has_ended()) return;
   if (request.command().has_remove() && find_member(*parts_.metadata.config(), server_id(name))) {
     return respond(request, refuse(fmt::format("the removal of {} was called off; give the command again", name)));
@@ -216,7 +217,7 @@ void Leader::hand_over() {
 }
 
 void Leader::dismiss(ServerId server) {
-  const Departures::Entry& departure = *departures_.find(server);
+  const DepartureList::Entry& departure = *departures_.find(server);
   pb::Datagram datagram;
   pb::Decommission& order = *datagram.mutable_decommission();
   order.set_incarnation(departure.record.incarnation());

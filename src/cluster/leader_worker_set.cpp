@@ -285,7 +285,7 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   }
   departures_.note_join_request(node_status, context_.now());
   cancel_unwanted_drain(node_status);
-  if (const Departures::Entry* gone = departures_.find(from); gone && gone->record.has_ended()) {
+  if (const DepartureList::Entry* gone = departures_.find(from); gone && gone->record.has_ended()) {
     return dismiss(from);  // It has not heard.
   }
   if (stage_ == Stage::running) note_missing_changes(node_status);

@@ -179,6 +179,25 @@ class Stage : Actors {
     });
   }
 
+  // A leader that is being removed hands over while its run is paused, and nobody repeats the order. Its successor
+  // must give it no copy of the newest step.
+  void remove_leader_at_rest() {
+    advance(run_, 12);
+    world.are_digests_being_fetched = true;
+    Host& leaver = leader();
+    admin.remove(leaver);
+    admin.ask(removal_of(leaver));
+    world.timeline.run(60s);
+    await("pause", [&] {
+      admin.focus_on(nullptr);
+      return active_run(referee.config()).state() == pb::Run::PAUSED;
+    });
+    world.are_digests_being_fetched = false;
+    await("hand the lead over", [&] { return world.timeline.counts().contains("leader handed over"); });
+    require(world.timeline.run(world.scenario.timing.retention, [&] { return !referee.is_member(leaver); }),
+            "the removal of the leader does not go on under its successor");
+  }
+
   // A drained leader misses its successor's prepare round. It still runs, so it must not pass for gone.
   void drain_leader_that_misses_the_election() {
     advance(run_, 12);
@@ -1368,6 +1387,7 @@ const std::map<std::string, Situation>& situations() {
       {"drain-during-removals",
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
       {"leader-dies-during-a-departure", {&Stage::crash_leader_during_a_departure}},
+      {"removed-leader-at-rest", {&Stage::remove_leader_at_rest, scramble_recent_steps}},
       {"drained-leader", {&Stage::drain_leader_that_misses_the_election}},
       {"removed-while-left-out", {&Stage::remove_server_that_is_left_out, scramble_recent_steps}},
       {"removed-leader", {&Stage::remove_leader, scramble_recent_steps}},

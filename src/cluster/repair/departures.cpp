@@ -39,12 +39,12 @@ const std::string& name_to_depart(const pb::Command& order) {
   return order.has_remove() ? order.remove() : order.drain();
 }
 
-const Departures::Entry* Departures::find(ServerId server) const {
+const DepartureList::Entry* DepartureList::find(ServerId server) const {
   const auto found = entries_.find(server);
   return found == entries_.end() ? nullptr : &found->second;
 }
 
-void Departures::read(const pb::ClusterConfig& config, Signatures& signatures) {
+void DepartureList::read(const pb::ClusterConfig& config, Signatures& signatures) {
   std::map<ServerId, Entry> known = std::exchange(entries_, {});
   for (const pb::MemberEntry& member : config.members()) {
     const std::string& name = member.server().name();
@@ -69,7 +69,7 @@ void Departures::read(const pb::ClusterConfig& config, Signatures& signatures) {
   entries_.merge(known);
 }
 
-bool Departures::differs_from(const pb::ClusterConfig& config) const {
+bool DepartureList::differs_from(const pb::ClusterConfig& config) const {
   if (entries_.empty()) return std::ranges::any_of(config.members(), &pb::MemberEntry::has_departure);
   return std::ranges::any_of(config.members(), [&](const pb::MemberEntry& member) {
     const Entry* entry = find(server_id(member.server().name()));
@@ -78,14 +78,14 @@ bool Departures::differs_from(const pb::ClusterConfig& config) const {
   });
 }
 
-void Departures::write(pb::ClusterConfig& config) const {
+void DepartureList::write(pb::ClusterConfig& config) const {
   for (pb::MemberEntry& member : *config.mutable_members()) {
     member.clear_departure();
     if (const Entry* entry = find(server_id(member.server().name()))) *member.mutable_departure() = entry->record;
   }
 }
 
-void Departures::order(const pb::Command& order, uint64_t incarnation) {
+void DepartureList::order(const pb::Command& order, uint64_t incarnation) {
   DW_CHECK(is_departure(order));
   Entry& entry = entries_[server_id(name_to_depart(order))];
   if (incarnation != 0) entry.record.set_incarnation(incarnation);
@@ -98,14 +98,14 @@ void Departures::order(const pb::Command& order, uint64_t incarnation) {
   if (order.has_signed_request()) *entry.record.mutable_order() = order.signed_request();
 }
 
-void Departures::end_drain(ServerId server) {
+void DepartureList::end_drain(ServerId server) {
   Entry& entry = entries_.at(server);
   DW_CHECK(entry.is_free && !entry.for_good());
   entry.record.set_has_ended(true);
   entry.newest_stored.reset();
 }
 
-void Departures::note_process(const pb::NodeStatus& status) {
+void DepartureList::note_process(const pb::NodeStatus& status) {
   const auto found = entries_.find(server_id(status.server().name()));
   if (found == entries_.end()) return;
   pb::Departure& record = found->second.record;
@@ -116,7 +116,7 @@ void Departures::note_process(const pb::NodeStatus& status) {
   if (has_restarted && !found->second.for_good()) entries_.erase(found);
 }
 
-void Departures::note_join_request(const pb::NodeStatus& status, Instant now) {
+void DepartureList::note_join_request(const pb::NodeStatus& status, Instant now) {
   const ServerId server = server_id(status.server().name());
   last_join_requests_[server] = {now, status.incarnation()};
   note_process(status);
@@ -125,12 +125,12 @@ void Departures::note_join_request(const pb::NodeStatus& status, Instant now) {
   found->second.newest_stored.emplace(status.newest_stored().begin(), status.newest_stored().end());
 }
 
-bool Departures::is_unwanted(const pb::NodeStatus& status) const {
+bool DepartureList::is_unwanted(const pb::NodeStatus& status) const {
   const Entry* entry = find(server_id(status.server().name()));
   return entry && !entry->record.has_order() && !status.asked_to_leave();
 }
 
-uint64_t Departures::process_outside(ServerId server, Instant now, Duration suspicion_timeout) const {
+uint64_t DepartureList::process_outside(ServerId server, Instant now, Duration suspicion_timeout) const {
   const auto last = last_join_requests_.find(server);
   if (last == last_join_requests_.end()) return 0;
   const auto& [heard, incarnation] = last->second;
@@ -138,7 +138,7 @@ uint64_t Departures::process_outside(ServerId server, Instant now, Duration susp
 }
 
 // A server that is outside the epoch may well be running. It counts as down only once it has had time to ask to join.
-Leaving Departures::observe(ServerId server, const Observation& seen) {
+Leaving DepartureList::observe(ServerId server, const Observation& seen) {
   Entry& entry = entries_.at(server);
   entry.is_free &= !seen.has_work;
   Leaving state{.for_good = entry.for_good(), .has_work = seen.has_work};
@@ -161,7 +161,7 @@ Leaving Departures::observe(ServerId server, const Observation& seen) {
   return state;
 }
 
-std::string Departures::weigh(ServerId server, const Leaving& state, const Dependence& dependence, Instant now) {
+std::string DepartureList::weigh(ServerId server, const Leaving& state, const Dependence& dependence, Instant now) {
   Entry& entry = entries_.at(server);
   const bool is_gone_for_now = !state.for_good && state.presence == Presence::down;
   if (dependence.is_being_copied) entry.lacks_room_since.reset();

@@ -45,7 +45,7 @@ struct Dependence {
 bool is_departure(const pb::Command& command);
 const std::string& name_to_depart(const pb::Command& order);
 
-class Departures {
+class DepartureList {
  public:
   struct Entry {
     pb::Departure record;  // What the configuration has, or is about to get.
@@ -68,7 +68,7 @@ class Departures {
     bool is_relieved = false;  // Its links may fail, so its requests to join may not get through.
   };
 
-  explicit Departures(const Timing& timing) : timing_(timing) {}
+  explicit DepartureList(const Timing& timing) : timing_(timing) {}
 
   // Takes over the configuration's departures, and keeps the findings about those that it knew. It leaves out any whose
   // signature is false, or is for another server.

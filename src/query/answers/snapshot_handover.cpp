@@ -8,6 +8,7 @@
 
 #include "cluster/catalog/snapshot_schedule.h"
 #include "cluster/consensus/quorum.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
