@@ -16,6 +16,7 @@ namespace {
 
 // Far longer than any recovery should take, even with the most patient time-outs: this is about getting stuck.
 constexpr Duration kTimeToRecover = 150s;
+constexpr Duration kTimeBesideRecomputing = 40s;
 constexpr uint64_t kSeedsPerQueriedSeed = 4;
 
 class Simulation {
@@ -152,9 +153,11 @@ class Simulation {
   }
 
   // `lacking` says in words what is still wrong, or nothing.
-  void await(const std::string& what, Duration interval, const std::function<std::string()>& lacking) {
+  void await(
+      const std::string& what, Duration interval, const std::function<std::string()>& lacking,
+      const std::function<Duration()>& time_allowed = [] { return kTimeToRecover; }) {
     std::string why;
-    for (const Instant end = timeline().now() + kTimeToRecover; timeline().now() < end;) {
+    for (const Instant began = timeline().now(); timeline().now() < began + time_allowed();) {
       timeline().run(interval);
       if ((why = lacking()).empty()) return;
     }
@@ -164,7 +167,13 @@ class Simulation {
   // Every server that should be there must come to show `steps` more steps, unless the run is replaced meanwhile.
   void require_progress(const RunRecord& run, uint64_t steps, const char* when) {
     const uint64_t goal = run.end() + steps;
-    await(fmt::format("reach {} steps of {} {}", goal, run.name(), when), 500ms, [&] {
+    // No pool can recompute steps faster than it computed them. Each step counts only once.
+    const auto time_allowed = [&, before = steps_recomputed(), most = run.first_shown.size(),
+                               pace = median_step_time(run)] {
+      const auto recomputed = static_cast<int64_t>(std::min<uint64_t>(steps_recomputed() - before, most));
+      return std::max(kTimeToRecover, recomputed * pace + kTimeBesideRecomputing);
+    };
+    const auto lacking = [&] {
       if (!referee_.runs().is_wanted(run)) return std::string();
       operator_.focus_on(&run);
       std::string lagging = operator_.outstanding();
@@ -176,7 +185,20 @@ class Simulation {
                         : fmt::format(" {} is down;", host->name());
       }
       return lagging;
-    });
+    };
+    await(fmt::format("reach {} steps of {} {}", goal, run.name(), when), 500ms, lacking, time_allowed);
+  }
+
+  uint64_t steps_recomputed() {
+    const auto count = timeline().counts().find("committed step recomputed");
+    return count == timeline().counts().end() ? 0 : count->second;
+  }
+
+  static Duration median_step_time(const RunRecord& run) {
+    std::vector<Duration> gaps;
+    for (size_t i = 1; i < run.first_shown.size(); ++i) gaps.push_back(run.first_shown[i] - run.first_shown[i - 1]);
+    std::ranges::sort(gaps);
+    return gaps.empty() ? Duration{} : gaps[(gaps.size() - 1) / 2];
   }
 
   // Each run goes on from where it was suspended. Returns the one that is advancing in the end, if any is left.
