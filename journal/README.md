@@ -215,10 +215,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A power cut could lose digests](bug-digests-not-synced.md)
 - [A prepare round waited for the very lab whose links had ended the epoch](bug-prepare-round-through-a-lossy-lab.md)
 - [A query in Python ended its user's own long pin](bug-python-released-the-users-pin.md)
-- [A recent step was gone after several removals (open)](bug-recent-step-gone-after-removals.md)
 - [A release that a proxy held up could end a newer pin (fixed)](bug-release-held-up-by-the-network.md)
 - [A recent step was gone after several removals](bug-recent-step-gone-after-removals.md)
-- [A release that a proxy held up could end a newer pin (open without a number)](bug-release-held-up-by-the-network.md)
 - [A release through a branch ended the pin on its parent's step](bug-release-through-a-branch.md)
 - [A removal began again when the leader was removed with it](bug-removals-begin-again.md)
 - [A removal gave up second copies while only one machine was present](bug-removal-with-one-machine-present.md)
