@@ -265,7 +265,7 @@ WorkerSet Leader::next_worker_set(const Plan& current) {
     const bool relieved = entry.second.copied && std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
                           !is_voter(config().etcd_cluster(), id) && !is_voter(config().next_etcd_cluster(), id);
     if (relieved && id != context_.self && leader_epoch_->participants.contains(id) &&
-        can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->has_caught_up(id)) {
+        can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->may_release(id)) {
       leader_epoch_->released[id] = {std::move(leader_epoch_->participants.extract(id).mapped()),
                                      leader_epoch_->coordinator->planned()};
     }

@@ -665,8 +665,11 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
   }
   if (!willing || question.kind() == pb::Poll::PRE_VOTE) return reply(std::move(answers));
   if (question.cpu_probes()) reply = after_cpu_probe(context_, std::move(reply));
-  // A promise counts only once it is on the disk.
-  metadata_.save([reply = std::move(reply), answers = std::move(answers)] { reply(answers); });
+  metadata_.save([this, reply = std::move(reply), answers = std::move(answers)] {
+    // Rule 1 of consensus/quorum.h: a promise counts only once it is on the disk.
+    DW_CHECK(Epoch{answers.servers(0).promised()} <= metadata_.synced_promise());
+    reply(answers);
+  });
 }
 
 // Carries out the vote, and returns whether it is a yes.
@@ -731,6 +734,7 @@ void Member::defer_to_candidate(const pb::Poll::Question& question, bool vouched
 }
 
 void Member::promise(const pb::Poll::Question& question) {
+  DW_CHECK(Epoch{question.epoch()} > metadata_.promised());  // Rule 1, which `decide_vote` has applied.
   const ServerId leader = question.origin().server();
   if (leader != context_.self) become_follower();
   if (backlog_.source() != leader) backlog_.reset();
@@ -761,6 +765,7 @@ void Member::accepted() {
 }
 
 void Member::committed(const pb::Append& append) {
+  DW_CHECK(session_ && session_->confirmed());  // Rule 5 of consensus/quorum.h: only a commit makes a witness.
   log_is_current_ = true;
   end_trust(pb::Reply::DONE);
   metadata_.note_date(append.date());

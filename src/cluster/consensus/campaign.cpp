@@ -288,6 +288,7 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
 
 void Campaign::win(Participants present) {
   const pb::ClusterConfig& config = *metadata_.config();
+  DW_CHECK(present.contains(context_.self) && is_majority(config, ids_of(present)));  // Rules 2 and 4 of quorum.h.
   Outcome outcome{.won = true, .epoch = epoch_, .present = std::move(present)};
   if (!knows_everything(config, outcome.present)) {
     pb::ColdStart& start = outcome.cold_start.emplace();
@@ -297,7 +298,9 @@ void Campaign::win(Participants present) {
     if (campaign_options_.trust && !is_everyone(config, outcome.present)) {
       start.set_is_trusted(true);
       outcome.trust = *campaign_options_.trust;
+      DW_CHECK(outcome.trust.signed_at() >= config.disks_trusted().signed_at());  // Rule 7.
     }
+    DW_CHECK(start.is_trusted() || is_everyone(config, outcome.present));  // Rule 5.
   }
   finish(std::move(outcome));
 }

@@ -107,6 +107,11 @@ std::optional<Step> LogReplicator::newest_shown() const {
   return committed_end_ == Step{} ? std::nullopt : std::optional(committed_end_ - 1);
 }
 
+bool LogReplicator::may_release(ServerId server) const {
+  return has_caught_up(server) && committed_plan_ &&
+         may_leave_tree(draft_, ids_of(participants_), ids_of(committed_plan_->parents), server);
+}
+
 void LogReplicator::schedule() {
   if (!std::exchange(due_, true) && !in_flight_) context_.clock.after({}, lifetime_.guard([this] { issue(); }));
 }
@@ -114,6 +119,7 @@ void LogReplicator::schedule() {
 // A change of membership takes two appends. The first makes it pending, so that any later leader needs a majority both
 // with and without it. Only when a majority has that can the second make it final.
 void LogReplicator::update_membership(const std::set<ServerId>& tree) {
+  DW_CHECK(committed_plan_ != nullptr);  // Rule 4 of quorum.h: this epoch has confirmed the members that it inherited.
   auto& members = *draft_.mutable_members();
   const auto is_pending = [](const pb::MemberEntry& member) { return member.state() != pb::MemberEntry::ENROLLED; };
   if (std::any_of(members.begin(), members.end(), is_pending)) {
@@ -182,6 +188,7 @@ void LogReplicator::excuse_slow_disks(std::set<ServerId> tree, pb::Append& appen
   for (; !slow.empty() && (!is_majority(draft_, tree) || spread() != whole_spread); slow.pop_back()) {
     tree.insert(slow.back());
   }
+  DW_CHECK(is_majority(draft_, tree));  // Rule 3 of quorum.h: those who must sync.
   append.mutable_excused()->Add(slow.begin(), slow.end());
 }
 

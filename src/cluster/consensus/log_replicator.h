@@ -60,6 +60,8 @@ class LogReplicator {
   std::optional<Step> newest_shown() const;
   const Plan* committed_plan() const { return committed_plan_.get(); }
   bool has_caught_up(ServerId server) const { return enrolled_.contains(server); }
+  // Whether the server may be taken out of the participants while the epoch goes on.
+  bool may_release(ServerId server) const;
   // Whether the next append will go to this server.
   bool reaches(ServerId server) const { return tree_plan_->parents.contains(server); }
   bool idle() const { return !in_flight_ && !due_; }

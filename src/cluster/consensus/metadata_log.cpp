@@ -399,11 +399,14 @@ void MetadataLog::write() {
     }
     *too_long = journal_.appended_bytes() > max_bytes;
   };
-  auto done = [this, too_long, waiters = std::exchange(waiters_, {})](const std::exception_ptr& failure) {
+  auto done = [this, too_long, promised = state_.promised,
+               waiters = std::exchange(waiters_, {})](const std::exception_ptr& failure) {
     must_rewrite_ |= *too_long || failure;
     if (failure) {
       on_disk_error_(failure);
     } else {
+      DW_CHECK(promised >= synced_promise_);  // Rule 1 of quorum.h: no promise is taken back.
+      synced_promise_ = promised;
       for (const Task& waiter : waiters) waiter();
     }
     constexpr int kRecentWrites = 8;

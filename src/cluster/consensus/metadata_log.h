@@ -21,6 +21,7 @@ class MetadataLog {
   MetadataLog(Context& context, std::function<void(const std::exception_ptr&)> on_disk_error);
 
   Epoch promised() const { return state_.promised; }
+  Epoch synced_promise() const { return synced_promise_; }  // The latest that this process has made durable.
   // The latest epoch that this server may promise now. Whatever names a later one is to be ignored.
   Epoch epoch_ceiling();
   const std::shared_ptr<const pb::ClusterConfig>& config() const { return state_.config; }
@@ -106,6 +107,7 @@ class MetadataLog {
   FinishedSteps finished_;
   WithdrawnCommits withdrawn_;
   Journal journal_;  // Used on Queue::metadata.
+  Epoch synced_promise_;
   pb::MetadataRecord unsaved_;
   bool changed_ = false;
   bool must_rewrite_ = true;

@@ -57,6 +57,12 @@ bool knows_everything(const pb::ClusterConfig& config, const Participants& prese
   });
 }
 
+bool may_leave_tree(const pb::ClusterConfig& config, const std::set<ServerId>& tree, std::set<ServerId> confirmed,
+                    ServerId server) {
+  std::erase_if(confirmed, [&](ServerId id) { return id == server || !tree.contains(id); });
+  return is_majority(config, confirmed);
+}
+
 bool is_replaced(const pb::ClusterConfig& config, const pb::NodeStatus& status) {
   const pb::MemberEntry* member = find_member(config, id_of(status.server()));
   return member && status.committed_epoch() < member->taken_in_epoch();

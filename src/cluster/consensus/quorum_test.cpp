@@ -53,6 +53,14 @@ class QuorumTest : public testing::Test {
   pb::ClusterConfig config_;
 };
 
+// Otherwise c, d and e may have elected another leader, and d may have forgotten that with its disk.
+TEST_F(QuorumTest, ANewcomerCannotStandInForALeavingServerUntilBothHaveAcknowledgedOneAppend) {
+  const std::set<ServerId> opening = ids_of(servers("abc", "")), with_newcomer = ids_of(servers("abc", "d"));
+  EXPECT_FALSE(may_leave_tree(config_, with_newcomer, opening, server_id("c")));
+  EXPECT_TRUE(may_leave_tree(config_, with_newcomer, with_newcomer, server_id("c")));
+  EXPECT_FALSE(may_leave_tree(config_, ids_of(servers("abd", "")), with_newcomer, server_id("b")));
+}
+
 TEST_F(QuorumTest, ARestartedServerProvesNothingInAnyLabUnlessEveryMemberIsPresent) {
   EXPECT_TRUE(knows_everything(config_, servers("abc", "")));
   EXPECT_FALSE(knows_everything(config_, servers("ab", "cd")));

@@ -1,6 +1,6 @@
 // The rule by which a server answers an election. It is pure, and holds the whole of a voter's part in safety: a server
 // follows only an epoch that is later than all that it has promised, and so never two leaders in one epoch. The caller
-// must have the promise on its disk before it answers. docs/protocol.md has the argument.
+// must have the promise on its disk before it answers. This is rule 1 of consensus/quorum.h.
 //
 // The candidate's part is in consensus/campaign.h, and the rule for a quorum in consensus/quorum.h. Nothing else
 // decides who leads.
