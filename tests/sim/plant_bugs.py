@@ -1,12 +1,14 @@
 #!/usr/bin/python3
-"""Shows that the simulator can fail: plants each bug in a copy of the program, and runs seeds until a few have failed.
+"""Shows that the simulator can fail: plants each bug in a copy of the program, and runs seeds until one has failed.
 
 A failure counts only if the same seed passes without the bug. Each copy is made by compiling the edited files and
-linking them with the release build's libraries, so the source tree is never changed.
+linking them with the libraries of one build, so the source tree is never changed. That build's folder remembers the
+seeds that caught each bug, and they are tried first the next time.
 
 Prints a Markdown table, and exits with status 1 if a bug went unnoticed or could not be planted.
 """
 import argparse
+import json
 import os
 import re
 import shlex
@@ -18,8 +20,7 @@ from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-BUILD = ROOT / "build"
-SIMULATOR = BUILD / "bin" / "driftwell_sim"
+SIMULATOR = "driftwell_sim"
 
 # Each edit is a .cpp file under src/, a text that occurs once in it, and what replaces that text.
 BUGS = {
@@ -43,6 +44,18 @@ BUGS = {
     "no-majority-rule": [
         ("cluster/consensus/quorum.cpp", "return 2 * present > members.size();", "return present > 0;"),
         ("cluster/consensus/quorum.cpp", "return sound + majority > members.size();", "return sound + majority > 0;"),
+    ],
+    "promise-not-synced": [
+        ("cluster/member.cpp", "metadata_.save([this, reply = std::move(reply), answers = std::move(answers)] {",
+         "reply(answers); metadata_.save([this, reply = [](const pb::Answers&) {}, answers] {"),
+    ],
+    "no-joint-majority": [
+        ("cluster/consensus/quorum.cpp", "{pb::MemberEntry::JOINING, pb::MemberEntry::LEAVING}",
+         "{pb::MemberEntry::LEAVING}"),
+    ],
+    "only-the-old-majority": [
+        ("cluster/consensus/quorum.cpp", "{pb::MemberEntry::JOINING, pb::MemberEntry::LEAVING}",
+         "{pb::MemberEntry::JOINING}"),
     ],
     "no-catch-up-rule": [("cluster/consensus/quorum.cpp", " && status.caught_up()", "")],
     "only-one-lab-doubted": [
@@ -207,6 +220,9 @@ BUGS = {
 # Storms meet these too seldom, so the simulator is told to stage them.
 FLAGS = {
     "plan-for-an-earlier-incarnation": "--drill",
+    "promise-not-synced": "--staged power-cut-after-a-promise",
+    "no-joint-majority": "--staged split-during-a-change",
+    "only-the-old-majority": "--staged split-during-a-change",
     "only-one-lab-doubted": "--staged old-disks-in-two-labs",
     "unlisted-seeds-ignored": "--staged restored-founders",
     "promise-without-its-commits": "--staged trusted-empty-disk",
@@ -244,109 +260,145 @@ class CannotPlant(Exception):
     pass
 
 
-def run_in_build_folder(command):
-    result = subprocess.run(command, cwd=BUILD, capture_output=True, text=True)
-    if result.returncode != 0:
-        print(result.stdout, result.stderr, file=sys.stderr)
-        raise CannotPlant("it does not build")
-
-
-@cache
-def build_commands():
-    """The commands that build the simulator. The last one links it."""
-    listing = subprocess.check_output(["ninja", "-C", BUILD, "-t", "commands", SIMULATOR.name], text=True)
-    return [shlex.split(line.removeprefix(": && ").removesuffix(" && :")) for line in listing.splitlines()]
-
-
-def with_values(command, values):
-    """The command with other values after these options."""
-    return [values.get(before, word) for before, word in zip([None] + command, command)]
-
-
-def plant(edits, folder):
-    """Builds a simulator with these edits in the folder, and returns its path."""
-    texts = {}
+def edited_sources(edits: list[tuple[str, str, str]]) -> dict[Path, str]:
+    """The text of each file with these edits."""
+    texts: dict[Path, str] = {}
     for name, old, new in edits:
         source = ROOT / "src" / name
         text = texts.get(source) or (source.read_text() if source.exists() else "")
         if text.count(old) != 1:
             raise CannotPlant(f"src/{name} has {old!r} {text.count(old)} times")
         texts[source] = text.replace(old, new)
-
-    objects = []
-    for source, text in texts.items():
-        edited = folder / source.name
-        edited.write_text(text)
-        objects.append(f"{edited}.o")
-        command = next(command for command in build_commands() if command[-2:] == ["-c", str(source)])
-        run_in_build_folder(with_values(command, {"-c": edited, "-o": objects[-1], "-MF": f"{edited}.d"}) + ["-w"])
-    # The linker takes a file from a library only if nothing before has defined its symbols.
-    linker, *arguments = with_values(build_commands()[-1], {"-o": folder / SIMULATOR.name})
-    run_in_build_folder([linker, *objects, *arguments])
-    return folder / SIMULATOR.name
+    return texts
 
 
-def first_failure(simulator, flags, first, last):
+def with_values(command: list[str], values: dict[str, str]) -> list[str]:
+    """The command with other values after these options."""
+    return [values.get(before, word) for before, word in zip(["", *command], command)]
+
+
+class Build:
+    """A build of the simulator without bugs, whose libraries every planted copy uses."""
+
+    def __init__(self, folder: Path, cmake_arguments: list[str], jobs: int) -> None:
+        self.folder = folder
+        self.simulator = folder / "bin" / SIMULATOR
+        if cmake_arguments or not (folder / "build.ninja").exists():
+            subprocess.run(["cmake", "--preset", "release", "-B", str(folder), *cmake_arguments], cwd=ROOT, check=True,
+                           stdout=subprocess.DEVNULL)
+        subprocess.run(["ninja", "-C", folder, f"-j{jobs}", SIMULATOR], check=True, stdout=sys.stderr)
+        listing = subprocess.check_output(["ninja", "-C", folder, "-t", "commands", SIMULATOR], text=True)
+        # The last one links the simulator.
+        self.commands = [shlex.split(line.removeprefix(": && ").removesuffix(" && :")) for line in listing.splitlines()]
+
+    def run(self, command: list[str]) -> None:
+        result = subprocess.run(command, cwd=self.folder, capture_output=True, text=True)
+        if result.returncode != 0:
+            print(result.stdout, result.stderr, file=sys.stderr)
+            raise CannotPlant("it does not build")
+
+    def plant(self, edits: list[tuple[str, str, str]], folder: Path) -> Path:
+        """Builds a simulator with these edits in the folder, and returns its path."""
+        objects = []
+        for source, text in edited_sources(edits).items():
+            edited = folder / source.relative_to(ROOT)
+            edited.parent.mkdir(parents=True, exist_ok=True)
+            edited.write_text(text)
+            objects.append(f"{edited}.o")
+            command = next((command for command in self.commands if command[-2:] == ["-c", str(source)]), None)
+            if not command:
+                raise CannotPlant(f"{source.relative_to(ROOT)} is no part of the simulator")
+            self.run(with_values(command, {"-c": str(edited), "-o": objects[-1], "-MF": f"{edited}.d"}) + ["-w"])
+        # The linker takes a file from a library only if nothing before has defined its symbols.
+        linker, *arguments = with_values(self.commands[-1], {"-o": str(folder / SIMULATOR)})
+        self.run([linker, *objects, *arguments])
+        return folder / SIMULATOR
+
+
+def first_failure(simulator: Path, flags: str, first: int, last: int) -> tuple[int, str] | None:
     """The first of these seeds that fails and its error message, or None."""
-    command = [simulator, *shlex.split(flags), "--seeds", f"{first}..{last}", "--jobs", "1", "--most-failures", "1"]
-    output = subprocess.run(command, capture_output=True, text=True).stdout
+    command = [str(simulator), *shlex.split(flags), "--seeds", f"{first}..{last}", "--jobs", "1"]
+    output = subprocess.run([*command, "--most-failures", "1"], capture_output=True, text=True).stdout
     if not re.search(r"^\d+ seeds", output, re.M):
         raise RuntimeError(f"{command} did not finish")
     failure = re.search(r"^seed (\d+) FAILED: (?:at \S+ s, )?(.*)", output, re.M)
-    return failure and (int(failure[1]), failure[2])
+    return (int(failure[1]), failure[2]) if failure else None
 
 
 @cache
-def passes_without_bugs(flags, seed):
-    return not first_failure(SIMULATOR, flags, seed, seed)
+def passes(simulator: Path, flags: str, seed: int) -> bool:
+    return not first_failure(simulator, flags, seed, seed)
 
 
-def catching_seeds(simulator, flags, seeds, enough):
-    """The error messages of the first seeds that fail only with the bug, by seed."""
-    errors = {}
-    seed = 0
-    while len(errors) < enough and (failure := first_failure(simulator, flags, seed + 1, seeds)):
-        seed, error = failure
-        if passes_without_bugs(flags, seed):
-            errors[seed] = error
-        else:
-            print(f"seed {seed} {flags} fails without a bug too, and does not count", file=sys.stderr)
+def catching_seeds(build: Build, planted: Path, flags: str, spans: list[range], enough: int) -> dict[int, str]:
+    """The error messages of the first seeds in these spans that fail only with the bug, by seed."""
+    errors: dict[int, str] = {}
+    for span in spans:
+        while span and len(errors) < enough and (failure := first_failure(planted, flags, span[0], span[-1])):
+            seed, error = failure
+            span = range(seed + 1, span.stop)
+            if passes(build.simulator, flags, seed):
+                errors[seed] = error
+            else:
+                print(f"seed {seed} {flags} fails without a bug too, and does not count", file=sys.stderr)
     return errors
 
 
-def try_bug(name, arguments):
+def try_bug(name: str, build: Build, arguments: argparse.Namespace) -> tuple[bool, str]:
     """Returns whether the bug was caught, and its row of the table."""
     flags = FLAGS.get(name, "")
-    folder = BUILD / "planted" / name  # Always the same, for the sake of the compiler cache.
+    folder = build.folder / "planted" / name  # Always the same, for the sake of the compiler cache.
     folder.mkdir(parents=True, exist_ok=True)
+    memory = folder.with_suffix(".json")
+    remembered = json.loads(memory.read_text()) if memory.exists() else []
+    spans = [range(seed, seed + 1) for seed in remembered] + [range(1, arguments.seeds + 1)]
     try:
-        errors = catching_seeds(plant(BUGS[name], folder), flags, arguments.seeds, arguments.failures)
+        errors = catching_seeds(build, build.plant(BUGS[name], folder), flags, spans, arguments.failures)
         error = re.sub(r"\d+(\.\d+)?", "#", errors[min(errors)].split(":")[0]) if errors else "NOT CAUGHT"
     except CannotPlant as reason:
         errors, error = {}, f"NOT PLANTED: {reason}"
     finally:
         shutil.rmtree(folder)
+    if errors:
+        memory.write_text(json.dumps(list(errors)))
     seeds = ", ".join(map(str, errors)) or "none"
     print(f"{name} is caught by the seeds: {seeds}", file=sys.stderr)
     return bool(errors), f"| `{name}` | {f'`{flags}` ' if flags else ''}{seeds} | {error} |"
 
 
-def main():
+def check_texts(names: list[str]) -> int:
+    """Prints each bug that no longer fits the source, and returns how many there are."""
+    faults = [f"{name} has flags, but is no bug" for name in FLAGS if name not in BUGS]
+    for name in names:
+        try:
+            edited_sources(BUGS[name])
+        except CannotPlant as reason:
+            faults.append(f"{name} cannot be planted: {reason}")
+    print("\n".join(faults) or f"All {len(names)} bugs fit the source.")
+    return len(faults)
+
+
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("names", nargs="*", default=list(BUGS), help="the bugs to plant (default: all)")
+    parser.add_argument("--check", action="store_true", help="only check that each bug's text fits the source")
+    parser.add_argument("--build", type=Path, default=ROOT / "build", help="the build folder, which is made if need be")
+    parser.add_argument("--cmake", action="append", default=[], metavar="ARGUMENT",
+                        help="configure the build with this too, as in --cmake=-DCMAKE_CXX_COMPILER=clang++")
     parser.add_argument("--seeds", type=int, default=2000, help="the last seed to try")
-    parser.add_argument("--failures", type=int, default=3, help="stop when so many seeds have caught a bug")
-    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many bugs to try at once")
+    parser.add_argument("--failures", type=int, default=1, help="stop when so many seeds have caught a bug")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="how many bugs to try at once")
     arguments = parser.parse_args()
     if unknown := set(arguments.names) - set(BUGS):
         parser.error(f"there is no such bug: {', '.join(sorted(unknown))}")
+    if arguments.check:
+        return int(check_texts(arguments.names) > 0)
 
-    subprocess.run(["cmake", "--preset", "release"], cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
-    subprocess.run(["ninja", "-C", BUILD, f"-j{arguments.jobs}", SIMULATOR.name], check=True, stdout=sys.stderr)
-    print("| Bug | First seeds that catch it | First error |\n|---|---|---|")
+    build = Build(arguments.build.resolve(), arguments.cmake, arguments.jobs)
+    print("| Bug | Seeds that catch it | First error |\n|---|---|---|")
     caught = 0
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        for is_caught, row in pool.map(lambda name: try_bug(name, arguments), arguments.names):
+        for is_caught, row in pool.map(lambda name: try_bug(name, build, arguments), arguments.names):
             caught += is_caught
             print(row, flush=True)
     print(f"\n{caught} of {len(arguments.names)} bugs were caught.")

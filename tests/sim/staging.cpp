@@ -9,6 +9,7 @@
 #include "dynamics/model.h"
 #include "proto/cluster.pb.h"
 #include "store/wire.h"
+#include "tests/sim/consensus_situations.h"
 
 namespace driftwell::sim {
 namespace {
@@ -16,6 +17,9 @@ namespace {
 class Stage : Actors {
  public:
   explicit Stage(const Actors& actors) : Actors(actors), run_(*referee.runs().begin()) {}
+
+  void cut_power_after_a_promise() { sim::cut_power_after_a_promise(*this); }
+  void split_during_a_change() { sim::split_during_a_change(*this); }
 
   // Both holders of a kept step fall silent again and again, so that they rest for ever longer before they may work.
   // They answer polls while they rest, and so the step must never be called lost.
@@ -1345,6 +1349,10 @@ const std::map<std::string, Situation>& situations() {
   static const std::map<std::string, Situation> kSituations{
       {"old-disks-in-two-labs",
        {&Stage::restore_disks_in_two_labs, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
+      {"power-cut-after-a-promise",
+       {&Stage::cut_power_after_a_promise, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
+      {"split-during-a-change",
+       {&Stage::split_during_a_change, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"restored-founders", {&Stage::restore_founders, found_one_by_one}},
       {"restored-membership",
        {&Stage::restore_a_whole_membership,

@@ -1,0 +1,148 @@
+#include "tests/sim/consensus_situations.h"
+
+#include "proto/cluster.pb.h"
+#include "store/wire.h"
+
+namespace driftwell::sim {
+namespace {
+
+// While it lives, it shows the listener each message of an epoch just before it arrives.
+class MessageTap {
+ public:
+  using Listener = std::function<void(ServerId from, ServerId to, Epoch, const pb::Message&)>;
+
+  MessageTap(Fabric& fabric, Listener listener) : fabric_(fabric), earlier_(fabric.tap) {
+    fabric_.tap = [this, listener = std::move(listener)](ServerId from, ServerId to, Lane lane, Packet& packet) {
+      if (earlier_) earlier_(from, to, lane, packet);
+      const auto frame = parse<pb::Frame>(packet.head);
+      if (!packet.body || !frame.has_channel() || !frame.channel().head().empty()) return;
+      listener(from, to, Epoch{frame.channel().channel()}, parse<pb::Message>(*packet.body));
+    };
+  }
+  MessageTap(const MessageTap&) = delete;
+  MessageTap& operator=(const MessageTap&) = delete;
+  ~MessageTap() { fabric_.tap = std::move(earlier_); }
+
+ private:
+  Fabric& fabric_;
+  decltype(Fabric::tap) earlier_;
+};
+
+void await(World& world, const char* what, const std::function<bool()>& is_done) {
+  require(world.timeline.run(150s, is_done), "the pool does not {}", what);
+}
+
+void advance(const Actors& actors, uint64_t steps) {
+  const uint64_t end = actors.referee.shown() + steps;
+  await(actors.world, "advance", [&] { return actors.referee.shown() >= end; });
+}
+
+// Waits until all servers work in one epoch. Returns its leader, and then the others in a random order.
+std::vector<Host*> await_everyone(World& world) {
+  const auto leads_all = [&](const Host& host) {
+    return host.up() && host.view()->leader == host.id && host.view()->plan->parents.size() == world.hosts.size();
+  };
+  const auto has_caught_up = [](const Host& host) { return host.up() && host.view()->caught_up; };
+  await(world, "have all its servers in one epoch",
+        [&] { return std::ranges::all_of(world.hosts, has_caught_up) && std::ranges::any_of(world.hosts, leads_all); });
+  std::vector<Host*> hosts{&*std::ranges::find_if(world.hosts, leads_all)};
+  for (Host& host : world.hosts) {
+    if (&host == hosts.front()) continue;
+    hosts.push_back(&host);
+    std::swap(hosts.back(), hosts[world.timeline.chance.between(size_t{1}, hosts.size() - 1)]);
+  }
+  return hosts;
+}
+
+void cut_off(World& world, const HostSet& inside) {
+  HostSet outside;
+  for (const Host& host : world.hosts) {
+    if (!inside.contains(host.id)) outside.insert(host.id);
+  }
+  world.fabric.cut({inside, outside});
+  world.fabric.cut({outside, inside});
+}
+
+}  // namespace
+
+void cut_power_after_a_promise(const Actors& actors) {
+  constexpr int kRounds = 3;
+  World& world = actors.world;
+  for (int round = 0; round < kRounds; ++round) {
+    advance(actors, 5);
+    const std::vector<Host*> hosts = await_everyone(world);
+    Host &voter = *hosts[1], &crashed = *hosts[world.timeline.chance.happens(0.5) ? 0 : 2];
+    const Epoch last{hosts[0]->view()->config->epoch()};
+    Epoch counted;
+    const MessageTap tap(world.fabric, [&](ServerId, ServerId, Epoch epoch, const pb::Message& message) {
+      if (std::ranges::count(message.step_plan().contacts(), voter.id, &pb::Contact::server) > 0)
+        counted = std::max(counted, epoch);
+    });
+    const auto is_counted = [&] { return counted > last; };
+
+    voter.set_hang(Queue::metadata, Runtime::Hang::blocked);
+    crashed.crash();
+    if (!world.timeline.run(world.timeline.chance.between(200ms, 2s), is_counted)) {
+      voter.set_hang(Queue::metadata, Runtime::Hang::none);
+      await(world, "count the promise", is_counted);
+    }
+    voter.cut_power();
+    const std::optional<MetadataRecord> record = read_metadata_record(voter.disk);
+    require(record && record->promised >= counted, "{} has forgotten a promise that a leader has counted",
+            voter.name());
+    voter.start();
+    crashed.start();
+  }
+}
+
+void split_during_a_change(const Actors& actors) {
+  World& world = actors.world;
+  advance(actors, 5);
+  const std::vector<Host*> hosts = await_everyone(world);
+  const std::vector<Host*> leavers{hosts[1], hosts[2]};
+  for (const Host* leaver : leavers) {
+    cut_off(world, {leaver->id});
+    world.timeline.run(10s);
+    advance(actors, 5);
+  }
+
+  const bool splits_at_second_append = world.timeline.chance.happens(0.5);
+  bool is_pending = false;
+  HostSet leaders_side;
+  Epoch split_in;
+  std::set<bool> sides_that_commit;
+  const MessageTap tap(world.fabric, [&](ServerId from, ServerId to, Epoch epoch, const pb::Message& message) {
+    if (!leaders_side.empty()) {
+      if (epoch > split_in && message.has_committed()) sides_that_commit.insert(leaders_side.contains(to));
+      return;
+    }
+    if (!message.append().has_config()) return;
+    const auto leaving =
+        std::ranges::count(message.append().config().members(), pb::MemberEntry::LEAVING, &pb::MemberEntry::state);
+    is_pending |= std::cmp_equal(leaving, leavers.size());
+    if (!is_pending || (splits_at_second_append && leaving > 0)) return;
+    // The third server that stays never gets this append, and finds itself with the two that leave.
+    leaders_side = {from, to};
+    split_in = epoch;
+    world.fabric.mend_all();
+    cut_off(world, leaders_side);
+  });
+
+  // The leader gets both orders at one instant, so that one inventory clears both servers.
+  const auto leads = [&](const Host* host) {
+    return std::ranges::count(leavers, host) == 0 && host->view()->leader == host->id;
+  };
+  await(world, "have a leader", [&] { return std::ranges::any_of(hosts, leads); });
+  Host& leader = **std::ranges::find_if(hosts, leads);
+  for (Host* leaver : leavers) {
+    pb::Command removal;
+    removal.set_remove(leaver->name());
+    leader.command(signed_by_operator(removal, world.timeline), [](const pb::Reply&) {});
+  }
+  for (Host* leaver : leavers) actors.admin.remove(*leaver);
+  await(world, "remove two servers at once", [&] { return !leaders_side.empty(); });
+  require(!world.timeline.run(30s, [&] { return sides_that_commit.size() == 2; }),
+          "both sides of a partition commit, each under its own leader");
+}
+
+}  // namespace driftwell::sim

@@ -1,0 +1,17 @@
+// Staged situations (staging.h) for the rules of the consensus that storms almost never put to the test. Each needs
+// five members in five labs. src/cluster/consensus/quorum.h numbers the rules.
+#pragma once
+
+#include "tests/sim/staging.h"
+
+namespace driftwell::sim {
+
+// Rule 1. A server's journal is slow during an election, and it loses power as soon as a leader has counted its
+// promise. The promise must be on its disk.
+void cut_power_after_a_promise(const Actors& actors);
+
+// Rule 4. Two of five members are being removed at once, and the network splits in the middle of one of the two
+// appends. One side is a majority before the change, and the other after it. They must not both commit.
+void split_during_a_change(const Actors& actors);
+
+}  // namespace driftwell::sim
