@@ -141,8 +141,15 @@ void split_during_a_change(const Actors& actors) {
   }
   for (Host* leaver : leavers) actors.admin.remove(*leaver);
   await(world, "remove two servers at once", [&] { return !leaders_side.empty(); });
-  require(!world.timeline.run(30s, [&] { return sides_that_commit.size() == 2; }),
-          "both sides of a partition commit, each under its own leader");
+
+  // The referee hears of these events afterwards, so that a lesser symptom does not end the seed before the fork shows.
+  const auto events = std::make_shared<std::vector<std::pair<Host*, std::string>>>();
+  const auto judge = std::exchange(
+      world.on_event, [events](Host& host, std::string_view event) { events->emplace_back(&host, event); });
+  const bool has_forked = world.timeline.run(30s, [&] { return sides_that_commit.size() == 2; });
+  world.on_event = judge;
+  require(!has_forked, "both sides of a partition commit, each under its own leader");
+  for (const auto& [host, event] : *events) judge(*host, event);
 }
 
 }  // namespace driftwell::sim
