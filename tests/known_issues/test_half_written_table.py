@@ -1,4 +1,4 @@
-"""A table of an HDF5 input that was not wholly written is refused, also if the file holds all its storage."""
+"""A table of an HDF5 input that was not wholly written is refused, also if its other rows hold a deleted table's values."""
 
 import h5py
 import numpy as np
