@@ -132,6 +132,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
+- [Modelling the consensus](modelling-the-consensus.md): why two planted bugs escaped, what Spin found, and how its searches were made to fit.
 - [The simulator's campaigns](simulator-campaigns.md): the commit and the seeds of each, and why seeds failed.
 - [Tests that were changed](changed-tests.md): each change that made a test accept more, and an independent review's verdict on it.
 - [Repeating the audit](repeating-the-audit.md): an independent review tried every known loss of data and wrong number again, and each test against the old program.
@@ -164,6 +165,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A damaged file of a snapshot was listed as whole, and served](bug-damaged-snapshot-served.md)
 - [A deleted parent's snapshot of the parting step was not looked after](bug-parting-snapshot-was-forgotten.md)
 - [A deleted run could lose kept steps that its branches share](bug-deleted-run-thinned.md)
+- [A deposed leader could go on with a server on an old disk](bug-deposed-leader-with-a-newcomer.md)
 - [A disk that had hung before was waited for eight times as long](bug-disk-hangs-again.md)
 - [A disk whose reads hung stopped the pool without end](bug-hung-reads.md)
 - [A download could mix files of two writings of one snapshot](bug-download-mixed-two-writings.md)
