@@ -28,6 +28,7 @@ Spin visits about 100,000 states a second on one core of a busy machine.
 
 Bitstate hashing was not used. It would reach larger pools, but a pass would no longer say what had been covered.
 Four planted bugs were not caught within the bounds that we first guessed. For example, undoing `trust-disks` takes four epochs, so the search of that rule had proved little until it got a fourth too.
+One bug was given up: a first append that ends an inherited change of members. Three epochs show no violation, and a search of four did not end in 200 s.
 
 ## Planting bugs cheaply
 

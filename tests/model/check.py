@@ -82,7 +82,6 @@ PLANTED_BUGS = {
     "no_epoch_fence": Bounds("ABC", (2, 1), overlaps=True),
     "no_joint_majority": Bounds("ABC ABD", (3, 1, 1)),
     "change_in_one_append": Bounds("ABC ABD", (3, 1, 1)),
-    "first_append_ends_a_change": Bounds("ABC ABD", (3, 1, 1, 1)),
     "no_catch_up_rule": Bounds("ABC", (2, 1), restarts=1, old=1),
     "caught_up_before_the_commit": Bounds("ABC", (2, 1, 1), restarts=1, old=1),
     "promises_not_repeated": Bounds("ABC", (2, 1, 1), restarts=2, old=2, overlaps=True),

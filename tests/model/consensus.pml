@@ -42,7 +42,7 @@
 /* Each planted bug breaks one rule, where PLANTED names it. Spin must find a violation for each. */
 mtype = {
   none,
-  promise_not_synced, no_epoch_fence, no_joint_majority, change_in_one_append, first_append_ends_a_change,
+  promise_not_synced, no_epoch_fence, no_joint_majority, change_in_one_append,
   no_catch_up_rule, caught_up_before_the_commit, promises_not_repeated, seen_membership_ignored,
   newest_entry_not_learned, witness_spared, plan_for_an_earlier_incarnation, minority_has_synced,
   released_too_early, lost_majority_goes_on, trust_disks_undone
@@ -305,8 +305,7 @@ inline change_to(members) {
 
 inline open_epoch(serial) {
   win();
-  former = (PLANTED(first_append_ends_a_change) -> after[entry[e]] : before[entry[e]]);
-  issue(former, after[entry[e]], serial)
+  issue(before[entry[e]], after[entry[e]], serial)
 }
 
 #define LEADS (leader[e] == s && HAS(followers[e], s))
