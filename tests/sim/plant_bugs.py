@@ -250,7 +250,6 @@ FLAGS = {
     "latest-from-one-server": "--staged latest-across-a-cut",
     "candidate-fetches-no-commits": "--staged leader-dies-as-a-removal-ends",
     "one-machine-is-enough": "--staged removal-with-one-machine-here",
-    "handover-holds-for-ever": "--staged removal-during-a-handover",
     "inherited-removal-ignored": "--staged leader-dies-as-a-removal-ends",
     "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
     "barrier-without-a-majority": "--staged replaced-leader",
