@@ -118,7 +118,7 @@ class BoundSearch {
   const Grid& grid() const { return reader_.physics().grid; }
 
   void try_peaks(std::vector<System>& found) const {
-    const Survey survey = survey_peaks(reader_, selection_, types_, kSurveySample);
+    const PeakSurvey survey = survey_peaks(reader_, selection_, types_, kSurveySample);
     const std::vector<DensityPeak> peaks = peaks_to_try(survey.peaks);
     const std::vector<Particles> samples = draw_zoomed_samples(reader_, survey, peaks);
     for (size_t i = 0; i < peaks.size(); ++i) {

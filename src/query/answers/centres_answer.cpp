@@ -311,7 +311,7 @@ std::vector<Clump> measure(StepReader& reader, const pb::Selection& selection, c
 }
 
 // The densest point of a selection always counts, even if nothing stands out.
-std::vector<DensityPeak> peaks_to_measure(const Survey& survey, size_t most) {
+std::vector<DensityPeak> peaks_to_measure(const PeakSurvey& survey, size_t most) {
   std::vector<DensityPeak> peaks;
   for (const DensityPeak& peak : survey.peaks) {
     if (peaks.empty() || (peak.is_significant() && peaks.size() < most + kSparePeaks)) peaks.push_back(peak);
@@ -319,7 +319,7 @@ std::vector<DensityPeak> peaks_to_measure(const Survey& survey, size_t most) {
   return peaks;
 }
 
-std::vector<Sphere> find_nuclei(StepReader& reader, const Survey& survey, std::span<const DensityPeak> peaks) {
+std::vector<Sphere> find_nuclei(StepReader& reader, const PeakSurvey& survey, std::span<const DensityPeak> peaks) {
   const Grid& grid = reader.physics().grid;
   pb::Selection common = survey.selection;
   common.set_types(survey.common_types);
@@ -337,7 +337,7 @@ std::vector<Sphere> find_nuclei(StepReader& reader, const Survey& survey, std::s
 }
 
 std::vector<Clump> find_centres(StepReader& reader, const pb::Selection& selection, const Cells& types, size_t most) {
-  const Survey survey = survey_peaks(reader, selection, types, kSample);
+  const PeakSurvey survey = survey_peaks(reader, selection, types, kSample);
   std::vector<Clump> centres;
   for (const Clump& centre : measure(reader, selection, find_nuclei(reader, survey, peaks_to_measure(survey, most)))) {
     const auto is_same = [&](const Clump& other) {

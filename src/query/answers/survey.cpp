@@ -43,7 +43,7 @@ double resolution_count(const Cells& types, uint64_t sample_count) {
                   std::ceil(kSampledOfSmallest * total_count(types) / static_cast<double>(sample_count)));
 }
 
-void draw_first_sample(StepReader& reader, const Cells& types, Survey& survey) {
+void draw_first_sample(StepReader& reader, const Cells& types, PeakSurvey& survey) {
   uint32_t rare_types = 0;
   for (int type = 0; type < kTypes; ++type) {
     const bool is_rare = survey.share < 1 && types.count(type) <= kMaxOfRareType;
@@ -68,7 +68,7 @@ struct Cube {
 };
 
 // From the inside out. The last is infinite.
-std::vector<Cube> nested_cubes(const Survey& survey, const DensityPeak& peak) {
+std::vector<Cube> nested_cubes(const PeakSurvey& survey, const DensityPeak& peak) {
   std::vector<std::pair<double, double>> counts_by_reach;  // A parcel counts as soon as a cube may touch it.
   for (const Parcel& parcel : survey.parcels) {
     counts_by_reach.emplace_back(reach_from(peak.centre, parcel.centre) - std::sqrt(parcel.variance),
@@ -90,8 +90,8 @@ std::vector<Cube> nested_cubes(const Survey& survey, const DensityPeak& peak) {
 
 }  // namespace
 
-Survey survey_peaks(StepReader& reader, const pb::Selection& selection, const Cells& types, uint64_t sample_count) {
-  Survey survey{.selection = selection};
+PeakSurvey survey_peaks(StepReader& reader, const pb::Selection& selection, const Cells& types, uint64_t sample_count) {
+  PeakSurvey survey{.selection = selection};
   if (!(mean_mass(types) > 0)) return survey;
   survey.share = std::min(static_cast<double>(sample_count) / total_count(types), 1.0);
   draw_first_sample(reader, types, survey);
@@ -131,7 +131,7 @@ void add_resolution(std::vector<Array>& arrays, const Cells& types, uint64_t sam
   arrays.push_back(make_scalar("resolution_mass", count * particle_mass));
 }
 
-std::vector<Particles> draw_zoomed_samples(StepReader& reader, const Survey& survey,
+std::vector<Particles> draw_zoomed_samples(StepReader& reader, const PeakSurvey& survey,
                                            std::span<const DensityPeak> peaks) {
   if (peaks.empty()) return {};
   std::vector<std::vector<Cube>> cubes;

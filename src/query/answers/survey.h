@@ -9,7 +9,7 @@
 
 namespace driftwell {
 
-struct Survey {
+struct PeakSurvey {
   pb::Selection selection;  // It favours heavy particles, if samples of it must.
   Particles sample;         // Of all types, without velocities.
   double share = 1;
@@ -23,14 +23,14 @@ struct Survey {
 };
 
 // `types` is what `count_types` gives for the selection. It takes two rounds of scans, or three with heavy bodies.
-Survey survey_peaks(StepReader& reader, const pb::Selection& selection, const Cells& types, uint64_t sample_count);
+PeakSurvey survey_peaks(StepReader& reader, const pb::Selection& selection, const Cells& types, uint64_t sample_count);
 
 // Adds `resolution_count` and `resolution_mass` to an answer. Such a survey may miss a system that is smaller.
 void add_resolution(std::vector<Array>& arrays, const Cells& types, uint64_t sample_count);
 
 // For each peak, a sample of the whole selection that is densest at that peak and ever thinner away from it. Each
 // particle has the mass that it stands for. It takes one round of scans.
-std::vector<Particles> draw_zoomed_samples(StepReader& reader, const Survey& survey,
+std::vector<Particles> draw_zoomed_samples(StepReader& reader, const PeakSurvey& survey,
                                            std::span<const DensityPeak> peaks);
 
 }  // namespace driftwell
