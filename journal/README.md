@@ -167,6 +167,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A disk whose reads hung stopped the pool without end](bug-hung-reads.md)
 - [A download could mix files of two writings of one snapshot](bug-download-mixed-two-writings.md)
 - [A drain and a removal together could lose old digests](bug-drain-took-the-digests.md)
+- [A step in doubt was exported and served with no mark](bug-step-in-doubt-had-no-mark.md)
 - [A failed audit could be forgotten](bug-dispute-is-dropped.md)
 - [A faulty server's steps in a branch were not put in doubt](bug-branch-not-in-doubt.md)
 - [A few tokens took a server far beyond its `--memory`](bug-tokens-exceed-memory.md)

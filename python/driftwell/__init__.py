@@ -8,10 +8,10 @@
 """
 
 from .answers import Answer, Picture
-from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
+from .errors import BadRequest, DoubtWarning, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
 from .run import Run, connect
 from .step import Step
 from .submitting import submit
 
-__all__ = ["connect", "submit", "Run", "Step", "Answer", "Picture",
+__all__ = ["connect", "submit", "Run", "Step", "Answer", "Picture", "DoubtWarning",
            "DriftwellError", "BadRequest", "NotAllowed", "NotFound", "StepGone", "Unavailable"]

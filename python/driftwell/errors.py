@@ -1,5 +1,8 @@
 """What can go wrong, sorted by what the caller can do about it."""
 
+import inspect
+import warnings
+
 
 class DriftwellError(Exception):
     """The base of them all."""
@@ -23,6 +26,19 @@ class StepGone(DriftwellError):
 
 class Unavailable(DriftwellError):
     """No server gave a whole answer in the time allowed."""
+
+
+class DoubtWarning(UserWarning):
+    """The answer comes from a step that is in doubt, unconfirmed or known to be wrong. To refuse such answers, call
+    `warnings.simplefilter("error", driftwell.DoubtWarning)`."""
+
+
+def warn_of_doubt(why: str) -> None:
+    """Names the caller's own line, since Python shows a warning only once for each line."""
+    level, frame = 1, inspect.currentframe()
+    while frame and frame.f_globals.get("__package__") == __package__:
+        level, frame = level + 1, frame.f_back
+    warnings.warn(why, DoubtWarning, stacklevel=level)
 
 
 def error_for(status, message):

@@ -137,9 +137,6 @@ class Run(Step):
             raise NotFound("the pool has no run yet")
         units = Units(**page["run"]["units"])
         commits = [commit for commit in page["commits"] if "energy" in commit]
-        unconfirmed = page["run"].get("unconfirmed")
-        if unconfirmed and commits and commits[0]["step"] <= unconfirmed["last_step"]:
-            warnings.warn(unconfirmed["why"], stacklevel=2)
         values = {name: np.array([commit[key] for commit in commits]) for name, key in HISTORY.items()}
         return Answer(values, {**{name: units.name(DIMENSIONS.get(name, NUMBER)) for name in values}, "interval": "s"})
 
@@ -158,22 +155,24 @@ class Run(Step):
             warnings.warn(f"{listing['silent_servers']} servers did not answer, so snapshots may be missing", stacklevel=2)
         return listing["files"]
 
-    def download(self, files, folder="."):
+    def download(self, files, folder=".", allow_wrong=False):
         """Fetches some of `snapshots()` from the servers that have them, and returns their paths. If the pool writes
-        a snapshot again meanwhile, it divides the particles anew, so all of its new files come in place of the old."""
+        a snapshot again meanwhile, it divides the particles anew, so all of its new files come in place of the old.
+        A step that is known to be wrong is fetched only with `allow_wrong`."""
         Path(folder).mkdir(parents=True, exist_ok=True)
         by_step = {}
         for entry in files:
             by_step.setdefault(_stem_of(entry), []).append(entry)
-        return [path for entries in by_step.values() for path in self._download_step(entries, folder)]
+        return [path for entries in by_step.values() for path in self._download_step(entries, folder, allow_wrong)]
 
-    def _download_step(self, files, folder):
+    def _download_step(self, files, folder, allow_wrong):
         paths = []
         try:
             for entry in files:
                 url, path = urlsplit(entry["url"]), Path(folder, Path(entry["name"]).name)
                 with whole_file(path) as file:
-                    self._servers.pool.fetch(file, url.path, server=f"{url.scheme}://{url.netloc}")
+                    self._servers.pool.fetch(file, url.path, {"allow_wrong": allow_wrong or None},
+                                             server=f"{url.scheme}://{url.netloc}")
                 paths.append(path)
             return paths
         except (NotFound, StepGone, Unavailable):  # Another server may have the snapshot by now.
@@ -189,7 +188,7 @@ class Run(Step):
                 raise
         for path in paths:
             path.unlink()
-        return self._download_step(new, folder)
+        return self._download_step(new, folder, allow_wrong)
 
     def _get(self, path, **parameters):
         file = io.BytesIO()

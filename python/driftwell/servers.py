@@ -19,7 +19,7 @@ import requests
 import urllib3
 from tqdm.auto import tqdm
 
-from .errors import BadRequest, DriftwellError, Unavailable, error_for
+from .errors import BadRequest, DriftwellError, Unavailable, error_for, warn_of_doubt
 
 CONNECT_TIMEOUT_S = 3
 # The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
@@ -203,6 +203,8 @@ class Servers:
                 if time.monotonic() >= self._learn_again_at:
                     self._learn_again_at = time.monotonic() + LEARN_EVERY_S
                     self._ask_for_members(url)
+                if "Driftwell-Warning" in headers:
+                    warn_of_doubt(headers["Driftwell-Warning"])
                 return headers
             except BeingRecomputed as refusal:
                 if not waits_for_step:

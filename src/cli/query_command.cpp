@@ -1,6 +1,8 @@
 // `driftwell query`: one request to a pool's HTTP API, with its answer written to a file or to stdout.
 #include <spdlog/spdlog.h>
 
+#include <spdlog/spdlog.h>
+
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -122,6 +124,7 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
     throw InputError("the run in {} is not live; start it with `driftwell run --stay`, or use `driftwell export`",
                      options.from);
   });
+  if (response.headers.contains("driftwell-warning")) spdlog::warn("{}", response.headers.at("driftwell-warning"));
   return response;
 }
 

@@ -16,6 +16,7 @@
 #include "platform/files.h"
 #include "query/digests/digest_log.h"
 #include "query/digests/run_record.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -63,7 +64,7 @@ void write_record(const RecordOptions& options) {
   const Json& digests = record.at("digests");
   const auto unknown = std::ranges::count_if(digests, [](const Json& entry) { return entry.at(1).is_null(); });
   if (unknown > 0) spdlog::warn("no server has the digests of {} of these steps, which are listed as null", unknown);
-  for (const char* field : {"in_doubt", "unconfirmed"}) {
+  for (const char* field : kDoubtFields) {
     if (record.contains(field)) spdlog::warn("{}", record.at(field).at("why").get<std::string>());
   }
   if (options.out.empty()) return fmt::print("{}", record_text(record));

@@ -28,7 +28,8 @@ Json status_of_folders(const RunFolder& folder, const std::string& name) {
   pool.check_not_rolled_back(metadata_record, run);
 
   Json status{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}, {"leader", nullptr}};
-  if (!history.empty()) status.update(commit_json(run, history.newest()));
+  if (!history.empty())
+    status.update(marked(commit_json(run, history.newest()), standing_of(config, run, history.end() - 1)));
   status["run"] = run_json(config, metadata_record.histories, run);
   status["run"]["state"] = status["run"]["stage"] = run.state() == pb::Run::FAILED ? "failed" : "stopped";
   status["kept"] = kept_step_numbers(config, run, metadata_record.histories);
@@ -80,6 +81,7 @@ void print_run(const Json& status) {
     print_line("parent", fmt::format("{}, at step {}", text(parent, "name"), field<uint64_t>(parent, "step")));
   }
   print_line("failure", text(run, "failure"));
+  for (const char* doubt : kDoubtFields) print_line("doubt", text(field<Json>(run, doubt), "why"));
   if (text(status, "digest").empty()) {
     print_line("step", "none is committed yet");
   } else {

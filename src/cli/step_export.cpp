@@ -17,10 +17,10 @@ namespace {
 // One attempt to write a step. Nothing is left behind unless it is finished.
 class Export {
  public:
-  Export(const ExportOptions& options, const pb::Run& run, const pb::Commit& commit)
+  Export(const ExportOptions& options, const pb::Run& run, const pb::Commit& commit, const pb::Standing& standing)
       : options_(options),
         count_(commit.tally().count()),
-        snapshot_(describe(options, run, Step{commit.step()})),
+        snapshot_(describe(options, run, Step{commit.step()}, standing)),
         writer_(options.out, snapshot_) {
     if (!options.forces) return;
     scratch_.emplace(std::filesystem::absolute(options.out).parent_path());  // Where there is room for a snapshot.
@@ -39,13 +39,19 @@ class Export {
   }
 
  private:
-  static SnapshotOptions describe(const ExportOptions& options, const pb::Run& run, Step step) {
+  static SnapshotOptions describe(const ExportOptions& options, const pb::Run& run, Step step,
+                                  const pb::Standing& standing) {
+    if (standing.kind() == pb::Standing::WRONG && !options.allow_wrong) {
+      throw InputError("{} Only `driftwell export --allow-wrong` writes step {}", standing.why(), step.value);
+    }
+    if (!is_sound(standing)) spdlog::warn("{}", standing.why());
     return {.physics = from_wire(run.physics()),
             .units = units_of(run),
             .step = step,
             .time = time_of(run, step),
             .fields = {.acceleration = options.forces, .potential = options.forces},
-            .particles_per_file = options.particles_per_file};
+            .particles_per_file = options.particles_per_file,
+            .doubt = snapshot_mark(standing)};
   }
 
   const ExportOptions& options_;
@@ -72,12 +78,12 @@ const pb::Commit& choose_commit(const ExportOptions& options, const StoppedPool&
 
 // `holder` is the run that stores this step of `run`.
 bool export_if_whole(const ExportOptions& options, const StoppedPool& pool, const pb::Run& run, const pb::Run& holder,
-                     const pb::Commit& commit) {
+                     const pb::Commit& commit, const pb::Standing& standing) {
   const Physics physics = from_wire(holder.physics());
   for (const HeldVersion& held : pool.versions(holder.id(), {commit.step()}, &commit)) {
     if (!held.is_whole) continue;
     try {
-      Export out(options, run, commit);
+      Export out(options, run, commit, standing);
       for (const SliceInfo& info : held.slices) out.add(pool.load(physics, info).particles);
       out.finish();
       return true;
@@ -98,7 +104,7 @@ pb::Commit export_live(const ExportOptions& options, const HttpClient& client) {
       client, options.run, options.step ? std::optional(Step{*options.step}) : std::nullopt,
       [&](const pb::StepHeader& header) {
         commit = header.commit();
-        out.emplace(options, header.run(), commit);
+        out.emplace(options, header.run(), commit, header.standing());
       },
       [&](const Particles& slice) { out->add(slice); });
   out->finish();
@@ -111,14 +117,16 @@ void export_stopped(const ExportOptions& options, const RunFolder& folder) {
   const pb::ClusterConfig& config = metadata_record.config;
   const pb::Run& chosen = run_to_read(metadata_record, options.run);
   const pb::Run& run = options.step ? run_with_step(config, chosen, {*options.step}) : chosen;
+  const Step newest = newest_or_first(chosen, history_of(metadata_record.histories, chosen.id()));
+  const pb::Standing standing = standing_of(config, chosen, {options.step.value_or(newest.value)});
   // A step that has been replayed is stored by its replay.
   if (options.step) {
     const pb::Run& holder = run_storing(config, run, {*options.step});
     const pb::Commit* replayed = history_of(metadata_record.histories, holder.id()).find({*options.step});
-    if (&holder != &run && replayed && export_if_whole(options, pool, run, holder, *replayed)) return;
+    if (&holder != &run && replayed && export_if_whole(options, pool, run, holder, *replayed, standing)) return;
   }
   const pb::Commit& commit = choose_commit(options, pool, metadata_record, run);
-  if (export_if_whole(options, pool, run, run, commit)) return;
+  if (export_if_whole(options, pool, run, run, commit, standing)) return;
   const Step step{commit.step()};
   const std::string loss = pool.describe_loss(config, run.id(), step, commit.tally().count());
   const bool promised = (&run == &chosen && &commit == &history_of(metadata_record.histories, run.id()).newest()) ||

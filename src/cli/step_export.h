@@ -17,6 +17,7 @@ struct ExportOptions {
   bool forces = false;
   size_t force_batch = 2'500'000;  // Particles in memory at a time: a little over what a small server owns.
   uint64_t particles_per_file = 0;
+  bool allow_wrong = false;  // Whether a step that is known to be wrong is written too.
 };
 
 // On failure, both leave nothing behind. The first returns the commit of the step that it wrote.

@@ -97,6 +97,9 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   settings.set_replaces(makes_room);
   // The last step is inherited too, unless the branch would have nothing to compute.
   if (!options.run.steps && parent->last_step() > step.value) settings.set_last_step(parent->last_step());
+  if (const pb::Standing standing = standing_of(config, *parent, step); !is_sound(standing)) {
+    spdlog::warn("the branch inherits this: {}", standing.why());
+  }
   const pb::Run& source = run_with_step(config, *parent, step);
   if (auto run = branch_in_place(source, options.physics.choices, settings)) return *run;
 

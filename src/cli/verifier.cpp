@@ -12,6 +12,7 @@
 #include "platform/files.h"
 #include "platform/proto_json.h"
 #include "query/digests/run_record.h"
+#include "query/records.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -81,6 +82,9 @@ Record read_record(const std::string& path) try {
     if (record.digests.emplace(entry.at(0), digest).first->second != digest) {
       throw DataError("it has two digests for step {}", entry.at(0).dump());
     }
+  }
+  for (const char* field : kDoubtFields) {
+    if (json.contains(field)) spdlog::warn("the record says: {}", json.at(field).at("why").get<std::string>());
   }
   if (record.stretches.empty() || record.digests.empty()) throw InputError("{} lists no step", path);
   if (record.digests.begin()->first < record.stretches.front().first_step)

@@ -182,6 +182,15 @@ void write_scalar(const Handle& object, const std::string& name, T value) {
   write_values(object, name, Handle(H5Screate(H5S_SCALAR)), &value);
 }
 
+void write_text(const Handle& object, const std::string& name, const std::string& text) {
+  const LibraryTurn turn;
+  const Handle type(H5Tcopy(H5T_C_S1));
+  checked(H5Tset_size(type.id(), text.size() + 1));
+  const Handle space(H5Screate(H5S_SCALAR));
+  const Handle attribute(H5Acreate2(object.id(), name.c_str(), type.id(), space.id(), H5P_DEFAULT, H5P_DEFAULT));
+  checked(H5Awrite(attribute.id(), type.id(), text.c_str()));
+}
+
 Table::Table(const Handle& group, const std::string& name) {
   const LibraryTurn turn;
   dataset_ = open_child(group, name);

@@ -61,6 +61,7 @@ template <class T>
 void write_attribute(const Handle& object, const std::string& name, const std::vector<T>& values);
 template <class T>
 void write_scalar(const Handle& object, const std::string& name, T value);
+void write_text(const Handle& object, const std::string& name, const std::string& text);
 
 // A dataset with one row for each particle. With one column it has one dimension.
 class Table {

@@ -43,6 +43,10 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
   hdf5::write_attribute<uint64_t>(group, "Digest", {provenance.digest.high, provenance.digest.low});
 }
 
+void write_doubt(const hdf5::Handle& file, const std::string& doubt) {
+  hdf5::write_text(hdf5::open_child(file, kGroup), "Doubt", doubt);
+}
+
 std::optional<Provenance> read_provenance(const hdf5::Handle& file) {
   if (!hdf5::has_child(file, kGroup)) return std::nullopt;
   const hdf5::Handle group = hdf5::open_child(file, kGroup);

@@ -110,12 +110,12 @@ class SnapshotWriter::Files {
 
   Bytes finish() {
     finish_groups();
-    write_header(file_, header(counts_.size() - 1));
+    describe(file_, counts_.size() - 1);
     if (!path_) return hdf5::file_image(file_);
     file_.close();
     for (size_t number = 0; number + 1 < drafts_.size(); ++number) {
       hdf5::Handle file = hdf5::open_file(drafts_[number]->path(), true);
-      write_header(file, header(number));
+      describe(file, number);
       file.close();
     }
     for (const auto& draft : drafts_) {
@@ -144,6 +144,11 @@ class SnapshotWriter::Files {
       if (group) group->finish();
       group.reset();
     }
+  }
+
+  void describe(const hdf5::Handle& file, size_t number) const {
+    write_header(file, header(number));
+    if (!options_.doubt.empty()) write_doubt(file, options_.doubt);
   }
 
   SnapshotHeader header(size_t number) const {

@@ -42,6 +42,7 @@ struct SnapshotOptions {
   uint64_t particles_per_file = 0;
   std::optional<SnapshotWhole> whole;
   bool durable = true;  // If false, `finish` does not wait for the disk.
+  std::string doubt;    // Why the step is not sound, or nothing.
 };
 
 // For "name.hdf5" and 2, this is "name.2.hdf5".

@@ -2,7 +2,6 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
-#include "cluster/catalog/former_members.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/retention/holds.h"
@@ -50,23 +49,17 @@ Json parent_json(const pb::ClusterConfig& config, const pb::Run& run) {
           {"digest", from_wire(run.has_parent_tally() ? run.parent_tally() : run.initial()).state.hex()}};
 }
 
-Json doubt_json(const pb::Run& run) {
-  if (!run.has_doubt()) return nullptr;
-  return {{"first_step", run.doubt().first_step()},
-          {"last_step", run.doubt().last_step()},
-          {"why", fmt::format("Steps {} to {} are in doubt, because a server that failed an audit may have worked on "
-                              "them. So is every later step.",
-                              run.doubt().first_step(), run.doubt().last_step())}};
+// `alone` has no other doubt than that about these steps.
+Json doubt_json(StepSpan steps, const Doubts& alone) {
+  if (steps.empty()) return nullptr;
+  return {{"first_step", steps.first},
+          {"last_step", steps.last},
+          {"why", standing_of(alone, {steps.first}, {steps.last}).why()}};
 }
 
-Json unconfirmed_json(const pb::ClusterConfig& config, const pb::Run& run) {
-  const uint64_t last = last_unconfirmed_step(config, run);
-  if (last == 0) return nullptr;
-  return {
-      {"last_step", last},
-      {"why", fmt::format("The steps up to {} are unconfirmed, and so are their energies, because a member that has "
-                          "since been revoked may have worked on them. Only a second computation can confirm them.",
-                          last)}};
+Json wrong_json(uint64_t first) {
+  if (first == 0) return nullptr;
+  return {{"first_step", first}, {"why", standing_of({.first_wrong = first}, {first}, {first}).why()}};
 }
 
 }  // namespace
@@ -152,17 +145,29 @@ Json commit_json(const pb::Run& run, const pb::Commit& commit, const UnitChange&
   return commit_json(changed, time_of(run, Step{commit.step()}) * change.time());
 }
 
+Json marked(Json json, const pb::Standing& standing) {
+  if (!is_sound(standing)) json["standing"] = standing_name(standing);
+  return json;
+}
+
+std::string snapshot_mark(const pb::Standing& standing) {
+  return is_sound(standing) ? "" : standing_name(standing) + ": " + standing.why();
+}
+
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   if (run.id() == 0) return nullptr;
   const pb::Run* replaced = find_run(config, run.replaces());
+  const Doubts doubts = doubts_of(config, run);
   return {{"id", run_id_text(run.id())},
           {"name", run.name()},
           {"model", run.model()},
           {"state", state_text(run)},
           {"stage", stage_text(config, run, history_of(histories, run.id()))},
           {"failure", run.failure()},
-          {"in_doubt", doubt_json(run)},
-          {"unconfirmed", unconfirmed_json(config, run)},
+          {"in_doubt", doubt_json(doubts.in_doubt, {.in_doubt = doubts.in_doubt})},
+          {"unconfirmed", doubt_json(doubts.unconfirmed, {.unconfirmed = doubts.unconfirmed})},
+          {"false_energies", doubt_json(doubts.false_energies, {.false_energies = doubts.false_energies})},
+          {"wrong", wrong_json(doubts.first_wrong)},
           {"parent", parent_json(config, run)},
           {"replaces", replaced && !replaced->hidden() ? Json(run_id_text(replaced->id())) : Json()},
           {"first_step", run.first_step()},

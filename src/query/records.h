@@ -4,6 +4,7 @@
 #include "base/ids.h"
 #include "cluster/catalog/history.h"
 #include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/catalog/standing.h"
 #include "formats/units.h"
 #include "proto/pool.pb.h"
 #include "query/json.h"
@@ -35,6 +36,13 @@ std::vector<std::string> coarse_grid_alerts(const pb::ClusterConfig& config, con
 Json commit_json(const pb::Commit& commit, double time);
 Json commit_json(const pb::Run& run, const pb::Commit& commit);
 Json commit_json(const pb::Run& run, const pb::Commit& commit, const UnitChange& change);
+
+// Adds the field "standing" to what is said about a step, unless that step is sound.
+Json marked(Json json, const pb::Standing& standing);
+// For SnapshotOptions::doubt.
+std::string snapshot_mark(const pb::Standing& standing);
+// The fields of a run and of its record that say which steps are not sound, each with its "why".
+constexpr std::array kDoubtFields{"unconfirmed", "in_doubt", "false_energies", "wrong"};
 
 // docs/api.md lists the fields. The first is null for a run whose ID is 0.
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);

@@ -34,6 +34,7 @@ std::string key_of(const StepReader& reader, const HttpRequest& request) {
   ByteWriter key;
   key.put(reader.run().id());
   key.put(reader.step());
+  key.put_bytes(reader.standing().why());  // The body carries the mark too.
   key.put_bytes(request.path.substr(request.path.rfind('/')));
   key.put_bytes(request.body);
   for (const auto& [name, value] : request.parameters) {
@@ -86,6 +87,7 @@ struct QueryService::Parts {
                                         *request.cancellation, compute);
     reader.keep_askable();
     response.headers[kStepHeader] = std::to_string(reader.step().value);
+    mark(response, reader.standing());
     return response;
   }
 

@@ -6,6 +6,7 @@
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/catalog/standing.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/hold_restoration.h"
@@ -132,12 +133,6 @@ bool has_false_commits(const pb::ClusterConfig& config, const Histories& histori
   std::vector<Step> committed;
   for (const pb::Commit* commit : history_of(histories, run.id()).since({})) committed.push_back({commit->step()});
   return !committed.empty() && (has_impossible_gap(committed) || is_refuted(config, run, committed.back()));
-}
-
-void add_doubt(pb::Run& run, Step first, Step last) {
-  if (run.has_doubt()) first = std::min(first, Step{run.doubt().first_step()});
-  run.mutable_doubt()->set_first_step(first.value);
-  run.mutable_doubt()->set_last_step(std::max(last.value, run.doubt().last_step()));
 }
 
 void hide(pb::ClusterConfig& config, pb::Run& run) {
@@ -372,6 +367,8 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   run.clear_replay();
   run.clear_joined_after();
   run.clear_doubt();
+  run.clear_findings();
+  run.clear_recheck();
   *run.mutable_submission() = command.signed_request();
   run.clear_state_order();
   run.clear_last_step_order();
@@ -381,9 +378,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     // Whenever a server joined the parent, it may work on all of the branch's own steps.
     for (const auto& joined : parent->joined_after())
       (*run.mutable_joined_after())[joined.first] = std::min(joined.second, run.first_step());
-    if (parent->has_doubt() && parent->doubt().first_step() <= run.first_step()) {
-      add_doubt(run, {parent->doubt().first_step()}, {std::min(parent->doubt().last_step(), run.first_step())});
-    }
+    inherit_doubts(run, *parent);
     const Step step{run.first_step()};
     const pb::Run& source = run_storing(config, run_with_step(config, *parent, step), step);
     if (is_copied) {
@@ -595,7 +590,7 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
     const Step newest = newest_or_first(run, history_of(histories, run.id()));
     const Step last = run.has_suspended_at() ? newest : std::max(newest, last_begun);
     if (last < first_doubtful) continue;
-    add_doubt(run, first_doubtful, last);
+    add_doubt(run, {first_doubtful.value, last.value});
     if (run.hidden()) continue;  // It has no stored steps, and shows its doubt if it is brought back.
 
     pb::Alert& alert = alerts.emplace_back();

@@ -60,6 +60,7 @@ std::vector<Array> with_provenance(const StepReader& reader, std::vector<Array> 
   arrays.push_back(make_scalar("unit_length_cm", units.length_cm));
   arrays.push_back(make_scalar("unit_mass_g", units.mass_g));
   arrays.push_back(make_scalar("unit_velocity_cm_s", units.velocity_cm_s));
+  if (!is_sound(reader.standing())) arrays.push_back(make_scalar(standing_name(reader.standing()), uint64_t{1}));
   return arrays;
 }
 
@@ -70,7 +71,11 @@ HttpResponse table_response(const StepReader& reader, std::vector<Array> arrays,
 }
 
 SnapshotOptions snapshot_options(const StepReader& reader) {
-  return {.physics = reader.physics(), .units = reader.units(), .step = reader.step(), .time = reader.time()};
+  return {.physics = reader.physics(),
+          .units = reader.units(),
+          .step = reader.step(),
+          .time = reader.time(),
+          .doubt = snapshot_mark(reader.standing())};
 }
 
 std::vector<double> coordinates_of(const Grid& grid, const Particles& particles) {

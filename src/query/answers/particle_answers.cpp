@@ -319,26 +319,29 @@ void send_frame(const BodySink& sink, ByteView frame) {
 }  // namespace
 
 Answerer ask_particles(Parameters& parameters) {
-  return [selection = parameters.selection(), fields = read_fields(parameters),
-          format = parameters.choice("format", {"hdf5", "npz", "npy", "json"})](StepReader& reader, Room& room) {
-    Fetcher fetcher(reader, room, fields, format);
-    const auto result_set = fetcher.fetch(selection);
-    if (format == "json" && result_set->few.size() > kMaxSmallJson) reader.set_urgency(pb::QueryTask::WIDE);
-    HttpResponse response;
-    reader.compute(result_set->few.size(), [&] {
-      if (format == "hdf5") {
-        response = as_hdf5(reader, *result_set, fields);
-      } else if (format == "npy") {
-        response = as_records(result_set, fields);
-      } else {
-        response = stream_arrays(with_provenance(reader, as_columns(result_set, fields)), format);
-      }
-      if (result_set->file) return;
-      response = collect_body(std::move(response), encoded_bytes(fields, format, result_set->count));
-    });
-    response.headers["Driftwell-Count"] = std::to_string(result_set->count);
-    return response;
-  };
+  return
+      [selection = parameters.selection(), fields = read_fields(parameters),
+       format = parameters.choice("format", {"hdf5", "npz", "npy", "json"}),
+       allows_wrong = parameters.choice("allow_wrong", {"false", "true"}) == "true"](StepReader& reader, Room& room) {
+        if (format == "hdf5") require_exportable(reader.standing(), allows_wrong);
+        Fetcher fetcher(reader, room, fields, format);
+        const auto result_set = fetcher.fetch(selection);
+        if (format == "json" && result_set->few.size() > kMaxSmallJson) reader.set_urgency(pb::QueryTask::WIDE);
+        HttpResponse response;
+        reader.compute(result_set->few.size(), [&] {
+          if (format == "hdf5") {
+            response = as_hdf5(reader, *result_set, fields);
+          } else if (format == "npy") {
+            response = as_records(result_set, fields);
+          } else {
+            response = stream_arrays(with_provenance(reader, as_columns(result_set, fields)), format);
+          }
+          if (result_set->file) return;
+          response = collect_body(std::move(response), encoded_bytes(fields, format, result_set->count));
+        });
+        response.headers["Driftwell-Count"] = std::to_string(result_set->count);
+        return response;
+      };
 }
 
 // A whole step would not fit on one server's disk, so this alone is sent while it is fetched. It proves itself whole.
@@ -352,6 +355,7 @@ Answerer ask_download(Parameters&) {
     pb::StepHeader header;
     *header.mutable_run() = reader.run();
     *header.mutable_commit() = reader.commit();
+    if (!is_sound(reader.standing())) *header.mutable_standing() = reader.standing();
     for (const uint64_t count : reader.count_types()) header.add_type_counts(count);
     return HttpResponse{.content_type = "application/octet-stream",
                         .stream = [reader, header, pick, transfer](const BodySink& sink) {

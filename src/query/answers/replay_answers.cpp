@@ -22,6 +22,7 @@ Json progress_json(const PoolView& view, Step step) {
   if (!is_stored && (!replay || replay->replay().stage() == pb::Replay::FINISHED)) return nullptr;
   Json json{{"step", step.value}, {"stage", "ready"}, {"from_step", step.value}, {"steps", 0}, {"steps_done", 0},
             {"estimated_s", 0},   {"failure", ""}};
+  json = marked(std::move(json), standing_of(*view.config, view.run(), step));
   if (!replay) return json;
 
   const uint64_t steps = steps_between({replay->replay().from_step()}, step);

@@ -203,13 +203,17 @@ HttpResponse history_as_json(const PoolView& view, const std::vector<const pb::C
   Bytes body = fmt::format(R"({{"run":{},"waiting":{},"commits":[)", json_text(describe_run(view)),
                            json_text(why_waiting(view)));
   const Units units = units_of(view.run());
+  const Doubts doubts = doubts_of(*view.config, view.run());
   for (const pb::Commit* commit : commits) {
     if (commit != commits.front()) body += ',';
-    const pb::Run& origin = run_with_step(*view.config, view.run(), {commit->step()});
-    body += json_text(commit_json(origin, *commit, {origin, units}));
+    const Step step{commit->step()};
+    const pb::Run& origin = run_with_step(*view.config, view.run(), step);
+    body += json_text(marked(commit_json(origin, *commit, {origin, units}), standing_of(doubts, step, step)));
   }
   body += "]}\n";
-  return {.body = std::move(body)};
+  HttpResponse response{.body = std::move(body)};
+  if (!commits.empty()) mark(response, standing_of(doubts, {commits.front()->step()}, {commits.back()->step()}));
+  return response;
 }
 
 // Whether a time of the pool's clock came before an instant of this server's. A view's reading of the pool's clock was
@@ -224,8 +228,9 @@ HttpResponse about_step(Json json, const StepReader& reader) {
   const Units units = units_of(reader.pool().view().run());
   json.update(commit_json(reader.run(), reader.commit(), {reader.run(), units}));
   if (reader.units() != units) json["array_units"] = units_json(reader.units());
-  HttpResponse response = json_response(json);
+  HttpResponse response = json_response(marked(std::move(json), reader.standing()));
   response.headers[kStepHeader] = std::to_string(reader.step().value);
+  mark(response, reader.standing());
   return response;
 }
 
@@ -262,7 +267,10 @@ HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> sign
   const PoolView view = pool.view();
   const pb::ClusterConfig& config = *view.config;
   Json json{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}};
-  if (!view.history().empty()) json.update(commit_json(view.run(), view.history().newest()));
+  if (!view.history().empty()) {
+    const pb::Commit& newest = view.history().newest();
+    json.update(marked(commit_json(view.run(), newest), standing_of(config, view.run(), {newest.step()})));
+  }
   json.update({{"leader", name_of(view, view.leader)},
                {"server", name_of(view, view.self)},
                {"query_cpu_s", pool.engine.usage().cpu_seconds},
@@ -331,6 +339,7 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
   Parameters(request).finish();
   const PoolView view = pool.view();
   const pb::ClusterConfig& config = *view.config;
+  const Doubts doubts = doubts_of(config, view.run());
   Json kept = Json::array();
   for (const pb::Run* run : lineage_of(config, view.run())) {
     const Step end = run == &view.run() ? view.history().end() : Step{view.run().first_step()};
@@ -349,10 +358,11 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
     const UnitChange change(*run, units_of(view.run()));
     for (const Step step : lasting) {
       if (&run_with_step(config, view.run(), step) != run) continue;
-      kept.push_back({{"step", step.value},
-                      {"time", time_of(*run, step) * change.time()},
-                      {"scheduled", scheduled.contains(step)},
-                      {"pinned", pinned.contains(step)}});
+      kept.push_back(marked({{"step", step.value},
+                             {"time", time_of(*run, step) * change.time()},
+                             {"scheduled", scheduled.contains(step)},
+                             {"pinned", pinned.contains(step)}},
+                            standing_of(doubts, step, step)));
     }
   }
   return json_response({{"oldest", oldest_recent_step(config, view.selected).value},

@@ -739,11 +739,13 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
     } else {
       for (const ListedFile& file : files) by_name[file.name()] = file;
     }
+    const pb::Standing standing = standing_of(*view.config, view.run(), step);
     for (const auto& [name, file] : by_name) {
       const std::string url =
           fmt::format("{}/v1/runs/{}/snapshots/{}{}", find_member(*view.config, file.server())->server().url(),
                       run_id_text(view.selected), file.has_layout_route() ? layout_text(file) + "/" : "", name);
-      (is_whole ? whole_list : incomplete_list).push_back({{"name", name}, {"bytes", file.bytes()}, {"url", url}});
+      (is_whole ? whole_list : incomplete_list)
+          .push_back(marked({{"name", name}, {"bytes", file.bytes()}, {"url", url}}, standing));
     }
   }
   return json_response({{"pending", has_run && snapshots_pending(view)},
@@ -762,6 +764,8 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& req
   }
   auto opened = std::make_shared<const OpenFile>(path);
   const Step step = step_of_snapshot(name);
+  const pb::Standing standing = standing_of(*view.config, view.run(), step);
+  require_exportable(standing, Parameters(request).choice("allow_wrong", {"false", "true"}) == "true");
   ListedFile file;
   run_serially([&] { file = checker_.check(path, *opened, writer_of(view, step), step); });
   if (file.is_damaged()) {
@@ -781,7 +785,9 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& req
       throw HttpError(503, "this file has no receipt, and cannot be checked until all files of its step add up");
     }
   }
-  return stream_file(std::move(opened), "application/x-hdf5");
+  HttpResponse response = stream_file(std::move(opened), "application/x-hdf5");
+  mark(response, standing);
+  return response;
 }
 
 }  // namespace driftwell

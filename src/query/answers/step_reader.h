@@ -9,6 +9,7 @@
 
 #include "query/answers/commands.h"
 #include "query/answers/engine_client.h"
+#include "query/answers/marks.h"
 #include "query/digests/digest_log.h"
 #include "query/holder/sums.h"
 #include "query/records.h"
@@ -91,6 +92,7 @@ class StepReader {
   // The run that first computed the step. For an early step of a branch, that is its parent.
   const pb::Run& run() const { return view_->run(); }
   const pb::Commit& commit() const { return commit_; }
+  const pb::Standing& standing() const { return standing_; }
   const Physics& physics() const { return physics_; }
   Units units() const { return units_of(run()); }
   const pb::StepMap& map();
@@ -144,6 +146,7 @@ class StepReader {
   bool is_newest_;  // Nobody was promised the step, so it is refused if there is no room for it.
   RunId stored_in_ = 0;
   pb::Commit commit_;
+  pb::Standing standing_;
   Physics physics_;
   StepMapPtr map_;  // Null until it is needed.
   std::optional<std::vector<pb::Part>> only_;

@@ -205,6 +205,7 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
                                                      make_array("velocities", std::move(velocities), shape)}),
                     format);
   response.headers[kStepHeader] = std::to_string(steps.back());
+  mark(response, readers.back().standing());
   return response;
 }
 

@@ -96,7 +96,7 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
               {"units", units_json(units)},
               {"stretches", Json::array()},
               {"digests", Json::array()}};
-  for (const char* field : {"in_doubt", "unconfirmed"}) {
+  for (const char* field : kDoubtFields) {
     if (!described[field].is_null()) record[field] = described[field];
   }
   for (size_t i = 0; i < stretches.size(); ++i) {

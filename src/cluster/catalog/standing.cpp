@@ -1,0 +1,111 @@
+#include "cluster/catalog/standing.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "cluster/catalog/former_members.h"
+
+namespace driftwell {
+namespace {
+
+Doubts noted_doubts(const pb::ClusterConfig& config, const pb::Run& run) {
+  return {.unconfirmed = {run.findings().confirmed_until() + 1, last_unconfirmed_step(config, run)},
+          .in_doubt = span_of(run.doubt()),
+          .false_energies = span_of(run.findings().false_energies()),
+          .first_wrong = run.findings().first_wrong()};
+}
+
+template <class... Args>
+pb::Standing standing(pb::Standing::Kind kind, fmt::format_string<Args...> why, Args&&... args) {
+  pb::Standing result;
+  result.set_kind(kind);
+  result.set_why(fmt::format(why, std::forward<Args>(args)...));
+  return result;
+}
+
+}  // namespace
+
+// A deleted run still writes snapshots for its branches. The branch that shares the most steps speaks for it.
+Doubts doubts_of(const pb::ClusterConfig& config, const pb::Run& run) {
+  if (!is_deleted(run) || is_recoverable(run)) return noted_doubts(config, run);
+  const pb::Run* heir = &run;
+  uint64_t most_shared = 0;
+  for (const pb::Run& other : config.runs()) {
+    const uint64_t shared = other.hidden() ? 0 : last_shared_step(config, other, run.id()).value_or(0);
+    if (shared > most_shared) std::tie(heir, most_shared) = std::pair(&other, shared);
+  }
+  return noted_doubts(config, *heir);
+}
+
+pb::Standing standing_of(const Doubts& doubts, Step first, Step last) {
+  const auto is_reached = [&](StepSpan steps) { return !steps.empty() && steps.first <= last.value; };
+  if (doubts.first_wrong != 0 && doubts.first_wrong <= last.value) {
+    return standing(pb::Standing::WRONG,
+                    "Step {} is wrong, and so is every later step: two recomputations agree on other particles.",
+                    doubts.first_wrong);
+  }
+  if (is_reached(doubts.false_energies) && first.value <= doubts.false_energies.last) {
+    return standing(pb::Standing::FALSE_ENERGIES,
+                    "Steps {} to {} have the right particles, but their recorded energies or momenta are false.",
+                    doubts.false_energies.first, doubts.false_energies.last);
+  }
+  if (is_reached(doubts.in_doubt)) {
+    return standing(pb::Standing::IN_DOUBT,
+                    "Steps {} to {} are in doubt, because a faulty server may have worked on them. So is every later "
+                    "step. The operator can settle that with `driftwell recheck`.",
+                    doubts.in_doubt.first, doubts.in_doubt.last);
+  }
+  if (is_reached(doubts.unconfirmed)) {
+    return standing(pb::Standing::UNCONFIRMED,
+                    "Steps {} to {} are unconfirmed, and so are their energies, because a member that has since been "
+                    "revoked may have worked on them. Every later step follows from them. The operator can settle that "
+                    "with `driftwell recheck`.",
+                    doubts.unconfirmed.first, doubts.unconfirmed.last);
+  }
+  return {};
+}
+
+std::string standing_name(const pb::Standing& standing) {
+  return boost::algorithm::to_lower_copy(pb::Standing::Kind_Name(standing.kind()));
+}
+
+void add_doubt(pb::Run& run, StepSpan steps) {
+  if (!steps.empty()) *run.mutable_doubt() = to_wire(cover(span_of(run.doubt()), steps));
+}
+
+void inherit_doubts(pb::Run& branch, const pb::Run& parent) {
+  const uint64_t shared = branch.first_step();
+  add_doubt(branch, up_to(span_of(parent.doubt()), shared));
+  if (!parent.has_findings()) return;
+  pb::Run::Findings& findings = *branch.mutable_findings();
+  findings.set_confirmed_until(std::min(parent.findings().confirmed_until(), shared));
+  if (parent.findings().first_wrong() <= shared) findings.set_first_wrong(parent.findings().first_wrong());
+  *findings.mutable_false_energies() = to_wire(up_to(span_of(parent.findings().false_energies()), shared));
+}
+
+std::optional<uint64_t> last_shared_step(const pb::ClusterConfig& config, const pb::Run& run, RunId other) {
+  std::optional<uint64_t> shared;
+  for (const pb::Run* next : lineage_of(config, run)) {
+    if (shared) shared = std::min(*shared, next->first_step());
+    if (next->id() == other) shared = UINT64_MAX;
+  }
+  return shared;
+}
+
+StepSpan span_of(const pb::Run::Steps& steps) { return {std::max<uint64_t>(steps.first_step(), 1), steps.last_step()}; }
+
+pb::Run::Steps to_wire(StepSpan steps) {
+  pb::Run::Steps wire;
+  if (steps.empty()) return wire;
+  wire.set_first_step(steps.first);
+  wire.set_last_step(steps.last);
+  return wire;
+}
+
+StepSpan cover(StepSpan a, StepSpan b) {
+  if (a.empty() || b.empty()) return a.empty() ? b : a;
+  return {std::min(a.first, b.first), std::max(a.last, b.last)};
+}
+
+}  // namespace driftwell

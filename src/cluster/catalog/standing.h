@@ -1,0 +1,53 @@
+// How far a committed step can be trusted. Every answer, export, snapshot and record takes its mark from `standing_of`.
+//
+// A step follows from all the earlier ones, so what casts doubt on its particles casts it on every later step too. Each
+// run carries all that is known about its steps, including those that it shares with its ancestors.
+#pragma once
+
+#include "cluster/catalog/runs.h"
+
+namespace driftwell {
+
+// Both ends count. No run has computed its step 0, so the default is empty.
+struct StepSpan {
+  uint64_t first = 1;
+  uint64_t last = 0;
+
+  bool empty() const { return last < first; }
+};
+
+// What speaks against the steps of one run.
+struct Doubts {
+  StepSpan unconfirmed;      // A member that has since been revoked may have worked on them.
+  StepSpan in_doubt;         // A faulty server may have worked on them.
+  StepSpan false_energies;   // A recheck has confirmed the particles, but not the energies at either end.
+  uint64_t first_wrong = 0;  // A recheck has found other particles there. 0 if there is no such step.
+};
+Doubts doubts_of(const pb::ClusterConfig& config, const pb::Run& run);
+
+// The worst standing among the steps from `first` to `last`.
+pb::Standing standing_of(const Doubts& doubts, Step first, Step last);
+inline pb::Standing standing_of(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
+  return standing_of(doubts_of(config, run), step, step);
+}
+
+inline bool is_sound(const pb::Standing& standing) { return standing.kind() == pb::Standing::SOUND; }
+// The word that users see, such as "in_doubt".
+std::string standing_name(const pb::Standing& standing);
+
+// ---- For the leader's draft of the configuration. ----
+
+void add_doubt(pb::Run& run, StepSpan steps);
+// Gives a new branch what is known about the steps that it shares with its parent.
+void inherit_doubts(pb::Run& branch, const pb::Run& parent);
+
+// The last step that `run` has in common with `other`, if that is the run itself or one of its ancestors.
+std::optional<uint64_t> last_shared_step(const pb::ClusterConfig& config, const pb::Run& run, RunId other);
+
+StepSpan span_of(const pb::Run::Steps& steps);
+pb::Run::Steps to_wire(StepSpan steps);
+// The shortest span that covers both.
+StepSpan cover(StepSpan a, StepSpan b);
+inline StepSpan up_to(StepSpan steps, uint64_t last) { return {steps.first, std::min(steps.last, last)}; }
+
+}  // namespace driftwell
