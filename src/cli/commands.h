@@ -18,6 +18,7 @@ void add_invite_command(CLI::App& app);
 void add_submit_command(CLI::App& app);
 void add_runs_commands(CLI::App& app);
 void add_record_commands(CLI::App& app);
+void add_recheck_command(CLI::App& app);
 void add_control_commands(CLI::App& app);
 void add_access_commands(CLI::App& app);
 void add_watch_command(CLI::App& app);

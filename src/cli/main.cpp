@@ -39,6 +39,7 @@ int run_program(int argc, char** argv) {
   add_submit_command(app);
   add_runs_commands(app);
   add_record_commands(app);
+  add_recheck_command(app);
   add_control_commands(app);
   add_access_commands(app);
   add_watch_command(app);

@@ -11,6 +11,7 @@
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/leader.h"
+#include "cluster/repair/recheck.h"
 #include "cluster/repair/replay_list.h"
 #include "cluster/retention/disk_budget.h"
 #include "store/wire.h"
@@ -319,6 +320,9 @@ pb::Reply Leader::amend(const pb::Command& command) {
       return accept();
     case pb::Command::kReplay:
       return request_replay(replicator.amend(), inputs, command);
+    case pb::Command::kRecheck:
+      return command.recheck() ? begin_recheck(replicator.amend(), inputs, command.run())
+                               : call_off_recheck(replicator.amend(), command.run());
     case pb::Command::kExpectRun: {
       if (find_run(config(), command.expect_run())) return accept();
       const std::string why = expect_upload(retention, inputs, command);

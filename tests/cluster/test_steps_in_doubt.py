@@ -1,8 +1,9 @@
-"""A step that is not sound is marked wherever a user meets it."""
+"""A step that is not sound is marked wherever a user meets it, until a recheck settles it."""
 
 import io
 import json
 import os
+import re
 import warnings
 
 import h5py
@@ -10,7 +11,7 @@ import numpy as np
 import pytest
 
 import driftwell as package
-from support.program import FAULTY_BINARY, driftwell, wait_until
+from support.program import FAULTY_BINARY, driftwell, evolve_digests, wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
 IC = "merger:n=8000,seed=11"
@@ -77,3 +78,63 @@ def test_every_answer_export_and_snapshot_of_a_step_in_doubt_is_marked(tmp_path)
         with pytest.warns(package.DoubtWarning):
             assert {mark_in(path) for path in run.download(files, tmp_path / "snapshots")} == {"in_doubt"}
         assert "in_doubt" in json.loads(driftwell("record", "--from", labs.pool, "--run", "after").stdout)
+
+
+def test_a_recheck_finds_the_first_wrong_step_and_its_advice_gives_the_true_run(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        # Without audits the faulty server is sure to spoil a step, and only its revocation raises the question.
+        labs.operate("submit", "--ic", IC, "--name", "main", "--steps", 25, "--keep-every", 10, "--audit-share", 0)
+        wait_for_step(labs, 25)
+        command = [FAULTY_BINARY, "server", *labs.flags("d", labs.invite("d"))]
+        labs.launch("d", command, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
+        labs.wait_for_members(*"abcd")
+        labs.operate("resume", "--steps", 100_000)
+        wait_until(lambda: any(each["name"] == "d" and each["owned"] for each in status_of(labs)["servers"]), "its work")
+        labs.advance(10)
+        late = status_of(labs)["step"] // 10 * 10
+        labs.servers.pop("d").kill()
+        labs.operate("revoke", "lab", "d")
+
+        verdict = labs.operate("recheck", check=False)
+        shown = [digest for _, digest in get_json(labs, f"/v1/record?every=1&to={late}")["digests"]]
+        sound = evolve_digests(IC, late)
+        first_wrong = next(step for step in range(late + 1) if shown[step] != sound[step])
+        run = get_json(labs, "/v1/status?current=1")["run"]
+        assert (verdict.returncode, run["state"], run["wrong"]["first_step"]) == (1, "paused", first_wrong)
+        assert "standing" not in get_json(labs, "/v1/steps/20")
+
+        export = "export", "--from", labs.pool, "--step", late, "--out", tmp_path / "wrong.hdf5"
+        assert driftwell(*export, check=False).returncode == 2 and not (tmp_path / "wrong.hdf5").exists()
+        driftwell(*export, "--allow-wrong")
+        step = connect(labs, "main").at(late)
+        with pytest.raises(package.BadRequest, match="allow_wrong"):
+            step.save(tmp_path / "saved.hdf5")
+        with pytest.warns(package.DoubtWarning):
+            step.save(tmp_path / "saved.hdf5", allow_wrong=True)
+        assert mark_in(tmp_path / "wrong.hdf5") == mark_in(tmp_path / "saved.hdf5") == "wrong"
+
+        replay, branch = re.findall(r"`driftwell (.*?)`", verdict.stderr)
+        driftwell(*replay.split(), "--from", labs.pool)
+        labs.operate(*branch.split(), "--name", "again", "--steps", late)
+        status = wait_for_step(labs, late, "again")
+        assert status["digest"] == sound[late] and "standing" not in status
+
+
+def test_a_recheck_clears_true_steps_and_outlasts_its_leader(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.operate("submit", "--ic", IC, "--name", "main", "--steps", 150, "--keep-every", 50)
+        wait_for_step(labs, 150)
+        labs.operate("submit", "--branch", 100, "--name", "side", "--steps", 200, "--new-grid")
+        wait_for_step(labs, 200, "side")
+        labs.operate("revoke", "lab", "e")
+        labs.servers.pop("e").kill()
+        assert get_json(labs, "/v1/status?current=1")["standing"] == "unconfirmed"
+
+        status = status_of(labs)
+        order = json.dumps({"run": str(int(status["run"]["id"], 16)), "recheck": True}).encode()
+        wait_until(lambda: labs.signed_request("a", "/v1/admin/commands", order).status == 200, "the order")
+        labs.servers.pop(status["leader"]).kill()
+        wait_until(lambda: "standing" not in status_of(labs), "the recheck to end with no client")
+        assert get_json(labs, "/v1/runs/main/status?current=1")["run"]["unconfirmed"]["first_step"] == 101
+        assert "is sound" in labs.operate("recheck", "--run", "main").stdout
+        assert "unconfirmed" not in json.loads(driftwell("record", "--from", labs.pool, "--run", "main").stdout)

@@ -9,6 +9,7 @@
 #include "balance/balancer.h"
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/standing.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
 
@@ -94,6 +95,7 @@ bool has_only_a_replays_settings(const pb::Run& run) {
   pb::Run rest = settings_of(run);
   if (rest.ByteSizeLong() > kMaxSettingsBytes || rest.copies() > 2) return false;
   if (rest.balance_mode() > static_cast<uint32_t>(BalanceMode::scrambled)) return false;
+  if (rest.audit_share() > 0 && rest.audit_share() <= 1) rest.clear_audit_share();
   rest.clear_id();
   rest.clear_name();
   rest.clear_physics();
@@ -352,6 +354,7 @@ class Rules {
               "no operator has set the state of run {:?}", run.name());
       first.set_state(is_replaced ? pb::Run::STOPPED : command.set_state());
     }
+    if (first.state() == pb::Run::RUNNING && may_be_paused_by_recheck(run)) first.set_state(pb::Run::PAUSED);
     if (run.has_last_step_order()) {
       const pb::Command command = read_order(run.last_step_order()).command;
       require(command.has_set_last_step() && is_about(command, run.id()),

@@ -5,6 +5,7 @@
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/former_members.h"
+#include "cluster/catalog/standing.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/context.h"
 #include "cluster/consensus/quorum.h"
@@ -139,6 +140,13 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
     if (may_try_again(old, histories, run)) {
       run.set_state(signed_state(run, signatures));
       retried.push_back(run.name());
+    }
+    // A verdict may be invented too, so the recheck is repeated. If the verdict is true, the run is paused again.
+    if (may_be_paused_by_recheck(run) && !run.hidden() && run.has_submission()) {
+      run.set_state(signed_state(run, signatures));
+    }
+    if (run.has_recheck() || run.findings().first_wrong() != 0 || !span_of(run.findings().false_energies()).empty()) {
+      run.mutable_recheck()->Clear();
     }
     run.set_failure(run.state() == pb::Run::FAILED ? shortened(run.failure()) : "");
     run.set_parent_name(shortened(run.parent_name()));

@@ -52,6 +52,9 @@ bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecor
 void note_unconfirmed_steps(pb::ClusterConfig& config, const std::map<uint64_t, uint64_t>& newest_step_by_run) {
   std::string& note = (*config.mutable_notes())[kUnconfirmedNote] = "";
   for (const auto& [run, step] : newest_step_by_run) note += fmt::format("{} {}\n", run, step);
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (run.has_findings()) run.mutable_findings()->clear_confirmed_until();
+  }
 }
 
 uint64_t last_unconfirmed_step(const pb::ClusterConfig& config, const pb::Run& run) {

@@ -32,6 +32,7 @@ uint32_t copies_for_clients(const pb::ClusterConfig& config, const pb::Run& hold
 
 bool is_asked_for(const pb::Run& run) {
   const pb::Replay& replay = run.replay();
+  if (is_for_recheck(run)) return true;
   return replay.owed_to().empty() && replay.waiting().size() > replay.waiting().count("");
 }
 
@@ -96,7 +97,8 @@ bool has_recomputed(const pb::ClusterConfig& config, const Histories& histories,
 
 const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step) {
   const auto found = std::ranges::find_if(config.runs(), [&](const pb::Run& other) {
-    return other.has_replay() && !is_restoring(other) && other.replay().run() == run && other.last_step() == step.value;
+    return other.has_replay() && !is_restoring(other) && !is_for_recheck(other) && other.replay().run() == run &&
+           other.last_step() == step.value;
   });
   return found == config.runs().end() ? nullptr : &*found;
 }
@@ -153,6 +155,7 @@ bool is_worth_starting_again(const pb::Run& replay, const Histories& histories, 
 std::optional<Step> better_start(const pb::Run& replay, const Histories& histories,
                                  const std::set<std::pair<RunId, Step>>& lost) {
   if (!replay.has_replay() || is_restoring(replay) || replay.replay().stage() != pb::Replay::COMPUTING) return {};
+  if (is_for_recheck(replay)) return {};
   const RunId run = replay.replay().run();
   const Step from{replay.replay().from_step()};
   const Step to{replay.last_step()};

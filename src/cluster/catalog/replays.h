@@ -5,6 +5,7 @@
 // A client's replay is for one step that is no longer held. Its last step has the number and the particles of that
 // step, and clients read it there. A restoring replay is for held steps that are lost. No client reads from it: each of
 // its steps is stored again in the run that lost it as soon as it has been reached. It ends with the last of them.
+// The replay of a recheck (repair/recheck.h) is only compared with the run.
 #pragma once
 
 #include <optional>
@@ -14,9 +15,10 @@
 namespace driftwell {
 
 inline bool is_restoring(const pb::Run& run) { return run.replay().restores() != 0; }
+inline bool is_for_recheck(const pb::Run& run) { return run.replay().rechecks() != 0; }
 // A replay computes with two copies, but a step that clients rely on gets as many as the replayed run asks for.
 uint32_t copies_for_clients(const pb::ClusterConfig& config, const pb::Run& holder);
-// Whether a client has asked for this replay itself, and still waits for it.
+// Whether a client or an operator has asked for this replay itself, and still waits for it.
 bool is_asked_for(const pb::Run& run);
 // The replay that is to store this step in the run `holder` again, at whatever stage, or null.
 const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId holder, Step step);

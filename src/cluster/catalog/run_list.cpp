@@ -582,6 +582,7 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
       !faulty.failed_audit().empty()
           ? fmt::format("{} has failed an audit, and cannot be barred: {}.", name, faulty.failed_audit())
           : fmt::format("{} is put out of work: {}, as two other servers agree.", name, faulty.barred());
+  restart_rechecks(config);
   std::vector<pb::Alert> alerts;
   for (pb::Run& run : *config.mutable_runs()) {
     if (run.hidden() && !is_recoverable(run)) continue;
@@ -594,7 +595,7 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
     if (run.hidden()) continue;  // It has no stored steps, and shows its doubt if it is brought back.
 
     pb::Alert& alert = alerts.emplace_back();
-    alert.set_key(fmt::format("doubt {} {:x} {}", name, run.id(), last_begun.value));
+    alert.set_key(fmt::format("{}{} {:x} {}", kDoubtAlert, name, run.id(), last_begun.value));
     alert.set_run(run.id());
     std::string text = fmt::format("{} Steps {} to {} are in doubt in run {}, and so is every later one.", verdict,
                                    first_doubtful.value, last.value, run.name());

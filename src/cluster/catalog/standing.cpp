@@ -74,6 +74,35 @@ void add_doubt(pb::Run& run, StepSpan steps) {
   if (!steps.empty()) *run.mutable_doubt() = to_wire(cover(span_of(run.doubt()), steps));
 }
 
+void doubt_unless_explained(pb::ClusterConfig& config, RunId origin, StepSpan steps) {
+  if (!is_sound(standing_of(config, *find_run(config, origin), {steps.last}))) return;
+  for (pb::Run& run : *config.mutable_runs()) {
+    add_doubt(run, up_to(steps, last_shared_step(config, run, origin).value_or(0)));
+  }
+}
+
+void confirm_steps(pb::Run& run, uint64_t last, Step newest, StepSpan false_energies) {
+  // A doubt reaches beyond the newest step only for steps that were under way, and those have been given up.
+  const bool is_whole = last >= newest.value;
+  if (run.has_doubt()) {
+    run.mutable_doubt()->set_last_step(std::min(run.doubt().last_step(), UINT64_MAX - 1));  // A leader may have lied.
+    const uint64_t cleared = is_whole ? run.doubt().last_step() : last;
+    run.mutable_doubt()->set_first_step(std::max(run.doubt().first_step(), cleared + 1));
+  }
+  pb::Run::Findings& findings = *run.mutable_findings();
+  findings.set_confirmed_until(std::max(findings.confirmed_until(), last));
+  if (is_whole || findings.first_wrong() <= last) findings.clear_first_wrong();
+  StepSpan later = is_whole ? StepSpan{} : span_of(findings.false_energies());
+  later.first = std::max(later.first, last + 1);
+  *findings.mutable_false_energies() = to_wire(cover(up_to(false_energies, last), later));
+}
+
+void restart_rechecks(pb::ClusterConfig& config) {
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (run.has_recheck()) run.mutable_recheck()->Clear();
+  }
+}
+
 void inherit_doubts(pb::Run& branch, const pb::Run& parent) {
   const uint64_t shared = branch.first_step();
   add_doubt(branch, up_to(span_of(parent.doubt()), shared));

@@ -35,9 +35,24 @@ inline bool is_sound(const pb::Standing& standing) { return standing.kind() == p
 // The word that users see, such as "in_doubt".
 std::string standing_name(const pb::Standing& standing);
 
+// A leader may pause a run that has failed its recheck, with no order from an operator.
+inline bool may_be_paused_by_recheck(const pb::Run& run) {
+  return run.state() == pb::Run::PAUSED && run.has_findings();
+}
+
+// The keys of the alerts that name a run's steps in doubt begin with this.
+constexpr std::string_view kDoubtAlert = "doubt ";
+
 // ---- For the leader's draft of the configuration. ----
 
 void add_doubt(pb::Run& run, StepSpan steps);
+// For a replay that has come out wrong across these steps of `origin`. If they pass for sound, they are now in doubt in
+// every run that has them.
+void doubt_unless_explained(pb::ClusterConfig& config, RunId origin, StepSpan steps);
+// The particles of all steps up to `last` are true, and so are their energies, apart from `false_energies`.
+void confirm_steps(pb::Run& run, uint64_t last, Step newest, StepSpan false_energies);
+// For when a server that may have computed for them can no longer be trusted.
+void restart_rechecks(pb::ClusterConfig& config);
 // Gives a new branch what is known about the steps that it shares with its parent.
 void inherit_doubts(pb::Run& branch, const pb::Run& parent);
 

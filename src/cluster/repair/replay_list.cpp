@@ -5,6 +5,7 @@
 
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/catalog/standing.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/storage_params.h"
@@ -196,6 +197,10 @@ bool is_wanted(const pb::ClusterConfig& config, RunId id, Step step) {
 
 bool is_wanted(const pb::ClusterConfig& config, const pb::Run& run) {
   const Replay& replay = run.replay();
+  if (is_for_recheck(run)) {
+    const pb::Run* rechecked = find_run(config, replay.rechecks());
+    return rechecked && !rechecked->hidden() && rechecked->recheck().replay() == run.id();
+  }
   if (!is_restoring(run)) return is_wanted(config, replay.run(), {run.last_step()});
   return !replay.lost_steps().empty() && find_run(config, replay.run()) && find_run(config, replay.restores());
 }
@@ -217,6 +222,7 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   const Replay& replay = run.replay();
   if (!run.has_replay()) return Next::nothing;
   if (!is_wanted(config, run)) return Next::end;
+  if (is_for_recheck(run)) return Next::nothing;
   const uint64_t age_ms = inputs.clock_ms - std::min(inputs.clock_ms, replay.stage_began_ms());
   if (replay.stage() == Replay::FAILED) return age_ms > in_milliseconds(kFailedReplayStays) ? Next::end : Next::nothing;
   if (replay.stage() == Replay::FINISHED) {
@@ -265,6 +271,8 @@ void check_digest(pb::ClusterConfig& config, const Histories& histories, pb::Run
   if (computed == recorded) return;
   fail(replay, fmt::format("recomputed from step {}, it has the digest {}, but the run recorded {}",
                            replay.replay().from_step(), computed.hex(), recorded.hex()));
+  const uint64_t from = replay.replay().from_step();
+  doubt_unless_explained(config, replay.replay().run(), {std::min(from, step.value) + 1, std::max(from, step.value)});
   pb::Alert& alert = *config.add_alerts();
   alert.set_key(fmt::format("replay {:x}", replay.id()));
   alert.set_run(replay.id());
@@ -427,6 +435,10 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
   const pb::ClusterConfig& config = inputs.config;
   if (find_restoring_replay(config, run.id(), {run.last_step()})) return;
   const bool is_lost = has_lost_its_start(inputs, run);
+  if (is_for_recheck(run)) {
+    if (is_lost) end_replay(amend(), *find_run(amend(), run.id()));  // The recheck begins another.
+    return;
+  }
   // A replay that has lost its newest step would redo all of its steps in one turn, even those that it has restored.
   const Step newest = newest_or_first(run, history_of(inputs.histories, run.id()));
   const bool is_set_back = newest.value > run.first_step() && !is_asked_for(run) &&
@@ -643,6 +655,10 @@ void restart_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
     request.mutable_replay()->set_id(unused_run_id(config, inputs.clock_ms));
     request_replay(config, inputs, request);
   }
+}
+
+pb::Run& begin_plain_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route) {
+  return begin_replay(config, inputs, route, unused_run_id(config, inputs.clock_ms));
 }
 
 bool may_begin_restoring(const pb::ClusterConfig& config, int most) {

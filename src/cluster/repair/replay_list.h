@@ -19,6 +19,9 @@ using Amend = std::function<pb::ClusterConfig&()>;
 // A request without an owner is the pool's own, for a scheduled snapshot. Repeating it changes nothing.
 pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
 
+// Begins a replay, to which the caller gives its purpose.
+pb::Run& begin_plain_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route);
+
 // Whether fewer than `most` restoring replays are under way, and those that have failed leave room for another.
 bool may_begin_restoring(const pb::ClusterConfig& config, int most);
 // Begins a replay whose steps will be stored again in the run `holder`.

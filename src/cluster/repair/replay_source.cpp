@@ -80,6 +80,12 @@ std::optional<ReplayRoute> route_to(const RetentionInputs& inputs, const pb::Run
   return route_from(sources, &run, step);
 }
 
+std::optional<ReplayRoute> route_from_before(const RetentionInputs& inputs, const pb::Run& run, Step step) {
+  StoredSteps sources = find_sources(inputs, run, Sources::lasting);
+  sources.erase(sources.upper_bound(step), sources.end());
+  return route_from(sources, &run, step);
+}
+
 LostStepRoutes::LostStepRoutes(const RetentionInputs& inputs, const pb::Run& holder, Sources kind)
     : inputs_(inputs),
       holder_(holder),

@@ -52,6 +52,9 @@ class LostStepRoutes {
 // The shortest way to a step that a client has asked for.
 std::optional<ReplayRoute> route_to(const RetentionInputs& inputs, const pb::Run& run, Step step, Sources sources);
 
+// The shortest way forward to a step.
+std::optional<ReplayRoute> route_from_before(const RetentionInputs& inputs, const pb::Run& run, Step step);
+
 // The shortest way to one of the steps that `holder` has lost, continued to as many of the others as are worth taking
 // along. `holder` may also be a finished replay.
 std::optional<ReplayRoute> route_to_lost_steps(const RetentionInputs& inputs, const pb::Run& holder,

@@ -7,6 +7,7 @@
 #include "cluster/catalog/run_list.h"
 #include "cluster/consensus/campaign.h"
 #include "cluster/driver/recovery_point.h"
+#include "cluster/repair/recheck.h"
 #include "cluster/repair/replay_list.h"
 #include "cluster/retention/storage_params.h"
 #include "store/wire.h"
@@ -89,6 +90,9 @@ void StorageManager::review_holds() {
   LogReplicator& replicator = parts_.replicator;
   // A revocation may suspend the epoch's run while its steps are under way. They need its holds until the epoch ends.
   if (replicator.opening_run() != 0 && active_run(replicator.config()).id() == 0) return;
+  for (const pb::Alert& alert : review_rechecks([&]() -> pb::ClusterConfig& { return replicator.amend(); }, inputs())) {
+    replicator.set_alert(alert.key(), alert.text(), alert.run());
+  }
   if (const RetentionInputs now = inputs(); has_replays_to_review(now)) review_replays(replicator.amend(), now);
   if (has_runs_to_sweep(replicator.config(), parts_.metadata.histories())) {
     sweep_runs(replicator.amend(), parts_.metadata.histories(), [this](const pb::Command::SignedRequest& submission) {

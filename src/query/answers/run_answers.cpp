@@ -68,6 +68,7 @@ Json describe_replays(const PoolView& view) {
     std::set<std::string> tokens;
     const std::string for_pool = replay.replay().owed_to().empty() ? "scheduled snapshots" : replay.replay().owed_to();
     for (const auto& entry : replay.replay().waiting()) tokens.insert(entry.first.empty() ? for_pool : entry.first);
+    if (is_for_recheck(replay)) tokens.insert("a recheck");
     const auto& lost = replay.replay().lost_steps();
     replays.push_back({{"run", run->name()},
                        {"step", lost.empty() ? replay.last_step() : *lost.rbegin()},
