@@ -119,6 +119,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Everything counts against `--disk`](everything-counts-against-disk.md): snapshots, etcd and large answers too.
 - [Invitations](invitations.md): each is a lab's own certificate authority.
 - [Founding a pool twice](founding-twice.md): asking the seeds first, and a number that keeps two foundings apart.
+- [Rechecks](rechecks.md): how the pool settles the steps in doubt, and why two recomputations must agree.
 - [The cost of TLS and audits](cost-of-tls-and-audits.md): what encryption and recomputed samples take of a step.
 - [Memory and priorities](memory-and-priorities.md): a server keeps its memory, and computes at a low priority.
 - [Local runs](local-runs.md): `run` founds and resumes its pool on the disks, before any server starts.

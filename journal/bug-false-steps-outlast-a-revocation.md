@@ -25,7 +25,7 @@ at each such revocation, so it does not help to forge it. It covers all earlier 
 
 **What is left, and why no fix is possible.** A member can falsify the energies of a step that is computed while it takes part. They are sums to which each worker adds its share in mid-step, and a worker
 that changes only its share sends everything else as an honest one would. So the honest servers hold the same data in both cases, and only a second computation of the step can tell them apart. That is
-the cost of the whole run since the member joined. It is a spoiled step, like one with false forces, and has the same cure: branch from an earlier step.
+the cost of the whole run since the member joined. It is a spoiled step, like one with false forces, and has the same cure: branch from an earlier step. A [recheck](rechecks.md) is that second computation, and names the step.
 
 **Test.** `ConfigCheckTest.ALeaderCannotChooseTheFirstStepOfABranch`, `OldReplayTest`, `tests/cluster/test_runs_outlast_a_hostile_leader.py`, `test_revoke_mends_a_server_that_was_given_a_false_history`, and
 `tests/cluster/test_harm_ends_with_a_revocation.py`, whose cases about energies and pins fail on 0.2.0. `test_the_steps_from_before_a_revocation_are_marked_as_unconfirmed` fails on 0.3.0. The case that is left is in `tests/known_issues/test_false_energies_of_a_true_step.py`.

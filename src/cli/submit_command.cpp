@@ -15,6 +15,7 @@
 #include "cli/scratch_folder.h"
 #include "cli/step_export.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/standing.h"
 #include "cluster/retention/storage_params.h"
 #include "store/wire.h"
 

@@ -11,6 +11,8 @@ import numpy as np
 import pytest
 
 import driftwell as package
+from support.hostile import HONEST, HOSTILE, pool_with_hostile_lab
+from support.hostile_leader import hostile_leader
 from support.program import FAULTY_BINARY, driftwell, evolve_digests, wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
@@ -70,7 +72,8 @@ def test_every_answer_export_and_snapshot_of_a_step_in_doubt_is_marked(tmp_path)
             with warnings.catch_warnings(record=True) as caught:
                 warnings.simplefilter("always")
                 connect(labs, run).at(step).sums()
-            assert [each.filename for each in caught if each.category is package.DoubtWarning] == [__file__] * bool(mark)
+            warned_at = [each.filename for each in caught if each.category is package.DoubtWarning]
+            assert warned_at == ([__file__] if mark else [])
 
         run = connect(labs, "main")
         files = wait_until(lambda: [file for file in run.snapshots() if f"{late:06}" in file["name"]], "the snapshot")
@@ -89,7 +92,7 @@ def test_a_recheck_finds_the_first_wrong_step_and_its_advice_gives_the_true_run(
         labs.launch("d", command, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
         labs.wait_for_members(*"abcd")
         labs.operate("resume", "--steps", 100_000)
-        wait_until(lambda: any(each["name"] == "d" and each["owned"] for each in status_of(labs)["servers"]), "its work")
+        wait_until(lambda: any(each["name"] == "d" and each["owned"] for each in status_of(labs)["servers"]), "work")
         labs.advance(10)
         late = status_of(labs)["step"] // 10 * 10
         labs.servers.pop("d").kill()
@@ -138,3 +141,32 @@ def test_a_recheck_clears_true_steps_and_outlasts_its_leader(tmp_path):
         assert get_json(labs, "/v1/runs/main/status?current=1")["run"]["unconfirmed"]["first_step"] == 101
         assert "is sound" in labs.operate("recheck", "--run", "main").stdout
         assert "unconfirmed" not in json.loads(driftwell("record", "--from", labs.pool, "--run", "main").stdout)
+
+
+def test_a_recheck_finds_a_false_commit_that_the_operators_machine_cannot_recompute(tmp_path):
+    with pool_with_hostile_lab(tmp_path, enrolled=True) as labs:
+        labs.operate("pause")
+        with hostile_leader(labs) as leader:
+            leader.commit([leader.false_commit(leader.end)], history_end=leader.end + 1)
+        labs.operate("revoke", "lab", HOSTILE, "--check-for", "0s")
+        assert f"--branch {leader.end - 1} " in labs.operate("recheck", check=False).stderr
+        assert get_json(labs, "/v1/status?current=1")["run"]["wrong"]["first_step"] == leader.end
+
+
+def test_a_recheck_finds_the_false_energies_of_a_true_step(tmp_path):
+    """The leader knows the next step's digest from an equal run, and commits it before the pool computes it."""
+    with pool_of(tmp_path, HONEST + HOSTILE) as labs:
+        labs.servers.pop(HOSTILE).kill()
+        for name, steps in ("true", 6), ("spoiled", 5):
+            labs.operate("submit", "--ic", IC, "--name", name, "--steps", steps)
+            run = int(wait_for_step(labs, steps, name)["run"]["id"], 16)
+        labs.operate("pause", "--run", "spoiled")
+        assert labs.signed_request("a", "/v1/admin/commands", b'{"run": "%d", "set_last_step": 6}' % run).status == 200
+        with hostile_leader(labs) as leader:
+            commit = leader.commits[-1]
+            commit.run, commit.kinetic = run, 2 * commit.kinetic
+            leader.commit([commit], history_end=7)
+        labs.operate("revoke", "lab", HOSTILE)
+        assert "--branch 5 " in labs.operate("recheck", "--run", "spoiled", check=False).stderr
+        assert get_json(labs, "/v1/runs/spoiled/status?current=1")["standing"] == "false_energies"
+        assert "is sound" in labs.operate("recheck", "--run", "true").stdout
