@@ -9,7 +9,8 @@ process, so a large run is beyond them. They compare no energies, and the pool d
 - **The command asks for one client's replay after another.** It would need no change to the leader. But a replay starts from the nearest stored step, which may itself be spoiled or lie ahead, so its agreement proves nothing. The check would also die with the terminal.
 - **Compare only the last step.** That proves the particles, but not the energies on the way, and it does not say from where to branch.
 - **Trust one recomputation.** A server that flips bits during the replay would then [condemn a true run](bug-far-commit-hides-kept-steps.md). So a second replay must find the very same digest, and both are audited at the run's share, unlike other replays.
-  A conviction restarts every recheck. The second replay starts from the last stored step that the first has confirmed, so it costs at most one interval between kept steps.
+  Two agreeing replays alone proved too weak: in a trial, a server flipped the same bits in both, and a true run was condemned 0.15 s before the audit barred that server. So a replay that disagrees now waits 10 s for its audits.
+  A conviction restarts every recheck, and repeats those that have condemned a run. The second replay starts from the last stored step that the first has confirmed, so it costs at most one interval between kept steps.
 - **Put the two replays on disjoint labs.** That would be stronger, but the planner cannot yet leave labs out of one run. As it is, a server that makes the same mistake twice and escapes the audits can cause a false verdict.
   That deletes nothing, and another recheck lifts it.
 - **Correct false energies in place.** Every server, present or not, would have to replace a commit, which is just what the protocol keeps a hostile leader from doing. They are marked instead, and a branch has the true ones.

@@ -5,6 +5,7 @@
 
 #include "cluster/catalog/config_rebuild.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/catalog/standing.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/health/audit_signatures.h"
 #include "cluster/health/params.h"
@@ -16,7 +17,6 @@ namespace {
 constexpr size_t kMaxAppeals = 1024;
 constexpr int kMembersForEachBarred = 5;
 
-constexpr std::string_view kDisputeAlert = "dispute";
 std::string in_alert_key(ServerId server) { return fmt::format(" {:08x}", server); }
 
 }  // namespace

@@ -19,13 +19,17 @@ from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 IC = "merger:n=8000,seed=11"
 
 
+def add_faulty_server(labs):
+    command = [FAULTY_BINARY, "server", *labs.flags("d", labs.invite("d"))]
+    labs.launch("d", command, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
+    labs.wait_for_members(*"abcd")
+
+
 def spoil_after_step_20(labs):
     """Returns a kept step, with a snapshot, that lies beyond those on which a faulty server has worked."""
     labs.operate("submit", "--ic", IC, "--name", "main", "--steps", 20, "--keep-every", 10, "--snapshot-every", 10)
     wait_for_step(labs, 20)
-    command = [FAULTY_BINARY, "server", *labs.flags("d", labs.invite("d"))]
-    labs.launch("d", command, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
-    labs.wait_for_members(*"abcd")
+    add_faulty_server(labs)
     labs.operate("resume", "--steps", 100_000)
     last = wait_until(lambda: status_of(labs)["run"]["in_doubt"], "the failed audit")["last_step"] // 10 * 10 + 20
     wait_until(lambda: status_of(labs)["step"] >= last, "a later snapshot")
@@ -88,9 +92,7 @@ def test_a_recheck_finds_the_first_wrong_step_and_its_advice_gives_the_true_run(
         # Without audits the faulty server is sure to spoil a step, and only its revocation raises the question.
         labs.operate("submit", "--ic", IC, "--name", "main", "--steps", 25, "--keep-every", 10, "--audit-share", 0)
         wait_for_step(labs, 25)
-        command = [FAULTY_BINARY, "server", *labs.flags("d", labs.invite("d"))]
-        labs.launch("d", command, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
-        labs.wait_for_members(*"abcd")
+        add_faulty_server(labs)
         labs.operate("resume", "--steps", 100_000)
         wait_until(lambda: any(each["name"] == "d" and each["owned"] for each in status_of(labs)["servers"]), "work")
         labs.advance(10)
@@ -170,3 +172,14 @@ def test_a_recheck_finds_the_false_energies_of_a_true_step(tmp_path):
         assert "--branch 5 " in labs.operate("recheck", "--run", "spoiled", check=False).stderr
         assert get_json(labs, "/v1/runs/spoiled/status?current=1")["standing"] == "false_energies"
         assert "is sound" in labs.operate("recheck", "--run", "true").stdout
+
+
+def test_a_server_that_computes_wrongly_during_the_recheck_condemns_no_true_run(tmp_path):
+    with pool_of(tmp_path, "abce") as labs:
+        labs.operate("submit", "--ic", IC, "--steps", 20, "--substeps", 2, "--audit-share", 1)
+        wait_for_step(labs, 20)
+        labs.operate("revoke", "lab", "e")
+        labs.servers.pop("e").kill()
+        add_faulty_server(labs)
+        assert "is sound" in labs.operate("recheck").stdout
+        assert "standing" not in get_json(labs, "/v1/status?current=1")

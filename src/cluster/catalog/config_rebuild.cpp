@@ -145,9 +145,6 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
     if (may_be_paused_by_recheck(run) && !run.hidden() && run.has_submission()) {
       run.set_state(signed_state(run, signatures));
     }
-    if (run.has_recheck() || run.findings().first_wrong() != 0 || !span_of(run.findings().false_energies()).empty()) {
-      run.mutable_recheck()->Clear();
-    }
     run.set_failure(run.state() == pb::Run::FAILED ? shortened(run.failure()) : "");
     run.set_parent_name(shortened(run.parent_name()));
     // The pool turns to another run only when the steps under way have ended, and those of an invented run may not.
@@ -161,6 +158,7 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
     run.clear_state_order();
     run.clear_last_step_order();
   }
+  restart_rechecks(config);
   // Only the order of the runs depends on this.
   if (active_run(old).hidden()) config.mutable_turn()->set_interrupted(old.turn().interrupted());
   return retried;

@@ -40,8 +40,9 @@ inline bool may_be_paused_by_recheck(const pb::Run& run) {
   return run.state() == pb::Run::PAUSED && run.has_findings();
 }
 
-// The keys of the alerts that name a run's steps in doubt begin with this.
+// The keys of the alerts that name a run's steps in doubt, and those about open disputes, begin with these.
 constexpr std::string_view kDoubtAlert = "doubt ";
+constexpr std::string_view kDisputeAlert = "dispute";
 
 // ---- For the leader's draft of the configuration. ----
 
@@ -51,7 +52,8 @@ void add_doubt(pb::Run& run, StepSpan steps);
 void doubt_unless_explained(pb::ClusterConfig& config, RunId origin, StepSpan steps);
 // The particles of all steps up to `last` are true, and so are their energies, apart from `false_energies`.
 void confirm_steps(pb::Run& run, uint64_t last, Step newest, StepSpan false_energies);
-// For when a server that may have computed for them can no longer be trusted.
+// For when a server that may have computed for them can no longer be trusted. It also repeats those that have ended
+// with a verdict against their run.
 void restart_rechecks(pb::ClusterConfig& config);
 // Gives a new branch what is known about the steps that it shares with its parent.
 void inherit_doubts(pb::Run& branch, const pb::Run& parent);

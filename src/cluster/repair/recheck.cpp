@@ -17,6 +17,8 @@ namespace {
 constexpr uint64_t kStepsBetweenNotes = 64;
 // The audits bar a server that computes wrongly, and the count then starts again. So this is for faults they miss.
 constexpr uint32_t kMaxDissents = 4;
+// An auditor puts a sample off for up to 3 s. A dispute is decided in seconds, unless its auditor has died.
+constexpr std::chrono::seconds kTimeForAudits(10), kTimeForADispute(300);
 
 bool have_same_particles(const pb::Commit& a, const pb::Commit& b) {
   return from_wire(a.tally()).state == from_wire(b.tally()).state;
@@ -128,11 +130,13 @@ class Review {
     for (const pb::Commit* commit : computed.since({checked_ + 1})) {
       const pb::Commit* recorded = stretch_.recorded(commit->step());
       if (!recorded) continue;
-      if (!have_same_particles(*recorded, *commit)) return is_seconded(*commit) ? refute(*commit) : dissent(*commit);
-      if (!has_energies_of(*recorded, *commit)) {
-        if (false_energies_.empty() && !is_seconded(*commit)) return dissent(*commit);
-        false_energies_ = cover(false_energies_, {commit->step(), commit->step()});
+      const bool has_true_particles = have_same_particles(*recorded, *commit);
+      const bool has_true_energies = has_energies_of(*recorded, *commit);
+      if (!has_true_particles || (!has_true_energies && false_energies_.empty() && !is_seconded(*commit))) {
+        if (awaits_audits(replay)) return;
+        return is_seconded(*commit) ? refute(*commit) : dissent(*commit);
       }
+      if (!has_true_energies) false_energies_ = cover(false_energies_, {commit->step(), commit->step()});
       checked_ = commit->step();
     }
 
@@ -146,6 +150,22 @@ class Review {
     }
     if (checked_ < replay.last_step()) return give_up(fmt::format("step {} has no commit", replay.last_step()));
     draft().mutable_recheck()->clear_replay();
+  }
+
+  // A faulty server can repeat its mistake to the bit, and a dispute ends with the run that it is about. So a replay
+  // that disagrees is halted, and stays until its samples have been judged. A conviction restarts the recheck.
+  bool awaits_audits(const pb::Run& replay) {
+    if (replay.state() == pb::Run::RUNNING) {
+      pb::Run& halted = *find_run(amend_(), replay.id());
+      halted.set_state(pb::Run::PAUSED);
+      halted.mutable_replay()->set_stage_began_ms(inputs_.clock_ms);
+    }
+    const auto is_its_dispute = [&](const pb::Alert& alert) {
+      return alert.run() == replay.id() && alert.key().starts_with(kDisputeAlert);
+    };
+    const bool is_disputed = std::ranges::any_of(inputs_.config.alerts(), is_its_dispute);
+    const std::chrono::milliseconds wait = is_disputed ? kTimeForADispute : kTimeForAudits;
+    return replay.audit_share() > 0 && inputs_.clock_ms < replay.replay().stage_began_ms() + wait.count();
   }
 
   bool is_seconded(const pb::Commit& commit) const {
