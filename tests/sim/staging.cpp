@@ -3,7 +3,7 @@
 #include "balance/balancer.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/consensus/params.h"
-#include "cluster/driver/etcd_committer.h"
+#include "cluster/consensus/succession.h"
 #include "cluster/health/audit_signatures.h"
 #include "cluster/health/suspicion_timeout.h"
 #include "dynamics/model.h"
@@ -157,6 +157,55 @@ class Stage : Actors {
     });
     require(world.timeline.now() - handed_over < world.scenario.timing.retention,
             "the removal of the leader begins again under its successor");
+  }
+
+  // A drained leader misses its successor's prepare round. It still runs, so it must not pass for gone.
+  void drain_leader_that_misses_the_election() {
+    advance(run_, 12);
+    Host& leaver = leader();
+    pb::Command drain;
+    drain.set_drain(leaver.name());
+    await("hand the lead over", [&] {
+      admin.ask(drain);
+      return world.timeline.run(2s, [&] { return world.timeline.counts().contains("leader handed over"); });
+    });
+    leaver.pause();
+    require(world.timeline.run(60s, [&, end = run_.end()] { return run_.end() > end + kStepsInFlight; }),
+            "the pool does not go on without its leader");
+    const auto is_confirmed = std::make_shared<bool>();
+    const auto ask = [&] { admin.ask(drain, [is_confirmed] { *is_confirmed = true; }); };
+    ask();
+    world.timeline.run(300ms);
+    leaver.resume();
+    await("confirm the drain", [&] {
+      if (!world.timeline.run(10s, [&] { return *is_confirmed; })) ask();
+      return *is_confirmed;
+    });
+    require(world.timeline.run(10s, [&] { return world.timeline.counts().contains("(sim) exits, dismissed"); }),
+            "a drain is confirmed, but its server stays");
+  }
+
+  // A server that has stalled twice rests outside the epoch. It still runs, so its recent steps must be waited for.
+  void remove_server_that_is_left_out() {
+    advance(run_, 12);
+    Host& leaver = *followers(1).front();
+    const auto takes_part = [&] { return leader().view()->plan && leader().view()->plan->parents.contains(leaver.id); };
+    for (int silences = 0; silences < 2; ++silences) {
+      await("take the server back", takes_part);
+      advance(run_, 2 * kStepsInFlight);
+      leaver.pause();
+      await("leave the server out", [&] { return !takes_part(); });
+      advance(run_, 1);
+      leaver.resume();
+    }
+    const std::vector<Version> stored = leaver.store()->versions(run_.id());
+    admin.remove(leaver);
+    await("remove the server", [&] {
+      if (referee.is_member(leaver)) admin.ask(removal_of(leaver));
+      return !referee.is_member(leaver);
+    });
+    require(stored.empty() || stored.back().step < oldest_recent_step(referee.config(), run_.id()),
+            "a running server is removed while it stores a recent step");
   }
 
   // The leader's successor would know nothing of the other removal, and give that server new steps to wait for.
@@ -595,20 +644,6 @@ class Stage : Actors {
       for (Host& host : world.hosts) host.set_hang(Queue::store, Runtime::Hang::none);
       world.timeline.run(100ms);
     }
-  }
-
-  // The leader's etcd cannot start, or reaches no other, and that does not heal while the others must go on.
-  void break_leaders_etcd() {
-    advance(run_, 5);
-    Host& host = leader();
-    std::set<ServerId>& broken =
-        world.timeline.chance.happens(0.5) ? world.etcd_clusters.cannot_start : world.etcd_clusters.shut_out;
-    broken.insert(host.id);
-    host.kill_voters();
-    require_left_out(host, "etcd", 30s);
-    advance(run_, 20);
-    require(!is_voter(referee.config().etcd_cluster(), host.id), "{} keeps its seat in etcd", host.name());
-    broken.clear();
   }
 
   // A storm in which queues hang too, each for as long as the storm lasts or until its server restarts.
@@ -1109,17 +1144,16 @@ class Stage : Actors {
 
   // Two steps and 2 s for a worker, and two steps and 5 s for the leader or a voter.
   Duration promised_gap(const Host& host) const {
-    const bool is_voting = is_voter(referee.config().etcd_cluster(), host.id);
+    const bool is_voting = is_voter(referee.config(), host.id);
     return 2 * referee.longest_gap(referee.shown() - 4) + (is_voting ? 5s : 2s);
   }
 
-  // The fault befalls a server that has slices and no seat in etcd, and lasts while the run makes 40 steps.
+  // The fault befalls a server that has slices and is no voter, and lasts while the run makes 40 steps.
   void require_promised_gap(const std::function<void(Host&)>& strike, Duration allowance) {
     advance(run_, 10);
     const std::shared_ptr<const Plan> plan = leader().view()->plan;
     const auto is_worker = [&](const Host& host) {
-      return std::ranges::count(plan->slices, host.id, &SlicePlan::owner) > 0 &&
-             !is_voter(referee.config().etcd_cluster(), host.id);
+      return std::ranges::count(plan->slices, host.id, &SlicePlan::owner) > 0 && !is_voter(referee.config(), host.id);
     };
     const auto host = std::ranges::find_if(world.hosts, is_worker);
     if (host == world.hosts.end()) return;
@@ -1313,6 +1347,8 @@ const std::map<std::string, Situation>& situations() {
       {"pin-with-one-copy", {&Stage::pin_step_with_one_copy, keep_all_steps_as_recent}},
       {"drain-during-removals",
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
+      {"drained-leader", {&Stage::drain_leader_that_misses_the_election}},
+      {"removed-while-left-out", {&Stage::remove_server_that_is_left_out, scramble_recent_steps}},
       {"removed-leader", {&Stage::remove_leader, scramble_recent_steps}},
       {"removed-leader-and-follower",
        {&Stage::remove_leader_and_follower,
@@ -1335,7 +1371,6 @@ const std::map<std::string, Situation>& situations() {
       {"dead-links-inside-a-lab", {&Stage::cut_links_inside_a_lab, keep_true_time}},
       {"hangs-again", {&Stage::hang_again_and_again, keep_true_time}},
       {"long-writes", {&Stage::block_all_writes_for_long}},
-      {"leader-without-etcd", {&Stage::break_leaders_etcd, keep_true_time}},
       {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
       {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
       {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
