@@ -54,7 +54,7 @@ HttpResponse show_config(const Clock& clock, const Node& node, QueryService& que
   if (!view->is_in_touch(clock.now())) throw out_of_touch(*view);
   pb::ClusterConfig config = *view->config;
   for (auto& note : *config.mutable_notes()) {
-    if (!note.first.starts_with(kFormerMemberNote)) note.second.clear();
+    if (!note.first.starts_with(kFormerMemberNote) && note.first != kUnconfirmedNote) note.second.clear();
   }
   return {.body = to_json(config)};
 }

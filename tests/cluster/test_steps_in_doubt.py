@@ -171,6 +171,7 @@ def test_a_recheck_finds_the_false_energies_of_a_true_step(tmp_path):
         labs.operate("revoke", "lab", HOSTILE)
         assert "--branch 5 " in labs.operate("recheck", "--run", "spoiled", check=False).stderr
         assert get_json(labs, "/v1/runs/spoiled/status?current=1")["standing"] == "false_energies"
+        assert "are unconfirmed" in labs.operate("submit", "--run", "true", "--branch", 6, "--steps", 6).stderr
         assert "is sound" in labs.operate("recheck", "--run", "true").stdout
 
 
