@@ -100,6 +100,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
+- [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
 - [The Python package](python-package.md): a thin client, with its care spent on failures.
 
@@ -291,7 +292,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A step was shown while its commit was on one machine only](bug-commit-on-one-machine.md)
 - [A stranger's idle connections used up a server's open files](bug-strangers-use-up-files.md)
 - [A stranger's unfinished TLS greetings took 465 MB](bug-greetings-take-memory.md)
-- [A table that was half written in one block is read with zeros (open)](bug-half-written-table.md)
+- [A table that was half written in one block was read with zeros](bug-half-written-table.md)
 - [A thread that hangs while the pool changes runs costs 7 s (open)](bug-hang-at-a-change-of-run.md)
 - [A token that read its replayed steps again kept all others from replaying](bug-reread-replays-keep-others-out.md)
 - [A valid cutout got a final 413 while others were downloading](bug-busy-server-calls-a-cutout-too-large.md)
@@ -309,6 +310,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](bug-uploads-and-branches-on-another-grid.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
 - [`centres` and `bound` missed a heavy body among light ones](bug-samples-miss-heavy-bodies.md)
+- [`bound` lost a living satellite, and `centres` omitted galaxies](bug-satellites-were-missed.md)
 - [Clients of HTTP/1.0 could not download](bug-no-download-with-http-1-0.md)
 - [Damage to a snapshot of an older version went unnoticed](bug-old-snapshots-are-taken-on-trust.md)
 - [Dead servers hid what the pool waited for](bug-dead-servers-hid-the-reason.md)
@@ -446,6 +448,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The restored server could exit in place of the old one that woke](bug-wrong-namesake-exits.md)
 - [The run gets far less than a third of the pool while lost steps are restored (open)](bug-run-crawls-during-a-restoration.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
+- [Units and masses were changed in silence](bug-units-changed-in-silence.md)
+- [A cosmological snapshot was evolved as an isolated system](bug-cosmological-input.md)
+- [yt and GADGET-4 misread some of our files](bug-other-tools-misread-our-files.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
 - [The whole pool hung while it recomputed a lost newest step](bug-recomputation-hangs-on-tight-disks.md)
 - [Three kinds of request were misread in silence](bug-requests-that-were-misread.md)

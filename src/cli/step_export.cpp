@@ -47,6 +47,7 @@ class Export {
     if (!is_sound(standing)) spdlog::warn("{}", standing.why());
     return {.physics = from_wire(run.physics()),
             .units = units_of(run),
+            .box_size = box_size_of(run),
             .step = step,
             .time = time_of(run, step),
             .fields = {.acceleration = options.forces, .potential = options.forces},

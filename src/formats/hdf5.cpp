@@ -182,6 +182,11 @@ void write_scalar(const Handle& object, const std::string& name, T value) {
   write_values(object, name, Handle(H5Screate(H5S_SCALAR)), &value);
 }
 
+bool has_attribute(const Handle& object, const std::string& name) {
+  const LibraryTurn turn;
+  return checked(H5Aexists(object.id(), name.c_str())) > 0;
+}
+
 void write_text(const Handle& object, const std::string& name, const std::string& text) {
   const LibraryTurn turn;
   const Handle type(H5Tcopy(H5T_C_S1));

@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* kGroup = "Driftwell";
 constexpr const char* kExternalAttribute = "ExternalPotentials";  // Absent if there are none.
+constexpr const char* kDoubtAttribute = "Doubt";
 constexpr const char* kGridBasisAttribute = "GridBasis";
 
 // Calls `visit(name, values)` for each group of doubles in the physics.
@@ -44,7 +45,17 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
 }
 
 void write_doubt(const hdf5::Handle& file, const std::string& doubt) {
-  hdf5::write_text(hdf5::open_child(file, kGroup), "Doubt", doubt);
+  hdf5::write_text(hdf5::open_child(file, kGroup), kDoubtAttribute, doubt);
+}
+
+bool has_doubt(const hdf5::Handle& file) {
+  return hdf5::has_child(file, kGroup) && hdf5::has_attribute(hdf5::open_child(file, kGroup), kDoubtAttribute);
+}
+
+bool has_units_from_before_they_were_checked(const hdf5::Handle& file) {
+  if (!hdf5::has_child(file, kGroup)) return false;
+  const auto version = hdf5::read_attribute<uint32_t>(hdf5::open_child(file, kGroup), "PhysicsVersion");
+  return version.empty() || version[0] < kFirstVersionWithTrueUnits;
 }
 
 std::optional<Provenance> read_provenance(const hdf5::Handle& file) {

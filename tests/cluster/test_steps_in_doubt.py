@@ -117,6 +117,8 @@ def test_a_recheck_finds_the_first_wrong_step_and_its_advice_gives_the_true_run(
         with pytest.warns(package.DoubtWarning):
             step.save(tmp_path / "saved.hdf5", allow_wrong=True)
         assert mark_in(tmp_path / "wrong.hdf5") == mark_in(tmp_path / "saved.hdf5") == "wrong"
+        evolved = driftwell("evolve", "--ic", tmp_path / "wrong.hdf5", "--steps", 0, "--out", tmp_path / "next.hdf5")
+        assert "is not sound" in evolved.stderr
 
         replay, branch = re.findall(r"`driftwell (.*?)`", verdict.stderr)
         driftwell(*replay.split(), "--from", labs.pool)

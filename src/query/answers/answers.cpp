@@ -73,6 +73,7 @@ HttpResponse table_response(const StepReader& reader, std::vector<Array> arrays,
 SnapshotOptions snapshot_options(const StepReader& reader) {
   return {.physics = reader.physics(),
           .units = reader.units(),
+          .box_size = box_size_of(reader.run()),
           .step = reader.step(),
           .time = reader.time(),
           .doubt = snapshot_mark(reader.standing())};
