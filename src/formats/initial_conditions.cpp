@@ -316,7 +316,10 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
                     grid.position_unit));
   }
   if (header.has_doubt) {
-    initial.notes.push_back(fmt::format("{} is marked as a step that is not sound, as its attribute Driftwell/Doubt explains. What you compute from it is no more sound, but will not be marked", ic));
+    initial.notes.push_back(
+        fmt::format("{} is marked as a step that is not sound, as its attribute Driftwell/Doubt explains. What you "
+                    "compute from it is no more sound, but will not be marked",
+                    ic));
   }
   if (exported && !found.unedited_export)
     spdlog::info("{} was edited after its export, and is taken as it now reads", ic);
