@@ -203,8 +203,6 @@ class Servers:
                 if time.monotonic() >= self._learn_again_at:
                     self._learn_again_at = time.monotonic() + LEARN_EVERY_S
                     self._ask_for_members(url)
-                if "Driftwell-Warning" in headers:
-                    warn_of_doubt(headers["Driftwell-Warning"])
                 return headers
             except BeingRecomputed as refusal:
                 if not waits_for_step:
@@ -306,6 +304,8 @@ class Servers:
             if response.status_code not in (200, 202):
                 raise error_for(response.status_code, _complaint(response))
             self._download(response, file)
+            if "Driftwell-Warning" in response.headers:
+                warn_of_doubt(response.headers["Driftwell-Warning"])
             return response.headers
 
     def _download(self, response, file):
