@@ -1,6 +1,8 @@
 // What a run's record and its commits say, in the user's terms. The API, the commands and the log all tell it alike.
 #pragma once
 
+#include <array>
+
 #include "base/ids.h"
 #include "cluster/catalog/history.h"
 #include "cluster/catalog/snapshot_schedule.h"
@@ -43,7 +45,7 @@ Json marked(Json json, const pb::Standing& standing);
 // For SnapshotOptions::doubt.
 std::string snapshot_mark(const pb::Standing& standing);
 // The fields of a run and of its record that say which steps are not sound, each with its "why".
-constexpr std::array kDoubtFields{"unconfirmed", "in_doubt", "false_energies", "wrong"};
+inline constexpr std::array kDoubtFields{"unconfirmed", "in_doubt", "false_energies", "wrong"};
 
 // docs/api.md lists the fields. The first is null for a run whose ID is 0.
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);

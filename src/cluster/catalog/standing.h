@@ -4,6 +4,10 @@
 // run carries all that is known about its steps, including those that it shares with its ancestors.
 #pragma once
 
+#include <algorithm>
+#include <optional>
+#include <string>
+
 #include "cluster/catalog/runs.h"
 
 namespace driftwell {
