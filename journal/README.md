@@ -122,6 +122,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Everything counts against `--disk`](everything-counts-against-disk.md): snapshots, etcd and large answers too.
 - [Invitations](invitations.md): each is a lab's own certificate authority.
 - [Founding a pool twice](founding-twice.md): asking the seeds first, and a number that keeps two foundings apart.
+- [Rechecks](rechecks.md): how the pool settles the steps in doubt, and why two recomputations must agree.
 - [The cost of TLS and audits](cost-of-tls-and-audits.md): what encryption and recomputed samples take of a step.
 - [Memory and priorities](memory-and-priorities.md): a server keeps its memory, and computes at a low priority.
 - [Local runs](local-runs.md): `run` founds and resumes its pool on the disks, before any server starts.
@@ -134,6 +135,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
+- [Modelling the consensus](modelling-the-consensus.md): why two planted bugs escaped, what Spin found, and how its searches were made to fit.
 - [The simulator's campaigns](simulator-campaigns.md): the commit and the seeds of each, and why seeds failed.
 - [Tests that were changed](changed-tests.md): each change that made a test accept more, and an independent review's verdict on it.
 - [Repeating the audit](repeating-the-audit.md): an independent review tried every known loss of data and wrong number again, and each test against the old program.
@@ -166,10 +168,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A damaged file of a snapshot was listed as whole, and served](bug-damaged-snapshot-served.md)
 - [A deleted parent's snapshot of the parting step was not looked after](bug-parting-snapshot-was-forgotten.md)
 - [A deleted run could lose kept steps that its branches share](bug-deleted-run-thinned.md)
+- [A deposed leader could go on with a server on an old disk](bug-deposed-leader-with-a-newcomer.md)
 - [A disk that had hung before was waited for eight times as long](bug-disk-hangs-again.md)
 - [A disk whose reads hung stopped the pool without end](bug-hung-reads.md)
 - [A download could mix files of two writings of one snapshot](bug-download-mixed-two-writings.md)
 - [A drain and a removal together could lose old digests](bug-drain-took-the-digests.md)
+- [A step in doubt was exported and served with no mark](bug-step-in-doubt-had-no-mark.md)
 - [A failed audit could be forgotten](bug-dispute-is-dropped.md)
 - [A faulty server's steps in a branch were not put in doubt](bug-branch-not-in-doubt.md)
 - [A few tokens took a server far beyond its `--memory`](bug-tokens-exceed-memory.md)
