@@ -122,6 +122,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Everything counts against `--disk`](everything-counts-against-disk.md): snapshots, etcd and large answers too.
 - [Invitations](invitations.md): each is a lab's own certificate authority.
 - [Founding a pool twice](founding-twice.md): asking the seeds first, and a number that keeps two foundings apart.
+- [Rechecks](rechecks.md): how the pool settles the steps in doubt, and why two recomputations must agree.
 - [The cost of TLS and audits](cost-of-tls-and-audits.md): what encryption and recomputed samples take of a step.
 - [Memory and priorities](memory-and-priorities.md): a server keeps its memory, and computes at a low priority.
 - [Local runs](local-runs.md): `run` founds and resumes its pool on the disks, before any server starts.
@@ -172,6 +173,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A disk whose reads hung stopped the pool without end](bug-hung-reads.md)
 - [A download could mix files of two writings of one snapshot](bug-download-mixed-two-writings.md)
 - [A drain and a removal together could lose old digests](bug-drain-took-the-digests.md)
+- [A step in doubt was exported and served with no mark](bug-step-in-doubt-had-no-mark.md)
 - [A failed audit could be forgotten](bug-dispute-is-dropped.md)
 - [A faulty server's steps in a branch were not put in doubt](bug-branch-not-in-doubt.md)
 - [A few tokens took a server far beyond its `--memory`](bug-tokens-exceed-memory.md)
