@@ -1,4 +1,4 @@
-"""Pools that releases 0.2.0 and 0.3.0 wrote go on, replay and verify, and keep their tokens and revocations.
+"""Pools that releases 0.2.0 to 0.5.0 wrote go on, replay and verify, and keep their tokens and revocations.
 
 Each archive holds the folder of such a pool, with its keys, which guard nothing else. This makes one:
 
@@ -47,7 +47,7 @@ def write_archive(release, folder):
         archive.add(folder, ".", filter=lambda file: None if LEFT_OUT.intersection(Path(file.name).parts) else file)
 
 
-@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def test_a_stored_pool_goes_on(release, start_pool, tmp_path):
     shutil.unpack_archive(archive_of(release), tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
