@@ -78,7 +78,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [One recovery path](commit-protocol.md): every failure is met by a roll call, and the plan is never stored.
 - [Starting a large pool](starting-a-large-pool.md): few servers stand at once, and late answers make them patient.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
-- [Disposable etcd](disposable-etcd.md): councils are thrown away, never repaired.
+- [Deleting etcd](deleting-etcd.md): it decided nothing, and no existing engine fits.
+- [Disposable etcd](disposable-etcd.md) (replaced): councils were thrown away, never repaired.
 - [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
 - [Rows and doors](routes.md): light traffic takes warm links, so peers are bounded and no step meets a stranger.
 - [Recovering a large pool](recovering-a-large-pool.md): roll calls and hellos keep to links that are warm.
@@ -88,7 +89,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Who may work](who-may-work.md): servers and labs are judged by the delays that they cause, and return after a probation.
 - [Explicit roles](explicit-roles.md): how `Member` was broken up, and what a server no longer takes on a peer's word.
 - [Reaching full size](the-full-size-run.md): from 379 steps an hour on 600 machines to 3,216, and what each cause was.
-- [Starting etcd](starting-etcd.md): one voter's head start saves seconds.
+- [Starting etcd](starting-etcd.md) (replaced): one voter's head start saved seconds.
 
 ## Queries and clients
 

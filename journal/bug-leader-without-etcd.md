@@ -13,3 +13,5 @@ two foundings in a row. It tells the next leader, which names it in the status a
 **The test.** `test_a_leader_whose_etcd_cannot_start_lets_another_lead` in `tests/cluster/test_hangs.py`, and the simulator's situation `leader-without-etcd`.
 
 **The cost.** A wrong date costs about 20 s. A server's status has a new field.
+
+The fix and its tests went when [etcd was deleted](deleting-etcd.md).

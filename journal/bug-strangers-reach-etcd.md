@@ -16,3 +16,5 @@ list is gone. The tunnel comes from the unfinished redesign of the consensus.
 
 **Cost.** Each message between voters passes through one more thread at each end, which was not measured. The voters' URLs have changed, so old and
 new voters cannot form one etcd cluster.
+
+The fix and its tests went when [etcd was deleted](deleting-etcd.md).

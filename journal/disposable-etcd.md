@@ -1,6 +1,6 @@
 # etcd councils are thrown away, never repaired
 
-A voter never reopens its data, and the servers' own journals are the witness that outlasts etcd.
+A voter never reopens its data, and the servers' own journals are the witness that outlasts etcd. This no longer applies, since [etcd was deleted](deleting-etcd.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Starting an etcd council in half a second
 
-One voter starts 250 ms before the others, which avoids a mutual wait of up to four seconds.
+One voter starts 250 ms before the others, which avoids a mutual wait of up to four seconds. This no longer applies, since [etcd was deleted](deleting-etcd.md).
 
 ## The problem
 

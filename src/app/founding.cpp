@@ -53,7 +53,6 @@ MetadataRecord first_metadata_record(const pb::Server& self, const Credentials& 
   first.config.set_founding(ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>() | 1);
   first.config.set_epoch(first.promised.value);
   first.config.set_is_checked(true);
-  first.config.set_follows_whole_orders(true);
   enrol(first.config, self, sign_enrolment(credentials.invitation(), self));
   *first.config.mutable_notes() = credentials.invitation().founding_notes();
   return first;

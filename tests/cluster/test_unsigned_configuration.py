@@ -45,7 +45,7 @@ REFUSED = [hidden_run_with_unknown_physics, hidden_run_that_replaces_the_real_on
 def endless_replay_with_an_endless_turn(leader):
     leader.run.suspended_at = leader.end
     replay = leader.invent_run(model=leader.run.model, last_step=2**50,
-                               replay={"run": leader.run.id, "waiting": {"nobody": 1}, "allowed_ms": 2**62})
+                               replay={"run": leader.run.id, "awaited_pins": [{"owner": "nobody", "seconds": 1}]})
     replay.ClearField("suspended_at")
     leader.config.retention.holds.add(reason="RECENT", run=replay.id)
     leader.config.turn.history_end = 2**60
@@ -55,7 +55,7 @@ def short_replay_that_stalls(leader):
     """It has no hold on its recent steps, so the stores delete what its next step needs."""
     leader.run.suspended_at = leader.end
     leader.invent_run(model=leader.run.model, last_step=KEEP_EVERY, replay={
-        "run": leader.run.id, "waiting": {"nobody": 1}, "allowed_ms": 2**40}).ClearField("suspended_at")
+        "run": leader.run.id, "awaited_pins": [{"owner": "nobody", "seconds": 1}]}).ClearField("suspended_at")
 
 
 def empty_replay_of_a_kept_step(leader, **hold):

@@ -17,7 +17,7 @@ std::optional<uint64_t> number_of(const std::string& step) {
 bool is_stored_or_being_replayed(const pb::ClusterConfig& config, RunId run, uint64_t step) {
   const auto brings_it_back = [&](const pb::Run& other) {
     if (!other.has_replay() || other.replay().run() != run || other.last_step() != step) return false;
-    return other.replay().stage() == pb::Replay::COMPUTING ? !other.replay().waiting().empty()
+    return other.replay().stage() == pb::Replay::COMPUTING ? !other.replay().awaited_pins().empty()
                                                            : is_held(config, other.id(), {step});
   };
   return is_held(config, run, {step}) || std::ranges::any_of(config.runs(), brings_it_back);

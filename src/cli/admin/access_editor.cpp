@@ -91,9 +91,8 @@ bool AccessEditor::deliver_to(const Member& server, const Bytes& record, bool is
   const HttpClient client = pool_.client(server.url()).with_timeout(kTimeForAServer);
   const HttpResponse response =
       expect_success((is_revoked ? client.ignoring_revocations() : client).request("POST", kAccessPath, record));
-  // Older versions do not say who they are.
   const auto answer = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
-  if (answer.contains("server_id") && answer.at("server_id") != std::to_string(server_id(server.name()))) {
+  if (!answer.contains("server_id") || answer.at("server_id") != std::to_string(server_id(server.name()))) {
     throw Error("its URL, {}, leads to another server", server.url());
   }
   return true;

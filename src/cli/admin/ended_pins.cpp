@@ -111,7 +111,7 @@ std::vector<std::pair<Pin, Unreleased>> pins_to_believe(std::map<Pin, Unreleased
 bool lasts_for(const pb::ClusterConfig& config, const Pin& pin, double left_s) {
   const auto& [run, step, owner] = pin;
   const pb::Run* replay = find_replay(config, run, step);
-  if (replay && replay->replay().waiting().contains(owner)) return true;
+  if (replay && is_awaited_by(replay->replay(), owner)) return true;
   const auto lasts_in = [&, step = step, owner = owner](RunId holder) {
     const pb::Hold* hold = find_pin(config.retention(), holder, step, owner);
     return hold &&

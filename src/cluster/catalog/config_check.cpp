@@ -125,7 +125,6 @@ class Rules {
   void check_identity(const Config& next) const {
     require(old_.founding() == 0 || next.founding() == old_.founding(), "it has another founding number");
     require(next.is_checked() || allows_unsigned_, "it claims to come from a version without signatures");
-    require(next.follows_whole_orders() || !old_.follows_whole_orders(), "it claims to come from an older version");
   }
 
   // A server that was absent at `trust-disks` may have a later epoch, but must not undo what was committed since.
@@ -330,9 +329,10 @@ class Rules {
     if (submitted.name().empty() && flaw_of_name(run.name()).empty()) submitted.set_name(run.name());
     if (submitted.model().empty() && !submitted.has_initial()) *submitted.mutable_initial() = run.initial();
     submitted.set_replaces(command.submit().replace() ? command.run() : 0);
-    // An older leader knew neither the grid's basis nor the first digest, and what it made of the order stands.
+    // A stored run may be from a release that ignored the grid's basis and the first digest. So these two are checked
+    // only in a run that is known to be new.
     const pb::Run* old = find_run(old_, run.id());
-    const bool is_settled = !old_.follows_whole_orders() || (old && are_equal(settings_of(run), settings_of(*old)));
+    const bool is_settled = !old_.is_checked() || (old && are_equal(settings_of(run), settings_of(*old)));
     if (is_settled && run.physics().grid_basis().empty()) submitted.mutable_physics()->clear_grid_basis();
     require(command.has_submit() && are_equal(settings_of(run), settings_of(submitted)),
             "run {:?} is not the one that was submitted", run.name());
@@ -364,8 +364,7 @@ class Rules {
             "no operator has set the last step of run {:?}", run.name());
     require(run.replaces() == 0 || run.replaces() == first.replaces(), "run {:?} was not submitted to replace another",
             run.name());
-    // An older leader did not know an order's serial number, and went by its date.
-    if (!old || !old_.follows_whole_orders()) return;
+    if (!old) return;
     require(serial_of(run.state_order()) >= serial_of(old->state_order()) &&
                 serial_of(run.last_step_order()) >= serial_of(old->last_step_order()),
             "run {:?} follows an order that was signed later than this one", run.name());
@@ -396,8 +395,7 @@ class Rules {
     const Order order = read_order(submission);
     const pb::Run& submitted = order.command.submit().run();
     const pb::Run* replaced = find_run(old_, order.command.run());
-    // An older leader knew no withdrawal.
-    if (replaced && old_.follows_whole_orders() && serial_of(replaced->state_order()) > order.serial) return false;
+    if (replaced && serial_of(replaced->state_order()) > order.serial) return false;
     if (old_.deletions().contains(submitted.id())) return false;
     if (next.deletions().contains(submitted.id())) return true;
     const pb::Run* run = find_run(next, submitted.id());
@@ -430,10 +428,9 @@ class Rules {
               "it forgets that run {} is deleted", run_id_text(id));
     }
     for (const auto& [id, deletion] : next.deletions()) {
-      // An older leader made every replacement final, whatever the order said.
-      const bool may_be_final =
-          reversible_replacement(&deletion) == 0 ||
-          (old_.deletions().contains(id) ? !is_recoverable_in(old_, id) : !old_.follows_whole_orders());
+      // A server without a past cannot tell whether a release that made every replacement final has stored this one.
+      const bool may_be_final = reversible_replacement(&deletion) == 0 ||
+                                (old_.deletions().contains(id) ? !is_recoverable_in(old_, id) : !old_.is_checked());
       require(may_be_final || is_recoverable_in(next, id), "no operator has deleted run {} for good", run_id_text(id));
     }
     for (const pb::Run& run : next.runs()) {

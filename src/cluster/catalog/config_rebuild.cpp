@@ -5,6 +5,7 @@
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/former_members.h"
+#include "cluster/catalog/replays.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/context.h"
 #include "cluster/consensus/quorum.h"
@@ -38,7 +39,6 @@ Config signed_part(const Config& old, Signatures& signatures) {
   config.set_epoch(old.epoch());
   config.set_revision(old.revision());
   config.set_is_checked(old.is_checked());
-  config.set_follows_whole_orders(old.follows_whole_orders());
   config.set_runs_submitted(old.runs_submitted());
   *config.mutable_deletions() = old.deletions();
   *config.mutable_removals() = old.removals();
@@ -243,10 +243,7 @@ void end_impossible_pins(Config& config, const RetentionInputs& inputs, Signatur
   }
   for (pb::Run& run : *config.mutable_runs()) {
     if (!run.has_replay()) continue;
-    auto& waiting = *run.mutable_replay()->mutable_waiting();
-    for (auto entry = waiting.begin(); entry != waiting.end();) {
-      entry = owners.contains(entry->first) ? std::next(entry) : waiting.erase(entry);
-    }
+    erase_awaited_pins(*run.mutable_replay(), [&](const auto& pin) { return !owners.contains(pin.owner()); });
   }
 }
 

@@ -30,9 +30,19 @@ uint32_t copies_for_clients(const pb::ClusterConfig& config, const pb::Run& hold
   return copies_of(replayed ? *replayed : holder);
 }
 
+bool is_awaited_by(const pb::Replay& replay, const std::string& owner) {
+  return std::ranges::count(replay.awaited_pins(), owner, &pb::Replay::AwaitedPin::owner) > 0;
+}
+
+void erase_awaited_pins(pb::Replay& replay, const std::function<bool(const pb::Replay::AwaitedPin&)>& goes) {
+  auto& pins = *replay.mutable_awaited_pins();
+  pins.erase(std::remove_if(pins.begin(), pins.end(), goes), pins.end());
+}
+
 bool is_asked_for(const pb::Run& run) {
   const pb::Replay& replay = run.replay();
-  return replay.owed_to().empty() && replay.waiting().size() > replay.waiting().count("");
+  return replay.owed_to().empty() &&
+         std::ranges::any_of(replay.awaited_pins(), [](const auto& pin) { return !pin.owner().empty(); });
 }
 
 const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId holder, Step step) {

@@ -7,6 +7,7 @@
 // its steps is stored again in the run that lost it as soon as it has been reached. It ends with the last of them.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "cluster/catalog/runs.h"
@@ -16,6 +17,9 @@ namespace driftwell {
 inline bool is_restoring(const pb::Run& run) { return run.replay().restores() != 0; }
 // A replay computes with two copies, but a step that clients rely on gets as many as the replayed run asks for.
 uint32_t copies_for_clients(const pb::ClusterConfig& config, const pb::Run& holder);
+// Whether this token waits for the replay. The empty name stands for the pool itself.
+bool is_awaited_by(const pb::Replay& replay, const std::string& owner);
+void erase_awaited_pins(pb::Replay& replay, const std::function<bool(const pb::Replay::AwaitedPin&)>& goes);
 // Whether a client has asked for this replay itself, and still waits for it.
 bool is_asked_for(const pb::Run& run);
 // The replay that is to store this step in the run `holder` again, at whatever stage, or null.

@@ -22,12 +22,6 @@ void erase_runs(Commits& commits, const std::set<RunId>& runs) {
   commits.erase(std::remove_if(commits.begin(), commits.end(), goes), commits.end());
 }
 
-// An answer of an older version has none, and then its commits are all that there is to go by.
-uint64_t history_epoch_of(const pb::Answers& answers) {
-  if (answers.history_epoch() != 0 || answers.commits().empty()) return answers.history_epoch();
-  return std::ranges::max_element(answers.commits(), {}, &pb::Commit::epoch)->epoch();
-}
-
 uint64_t epoch_of_newest(const Commits& commits, RunId run) {
   return std::ranges::find(commits.rbegin(), commits.rend(), run, &pb::Commit::run)->epoch();
 }
@@ -35,8 +29,8 @@ uint64_t epoch_of_newest(const Commits& commits, RunId run) {
 }  // namespace
 
 void merge_histories(pb::Answers& into, pb::Answers& from) {
-  const uint64_t ours = history_epoch_of(into);
-  const uint64_t theirs = history_epoch_of(from);
+  const uint64_t ours = into.history_epoch();
+  const uint64_t theirs = from.history_epoch();
   for (const RunId run : disputed_runs(into.commits(), from.commits())) {
     const bool is_theirs_later =
         std::pair(theirs, epoch_of_newest(from.commits(), run)) > std::pair(ours, epoch_of_newest(into.commits(), run));

@@ -22,12 +22,13 @@ Commits commits_of(uint64_t epoch, const std::vector<uint64_t>& digests, RunId r
 }
 
 // The digests that remain when a candidate has merged these answers.
-// Without history epochs they are those of an older version.
+// Unless it is given, an answer's history epoch is that of its last commit.
 std::vector<uint64_t> merged(const std::vector<Commits>& answers, const std::vector<uint64_t>& history_epochs = {}) {
   pb::Answers kept;
   for (size_t i = 0; i < answers.size(); ++i) {
     pb::Answers answer;
     *answer.mutable_commits() = answers[i];
+    if (!answers[i].empty()) answer.set_history_epoch(answers[i].rbegin()->epoch());
     if (!history_epochs.empty()) answer.set_history_epoch(history_epochs[i]);
     merge_histories(kept, answer);
   }

@@ -32,7 +32,6 @@ LogReplicator::LogReplicator(Context& context, const MetadataLog& metadata, Sess
   draft_.set_epoch(session.epoch().value);
   draft_.set_revision(0);
   draft_.set_is_checked(true);
-  draft_.set_follows_whole_orders(true);
   schedule();
 }
 

@@ -5,6 +5,7 @@
 #include "cluster/catalog/commit_check.h"
 #include "cluster/catalog/config_check.h"
 #include "cluster/catalog/config_size.h"
+#include "cluster/catalog/upgrade.h"
 #include "cluster/consensus/disputes.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/retention/floor.h"
@@ -78,9 +79,8 @@ MetadataLog::State read_state(Disk& disk) {
   } catch (const DataError&) {
     contents.damaged = true;
   }
-  auto config = std::make_shared<pb::ClusterConfig>(*state.config);
-  upgrade_to_holds(*config, legacy_floor);
-  state.config = std::move(config);
+  state.config = std::make_shared<pb::ClusterConfig>(upgrade_config(*state.config, legacy_floor));
+  state.committed = std::make_shared<pb::ClusterConfig>(upgrade_config(*state.committed, legacy_floor));
   if (!knows_committed) state.committed = state.config;  // An older version wrote it, and it is not checked.
   if (state.history_epoch == Epoch{}) state.history_epoch = {state.config->epoch()};  // It is the best guess.
   state.incomplete |= contents.damaged;

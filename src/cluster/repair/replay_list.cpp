@@ -77,7 +77,7 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
   for (const pb::Run& run : config.runs()) {
     if (!run.has_replay() || is_restoring(run)) continue;
     const auto is_its_pin = [&](const Hold& hold) { return hold.run() == run.id() && hold.owner() == owner; };
-    const bool waits = run.replay().waiting().contains(owner);
+    const bool waits = is_awaited_by(run.replay(), owner);
     in_pool += released_until_ms(config, run) ? 0 : 1;
     // It stores the step from which it starts, and will pin the one that it reaches.
     if (run.replay().stage() == Replay::COMPUTING) pinned_bytes += 2 * budget.step_bytes(run.replay().run());
@@ -136,7 +136,6 @@ pb::Run& begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, 
   state.set_run(run.id());
   state.set_from_step(route.from.value);
   state.set_stage_began_ms(inputs.clock_ms);
-  state.set_allowed_ms(uint64_t{1} << 62);  // A leader of version 0.4.0 or earlier fails the replay after this long.
 
   if (const pb::Run* source = route.stored_in) {
     *replay.mutable_initial() = history_of(inputs.histories, source->id()).find(route.from)->tally();
@@ -182,7 +181,7 @@ void make_way_for_a_replay(pb::ClusterConfig& config, const RetentionInputs& inp
 
 bool is_meant_by(const pb::Run& run, const pb::Command& command) {
   const bool is_named = !command.unpin().has_step() || command.run() == run.id();
-  return is_named && run.has_replay() && run.replay().waiting().contains(command.unpin().owner());
+  return is_named && run.has_replay() && is_awaited_by(run.replay(), command.unpin().owner());
 }
 
 // A deleted run's step is of use only to the branches that share it, that are being copied from it, or that part from
@@ -224,9 +223,9 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
     return std::ranges::any_of(config.retention().holds(), is_its) ? Next::nothing : Next::end;
   }
 
-  if (replay.waiting().empty() && !is_restoring(run)) return Next::end;
+  if (replay.awaited_pins().empty() && !is_restoring(run)) return Next::end;
   const bool is_only_for_a_debt =
-      !replay.owed_to().empty() && replay.waiting_size() == 1 && replay.waiting().contains("");
+      !replay.owed_to().empty() && replay.awaited_pins_size() == 1 && is_awaited_by(replay, "");
   if (is_only_for_a_debt && !is_owed(config.retention(), replay.run(), {run.last_step()})) return Next::end;
   if (const pb::Run* restoring = find_restoring_replay(config, run.id(), {run.last_step()})) {
     return restoring->replay().stage() == Replay::FAILED ? Next::fail_with_its_restoration : Next::nothing;
@@ -280,21 +279,6 @@ void check_digests(pb::ClusterConfig& config, const Histories& histories, pb::Ru
   }
 }
 
-// Older versions know only the maps, which have one entry for each owner.
-void set_awaited_pins(Replay& replay, const std::vector<Replay::AwaitedPin>& pins) {
-  replay.clear_waiting();
-  replay.clear_asked_ms_of();
-  replay.clear_awaited_pins();
-  for (const Replay::AwaitedPin& pin : pins) {
-    uint32_t& seconds = (*replay.mutable_waiting())[pin.owner()];
-    seconds = std::max(seconds, pin.seconds());
-    if (pin.owner().empty()) continue;
-    uint64_t& asked_ms = (*replay.mutable_asked_ms_of())[pin.owner()];
-    asked_ms = std::max(asked_ms, pin.asked_ms());
-    *replay.add_awaited_pins() = pin;
-  }
-}
-
 // It must fit in the least room that `submit` leaves, so it keeps no copy of the step from which it starts. If it loses
 // its newest step, it begins again.
 void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to) {
@@ -313,7 +297,7 @@ pb::Run& begin_again(pb::ClusterConfig& config, const RetentionInputs& inputs, R
   if (!replay.owed_to().empty()) make_replay_of_owed_step(config, successor, replay.owed_to());
   Replay& state = *successor.mutable_replay();
   *state.mutable_expected() = replay.expected();
-  set_awaited_pins(state, awaited_pins(replay));
+  *state.mutable_awaited_pins() = replay.awaited_pins();
   return successor;
 }
 
@@ -394,7 +378,7 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   });
   if (replay.stage() == Replay::FAILED) return;
 
-  for (const Replay::AwaitedPin& awaited : awaited_pins(replay)) {
+  for (const Replay::AwaitedPin& awaited : replay.awaited_pins()) {
     Hold& pin = *retention.add_holds() = hold_on_step(Hold::PIN, run.id(), {run.last_step()}, copies_of(run));
     pin.set_owner(awaited.owner());
     if (awaited.owner().empty()) pin.set_charged_to(replay.owed_to());
@@ -408,7 +392,7 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
     pin.set_asked_ms(awaited.asked_ms());
     pin.set_copies_seen_ms(pin.asked_ms());
   }
-  set_awaited_pins(replay, {});
+  replay.clear_awaited_pins();
 }
 
 // The step stays on the list until the holder has two copies of it, or until the replay's own copy is of no use.
@@ -454,10 +438,12 @@ bool is_asked_for_by(const pb::Command::Pin& request, const Replay::AwaitedPin& 
 }
 
 pb::Reply wait_for_replay(const RetentionInputs& inputs, Replay& replay, const pb::Command::Pin& pin) {
-  std::vector<Replay::AwaitedPin> pins = awaited_pins(replay);
+  auto& pins = *replay.mutable_awaited_pins();
   const auto found = std::ranges::find_if(pins, std::bind_front(is_asked_for_by, std::cref(pin)));
   const bool is_asked_again = found != pins.end();
-  Replay::AwaitedPin& awaited = is_asked_again ? *found : pins.emplace_back();
+  Replay::AwaitedPin& awaited = is_asked_again ? *found : *pins.Add();
+  awaited.set_seconds(std::max(awaited.seconds(), pin.seconds()));
+  if (pin.owner().empty()) return accept();  // The pool's own pin has no number, and nobody releases it.
   awaited.set_owner(pin.owner());
   awaited.set_through(pin.through());
   uint64_t number = inputs.clock_ms;  // It must differ from those of the owner's pins through other runs.
@@ -465,9 +451,7 @@ pb::Reply wait_for_replay(const RetentionInputs& inputs, Replay& replay, const p
     if (other.owner() == pin.owner()) number = std::max(number, other.asked_ms() + (&other == &awaited ? 0 : 1));
   }
   awaited.set_asked_ms(number);
-  awaited.set_seconds(std::max(awaited.seconds(), pin.seconds()));
   awaited.set_is_asked_again(is_asked_again);
-  set_awaited_pins(replay, pins);
   pb::Reply reply = accept();
   reply.set_pin_number(number);
   return reply;
@@ -579,7 +563,7 @@ pb::Reply recompute_owed_step(pb::ClusterConfig& config, const RetentionInputs& 
   pb::Run& replay = begin_replay(config, inputs, *route, unused_run_id(config, inputs.clock_ms));
   make_replay_of_owed_step(config, replay, request.pin().charged_to());
   *replay.mutable_replay()->mutable_expected() = request.expected();
-  (*replay.mutable_replay()->mutable_waiting())[""] = kRecomputedStepStays.count();
+  replay.mutable_replay()->add_awaited_pins()->set_seconds(kRecomputedStepStays.count());
   return accept();
 }
 
@@ -589,7 +573,8 @@ bool is_finished_and_needed(const RetentionInputs& inputs, const pb::Run& run) {
   const Replay& replay = run.replay();
   const pb::Commit* reached = history_of(inputs.histories, run.id()).find({run.last_step()});
   const bool is_finished = replay.stage() == Replay::FINISHED && run.has_suspended_at() && run.has_last_step() &&
-                           reached != nullptr && replay.waiting().empty() && replay.asked_ms_of().empty();
+                           reached != nullptr && replay.awaited_pins().empty() && replay.legacy_seconds_of().empty() &&
+                           replay.legacy_asked_ms_of().empty();
   if (!is_finished || std::cmp_greater(replay.lost_steps_size(), kMaxStepsRestoredTogether)) return false;
   if (is_restoring(run)) return true;
 
@@ -609,7 +594,7 @@ std::vector<pb::Command> requests_for(const pb::Run& run) {
   const Replay& replay = run.replay();
   std::vector<pb::Command> requests;
   if (is_restoring(run) || replay.stage() != Replay::COMPUTING) return requests;
-  for (const Replay::AwaitedPin& awaited : awaited_pins(replay)) {
+  for (const Replay::AwaitedPin& awaited : replay.awaited_pins()) {
     const std::string& owner = awaited.owner();
     if (owner.empty() || owner.size() > kMaxOwnerBytes || requests.size() >= kMaxWaitingForAReplay) continue;
     pb::Command& command = requests.emplace_back();
@@ -632,10 +617,7 @@ void restart_replays(pb::ClusterConfig& config, const RetentionInputs& inputs) {
   for (pb::Run& run : *config.mutable_runs()) {
     if (!run.has_replay()) continue;
     const bool is_within_limit = ++count <= 2 * kMaxReplays;  // For clients' replays, and for restoring ones.
-    if (is_within_limit && is_finished_and_needed(inputs, run)) {
-      run.mutable_replay()->clear_awaited_pins();
-      continue;
-    }
+    if (is_within_limit && is_finished_and_needed(inputs, run)) continue;
     if (is_within_limit) std::ranges::move(requests_for(run), std::back_inserter(requests));
     end_replay(config, run);
   }
@@ -698,13 +680,15 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   if (request.id() == 0 && !is_pools_own) return refuse("a replay needs an ID");
 
   const pb::Run* earlier = find_replay(config, run->id(), step);
-  const bool waits_already = earlier && earlier->replay().waiting().contains(pin.owner());
+  const bool waits_already = earlier && is_awaited_by(earlier->replay(), pin.owner());
   if (!is_pools_own && !waits_already && !find_run(config, request.id())) {
     if (std::string why = check_one_more_pin(config.retention(), config, pin.owner()); !why.empty()) return refuse(why);
   }
   if (earlier && earlier->replay().stage() == Replay::COMPUTING) {
     Replay& replay = *find_run(config, earlier->id())->mutable_replay();
-    if (replay.waiting().size() >= kMaxWaitingForAReplay) return refuse("too many wait for that step already");
+    if (std::cmp_greater_equal(replay.awaited_pins_size(), kMaxWaitingForAReplay)) {
+      return refuse("too many wait for that step already");
+    }
     return wait_for_replay(inputs, replay, pin);
   }
   if (find_run(config, request.id())) return accept();
@@ -733,12 +717,10 @@ void stop_waiting_for_replay(pb::ClusterConfig& config, const pb::Command& unpin
   for (pb::Run& run : *config.mutable_runs()) {
     if (!is_meant_by(run, unpin)) continue;
     const pb::Command::Unpin& release = unpin.unpin();
-    std::vector<Replay::AwaitedPin> pins = awaited_pins(run.replay());
-    std::erase_if(pins, [&](const Replay::AwaitedPin& pin) {
+    erase_awaited_pins(*run.mutable_replay(), [&](const Replay::AwaitedPin& pin) {
       return pin.owner() == release.owner() &&
              (!release.has_step() || is_released_by(release, pin.through(), pin.asked_ms()));
     });
-    set_awaited_pins(*run.mutable_replay(), pins);
   }
 }
 

@@ -424,7 +424,7 @@ TEST_F(ReplayListTest, AReplayWhoseSourceIsLostStartsFromAnother) {
   unreadable->insert({kFirst, {10'000}});
   take_inventory();
   EXPECT_EQ(find_replay(config, kFirst, {9990})->replay().from_step(), 0);
-  EXPECT_TRUE(find_replay(config, kFirst, {9990})->replay().waiting().contains("ada"));
+  EXPECT_TRUE(is_awaited_by(find_replay(config, kFirst, {9990})->replay(), "ada"));
 }
 
 TEST_F(ReplayListTest, ALongReplayStartsAgainWhenTheNearerSourceReturns) {

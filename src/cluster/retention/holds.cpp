@@ -11,50 +11,8 @@
 namespace driftwell {
 namespace {
 
-pb::Hold& add_open_hold(pb::ClusterConfig& config, pb::Hold::Reason reason, RunId run, uint64_t first) {
-  pb::Hold& hold = *config.mutable_retention()->add_holds();
-  hold.set_reason(reason);
-  hold.set_run(run);
-  hold.set_first(first);
-  return hold;
-}
-
 bool is_pin_on(const pb::Hold& hold, RunId run, Step step, const std::string& owner) {
   return hold.reason() == pb::Hold::PIN && hold.run() == run && hold.first() == step.value && hold.owner() == owner;
-}
-
-void add_kept_hold(pb::ClusterConfig& config, const pb::Run& run, uint64_t first) {
-  if (run.keep_every() == 0) return;
-  pb::Hold& kept = add_open_hold(config, pb::Hold::KEPT, run.id(), first);
-  kept.set_stride(run.keep_every());
-  kept.set_copies(copies_of(run));
-}
-
-// Version 0.1 listed the kept steps one by one, under whatever schedules the run has had. Each evenly spaced series of
-// them becomes one hold. The steps from `floor` on are all stored, so the present schedule can begin there.
-void hold_legacy_kept_steps(pb::ClusterConfig& config, const pb::Run& run, Step floor) {
-  std::set<uint64_t> steps(config.legacy_kept().begin(), config.legacy_kept().end());
-  const uint64_t end = steps.empty() ? 0 : *steps.rbegin() + 1;
-  if (const uint64_t every = run.keep_every(); every > 0) {
-    uint64_t first = (std::max(floor.value, end) + every - 1) / every * every;
-    while (first >= every && steps.erase(first - every) > 0) first -= every;
-    add_kept_hold(config, run, first);
-  }
-  while (!steps.empty()) {
-    const uint64_t first = steps.extract(steps.begin()).value();
-    const bool begins_series = !steps.empty() && first % (*steps.begin() - first) == 0;
-    const uint64_t stride = begins_series ? *steps.begin() - first : 1;
-    uint64_t last = first;
-    while (steps.erase(last + stride) > 0) last += stride;
-    pb::Hold& hold = add_open_hold(config, pb::Hold::KEPT, run.id(), first);
-    hold.set_last(last);
-    hold.set_stride(stride);
-    hold.set_copies(copies_of(run));
-  }
-  // They are on the disks already, so they need no new room.
-  for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
-    if (hold.reason() == pb::Hold::KEPT) hold.set_reviewed_end(end);
-  }
 }
 
 // The label has three numbers for each: the first step, the last, and the stride.
@@ -70,6 +28,21 @@ std::vector<StepRange> earlier_schedules(const pb::Run& run) {
 }
 
 }  // namespace
+
+pb::Hold& add_open_hold(pb::ClusterConfig& config, pb::Hold::Reason reason, RunId run, uint64_t first) {
+  pb::Hold& hold = *config.mutable_retention()->add_holds();
+  hold.set_reason(reason);
+  hold.set_run(run);
+  hold.set_first(first);
+  return hold;
+}
+
+void add_kept_hold(pb::ClusterConfig& config, const pb::Run& run, uint64_t first) {
+  if (run.keep_every() == 0) return;
+  pb::Hold& kept = add_open_hold(config, pb::Hold::KEPT, run.id(), first);
+  kept.set_stride(run.keep_every());
+  kept.set_copies(copies_of(run));
+}
 
 const uint64_t kMaxKeptSteps = 10'000;
 
@@ -332,49 +305,6 @@ void note_earlier_schedules(const pb::Retention& retention, pb::Run& run) {
   }
 }
 
-void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
-  if (config.runs().empty() || config.has_retention()) return;
-  pb::Run& run = *config.mutable_runs(0);
-  if (run.name().empty()) run.set_name("run-1");
-  config.set_runs_submitted(1);
-  add_open_hold(config, pb::Hold::RECENT, run.id(), floor.value);
-  hold_legacy_kept_steps(config, run, floor);
-  pb::Retention& retention = *config.mutable_retention();
-  if (config.has_legacy_checkpoint()) {
-    const Step step{config.legacy_checkpoint()};
-    (*retention.add_holds() = hold_on_step(pb::Hold::CHECKPOINT, run.id(), step, kCheckpointCopies)).set_complete(true);
-  }
-  for (const auto& pin : config.legacy_pins()) {
-    pb::Hold& hold = *retention.add_holds() = hold_on_step(pb::Hold::PIN, run.id(), {pin.first}, copies_of(run));
-    hold.set_expires_ms(uint64_t{1000} * pin.second);
-  }
-  config.clear_legacy_checkpoint();
-  config.clear_legacy_kept();
-  config.clear_legacy_pins();
-}
-
-std::vector<pb::Replay::AwaitedPin> awaited_pins(const pb::Replay& replay) {
-  std::multimap<std::string_view, const pb::Replay::AwaitedPin*> listed;
-  for (const pb::Replay::AwaitedPin& pin : replay.awaited_pins()) listed.emplace(pin.owner(), &pin);
-  std::vector<pb::Replay::AwaitedPin> pins;
-  // The order of a map's entries is not defined, and the simulator must repeat itself exactly.
-  for (const auto& [owner, seconds] : std::map(replay.waiting().begin(), replay.waiting().end())) {
-    const auto asked = replay.asked_ms_of().find(owner);
-    const uint64_t asked_ms = asked == replay.asked_ms_of().end() ? replay.asked_ms() : asked->second;
-    const auto [first, end] = listed.equal_range(owner);
-    // A leader of an older version may have noted a request since the list was made.
-    if (std::any_of(first, end, [&](const auto& entry) { return entry.second->asked_ms() == asked_ms; })) {
-      std::for_each(first, end, [&](const auto& entry) { pins.push_back(*entry.second); });
-      continue;
-    }
-    pb::Replay::AwaitedPin& pin = pins.emplace_back();
-    pin.set_owner(owner);
-    pin.set_asked_ms(asked_ms);
-    pin.set_seconds(seconds);
-  }
-  return pins;
-}
-
 std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner) {
   std::vector<AskedPin> pins;
   for (const pb::Hold& hold : config.retention().holds()) {
@@ -383,7 +313,7 @@ std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Ste
     pins.push_back({run, hold.through(), hold.asked_ms(), is_ending});
   }
   if (const pb::Run* replay = find_run(config, run)) {
-    for (const pb::Replay::AwaitedPin& pin : awaited_pins(replay->replay())) {
+    for (const pb::Replay::AwaitedPin& pin : replay->replay().awaited_pins()) {
       if (pin.owner() == owner) pins.push_back({run, pin.through(), pin.asked_ms()});
     }
   }

@@ -111,8 +111,10 @@ constexpr const char* kKeptEarlierLabel = "kept_earlier";
 void note_earlier_schedules(const pb::Retention& retention, pb::Run& run);
 // The steps that the run is to keep if there is room: by its present schedule, if it has one, and by the earlier ones.
 std::vector<StepRange> schedules_of(const pb::Run& run);
-// Turns what version 0.1 kept into holds. `floor` is its oldest recent step. Does nothing to a newer configuration.
-void upgrade_to_holds(pb::ClusterConfig& config, Step floor);
+// Adds a hold on every step from `first` on.
+pb::Hold& add_open_hold(pb::ClusterConfig& config, pb::Hold::Reason reason, RunId run, uint64_t first);
+// Adds the hold for the run's present schedule from `first` on, if it has a schedule.
+void add_kept_hold(pb::ClusterConfig& config, const pb::Run& run, uint64_t first);
 
 // A client's pin, or its request for a replay that will give it one.
 struct AskedPin {
@@ -126,8 +128,6 @@ std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Ste
 // A token has one pin on a step of a run, however many of its programs have asked. One of them can give the pin's place
 // back without harm to the others only if so little time is left that the step may stay for all of it without a pin.
 inline uint64_t longest_stay_after_release_ms(const pb::Hold& pin) { return 2 * uint64_t{pin.notice_ms()}; }
-// The pins that those who wait for the replay will get, in the order of their owners.
-std::vector<pb::Replay::AwaitedPin> awaited_pins(const pb::Replay& replay);
 // Whether a command to unpin would end a pin that is newer than the one that its sender meant.
 bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command);
 

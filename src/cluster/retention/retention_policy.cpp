@@ -496,8 +496,8 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
   }
   int64_t of_owner = std::ssize(steps);
   for (const pb::Run& run : config.runs()) {
-    of_clients += std::max(run.replay().waiting_size(), run.replay().awaited_pins_size());
-    of_owner += run.replay().waiting().contains(owner) ? 1 : 0;
+    of_clients += run.replay().awaited_pins_size();
+    of_owner += is_awaited_by(run.replay(), owner) ? 1 : 0;
   }
   if (std::cmp_greater_equal(of_owner, kMaxPinsOfAnOwner)) {
     return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);

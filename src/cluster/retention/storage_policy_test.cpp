@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/catalog/config_size.h"
+#include "cluster/catalog/upgrade.h"
 #include "cluster/repair/repair_plan.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/retention_policy.h"
@@ -308,7 +309,7 @@ TEST_F(RetentionPolicyTest, AnUpgradeHoldsExactlyTheStepsThatTheOldVersionKept) 
     commit_up_to(61);
     config.clear_retention();
     config.mutable_legacy_kept()->Add(old_steps.begin(), old_steps.end());
-    upgrade_to_holds(config, {61});
+    config = upgrade_config(config, {61});
     disks.crowded = true;
     disks.used_share = 0.8;
     review_holds(*config.mutable_retention(), inputs());

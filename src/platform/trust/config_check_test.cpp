@@ -28,7 +28,6 @@ class ConfigCheckTest : public testing::Test {
     key_.set_pool_certificate(pool_.authority.signer().certificate);
     key_.set_key(pool_.authority.signer().key);
     config_.set_is_checked(true);
-    config_.set_follows_whole_orders(true);
     config_.set_founding(7);
     for (const char* name : {"a", "b"}) join(config_, name, north_);
     join(config_, "x", south_);
@@ -117,22 +116,17 @@ class ConfigCheckTest : public testing::Test {
 
 TEST_F(ConfigCheckTest, WhatAnOlderLeaderMadeOfANewerOrderOutlastsTheUpgrade) {
   are_replacements_reversible_ = true;
-  const Config upgraded_before = config_;
-  config_.clear_follows_whole_orders();
-  Config lagging = config_;
+  const Config before = config_;
   pb::Run& second = submit(config_, kSecond, /*replaces=*/kFirst);
   auto command = from_json<pb::Command>(second.submission().body());
   command.mutable_submit()->mutable_run()->mutable_physics()->add_grid_basis(1);
   command.mutable_submit()->set_first_digest("none");
   (*config_.mutable_deletions())[kFirst] = *second.mutable_submission() = sign(command);
   config_.mutable_runs()->DeleteSubrange(0, 1);
-  set_state(lagging, pb::Run::PAUSED);  // Today that would have withdrawn the replacement.
 
-  Config upgraded = config_;
-  upgraded.set_follows_whole_orders(true);
-  for (const Config& earlier : {Config(), lagging, config_, upgraded}) EXPECT_EQ(check(earlier, upgraded), "");
-  EXPECT_NE(check(upgraded_before, upgraded), "");
-  EXPECT_NE(check(upgraded, config_), "");
+  EXPECT_EQ(check(Config(), config_), "");
+  EXPECT_EQ(check(config_, config_), "");
+  EXPECT_NE(check(before, config_), "");
 }
 
 TEST_F(ConfigCheckTest, OnlyTheOperatorEndsAReplacedRunOrBringsItBack) {

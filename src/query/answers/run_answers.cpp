@@ -67,7 +67,7 @@ Json describe_replays(const PoolView& view) {
     if (!run || replay.replay().stage() != pb::Replay::COMPUTING) continue;
     std::set<std::string> tokens;
     const std::string for_pool = replay.replay().owed_to().empty() ? "scheduled snapshots" : replay.replay().owed_to();
-    for (const auto& entry : replay.replay().waiting()) tokens.insert(entry.first.empty() ? for_pool : entry.first);
+    for (const auto& pin : replay.replay().awaited_pins()) tokens.insert(pin.owner().empty() ? for_pool : pin.owner());
     const auto& lost = replay.replay().lost_steps();
     replays.push_back({{"run", run->name()},
                        {"step", lost.empty() ? replay.last_step() : *lost.rbegin()},

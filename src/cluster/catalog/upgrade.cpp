@@ -1,0 +1,103 @@
+#include "cluster/catalog/upgrade.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "cluster/catalog/runs.h"
+#include "cluster/retention/holds.h"
+
+namespace driftwell {
+namespace {
+
+// Version 0.1 listed the kept steps one by one, under whatever schedules the run has had. Each evenly spaced series of
+// them becomes one hold. The steps from `floor` on are all stored, so the present schedule can begin there.
+void hold_legacy_kept_steps(pb::ClusterConfig& config, const pb::Run& run, Step floor) {
+  std::set<uint64_t> steps(config.legacy_kept().begin(), config.legacy_kept().end());
+  const uint64_t end = steps.empty() ? 0 : *steps.rbegin() + 1;
+  if (const uint64_t every = run.keep_every(); every > 0) {
+    uint64_t first = (std::max(floor.value, end) + every - 1) / every * every;
+    while (first >= every && steps.erase(first - every) > 0) first -= every;
+    add_kept_hold(config, run, first);
+  }
+  while (!steps.empty()) {
+    const uint64_t first = steps.extract(steps.begin()).value();
+    const bool begins_series = !steps.empty() && first % (*steps.begin() - first) == 0;
+    const uint64_t stride = begins_series ? *steps.begin() - first : 1;
+    uint64_t last = first;
+    while (steps.erase(last + stride) > 0) last += stride;
+    pb::Hold& hold = add_open_hold(config, pb::Hold::KEPT, run.id(), first);
+    hold.set_last(last);
+    hold.set_stride(stride);
+    hold.set_copies(copies_of(run));
+  }
+  // They are on the disks already, so they need no new room.
+  for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
+    if (hold.reason() == pb::Hold::KEPT) hold.set_reviewed_end(end);
+  }
+}
+
+void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
+  if (config.runs().empty() || config.has_retention()) return;
+  pb::Run& run = *config.mutable_runs(0);
+  if (run.name().empty()) run.set_name("run-1");
+  config.set_runs_submitted(1);
+  add_open_hold(config, pb::Hold::RECENT, run.id(), floor.value);
+  hold_legacy_kept_steps(config, run, floor);
+  pb::Retention& retention = *config.mutable_retention();
+  if (config.has_legacy_checkpoint()) {
+    const Step step{config.legacy_checkpoint()};
+    (*retention.add_holds() = hold_on_step(pb::Hold::CHECKPOINT, run.id(), step, kCheckpointCopies)).set_complete(true);
+  }
+  for (const auto& pin : config.legacy_pins()) {
+    pb::Hold& hold = *retention.add_holds() = hold_on_step(pb::Hold::PIN, run.id(), {pin.first}, copies_of(run));
+    hold.set_expires_ms(uint64_t{1000} * pin.second);
+  }
+  config.clear_legacy_checkpoint();
+  config.clear_legacy_kept();
+  config.clear_legacy_pins();
+}
+
+// The maps say who waits. Later releases wrote the list beside them, which a leader that knew only the maps left stale.
+void list_awaited_pins(pb::Replay& replay) {
+  if (replay.legacy_seconds_of().empty()) return;
+  const auto listed = std::exchange(*replay.mutable_awaited_pins(), {});
+  // Every server must get the same result, and the order of a map's entries is not defined.
+  for (const auto& [owner, seconds] : std::map(replay.legacy_seconds_of().begin(), replay.legacy_seconds_of().end())) {
+    const auto asked = replay.legacy_asked_ms_of().find(owner);
+    pb::Replay::AwaitedPin pin;
+    pin.set_owner(owner);
+    pin.set_asked_ms(asked == replay.legacy_asked_ms_of().end() ? replay.legacy_asked_ms() : asked->second);
+    pin.set_seconds(seconds);
+    std::vector<pb::Replay::AwaitedPin> pins;
+    std::ranges::copy_if(listed, std::back_inserter(pins),
+                         [&](const auto& each) { return each.owner() == pin.owner(); });
+    if (std::ranges::count(pins, pin.asked_ms(), &pb::Replay::AwaitedPin::asked_ms) == 0) pins = {pin};
+    replay.mutable_awaited_pins()->Add(pins.begin(), pins.end());
+  }
+  replay.clear_legacy_seconds_of();
+  replay.clear_legacy_asked_ms_of();
+  replay.clear_legacy_asked_ms();
+}
+
+// Other unknown fields stay, since they may be those of a later release.
+void drop_reserved_fields(google::protobuf::Message& message) {
+  google::protobuf::UnknownFieldSet& unknown = *message.GetReflection()->MutableUnknownFields(&message);
+  for (int i = unknown.field_count() - 1; i >= 0; --i) {
+    if (message.GetDescriptor()->IsReservedNumber(unknown.field(i).number())) unknown.DeleteSubrange(i, 1);
+  }
+}
+
+}  // namespace
+
+pb::ClusterConfig upgrade_config(pb::ClusterConfig config, Step legacy_floor) {
+  upgrade_to_holds(config, legacy_floor);
+  drop_reserved_fields(config);
+  if (config.has_succession()) config.mutable_succession()->DiscardUnknownFields();
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (run.has_replay()) list_awaited_pins(*run.mutable_replay());
+  }
+  return config;
+}
+
+}  // namespace driftwell
