@@ -23,7 +23,17 @@ def newest_step(labs, run):
     return (answer.status == 200 and json.loads(answer.body)["step"]) or 0
 
 
-def test_runs_pins_tokens_and_records_outlast_an_upgrade_in_turn(tmp_path, monkeypatch):
+def kill(server):
+    server.kill()
+
+
+def leave(server):
+    driftwell("leave", "--dir", server.dir)
+    assert server.wait() == 0
+
+
+@pytest.mark.parametrize("stop", [kill, leave])
+def test_runs_pins_tokens_and_records_outlast_an_upgrade_in_turn(stop, tmp_path, monkeypatch):
     monkeypatch.setattr(program, "BINARY", PREVIOUS)
     with Consortium(tmp_path, NAMES[:3]) as labs:
         for name in NAMES:
@@ -44,17 +54,18 @@ def test_runs_pins_tokens_and_records_outlast_an_upgrade_in_turn(tmp_path, monke
         monkeypatch.undo()
 
         for name in NAMES:
-            labs.servers[name].kill()
+            stop(labs.servers[name])
             labs.launch(name, [BINARY, *labs.servers[name].command[1:]], name)
         labs.wait_for_members(*NAMES)
 
         assert not list(tmp_path.glob("*/etcd"))
         goal = wait_until(lambda: newest_step(labs, "live"), "the upgraded pool to answer") + 10
         wait_until(lambda: newest_step(labs, "live") >= goal, "the second run to go on by itself")
-        labs.operate("pause", "--run", "live")
-        live = wait_until(lambda: get_json(labs, "/v1/runs/live/steps/latest"), "its newest step")
-        with monkeypatch.context() as patch:
+        with monkeypatch.context() as patch:  # The operator's own program is upgraded last.
             patch.setattr(program, "BINARY", PREVIOUS)
+            labs.operate("pause", "--run", "live")
+            labs.operate("token", "bob")
+            live = get_json(labs, "/v1/runs/live/steps/latest")
             assert live["digest"] == program.evolve_digests(LIVE_IC, live["step"])[-1]
 
         holds = get_json(labs, "/v1/admin/config")["retention"]["holds"]
