@@ -76,7 +76,8 @@ class Forger:
         run = leader.invent_run(id=run_id, model=self.chance.choice(["", IC]))
         self.mutate(run, 0.5, UNSIGNED_IN_A_RUN | {"first_step", "last_step", "initial", "state"})
         if self.happens(0.85):
-            run.replay.run, run.replay.waiting["operator"] = leader.run.id, 100
+            run.replay.run = leader.run.id
+            run.replay.awaited_pins.add(owner="operator", seconds=100)
             self.mutate(run.replay, 0.5, all_but(run.replay, "run"))
         if self.happens(0.3):
             run.ClearField("suspended_at")
