@@ -6,6 +6,7 @@
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/replays.h"
+#include "cluster/catalog/standing.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/context.h"
 #include "cluster/consensus/quorum.h"
@@ -140,6 +141,10 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
       run.set_state(signed_state(run, signatures));
       retried.push_back(run.name());
     }
+    // A verdict may be invented too, so the recheck is repeated. If the verdict is true, the run is paused again.
+    if (may_be_paused_by_recheck(run) && !run.hidden() && run.has_submission()) {
+      run.set_state(signed_state(run, signatures));
+    }
     run.set_failure(run.state() == pb::Run::FAILED ? shortened(run.failure()) : "");
     run.set_parent_name(shortened(run.parent_name()));
     // The pool turns to another run only when the steps under way have ended, and those of an invented run may not.
@@ -153,6 +158,7 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
     run.clear_state_order();
     run.clear_last_step_order();
   }
+  restart_rechecks(config);
   // Only the order of the runs depends on this.
   if (active_run(old).hidden()) config.mutable_turn()->set_interrupted(old.turn().interrupted());
   return retried;

@@ -41,6 +41,7 @@ void erase_awaited_pins(pb::Replay& replay, const std::function<bool(const pb::R
 
 bool is_asked_for(const pb::Run& run) {
   const pb::Replay& replay = run.replay();
+  if (is_for_recheck(run)) return true;
   return replay.owed_to().empty() &&
          std::ranges::any_of(replay.awaited_pins(), [](const auto& pin) { return !pin.owner().empty(); });
 }
@@ -106,7 +107,8 @@ bool has_recomputed(const pb::ClusterConfig& config, const Histories& histories,
 
 const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step) {
   const auto found = std::ranges::find_if(config.runs(), [&](const pb::Run& other) {
-    return other.has_replay() && !is_restoring(other) && other.replay().run() == run && other.last_step() == step.value;
+    return other.has_replay() && !is_restoring(other) && !is_for_recheck(other) && other.replay().run() == run &&
+           other.last_step() == step.value;
   });
   return found == config.runs().end() ? nullptr : &*found;
 }
@@ -163,6 +165,7 @@ bool is_worth_starting_again(const pb::Run& replay, const Histories& histories, 
 std::optional<Step> better_start(const pb::Run& replay, const Histories& histories,
                                  const std::set<std::pair<RunId, Step>>& lost) {
   if (!replay.has_replay() || is_restoring(replay) || replay.replay().stage() != pb::Replay::COMPUTING) return {};
+  if (is_for_recheck(replay)) return {};
   const RunId run = replay.replay().run();
   const Step from{replay.replay().from_step()};
   const Step to{replay.last_step()};
