@@ -233,7 +233,7 @@ FLAGS = {
     "disputes-by-the-commits-epoch": "--staged two-digests",
     "forced-removal-waits": "--staged forced-removal",
     "removals-crowd-out-commands": "--staged repeated-removal",
-    "removed-leader-gets-slices": "--staged removed-leader",
+    "removed-leader-gets-slices": "--staged removed-leader-at-rest",
     "fork-goes-on": "--staged restored-membership",
     "pin-confirmed-before-its-copies": "--staged pin-with-one-copy",
     "pins-not-repaired": "--staged pin-with-one-copy",
