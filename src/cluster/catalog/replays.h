@@ -8,6 +8,7 @@
 // The replay of a recheck (repair/recheck.h) is only compared with the run.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "cluster/catalog/runs.h"
@@ -18,6 +19,9 @@ inline bool is_restoring(const pb::Run& run) { return run.replay().restores() !=
 inline bool is_for_recheck(const pb::Run& run) { return run.replay().rechecks() != 0; }
 // A replay computes with two copies, but a step that clients rely on gets as many as the replayed run asks for.
 uint32_t copies_for_clients(const pb::ClusterConfig& config, const pb::Run& holder);
+// Whether this token waits for the replay. The empty name stands for the pool itself.
+bool is_awaited_by(const pb::Replay& replay, const std::string& owner);
+void erase_awaited_pins(pb::Replay& replay, const std::function<bool(const pb::Replay::AwaitedPin&)>& goes);
 // Whether a client or an operator has asked for this replay itself, and still waits for it.
 bool is_asked_for(const pb::Run& run);
 // The replay that is to store this step in the run `holder` again, at whatever stage, or null.
