@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "platform/files.h"
+#include "query/alerts.h"
 
 namespace driftwell {
 namespace {
@@ -46,19 +47,38 @@ uint64_t bytes_under(const fs::path& folder) {
   return total;
 }
 
+// The other series are about the default run, which may be waiting for its turn.
+void describe_all_runs(Sheet& sheet, const PoolView& view) {
+  uint64_t with_work = 0, failed = 0, steps = 0;
+  for (const pb::Run& run : view.config->runs()) {
+    if (run.hidden()) continue;
+    const History& history = history_of(view.histories, run.id());
+    with_work += wants_steps(run, history) ? 1 : 0;
+    failed += run.state() == pb::Run::FAILED ? 1 : 0;
+    steps += history.end().value;
+  }
+  sheet.gauge("driftwell_runs_running", "Runs that are meant to advance.", with_work);
+  sheet.gauge("driftwell_runs_failed", "Runs that have failed.", failed);
+  sheet.gauge("driftwell_runs_steps", "The committed steps of all runs together.", steps);
+}
+
 void describe_pool(Sheet& sheet, const PoolView& view, Instant now, uint64_t signed_alerts) {
   const pb::ClusterConfig& config = *view.config;
   sheet.gauge("driftwell_caught_up", "Whether this server has heard from a live majority.", view.caught_up);
   sheet.gauge("driftwell_is_leader", "Whether this server leads.", view.leader == view.self);
+  sheet.gauge("driftwell_has_leader", "Whether this server hears a leader that has a majority.",
+              view.leader != 0 && view.is_in_touch(now));
   sheet.gauge("driftwell_members", "Enrolled servers.", config.members_size());
   sheet.gauge("driftwell_alerts", "Things that the operator must read in the status.",
-              static_cast<double>(config.alerts_size() + signed_alerts));
+              pool_alerts(config, view.histories).size() + signed_alerts);
   sheet.gauge("driftwell_running", "Whether the run is meant to advance.", wants_steps(view.run(), view.history()));
   sheet.gauge("driftwell_failed", "Whether the run has failed.", view.run().state() == pb::Run::FAILED);
   sheet.gauge("driftwell_waiting", "Whether the run cannot advance.", !view.waiting.empty());
   if (!view.caught_up) return;
   sheet.gauge("driftwell_leader_silence_seconds", "Since a leader was last heard.", seconds(now - view.last_heard));
   if (!view.is_in_touch(now)) return;
+  sheet.gauge("driftwell_members_present", "Servers that take part in the pool.", view.plan->parents.size());
+  describe_all_runs(sheet, view);
   const pb::Shortfall& shortfall = config.retention().shortfall();
   sheet.gauge("driftwell_steps_short_of_copies", "Held steps that have too few copies.", shortfall.steps());
   sheet.gauge("driftwell_bytes_short_of_copies", "About how much repair has left to copy.", shortfall.bytes());

@@ -10,6 +10,7 @@
 #include "cli/flags.h"
 #include "cli/physics_options.h"
 #include "cli/step_printer.h"
+#include "cluster/catalog/accuracy_marks.h"
 #include "dynamics/serial_run.h"
 #include "formats/snapshot_writer.h"
 #include "store/wire.h"
@@ -128,6 +129,27 @@ void write_snapshot(SerialRun& run, const std::filesystem::path& path, const Sna
   writer.finish();
 }
 
+// Saves the step before the one that was too coarse, which the same step with time reversed gives exactly. The file is
+// not --out, where it could pass for the last step. Returns how to go on.
+std::string pause_before(const pb::Commit& coarse, Particles particles, const EvolveOptions& options,
+                         const InitialConditions& initial) {
+  const double dt = initial.physics.dt;
+  const std::string flags =
+      fmt::format("--dt {:.2g}, or with --dt {} to accept the error", std::copysign(coarse.advised_dt(), dt), dt);
+  if (options.out == kNoOutput) return "Start again with " + flags;
+  const uint64_t step = coarse.step() - 1;
+  Physics reversed = initial.physics;
+  reversed.dt = -dt;
+  SerialRun back(reversed, std::move(particles));
+  take_step(back, reversed, step);
+  std::filesystem::path path = options.out;
+  path = numbered(path.replace_filename(path.stem().string() + "_paused" + path.extension().string()), step);
+  const SnapshotOptions snapshot = describe_snapshot(options, initial, step);
+  write_snapshot(back, path, snapshot);
+  if (options.particles_per_file > 0) path = part_of_snapshot(path, 0);
+  return fmt::format("Step {} is saved: go on with --ic {} {}", step, path.string(), flags);
+}
+
 void evolve(const EvolveOptions& options) {
   const Clock::time_point started = Clock::now();
   if (!options.steps && !options.end_time) throw InputError("--steps or --until is required");
@@ -149,13 +171,19 @@ void evolve(const EvolveOptions& options) {
   SerialRun run(physics, load(initial));
   print_notes(initial);
   StepPrinter printer({options.json, initial.start_time, physics.dt, last_step, started, physics.substeps});
-  pb::Commit first;
-  *first.mutable_tally() = to_wire(tally(run.particles()));
+  pb::Commit commit;
+  *commit.mutable_tally() = to_wire(tally(run.particles()));
   for (uint64_t step = 0; step <= last_step; ++step) {
     try {
-      printer.print(step == 0 ? first : take_step(run, physics, step));
+      if (step > 0) commit = take_step(run, physics, step);
     } catch (const OffGridError& error) {
       throw Error("stopped at step {}, and wrote no file of that step: {}", step - 1, error.what());
+    }
+    printer.print(commit);
+    if (physics.guards_dt && step < last_step && is_too_coarse(physics.dt, commit)) {
+      throw Error(
+          "paused, because the default time step is too coarse: at step {} it was {:.1f} times the advised one. {}",
+          step, dt_over_advised(physics.dt, commit), pause_before(commit, run.particles(), options, initial));
     }
     if (options.snapshot_every > 0 && step % options.snapshot_every == 0) {
       write_snapshot(run, numbered(options.out, step), describe_snapshot(options, initial, step));

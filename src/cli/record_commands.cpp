@@ -66,6 +66,9 @@ void write_record(const RecordOptions& options) {
   for (const char* field : {"in_doubt", "unconfirmed"}) {
     if (record.contains(field)) spdlog::warn("{}", record.at(field).at("why").get<std::string>());
   }
+  for (const Json& warning : record.value("accuracy_warnings", Json::array())) {
+    spdlog::warn("{}", warning.get<std::string>());
+  }
   if (options.out.empty()) return fmt::print("{}", record_text(record));
   write_output(options.out, [&](std::ostream& out) { out << record_text(record); });
   spdlog::info("wrote the record of run {}, with {} digests, to {}", record.at("name").get<std::string>(),

@@ -17,6 +17,7 @@
 #include "cli/physics_options.h"
 #include "cli/run_choice.h"
 #include "cli/run_options.h"
+#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/retention/hold_restoration.h"
 #include "platform/machine.h"
@@ -188,7 +189,7 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
     }
     spdlog::warn("run {} will be deleted once run {} has computed a step", old->name(), run.name());
   }
-  run.set_state(pb::Run::RUNNING);
+  set_ordered_state(run, pb::Run::RUNNING);
   run.clear_failure();
   for (pb::Run& other : *metadata_record.config.mutable_runs()) {
     if (other.replaces() == run.id()) other.clear_replaces();  // As after `driftwell resume`.
@@ -247,13 +248,17 @@ void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& s
 
 void watch_to_the_end(RunWatch& watch, const Options& options) {
   while (!interrupted && !watch.finished()) watch.poll();
-  if (options.stay && !interrupted) spdlog::info("the run has ended, and the pool goes on answering until Ctrl-C");
+  const char* const outcome = watch.dt_pause().empty() ? "has ended" : "is paused";
+  if (options.stay && !interrupted) spdlog::info("the run {}, and the pool goes on answering until Ctrl-C", outcome);
   if (options.linger_s > 0 && !interrupted) {
-    spdlog::info("the run has ended, and the pool goes on answering for {} s", options.linger_s);
+    spdlog::info("the run {}, and the pool goes on answering for {} s", outcome, options.linger_s);
   }
   const auto end = StepPrinter::Clock::now() + std::chrono::seconds(options.linger_s);
   while (!interrupted && (options.stay || StepPrinter::Clock::now() < end)) watch.poll();
   if (!watch.finished()) spdlog::info("stopping: `driftwell run --dir {}` resumes", options.dir);
+  if (interrupted || watch.dt_pause().empty()) return;
+  throw Error("{0} For either, first start the pool with `driftwell run --dir {1} --stay`, and add `--pool {1}`",
+              watch.dt_pause(), options.dir);
 }
 
 void serve(const Options& options, const RunFolder& folder, const LocalPool& pool, const Started& started,

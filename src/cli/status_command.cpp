@@ -6,7 +6,7 @@
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
 #include "cli/run_choice.h"
-#include "query/answers/snapshots.h"
+#include "query/alerts.h"
 #include "query/records.h"
 
 namespace driftwell {
@@ -32,10 +32,7 @@ Json status_of_folders(const RunFolder& folder, const std::string& name) {
   status["run"] = run_json(config, metadata_record.histories, run);
   status["run"]["state"] = status["run"]["stage"] = run.state() == pb::Run::FAILED ? "failed" : "stopped";
   status["kept"] = kept_step_numbers(config, run, metadata_record.histories);
-  status["alerts"] = alert_texts(config);
-  for (const std::string& alert : snapshot_alerts(config)) status["alerts"].push_back(alert);
-  for (const std::string& alert : coarse_grid_alerts(config, metadata_record.histories))
-    status["alerts"].push_back(alert);
+  status["alerts"] = pool_alerts(config, metadata_record.histories);
   for (const pb::MemberEntry& member : config.members()) {
     const pb::Server& server = member.server();
     const bool present = std::any_of(pool.folders().begin(), pool.folders().end(),

@@ -5,14 +5,14 @@
 
 #include <cmath>
 
+#include "cluster/catalog/accuracy_marks.h"
+#include "query/alerts.h"
 #include "query/records.h"
 
 namespace driftwell {
 namespace {
 
 constexpr size_t kStepsInRate = 20;
-// The advice suits the very worst particle. Energy suffers only once the step is a few times longer than that.
-constexpr double kCoarseOverAdvised = 4;
 constexpr const char* kEraseLine = "\r\033[K";
 
 template <class Values>
@@ -46,8 +46,8 @@ void StepPrinter::print(const pb::Commit& commit) {
     print_text(commit);
   }
   warn_if_coarse(commit);
-  if (const auto warning = coarse_grid_warning(commit); warning && !std::exchange(warned_of_grid_, true)) {
-    spdlog::warn("at step {}, {}", commit.step(), *warning);
+  if (has_inexact_forces(commit) && !std::exchange(warned_of_grid_, true)) {
+    spdlog::warn("at step {}, {}", commit.step(), kInexactForcesWarning);
   }
   if (::isatty(STDERR_FILENO) != 0) draw_progress(commit);
 }
@@ -74,8 +74,7 @@ void StepPrinter::print_text(const pb::Commit& commit) {
 // Says so again only when the advice has halved.
 void StepPrinter::warn_if_coarse(const pb::Commit& commit) {
   const double advised = commit.advised_dt();
-  const bool coarse = advised > 0 && std::abs(options_.dt) > kCoarseOverAdvised * advised;
-  if (!coarse || (warned_at_dt_ && advised > *warned_at_dt_ / 2)) return;
+  if (!is_too_coarse(options_.dt, commit) || (warned_at_dt_ && advised > *warned_at_dt_ / 2)) return;
   warned_at_dt_ = advised;
   spdlog::warn("--dt {:g} is too coarse for the accelerations at step {}: {:.2g} would suit them", options_.dt,
                commit.step(), advised);

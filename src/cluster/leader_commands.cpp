@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/config_check.h"
 #include "cluster/catalog/config_rebuild.h"
@@ -390,7 +391,7 @@ pb::Reply Leader::amend_run(const pb::Command& command) {
   }
   // The failed step is still under way.
   leader_epoch_->winding_down |= run.state() == pb::Run::FAILED && id == replicator.opening_run();
-  run.set_state(command.set_state());
+  set_ordered_state(run, command.set_state());
   *run.mutable_state_order() = command.signed_request();
   run.clear_failure();
   for (pb::Run& other : *replicator.amend().mutable_runs()) {

@@ -18,6 +18,10 @@ constexpr double kDiscVerticalShare = 0.9999;     // Cuts the sheet off at five 
 constexpr double kFastestOverEscapeSpeed = 0.95;  // A Gaussian's tail would leave the galaxy.
 constexpr double kLargestDeviate = 7;             // Box and Muller's method gives at most 6.8 from 32 bits.
 
+// Every server draws a whole disc to find its drift, which takes under a second up to this size. The noise of a larger
+// disc moves a galaxy like the Milky Way by under 0.01 km/s.
+constexpr uint64_t kMostParticlesForDrift = 1 << 20;
+
 // Eight numbers in (0, 1), which depend on the seed and the ID alone.
 std::array<double, 8> draw(uint64_t seed, uint64_t id) {
   const auto words = r123::Philox4x64()({{id, 0, 0, 0}}, {{seed, 0}});
@@ -43,6 +47,28 @@ Vector on_sphere(double radius, double vertical_share, portable::Direction azimu
 }
 
 Vector sum(const Vector& a, const Vector& b) { return {a[0] + b[0], a[1] + b[1], a[2] + b[2]}; }
+
+Vector scaled(const Vector& v, double factor) { return {factor * v[0], factor * v[1], factor * v[2]}; }
+
+double squared_length(const Vector& v) { return v[0] * v[0] + v[1] * v[1] + v[2] * v[2]; }
+
+Vector total(const std::vector<Vector>& vectors) {
+  return std::accumulate(vectors.begin(), vectors.end(), Vector{}, sum);
+}
+
+// Turns the velocities a little, until they add up to nothing. Each keeps its speed, and no direction is preferred, so
+// an isotropic distribution function stays exactly what it was.
+void turn_until_balanced(std::vector<Vector>& velocities) {
+  constexpr int kRounds = 10;  // Each leaves about a third of the sum.
+  for (int round = 0; round < kRounds; ++round) {
+    const Vector correction = scaled(total(velocities), -1 / static_cast<double>(velocities.size()));
+    for (Vector& velocity : velocities) {
+      const Vector shifted = sum(velocity, correction);
+      const double square = squared_length(shifted);
+      if (square > 0) velocity = scaled(shifted, std::sqrt(squared_length(velocity) / square));
+    }
+  }
+}
 
 size_t rounded(double value) { return static_cast<size_t>(value + 0.5); }
 
@@ -192,23 +218,48 @@ void Component::draw_from_rows(const Grid& grid, size_t block, size_t first, Par
   }
 }
 
-void Component::draw_from_sampler(const Grid& grid, size_t block, size_t first, Particles& out) const {
+Component::Sample Component::sample(size_t block) const {
   const Ring& ring = ring_of(block);
-  for (size_t i = first; i < out.size(); ++i) {
-    RandomStream random(population_.seed, population_.stream, out.id[i] - population_.id_offset);
+  Sample drawn;
+  for (uint64_t i = count_before(block), end = count_before(block + 1); i < end; ++i) {
+    RandomStream random(population_.seed, population_.stream, population_.first_id + i - population_.id_offset);
     const double radial = ring.radial.at(random.uniform());
     const double vertical = ring.vertical.at(random.uniform());
     const auto [cos, sin] = portable::direction((static_cast<double>(block - ring.first_block) + random.uniform()) /
                                                 static_cast<double>(ring.blocks));
     const MeridionalPoint point = profile_.sampler({radial, vertical}, random);
-    const Vector velocity{point.v_R * cos - point.v_phi * sin, point.v_R * sin + point.v_phi * cos, point.v_z};
-    store(grid, {point.R * cos, point.R * sin, point.z}, velocity, i, out);
+    drawn.positions.push_back({point.R * cos, point.R * sin, point.z});
+    drawn.velocities.push_back({point.v_R * cos - point.v_phi * sin, point.v_R * sin + point.v_phi * cos, point.v_z});
   }
+  return drawn;
+}
+
+const Vector& Component::drift() const {
+  std::call_once(drift_->found, [this] {
+    if (population_.count > kMostParticlesForDrift) return;
+    Vector all{};
+    for (size_t block = 0; block < blocks_; ++block) all = sum(all, total(sample(block).velocities));
+    drift_->velocity = scaled(all, 1 / static_cast<double>(population_.count));
+  });
+  return drift_->velocity;
+}
+
+void Component::draw_from_sampler(const Grid& grid, size_t block, size_t first, Particles& out) const {
+  Sample drawn = sample(block);
+  if (population_.cancels_momentum && profile_.is_disc()) {
+    // A disc's blocks move with its rotation, so only all of them together are at rest.
+    const Vector correction = scaled(drift(), -1);
+    for (Vector& velocity : drawn.velocities) velocity = sum(velocity, correction);
+  } else if (population_.cancels_momentum) {
+    turn_until_balanced(drawn.velocities);
+  }
+  for (size_t i = 0; i < drawn.positions.size(); ++i)
+    store(grid, drawn.positions[i], drawn.velocities[i], first + i, out);
 }
 
 void Component::generate(const Grid& grid, size_t block, Particles& out) const {
-  const uint64_t first = population_.count * block / blocks_;
-  const uint64_t end = population_.count * (block + 1) / blocks_;
+  const uint64_t first = count_before(block);
+  const uint64_t end = count_before(block + 1);
   const size_t old_size = out.size();
   out.type.resize(old_size + (end - first), population_.type);
   out.mass.resize(out.type.size(), profile_.mass / static_cast<double>(population_.count));

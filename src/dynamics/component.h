@@ -4,6 +4,8 @@
 // latitude, and its azimuth. A block is a box in those three, so drawing within it is stratified sampling.
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -32,6 +34,8 @@ class Component {
     // A sampler's random numbers depend on the seed, on this stream, and on the particle's ID less this offset.
     uint64_t stream = 0;
     uint64_t id_offset = 0;
+    // A sampler's velocities are adjusted so that their noise does not make the whole component drift.
+    bool cancels_momentum = false;
   };
 
   // `blocks` is between 1 and the count.
@@ -65,6 +69,14 @@ class Component {
     portable::Direction azimuth;
     Vector position;
   };
+  struct Sample {
+    std::vector<Vector> positions;
+    std::vector<Vector> velocities;
+  };
+  struct Drift {
+    std::once_flag found;
+    Vector velocity{};
+  };
 
   Span shell(size_t first_block, size_t blocks) const;
   size_t blocks_in_shell(size_t first_block) const;
@@ -75,6 +87,12 @@ class Component {
   Vector velocity(const Site& site, std::span<const double, 4> uniforms) const;
   GridVector place(const Grid& grid, const Vector& position) const;
   void store(const Grid& grid, const Vector& position, const Vector& velocity, size_t index, Particles& out) const;
+  // The number of particles in the blocks before this one.
+  uint64_t count_before(size_t block) const { return population_.count * block / blocks_; }
+  // As the sampler draws the block, in the component's own frame.
+  Sample sample(size_t block) const;
+  // The mean velocity of all the samples, or 0 if they are so many that it does not matter.
+  const Vector& drift() const;
   // Both give positions and velocities to the particles from `first` to the end of `out`, which have their IDs.
   void draw_from_rows(const Grid& grid, size_t block, size_t first, Particles& out) const;
   void draw_from_sampler(const Grid& grid, size_t block, size_t first, Particles& out) const;
@@ -84,6 +102,7 @@ class Component {
   Population population_;
   size_t blocks_;
   std::vector<Ring> rings_;
+  std::unique_ptr<Drift> drift_ = std::make_unique<Drift>();
 };
 
 }  // namespace driftwell

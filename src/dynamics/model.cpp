@@ -5,6 +5,8 @@
 #include <map>
 
 #include "base/key_values.h"
+#include "dynamics/diagnostics.h"
+#include "dynamics/galaxy/galaxy.h"
 #include "dynamics/galaxy/models.h"
 #include "dynamics/galaxy_ids.h"
 
@@ -18,6 +20,14 @@ constexpr double kReferenceSoftening = 0.05;
 constexpr double kReferenceStep = 0.0005;
 constexpr double kReferenceSphereMass = 100;
 
+constexpr double kPlummerPeakAcceleration = 0.385;  // In G M / radius^2.
+// The graininess of n particles halts a cold collapse at this many times radius / n^(1/3). Fitted to runs.
+constexpr double kBounceRadiusInSpacings = 0.65;
+// In the bounce the potential energy is many times the total, whose error is 8% at the advised step with n = 20,000.
+constexpr double kCollapseStepOverAdvised = 0.5;
+
+constexpr uint32_t kLastPhysicsVersionOfOldDefaults = 9;
+
 // Every server looks at every block, and a slice should hold many.
 constexpr uint64_t kMaxBlocks = 300'000;
 constexpr uint64_t kMinBlockSize = 32;
@@ -29,6 +39,7 @@ void set_defaults(Recipe& recipe, uint64_t count, double G, double length_scale,
   // A step that suits the accelerations grows only as the root of the softening, which tells below 30,000 particles.
   const double dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * length_scale / speed_scale;
   recipe.softening = kReferenceSoftening * spacing * length_scale;
+  recipe.benchmark_step = dt;
   recipe.time_step = [dt](double) { return dt; };
 }
 
@@ -52,7 +63,7 @@ Recipe merger(KeyValues& parameters, uint64_t count, double G) {
                      portable::direction(tilt_radians / (2 * std::numbers::pi))};
   };
   const auto lesser = static_cast<uint64_t>(static_cast<double>(count) / (1 + ratio));
-  Recipe recipe{.size = 30};
+  Recipe recipe{.size = 30, .is_benchmark = true};
   add_galaxy(recipe, disc_galaxy(G, 1), placement(-1 / (1 + ratio), 0.3), count - lesser);
   add_galaxy(recipe, disc_galaxy(G, 1 / ratio), placement(ratio / (1 + ratio), 1.1), lesser);
   set_defaults(recipe, count, G, 1, 1);
@@ -68,6 +79,18 @@ Recipe sphere(KeyValues& parameters, uint64_t count, double G) {
       .parts = {{cold ? uniform_sphere(mass, radius) : plummer_sphere(G, mass, radius), {}, kHaloType, count}},
       .size = radius};
   set_defaults(recipe, count, G, radius / usual_radius, mass / kReferenceSphereMass);
+  const auto n = static_cast<double>(count);
+  recipe.time_step = [=](double softening) {
+    if (!cold) {
+      const double smooth = kPlummerPeakAcceleration * mass / (radius * radius);
+      const double grainy =
+          galaxy::kSplinePeakAcceleration * galaxy::kNeighboursOnOneSide * mass / n / (softening * softening);
+      return advised_time_step(softening, G * (smooth + grainy));
+    }
+    const double bounce = kBounceRadiusInSpacings * radius / portable::cbrt(n);
+    const double peak = G * mass / (bounce * bounce + softening * softening / galaxy::kSplinePeakAcceleration);
+    return kCollapseStepOverAdvised * advised_time_step(softening, peak);
+  };
   return recipe;
 }
 
@@ -93,9 +116,16 @@ std::string with_entry(const std::string& ic, const std::string& entry) {
 
 bool is_model(const std::string& ic) { return recipe_readers().contains(ic.substr(0, ic.find(':'))); }
 
-std::string with_newest_version(const std::string& ic) {
-  if (ic.substr(0, ic.find(':')) != "encounter" || KeyValues("model", ic).has("version")) return ic;
-  return with_entry(ic, fmt::format("version={}", galaxy::kEncounterVersion));
+ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version) {
+  const bool is_old = asked_physics_version && *asked_physics_version <= kLastPhysicsVersionOfOldDefaults;
+  return is_old ? ModelDefaults::before_0_6 : ModelDefaults::current;
+}
+
+std::string with_newest_version(const std::string& ic, ModelDefaults defaults) {
+  const std::string name = ic.substr(0, ic.find(':'));
+  if ((name != "encounter" && name != "galaxy") || KeyValues("model", ic).has("version")) return ic;
+  const int version = defaults == ModelDefaults::current ? galaxy::kModelVersion : galaxy::kFirstVersionAtRest - 1;
+  return with_entry(ic, fmt::format("version={}", version));
 }
 
 std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double> G) {
@@ -137,7 +167,8 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
                                            .count = part.count,
                                            .seed = seed,
                                            .stream = std::max<uint64_t>(1, part.galaxy),
-                                           .id_offset = id_offset};
+                                           .id_offset = id_offset,
+                                           .cancels_momentum = recipe.cancels_momentum};
     const size_t part_blocks = (part.count + block_size - 1) / block_size;
     components_.emplace_back(std::move(part.profile), part.placement, population, part_blocks).add_to(extent_);
     first_blocks_.push_back(blocks() + part_blocks);
@@ -145,6 +176,8 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
   }
   time_step_ = std::move(recipe.time_step);
   defaults_.dt = time_step_(recipe.softening);
+  benchmark_step_ = recipe.benchmark_step;
+  is_benchmark_ = recipe.is_benchmark;
   check_ = std::move(recipe.check);
   notes_ = std::move(recipe.notes);
 }
@@ -153,8 +186,13 @@ void Model::check() const {
   if (check_) check_();
 }
 
-Physics Model::physics() const {
+double Model::time_step(double softening, ModelDefaults defaults) const {
+  return defaults == ModelDefaults::before_0_6 && benchmark_step_ ? *benchmark_step_ : time_step_(softening);
+}
+
+Physics Model::physics(ModelDefaults defaults) const {
   Physics physics = defaults_;
+  physics.dt = time_step(std::ranges::max(physics.softening), defaults);
   physics.grid = choose_grid(extent_, physics);
   return physics;
 }

@@ -15,9 +15,14 @@ namespace driftwell {
 // Whether `ic` names a model, such as "merger:n=2e6,seed=1", and not a file.
 bool is_model(const std::string& ic);
 
+// Release 0.6 changed the models' defaults. Whoever asks for an older physics version wants the bits of an older
+// program, and so gets that program's defaults too.
+enum class ModelDefaults : uint8_t { current, before_0_6 };
+ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version);
+
 // A model's text that names no version means the first version, because that is how older runs have stored it. This
 // adds the newest version to such a text, as a user means it for a new run. Throws InputError.
-std::string with_newest_version(const std::string& ic);
+std::string with_newest_version(const std::string& ic, ModelDefaults defaults = ModelDefaults::current);
 
 class Model {
  public:
@@ -38,9 +43,11 @@ class Model {
   // The softening, dt and G that suit the model. Has no grid.
   const Physics& defaults() const { return defaults_; }
   // The default dt for a run whose smallest softening is this.
-  double time_step(double softening) const { return time_step_(softening); }
+  double time_step(double softening, ModelDefaults defaults) const;
   // With those defaults, and the grid that goes with them.
-  Physics physics() const;
+  Physics physics(ModelDefaults defaults = ModelDefaults::current) const;
+  // Its particles and its time step never change, even where that step is too coarse.
+  bool is_benchmark() const { return is_benchmark_; }
 
   // Every particle is in exactly one block. There are at most about 300,000, of near-equal size.
   size_t blocks() const { return first_blocks_.back(); }
@@ -58,6 +65,8 @@ class Model {
   InputExtent extent_;
   Physics defaults_;
   std::function<double(double softening)> time_step_;
+  std::optional<double> benchmark_step_;
+  bool is_benchmark_ = false;
   std::function<void()> check_;
   std::vector<Component> components_;
   std::vector<size_t> first_blocks_{0};  // One for each component, and then the total.

@@ -96,7 +96,10 @@ TEST(Model, AGalaxyHasTheSameBitsEverywhereAndInAnyOrderOfBlocks) {
 
 // Runs store such a text, so its particles must never change. The test above does the same for version 1.
 TEST(Model, ANewEncounterIsOfTheNewestVersionWhoseBitsAreFixedToo) {
-  const std::string text = with_newest_version("encounter:n=500,galaxies=3,2.eccentricity=0.8,3.black_hole_mass=1e-3");
+  const std::string given = "encounter:n=500,galaxies=3,2.eccentricity=0.8,3.black_hole_mass=1e-3";
+  EXPECT_EQ(with_newest_version(given), given + ",version=3");
+  EXPECT_EQ(tally(generate_all(*Model::parse(given + ",version=3"))).state.hex(), "TODO");
+  const std::string text = with_newest_version(given, ModelDefaults::before_0_6);
   EXPECT_TRUE(text.ends_with(",version=2"));
   EXPECT_EQ(tally(generate_all(*Model::parse(text))).state.hex(), "e51c96a22ea6817f94cb23ac7a6aef5e");
   EXPECT_EQ(with_newest_version("encounter:version=1"), "encounter:version=1");

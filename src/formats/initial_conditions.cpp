@@ -63,7 +63,8 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
                   .accuracy = choices.accuracy.value_or(given.accuracy),
                   .external = choices.external.value_or(given.external),
                   .version = choices.version.value_or(given.version),
-                  .substeps = choices.substeps.value_or(given.substeps)};
+                  .substeps = choices.substeps.value_or(given.substeps),
+                  .guards_dt = given.guards_dt && !choices.dt};
   if (!choices.version && (given.version < kOldestPhysicsVersion || given.version > kPhysicsVersion)) {
     throw InputError(
         "the input has physics version {}, which this program lacks: --physics-version {} continues it with other bits",
@@ -347,7 +348,11 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
   if (choices.G) positive("--G", *choices.G);
   const std::shared_ptr<const Model> model = Model::parse(text, choices.G ? choices.G : implied_G(choices));
   Physics physics = settle_physics(choices, model->defaults(), softened_types(model->defaults()));
-  if (!choices.dt) physics.dt = std::copysign(model->time_step(smallest_softening(physics)), physics.dt);
+  if (!choices.dt) {
+    physics.dt =
+        std::copysign(model->time_step(smallest_softening(physics), defaults_for(choices.version)), physics.dt);
+    physics.guards_dt = !model->is_benchmark();
+  }
   physics.grid = choose_grid(model->extent(), physics);
   InitialConditions initial{.physics = physics,
                             .count = model->count(),
@@ -361,7 +366,7 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
 
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices) {
   const auto open_model = [&](const std::string& text) {
-    return open_stored_model(with_newest_version(text), choices);
+    return open_stored_model(with_newest_version(text, defaults_for(choices.version)), choices);
   };
   if (const std::optional<std::string> encounter = read_encounter_file(ic)) return open_model(*encounter);
   std::error_code ignored;

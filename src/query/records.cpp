@@ -6,6 +6,7 @@
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/retention/holds.h"
+#include "query/alerts.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -96,26 +97,6 @@ UnitChange::UnitChange(const pb::Run& from, const Units& to) {
 
 bool has_diagnostics(const pb::Commit& commit) { return commit.step() > 0 && commit.momentum_size() == 3; }
 
-std::optional<std::string> coarse_grid_warning(const pb::Commit& commit) {
-  // The accuracy is promised up to the 99.9th percentile, so only a few far escapers do not count.
-  if (commit.coarse_kicks() <= commit.tally().count() / 1000) return std::nullopt;
-  return "the forces on over 0.1% of the particles may miss --accuracy: the velocity grid is too coarse for them, or "
-         "their pulls cancel beyond what can be computed, or a physics version before 9 blurs a tiny clump. If the "
-         "system has spread out, go on from a snapshot or a branch with --new-grid, and for a tiny clump with "
-         "--physics-version 9";
-}
-
-std::vector<std::string> coarse_grid_alerts(const pb::ClusterConfig& config, const Histories& histories) {
-  std::vector<std::string> alerts;
-  for (const pb::Run& run : config.runs()) {
-    const History& history = history_of(histories, run.id());
-    if (run.hidden() || run.has_replay() || history.empty()) continue;
-    if (const auto warning = coarse_grid_warning(history.newest()))
-      alerts.push_back(fmt::format("In the run {}, {}", run.name(), *warning));
-  }
-  return alerts;
-}
-
 Json commit_json(const pb::Commit& commit, double time) {
   Json json{{"step", commit.step()},
             {"time", time},
@@ -155,11 +136,12 @@ Json commit_json(const pb::Run& run, const pb::Commit& commit, const UnitChange&
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   if (run.id() == 0) return nullptr;
   const pb::Run* replaced = find_run(config, run.replaces());
+  const History& history = history_of(histories, run.id());
   return {{"id", run_id_text(run.id())},
           {"name", run.name()},
           {"model", run.model()},
           {"state", state_text(run)},
-          {"stage", stage_text(config, run, history_of(histories, run.id()))},
+          {"stage", stage_text(config, run, history)},
           {"failure", run.failure()},
           {"in_doubt", doubt_json(run)},
           {"unconfirmed", unconfirmed_json(config, run)},
@@ -174,6 +156,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
           {"softening", run.physics().softening()},
           {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
           {"accuracy", run.physics().accuracy()},
+          {"accuracy_warnings", accuracy_warnings(run, history, newest_or_first(run, history))},
           {"physics_version", run.physics().version()},
           {"external", from_wire(run.physics()).external.texts()},
           {"copies", copies_of(run)},

@@ -26,11 +26,6 @@ struct UnitChange {
 // Energies and momenta are those of mid-step, so step 0 has none.
 bool has_diagnostics(const pb::Commit& commit);
 
-// What the user must be told if so many kicks of this step were coarse that its forces miss their accuracy.
-std::optional<std::string> coarse_grid_warning(const pb::Commit& commit);
-// The same for the newest step of each run.
-std::vector<std::string> coarse_grid_alerts(const pb::ClusterConfig& config, const Histories& histories);
-
 // docs/files.md lists the fields.
 Json commit_json(const pb::Commit& commit, double time);
 Json commit_json(const pb::Run& run, const pb::Commit& commit);

@@ -62,6 +62,8 @@ struct Physics {
   // Set if the grid was chosen for other physics, and has been kept through a restart or a branch. No step depends on
   // it.
   std::optional<GridBasis> grid_basis;
+  // Driftwell chose `dt`, so the run pauses if that becomes too coarse. No step depends on this either.
+  bool guards_dt = false;
 
   // How much later than step 0 a step is.
   double time_since_start(uint64_t step) const { return static_cast<double>(step) * substeps * dt; }

@@ -18,7 +18,7 @@ Job choose_job(Chance& chance, const Options& options) {
   if (options.calm || chance.happens(0.3)) {
     const auto model =
         Model::parse(fmt::format("{}:n={},seed={}", options.calm ? "merger" : "collapse", count, chance.below(1000)));
-    physics = model->physics();
+    physics = model->physics(ModelDefaults::before_0_6);  // A coarse step, so that many particles change slice.
     for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics.grid, block, initial);
     run.set_model(model->name());
   } else {

@@ -4,6 +4,9 @@
 
 #include <fstream>
 
+#include "cluster/catalog/accuracy_marks.h"
+#include "query/alerts.h"
+
 namespace driftwell {
 namespace {
 
@@ -86,9 +89,9 @@ void RunWatch::report_waiting(const pb::HistoryPage& page) {
 
 void RunWatch::judge_end(const pb::HistoryPage& page) {
   const pb::Run& run = page.run();
-  if (!page.commits().empty() || (run.state() != pb::Run::STOPPED && run.state() != pb::Run::FAILED)) {
-    running_ = Clock::now();
-  }
+  dt_pause_ = is_paused_for_dt(run) && !run.hidden() ? describe_dt_pause(run) : "";
+  const bool is_halted = run.state() == pb::Run::STOPPED || run.state() == pb::Run::FAILED || is_paused_for_dt(run);
+  if (!page.commits().empty() || !is_halted) running_ = Clock::now();
   const bool stopped = Clock::now() - running_ > kLastCommitsAllowance;
   if (stopped && run.state() == pb::Run::FAILED && !page.pool_has_work()) {
     if (!newest_) throw Error("the run failed before step 0: {}", run.failure());

@@ -29,6 +29,8 @@ class RunWatch {
   void poll();
   // Whether no more steps are to come, of this run or of another in the pool, and their snapshots are written.
   bool finished() const { return finished_; }
+  // If the pool has paused the run because of its time step: why, and how to go on. Otherwise it is empty.
+  const std::string& dt_pause() const { return dt_pause_; }
   std::optional<Step> newest() const { return newest_; }
   // Every alert about skipped snapshots that the pool has shown.
   const std::set<std::string>& skipped_snapshots() const { return skipped_snapshots_; }
@@ -54,6 +56,7 @@ class RunWatch {
   Clock::time_point running_ = Clock::now();  // When the run last looked as if it could advance.
   Clock::time_point warned_;
   std::string waiting_;
+  std::string dt_pause_;
   std::set<std::string> told_alerts_;
   std::set<std::string> skipped_snapshots_;
   bool told_of_others_ = false;

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "balance/balancer.h"
+#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/runs.h"
 #include "dynamics/model.h"
@@ -358,8 +359,9 @@ class Rules {
               "no operator has set the last step of run {:?}", run.name());
       first.set_last_step(command.set_last_step());
     }
-    require(run.state() == first.state() || run.state() == pb::Run::FAILED, "no operator has set the state of run {:?}",
-            run.name());
+    const bool is_leaders_word =
+        run.state() == pb::Run::FAILED || (first.state() == pb::Run::RUNNING && is_paused_for_dt(run));
+    require(run.state() == first.state() || is_leaders_word, "no operator has set the state of run {:?}", run.name());
     require(run.has_last_step() == first.has_last_step() && run.last_step() == first.last_step(),
             "no operator has set the last step of run {:?}", run.name());
     require(run.replaces() == 0 || run.replaces() == first.replaces(), "run {:?} was not submitted to replace another",

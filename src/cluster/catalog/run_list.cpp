@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_order.h"
@@ -370,6 +371,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   run.clear_hidden();
   run.clear_replaced_by();
   run.clear_replay();
+  run.clear_accuracy_marks();
   run.clear_joined_after();
   run.clear_doubt();
   *run.mutable_submission() = command.signed_request();
@@ -378,6 +380,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
   if (const pb::Run* parent = find_run(config, run.parent())) {
     run.set_parent_name(parent->name());
+    *run.mutable_accuracy_marks() = inherited_marks(parent->accuracy_marks(), run.first_step());
     // Whenever a server joined the parent, it may work on all of the branch's own steps.
     for (const auto& joined : parent->joined_after())
       (*run.mutable_joined_after())[joined.first] = std::min(joined.second, run.first_step());

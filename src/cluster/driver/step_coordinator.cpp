@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/run_list.h"
 #include "dynamics/diagnostics.h"
@@ -187,11 +188,24 @@ void StepCoordinator::check_stored() {
     const Step step = checked_;
     StoredStep stored{step == start_.step ? start_ : Version{start_.run, step, parts_.session.epoch()}};
     if (!verify(step, stored_.extract(step).mapped(), stored.commits)) return;
+    for (const pb::Commit& commit : stored.commits) judge_accuracy(commit);
     stored.plan = std::move(plans_.extract(step).mapped());
     checked_ = step + 1;
     last_progress_ = parts_.context.now();
     parts_.committer.commit(std::move(stored));
   }
+}
+
+// The marks are committed no later than the step, so nobody sees the step without them.
+void StepCoordinator::judge_accuracy(const pb::Commit& commit) {
+  const pb::Run& run = active_run(parts_.replicator.config());
+  if (run.has_replay()) return;
+  if (pb::AccuracyMarks marks = run.accuracy_marks(); add_marks(marks, physics_.dt, commit)) {
+    *find_run(parts_.replicator.amend(), run.id())->mutable_accuracy_marks() = std::move(marks);
+  }
+  if (!must_pause_for_dt(run, commit)) return;
+  pb::ClusterConfig& config = parts_.replicator.amend();
+  pause_for_dt(config, *find_run(config, run.id()), commit);
 }
 
 bool StepCoordinator::verify(Step step, const pb::Report::Stored& report, std::vector<pb::Commit>& commits) {

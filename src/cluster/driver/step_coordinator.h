@@ -63,6 +63,8 @@ class StepCoordinator {
   void note_finished(const pb::Report::Loads& loads);
   // Returns whether the step is sound, and fills in `commits` if it is a new one.
   bool verify(Step step, const pb::Report::Stored& report, std::vector<pb::Commit>& commits);
+  // Marks the run if the step was inaccurate, and pauses it if Driftwell chose a time step that is too coarse.
+  void judge_accuracy(const pb::Commit& commit);
   void fail_run(const std::string& why);
 
   Parts parts_;

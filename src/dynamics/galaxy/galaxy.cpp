@@ -24,9 +24,6 @@ constexpr double kSofteningInDiscHeights = 0.2;
 constexpr double kSofteningInSmallestScales = 0.1;
 constexpr double kSofteningInSpheroidScales = 0.01;  // Of the outer spheroid, in a galaxy with no disc.
 
-// The spline's greatest acceleration is 0.34 G m / softening^2.
-constexpr double kSplinePeakAcceleration = 0.34;
-constexpr double kNeighboursOnOneSide = 5;  // With fewer, the step was over the advised one in cored models.
 // The softened acceleration of a cusp peaks at about the value that the unsoftened one has at this radius.
 constexpr double kPeakRadiusInSoftenings = 1.5;
 

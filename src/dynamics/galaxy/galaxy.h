@@ -7,6 +7,10 @@
 
 namespace driftwell::galaxy {
 
+// The spline's greatest acceleration is 0.34 G m / softening^2.
+constexpr double kSplinePeakAcceleration = 0.34;
+constexpr double kNeighboursOnOneSide = 5;  // With fewer, the step was over the advised one in cored models.
+
 struct GalaxyDescription {
   // Reads the shape, the orientation and the fraction of particles that are stars. Throws InputError.
   static GalaxyDescription read(KeyValues& given);

@@ -41,6 +41,8 @@ State read_state(KeyValues& given) {
   return state;
 }
 
+uint64_t read_version(KeyValues& given) { return given.whole("version", 1, 1, kModelVersion); }
+
 bool has_state(const KeyValues& given) {
   return std::ranges::any_of(std::array{"x", "y", "z", "vx", "vy", "vz"},
                              [&](const char* key) { return given.has(key); });
@@ -130,11 +132,14 @@ Recipe single_galaxy(KeyValues& given, uint64_t count, double G) {
   GalaxyDescription galaxy = GalaxyDescription::read(given);
   galaxy.count = count;
   shift(galaxy.placement, read_state(given), 1);
-  return recipe_of_galaxies({galaxy}, given, G);
+  Recipe recipe = recipe_of_galaxies({galaxy}, given, G);
+  recipe.cancels_momentum = read_version(given) >= kFirstVersionAtRest;
+  return recipe;
 }
 
 Recipe encounter(KeyValues& given, uint64_t count, double G) {
-  const bool has_point_masses = given.whole("version", 1, 1, kEncounterVersion) == 1;
+  const uint64_t version = read_version(given);
+  const bool has_point_masses = version == 1;
   const uint64_t number_of_galaxies = given.whole("galaxies", 2, 1, kMaxGalaxies);
   const uint64_t alone = given.whole("alone", 0, 1, static_cast<double>(number_of_galaxies));
   const Orbit usual_orbit = Orbit().read(given);
@@ -177,6 +182,7 @@ Recipe encounter(KeyValues& given, uint64_t count, double G) {
   }
   share_particles(galaxies, given, count);
   Recipe recipe = recipe_of_galaxies(galaxies, given, G);
+  recipe.cancels_momentum = version >= kFirstVersionAtRest;
   for (Recipe::Part& part : recipe.parts) part.is_left_out = alone > 0 && part.galaxy != alone;
   if (alone == 0) recipe.notes = std::move(notes);
   return recipe;

@@ -6,6 +6,7 @@
 #include "cluster/catalog/replays.h"
 #include "cluster/consensus/quorum.h"
 #include "proto/query.pb.h"
+#include "query/alerts.h"
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"
 #include "query/records.h"
@@ -138,11 +139,8 @@ Json name_of(const PoolView& view, ServerId server) {
 }
 
 std::vector<std::string> alerts_of(const PoolView& view, std::vector<std::string> signed_alerts) {
-  const pb::ClusterConfig& config = *view.config;
   std::vector<std::string> alerts = std::move(signed_alerts);
-  std::ranges::move(alert_texts(config), std::back_inserter(alerts));
-  std::ranges::move(coarse_grid_alerts(config, view.histories), std::back_inserter(alerts));
-  std::ranges::move(snapshot_alerts(config), std::back_inserter(alerts));
+  std::ranges::move(pool_alerts(*view.config, view.histories), std::back_inserter(alerts));
   return alerts;
 }
 

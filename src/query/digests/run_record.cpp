@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "query/alerts.h"
 #include "query/digests/digest_log.h"
 #include "query/records.h"
 #include "store/wire.h"
@@ -98,6 +99,9 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
               {"digests", Json::array()}};
   for (const char* field : {"in_doubt", "unconfirmed"}) {
     if (!described[field].is_null()) record[field] = described[field];
+  }
+  if (const auto warnings = accuracy_warnings(run, history, {}); !warnings.empty()) {
+    record["accuracy_warnings"] = warnings;
   }
   for (size_t i = 0; i < stretches.size(); ++i) {
     const uint64_t end = i + 1 < stretches.size() ? stretches[i + 1]->first_step() : newest + 1;

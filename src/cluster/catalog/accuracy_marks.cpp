@@ -1,0 +1,81 @@
+#include "cluster/catalog/accuracy_marks.h"
+
+#include <cmath>
+
+#include "base/errors.h"
+#include "cluster/catalog/runs.h"
+#include "cluster/retention/holds.h"
+
+namespace driftwell {
+namespace {
+
+// Each change of the marks sends the whole configuration to every server, so the worst ratio rises only by this factor.
+constexpr double kWorthNoting = 1.25;
+
+pb::AccuracyMarks::CoarseStep coarse_step(double dt, const pb::Commit& commit) {
+  pb::AccuracyMarks::CoarseStep step;
+  step.set_step(commit.step());
+  step.set_over_advised(dt_over_advised(dt, commit));
+  return step;
+}
+
+}  // namespace
+
+double dt_over_advised(double dt, const pb::Commit& commit) {
+  return commit.advised_dt() > 0 ? std::abs(dt) / commit.advised_dt() : 0;
+}
+
+// The accuracy is promised up to the 99.9th percentile, so only a few far escapers do not count.
+bool has_inexact_forces(const pb::Commit& commit) { return commit.coarse_kicks() > commit.tally().count() / 1000; }
+
+bool add_marks(pb::AccuracyMarks& marks, double dt, const pb::Commit& commit) {
+  const bool is_coarse = is_too_coarse(dt, commit);
+  const bool is_first = is_coarse && (!marks.has_first_coarse() || commit.step() < marks.first_coarse().step());
+  const bool is_worst = is_coarse && dt_over_advised(dt, commit) > kWorthNoting * marks.coarsest().over_advised();
+  const bool is_first_inexact =
+      has_inexact_forces(commit) && (!marks.has_first_inexact_step() || commit.step() < marks.first_inexact_step());
+  if (is_first) *marks.mutable_first_coarse() = coarse_step(dt, commit);
+  if (is_worst) *marks.mutable_coarsest() = coarse_step(dt, commit);
+  if (is_first_inexact) marks.set_first_inexact_step(commit.step());
+  return is_first || is_worst || is_first_inexact;
+}
+
+pb::AccuracyMarks inherited_marks(const pb::AccuracyMarks& of_parent, uint64_t step) {
+  pb::AccuracyMarks marks;
+  if (of_parent.has_first_coarse() && of_parent.first_coarse().step() <= step) {
+    *marks.mutable_first_coarse() = of_parent.first_coarse();
+    *marks.mutable_coarsest() = of_parent.coarsest().step() <= step ? of_parent.coarsest() : of_parent.first_coarse();
+  }
+  if (of_parent.has_first_inexact_step() && of_parent.first_inexact_step() <= step) {
+    marks.set_first_inexact_step(of_parent.first_inexact_step());
+  }
+  return marks;
+}
+
+bool must_pause_for_dt(const pb::Run& run, const pb::Commit& commit) {
+  const bool is_guarded = run.physics().guards_dt() && !run.hidden() && !run.accuracy_marks().has_paused_by();
+  const bool would_go_on = run.state() == pb::Run::RUNNING && (!run.has_last_step() || commit.step() < run.last_step());
+  return is_guarded && would_go_on && commit.step() > run.first_step() && is_too_coarse(run.physics().dt(), commit);
+}
+
+void pause_for_dt(pb::ClusterConfig& config, pb::Run& run, const pb::Commit& commit) {
+  DW_CHECK(must_pause_for_dt(run, commit));
+  run.set_state(pb::Run::PAUSED);
+  *run.mutable_accuracy_marks()->mutable_paused_by() = coarse_step(run.physics().dt(), commit);
+  *config.mutable_retention()->add_holds() =
+      hold_on_step(pb::Hold::TRUSTED, run.id(), {commit.step() - 1}, copies_of(run));
+}
+
+bool is_paused_for_dt(const pb::Run& run) {
+  const pb::AccuracyMarks& marks = run.accuracy_marks();
+  return run.state() == pb::Run::PAUSED && run.physics().guards_dt() && marks.has_paused_by() && !marks.was_resumed();
+}
+
+void set_ordered_state(pb::Run& run, pb::Run::State state) {
+  run.set_state(state);
+  if (state == pb::Run::RUNNING && run.accuracy_marks().has_paused_by()) {
+    run.mutable_accuracy_marks()->set_was_resumed(true);
+  }
+}
+
+}  // namespace driftwell

@@ -1,0 +1,35 @@
+// The lasting marks of a run whose steps were less accurate than it asked for: because its time step was too coarse for
+// its accelerations, or because its forces could not be resolved. Later steps follow from those, so no mark is ever
+// cleared. All of this is pure.
+#pragma once
+
+#include "proto/pool.pb.h"
+
+namespace driftwell {
+
+// The advised step suits the very worst particle. Energy suffers quickly only once the step is a few times longer.
+constexpr double kCoarseOverAdvised = 4;
+
+// How many times longer `dt` is than the step that the commit advises. 0 if it advises none.
+double dt_over_advised(double dt, const pb::Commit& commit);
+inline bool is_too_coarse(double dt, const pb::Commit& commit) {
+  return dt_over_advised(dt, commit) > kCoarseOverAdvised;
+}
+// Whether so many kicks of this step were coarse that its forces may miss their accuracy.
+bool has_inexact_forces(const pb::Commit& commit);
+
+// Adds what the commit shows, and returns whether that has changed the marks. The commits may come in any order.
+bool add_marks(pb::AccuracyMarks& marks, double dt, const pb::Commit& commit);
+// The marks with which a branch from this step starts.
+pb::AccuracyMarks inherited_marks(const pb::AccuracyMarks& of_parent, uint64_t step);
+
+// Whether the run must pause because of this commit. That happens only with a time step that Driftwell chose, and only
+// once: whoever resumes the run has accepted the step.
+bool must_pause_for_dt(const pb::Run& run, const pb::Commit& commit);
+// Pauses it, and holds the step before the commit, from which a branch can go on with a finer time step.
+void pause_for_dt(pb::ClusterConfig& config, pb::Run& run, const pb::Commit& commit);
+bool is_paused_for_dt(const pb::Run& run);
+// Sets the state that an operator has asked for.
+void set_ordered_state(pb::Run& run, pb::Run::State state);
+
+}  // namespace driftwell

@@ -1,0 +1,60 @@
+#include "query/alerts.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/catalog/accuracy_marks.h"
+#include "cluster/catalog/runs.h"
+#include "query/answers/snapshots.h"
+
+namespace driftwell {
+
+const char* const kInexactForcesWarning =
+    "the forces on over 0.1% of the particles may miss --accuracy: the velocity grid is too coarse for them, or their "
+    "pulls cancel beyond what can be computed, or a physics version before 9 blurs a tiny clump. If the system has "
+    "spread out, go on from a snapshot or a branch with --new-grid, and for a tiny clump with --physics-version 9";
+
+std::vector<std::string> accuracy_warnings(const pb::Run& run, const History& history, Step since) {
+  pb::AccuracyMarks marks = run.accuracy_marks();
+  for (const pb::Commit* commit : history.since(since)) add_marks(marks, run.physics().dt(), *commit);
+  std::vector<std::string> warnings;
+  if (marks.has_first_coarse()) {
+    warnings.push_back(
+        fmt::format("The time step was first too coarse for the accelerations at step {}, and was {:.1f} times the "
+                    "advised one at step {}. Later steps inherit the error, so check the run's energy.",
+                    marks.first_coarse().step(), marks.coarsest().over_advised(), marks.coarsest().step()));
+  }
+  if (marks.has_first_inexact_step()) {
+    warnings.push_back(fmt::format("From step {} on, {}.", marks.first_inexact_step(), kInexactForcesWarning));
+  }
+  return warnings;
+}
+
+// The commands give the run's ID, since its name may need quoting, or may still mean a run that it replaces.
+std::string describe_dt_pause(const pb::Run& run) {
+  const pb::AccuracyMarks::CoarseStep& cause = run.accuracy_marks().paused_by();
+  return fmt::format(
+      "Run {0} is paused, because its default time step is too coarse: at step {1} it was {2:.1f} times the advised "
+      "one. "
+      "To go on from the step before with a finer one, give `driftwell submit --run {3} --branch {4} --dt {5:.2g}`. To "
+      "accept the error, give `driftwell resume --run {3}`.",
+      run.name(), cause.step(), cause.over_advised(), run_id_text(run.id()), cause.step() - 1,
+      run.physics().dt() / cause.over_advised());
+}
+
+std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories) {
+  std::vector<std::string> alerts = alert_texts(config);
+  for (const pb::Run& run : config.runs()) {
+    if (run.hidden()) continue;
+    const History& history = history_of(histories, run.id());
+    for (const std::string& warning : accuracy_warnings(run, history, newest_or_first(run, history))) {
+      alerts.push_back(fmt::format("In the run {}: {}", run.name(), warning));
+    }
+    if (is_paused_for_dt(run)) alerts.push_back(describe_dt_pause(run));
+  }
+  std::ranges::move(snapshot_alerts(config), std::back_inserter(alerts));
+  return alerts;
+}
+
+}  // namespace driftwell

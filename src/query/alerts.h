@@ -1,0 +1,24 @@
+// The alerts that a pool shows, and the words for a run's accuracy marks (cluster/catalog/accuracy_marks.h).
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/catalog/history.h"
+
+namespace driftwell {
+
+// Why forces can be inexact, and what helps. It is a clause without a full stop.
+extern const char* const kInexactForcesWarning;
+
+// One sentence for each of the run's marks. The runs of earlier releases have no marks, so the commits from `since` on
+// are judged too.
+std::vector<std::string> accuracy_warnings(const pb::Run& run, const History& history, Step since);
+
+// For a run that `is_paused_for_dt`: why, and how to go on.
+std::string describe_dt_pause(const pb::Run& run);
+
+// All but those that the operator has signed.
+std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories);
+
+}  // namespace driftwell
