@@ -30,7 +30,8 @@ from support.snapshots import write_hdf5
 SERVERS = THREADS = 8
 LARGE_STEPS = 3  # Each takes as long as 32 ordinary ones.
 HOTSPOT_STEPS = 9  # The clump puffs up in later ones.
-FREE_FALL_STEPS = 96  # Of the built-in collapse, at 2M particles.
+FREE_FALL_STEPS = 96  # Of the built-in collapse, at 2M particles and with the benchmark's step.
+BENCHMARK_DT = 0.0005  # At 2M particles.
 AROUND_DENSEST = 4
 
 
@@ -90,8 +91,10 @@ class Round:
         return {"hotspot": median_step_s(self.build.evolve(cores, ic, HOTSPOT_STEPS, *workload.flags()))}
 
     def collapse(self, cores):
-        densest = round(FREE_FALL_STEPS * np.cbrt(self.options.particles / REFERENCE_COUNT))
-        lines = self.build.evolve(cores, self.model("collapse", self.options.particles), densest + AROUND_DENSEST)
+        fineness = np.cbrt(self.options.particles / REFERENCE_COUNT)
+        densest = round(FREE_FALL_STEPS * fineness)
+        lines = self.build.evolve(cores, self.model("collapse", self.options.particles), densest + AROUND_DENSEST,
+                                  "--dt", BENCHMARK_DT / fineness)
         return {"collapse": median_step_s(lines[densest - AROUND_DENSEST:])}
 
     def large(self, cores):

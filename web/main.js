@@ -46,6 +46,11 @@ function show(news) {
   sky.update(status);
 }
 
+function goOffline(error) {
+  showOffline(error);
+  pool.clear();
+}
+
 async function followStatus() {
   for (let failures = 0, refusal = null; ;) {
     try {
@@ -58,7 +63,7 @@ async function followStatus() {
       if (!(error instanceof ApiError)) reportError(error);
       else if (error.status === 401) await askForToken(api.token ? 'That token is wrong, or has been revoked.' : '');
       else if (error.status === 404 && chooser.chosenId) chooser.followDefault();  // The run has been deleted.
-      else if (++failures >= OFFLINE_AFTER_FAILURES) showOffline(failures < refusal?.until ? refusal.error : error);
+      else if (++failures >= OFFLINE_AFTER_FAILURES) goOffline(failures < refusal?.until ? refusal.error : error);
     }
     const isRetry = failures > 0 && failures < OFFLINE_AFTER_FAILURES;
     const restMs = isRetry ? RETRY_MS : STATUS_REST_MS + REST_MS_PER_SERVER * (status?.servers.length ?? 0);

@@ -7,6 +7,9 @@ const MAX_ROWS = 24;
 const MAX_NAMED = 4;
 const MAX_IN_A_LINE = 28, FEWEST_IN_A_LINE = 12, PIXELS_BETWEEN = 6;  // Of tiles.
 const TILE_KEY = 'A tile is a server, filled by its load. The line below marks the lab’s part of the Hilbert curve.';
+const ALL_WELL = 'Every server is well. Point at one for its details.';
+const NOT_KNOWN = 'The state of the servers is not known.';
+const NO_LOAD = 'no load from this run, which is not advancing';
 const byName = new Intl.Collator('en', {numeric: true}).compare;
 
 export const isUp = (server) => ['working', 'idle', 'draining'].includes(server.state);
@@ -20,13 +23,15 @@ function groupBy(items, keyOf) {
   return [...groups];
 }
 
-// Adds each server's `look`, its `load` as the share of a step in which it computes, and its `duties`.
-function annotate({servers, leader, waiting_for: awaited, costs}) {
+// Adds each server's `look`, its `load` as the share of a step in which it computes, and its `duties`. The busy
+// times are those of the pool's last step, of whichever run, so the load is null unless the shown run advances.
+function annotate({servers, leader, waiting, waiting_for: awaited, costs, run}) {
   const stepSeconds = Object.values(costs?.seconds ?? {}).reduce((total, seconds) => total + seconds, 0);
+  const hasLoads = run?.stage === 'advancing' && !waiting && stepSeconds > 0;
   return servers.map((server) => ({
     ...server,
     look: awaited.includes(server.name) ? 'awaited' : server.state,
-    load: server.state === 'working' && stepSeconds > 0 ? Math.min(server.busy_s / stepSeconds, 1) : 0,
+    load: server.state === 'working' && hasLoads ? Math.min(server.busy_s / stepSeconds, 1) : null,
     duties: [server.name === leader && 'leader', server.voter && 'voter', server.relay && 'relay'].filter(Boolean),
   })).sort((a, b) => byName(a.lab, b.lab) || byName(a.name, b.name));
 }
@@ -47,9 +52,13 @@ function curveOf(servers) {
     mark(server, 'i', {left: cssPercent(from), width: cssPercent(to - from)}))));
 }
 
+function loadOf(server) {
+  return server.load === null ? cell('–') : track('load', [mark(server, 'i', {width: cssPercent(server.load)})]);
+}
+
 function serverRow(server, isFirst) {
   const work = server.look === 'working' ?
-    [track('load', [mark(server, 'i', {width: cssPercent(server.load)})]), curveOf([server])] :
+    [loadOf(server), curveOf([server])] :
     [element('span', {className: 'trouble'}, reason(server))];
   const name = cell(server.name, element('small', {}, server.duties[0] ?? ''));
   const row = mark(server, 'div', {}, cell(isFirst ? server.lab : ''), name, ...work);
@@ -58,7 +67,7 @@ function serverRow(server, isFirst) {
 }
 
 function labRow(lab, servers) {
-  const tile = (server) => mark(server, 'i', {'--fill': cssPercent(server.look === 'working' ? server.load : 1)});
+  const tile = (server) => mark(server, 'i', {'--fill': cssPercent(server.look === 'working' ? server.load ?? 0 : 1)});
   const tiles = element('div', {className: 'tiles'}, ...servers.map(tile));
   return element('div', {className: 'row'}, cell(lab), tiles, curveOf(servers));
 }
@@ -75,7 +84,7 @@ function sizeTiles(pool, labs) {
 function describe(server) {
   const work = server.state !== 'working' ? [] : [
     `${inWords(server.particles)} particles in ${counted(server.owned, 'slice')}`,
-    `busy ${duration(server.busy_s)} a step (${percent(server.load)})`,
+    server.load === null ? NO_LOAD : `busy ${duration(server.busy_s)} a step (${percent(server.load)})`,
     `curve ${listed(server.ranges.map((range) => range.map((end) => (100 * end).toFixed(1)).join('–') + '%'), 2)}`,
   ];
   return [`${server.name} in ${server.lab}`, reason(server), ...server.duties, ...work].join(' · ');
@@ -113,11 +122,18 @@ export class PoolPanel {
     this.#choose(this.#chosen);
   }
 
+  // Nothing is known about the servers while none of them answers for the pool.
+  clear() {
+    this.#servers = [];
+    this.#pool.replaceChildren();
+    this.#choose(null);
+  }
+
   #choose(name) {
     this.#chosen = name;
     for (const part of this.#pool.querySelectorAll('i')) part.classList.toggle('chosen', part.dataset.server === name);
     const chosen = this.#servers.find((server) => server.name === name), troubles = listTroubles(this.#servers);
-    const otherwise = troubles.length ? troubles : ['Every server is well. Point at one for its details.'];
+    const otherwise = troubles.length ? troubles : [this.#servers.length ? ALL_WELL : NOT_KNOWN];
     find('#pool-detail').replaceChildren(...(chosen ? [describe(chosen)] : otherwise));
   }
 }

@@ -33,6 +33,8 @@ function noticeFor(state, {run, waiting, waiting_for: awaited}) {
 export function showSummary(status) {
   const {run, step, n, steps_per_hour: pace, servers, alerts} = status, state = stateOf(status);
   showState(state, ...noticeFor(state, status));
+  find('#stale').hidden = true;
+  find('#stale time').textContent = new Date().toLocaleString();
   const origin = run?.parent && `from step ${whole(run.parent.step)} of ${run.parent.name}`;
   find('#title').textContent = [run?.name, run?.model, origin].filter(Boolean).join(' · ');
   find('#step').textContent = step === null ? '–' : whole(step);
@@ -47,6 +49,8 @@ export function showSummary(status) {
 
 // `error` is the last ApiError.
 export function showOffline(error) {
+  find('#stale').hidden = !find('#stale time').textContent;
+  for (const figure of ['#pace', '#servers']) find(figure).textContent = '–';
   if (error.status) showState('offline', 'The pool cannot answer yet', error.message);
   else showState('offline', 'No server answers', 'The run may have ended. The page keeps trying.');
 }

@@ -51,10 +51,13 @@ class _RefusingRevoked(requests.adapters.HTTPAdapter):
             def connect(self):
                 super().connect()
                 certificate = self.sock.getpeercert()
-                if _is_revoked(certificate, self.host, self.port, Path(f"{ca}.revoked")):
+                # In a tunnel, `host` and `port` are the proxy's.
+                host, port = (self._tunnel_host, self._tunnel_port) if self._tunnel_host else (self.host, self.port)
+                host = host.rstrip(".")  # As urllib3 does with `host`.
+                if _is_revoked(certificate, host, port, Path(f"{ca}.revoked")):
                     self.close()
                     raise ssl.SSLError(REVOKED)
-                if certificate and not _lists_host(certificate, self.host):
+                if certificate and not _lists_host(certificate, host):
                     self.close()
                     raise ssl.SSLError("its certificate lists no hosts")
 

@@ -15,9 +15,15 @@ const char* const kInexactForcesWarning =
     "pulls cancel beyond what can be computed, or a physics version before 9 blurs a tiny clump. If the system has "
     "spread out, go on from a snapshot or a branch with --new-grid, and for a tiny clump with --physics-version 9";
 
-std::vector<std::string> accuracy_warnings(const pb::Run& run, const History& history, Step since) {
+namespace {
+
+pb::AccuracyMarks own_marks(const pb::Run& run, const History& history, Step since) {
   pb::AccuracyMarks marks = run.accuracy_marks();
   for (const pb::Commit* commit : history.since(since)) add_marks(marks, run.physics().dt(), *commit);
+  return marks;
+}
+
+std::vector<std::string> describe_marks(const pb::AccuracyMarks& marks) {
   std::vector<std::string> warnings;
   if (marks.has_first_coarse()) {
     warnings.push_back(
@@ -29,6 +35,20 @@ std::vector<std::string> accuracy_warnings(const pb::Run& run, const History& hi
     warnings.push_back(fmt::format("From step {} on, {}.", marks.first_inexact_step(), kInexactForcesWarning));
   }
   return warnings;
+}
+
+}  // namespace
+
+std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, const pb::Run& run, const History& history,
+                                           Step since) {
+  pb::AccuracyMarks marks = own_marks(run, history, since);
+  const std::vector<const pb::Run*> lineage = lineage_of(config, run);
+  uint64_t last_shared = run.first_step();
+  for (auto ancestor = lineage.rbegin() + 1; ancestor != lineage.rend(); ++ancestor) {
+    inherit_marks(marks, (*ancestor)->accuracy_marks(), last_shared);
+    last_shared = std::min(last_shared, (*ancestor)->first_step());
+  }
+  return describe_marks(marks);
 }
 
 // The commands give the run's ID, since its name may need quoting, or may still mean a run that it replaces.
@@ -48,7 +68,7 @@ std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Hist
   for (const pb::Run& run : config.runs()) {
     if (run.hidden()) continue;
     const History& history = history_of(histories, run.id());
-    for (const std::string& warning : accuracy_warnings(run, history, newest_or_first(run, history))) {
+    for (const std::string& warning : describe_marks(own_marks(run, history, newest_or_first(run, history)))) {
       alerts.push_back(fmt::format("In the run {}: {}", run.name(), warning));
     }
     if (is_paused_for_dt(run)) alerts.push_back(describe_dt_pause(run));

@@ -11,9 +11,10 @@ namespace driftwell {
 // Why forces can be inexact, and what helps. It is a clause without a full stop.
 extern const char* const kInexactForcesWarning;
 
-// One sentence for each of the run's marks. The runs of earlier releases have no marks, so the commits from `since` on
-// are judged too.
-std::vector<std::string> accuracy_warnings(const pb::Run& run, const History& history, Step since);
+// One sentence for each mark of the run, or of the steps that it shares with its ancestors. The runs of earlier
+// releases have no marks, so the run's commits from `since` on are judged too.
+std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, const pb::Run& run, const History& history,
+                                           Step since);
 
 // For a run that `is_paused_for_dt`: why, and how to go on.
 std::string describe_dt_pause(const pb::Run& run);

@@ -156,7 +156,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
           {"softening", run.physics().softening()},
           {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
           {"accuracy", run.physics().accuracy()},
-          {"accuracy_warnings", accuracy_warnings(run, history, newest_or_first(run, history))},
+          {"accuracy_warnings", accuracy_warnings(config, run, history, newest_or_first(run, history))},
           {"physics_version", run.physics().version()},
           {"external", from_wire(run.physics()).external.texts()},
           {"copies", copies_of(run)},

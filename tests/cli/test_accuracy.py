@@ -44,7 +44,7 @@ def test_the_hardest_steps_of_a_collapse_have_a_margin_of_a_tenth(evolve):
     # The sphere is clumpiest just before it bounces, at step 45. A smaller run would get a finer tolerance.
     state = "collapse:n=2e5,seed=3"
     for steps in 42, 2:
-        result = evolve(state, steps, "--forces")
+        result = evolve(state, steps, "--forces", "--dt", 0.0005 * np.cbrt(10))
         state = result.path
         truth = evolve(state, 0, "--forces", "--accuracy", 3e-5).snapshot().acceleration
         errors = np.linalg.norm(result.snapshot().acceleration - truth, axis=1) / np.linalg.norm(truth, axis=1)

@@ -154,6 +154,13 @@ def test_a_control_run_has_the_same_particles_ids_and_time_step(galaxy, evolve):
     assert np.ptp(first.velocity - alone.velocity, axis=0).max() < 1e-4
 
 
+@pytest.mark.parametrize("ic", [f"{ROOT}/examples/encounter.toml:n=3e4,alone=1", "encounter:n=3000,seed=2",
+                                "galaxy:n=2e5,seed=3,inclination=40", "galaxy:n=2e4,halo_mass=0"])
+def test_the_noise_of_the_velocities_does_not_make_a_galaxy_drift(ic, evolve):
+    _, velocity = centre_of_mass(evolve(ic, 0).snapshot())
+    assert np.linalg.norm(velocity) < 0.01
+
+
 def test_a_file_describes_an_encounter(evolve, tmp_path):
     (tmp_path / "pair.toml").write_text("n = 30_000\nseed = 4\n[[galaxy]]\nn = 20_000\n[[galaxy]]\nhalo = 'hernquist'\n"
                                         "inclination = 60\nnode = 90\npericentre = 7.5\n")
@@ -195,7 +202,7 @@ def assert_refused(driftwell, ic, words):
     ("encounter:eccentricity=0.5,separation=100", "apocentre 30"), ("encounter:separation=5", "never has"),
     ("encounter:3.inclination=5", "no parameter '3.inclination'"), ("encounter:1.pericentre=5", "galaxy 1 has no"),
     ("encounter:n=100,1.n=100", "add up to 100"), ("encounter:n=100,1.n=40,2.n=40", "add up to 80"),
-    ("encounter:alone=3", "alone must"), ("encounter:version=3", "version must"),
+    ("encounter:alone=3", "alone must"), ("encounter:version=4", "version must"),
     ("encounter:2.x=5,2.pericentre=3", "no parameter 'pericentre'"), ("missing.toml", "no such file"),
 ])
 def test_senseless_parameters_are_refused_with_the_reason(ic, words, driftwell):

@@ -185,3 +185,49 @@ def test_nothing_of_one_run_stays_under_the_name_of_another(start_pool, page, dr
             driftwell("delete", name, "--pool", pool.dir)
         page.wait_for("#notice", "no run")
         assert not any(figures())
+
+
+def test_a_phone_shows_the_whole_colour_bar_and_the_state(start_pool, page):
+    pool = start_pool("--ic", "galaxy:n=2000,black_hole_mass=1e-3", "--steps", 2, "--stay")
+    pool.wait_for_step(2)
+    page.driver.get(f"{pool.servers[0].url}/#token={pool.token}")
+    wait_until(lambda: pictured_step(page) == 2, "the picture")
+    for width in 390, 360, 320:
+        page.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                                    dict(width=width, height=720, deviceScaleFactor=1, mobile=True))
+        keys, [state], groups = (page.each(selector, "e.getBoundingClientRect().toJSON()")
+                                 for selector in ("#colours span, #colours i", "#state", "nav .group"))
+        assert len(keys) == 2 and all(0 <= key["left"] and key["right"] <= width for key in keys), width
+        assert all(state["right"] <= group["left"] or state["top"] >= group["bottom"] for group in groups), width
+
+
+def test_loads_are_shown_only_for_a_run_that_advances(start_pool, page, driftwell):
+    pool = start_pool("--ic", "merger:n=2000", "--name", "first")
+    page.driver.get(f"{pool.servers[0].url}/#token={pool.token}")
+    wait_until(lambda: page.each("#pool .load"), "the loads")
+    driftwell("pause", "--pool", pool.dir)
+    page.wait_for("#state", "paused")
+    assert not page.each("#pool .load")
+
+    driftwell("submit", "--pool", pool.dir, "--name", "second", "--ic", "merger:n=2000")
+    page.wait_for("#title", "second")
+    wait_until(lambda: page.each("#pool .load"), "the second run's loads")
+    page.wait_for("#runs", "second (advancing)")
+    Select(page.find("#runs")).select_by_index(1)
+    page.wait_for("#title", "first")
+    wait_until(lambda: page.each("#pool .row.working", "e.dispatchEvent(new Event('pointermove', {bubbles: true}))"),
+               "a working server")
+    assert not page.each("#pool .load") and "no load from this run" in page.text("#pool-detail")
+
+
+def test_offline_the_panels_do_not_claim_that_all_is_well(start_pool, page):
+    pool = start_pool("--ic", "merger:n=2000")
+    page.driver.get(f"{pool.servers[0].url}/#token={pool.token}")
+    page.wait_for("#pool-detail", "Every server is well")
+    page.driver.set_network_conditions(offline=True, latency=0, throughput=0)
+    page.wait_for("#notice", "No server answers")
+    assert page.each("#pace, #servers") == ["–", "–"] and "These figures are old" in page.text("aside")
+    assert not page.each("#pool .row") and "not known" in page.text("#pool-detail")
+    page.driver.delete_network_conditions()
+    page.wait_for("#servers", "3 / 3")
+    assert "These figures are old" not in page.text("aside")

@@ -40,16 +40,15 @@ bool add_marks(pb::AccuracyMarks& marks, double dt, const pb::Commit& commit) {
   return is_first || is_worst || is_first_inexact;
 }
 
-pb::AccuracyMarks inherited_marks(const pb::AccuracyMarks& of_parent, uint64_t step) {
-  pb::AccuracyMarks marks;
-  if (of_parent.has_first_coarse() && of_parent.first_coarse().step() <= step) {
-    *marks.mutable_first_coarse() = of_parent.first_coarse();
-    *marks.mutable_coarsest() = of_parent.coarsest().step() <= step ? of_parent.coarsest() : of_parent.first_coarse();
+void inherit_marks(pb::AccuracyMarks& marks, const pb::AccuracyMarks& of_ancestor, uint64_t step) {
+  if (of_ancestor.has_first_coarse() && of_ancestor.first_coarse().step() <= step) {
+    *marks.mutable_first_coarse() = of_ancestor.first_coarse();
+    const auto& worst = of_ancestor.coarsest().step() <= step ? of_ancestor.coarsest() : of_ancestor.first_coarse();
+    if (worst.over_advised() > marks.coarsest().over_advised()) *marks.mutable_coarsest() = worst;
   }
-  if (of_parent.has_first_inexact_step() && of_parent.first_inexact_step() <= step) {
-    marks.set_first_inexact_step(of_parent.first_inexact_step());
+  if (of_ancestor.has_first_inexact_step() && of_ancestor.first_inexact_step() <= step) {
+    marks.set_first_inexact_step(of_ancestor.first_inexact_step());
   }
-  return marks;
 }
 
 bool must_pause_for_dt(const pb::Run& run, const pb::Commit& commit) {

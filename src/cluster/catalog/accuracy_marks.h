@@ -20,8 +20,8 @@ bool has_inexact_forces(const pb::Commit& commit);
 
 // Adds what the commit shows, and returns whether that has changed the marks. The commits may come in any order.
 bool add_marks(pb::AccuracyMarks& marks, double dt, const pb::Commit& commit);
-// The marks with which a branch from this step starts.
-pb::AccuracyMarks inherited_marks(const pb::AccuracyMarks& of_parent, uint64_t step);
+// Adds what an ancestor's marks say about its steps up to this one.
+void inherit_marks(pb::AccuracyMarks& marks, const pb::AccuracyMarks& of_ancestor, uint64_t step);
 
 // Whether the run must pause because of this commit. That happens only with a time step that Driftwell chose, and only
 // once: whoever resumes the run has accepted the step.

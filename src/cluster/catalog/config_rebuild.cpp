@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/former_members.h"
@@ -119,6 +120,13 @@ bool may_try_again(const Config& config, const Histories& histories, const pb::R
          std::ranges::none_of(config.runs(), replaces_it);
 }
 
+// A leader may pause a run because of its time step, but then a commit shows why.
+bool is_paused_without_cause(const Histories& histories, const pb::Run& run) {
+  if (!is_paused_for_dt(run)) return false;
+  const pb::Commit* cause = history_of(histories, run.id()).find({run.accuracy_marks().paused_by().step()});
+  return !cause || !is_too_coarse(run.physics().dt(), *cause);
+}
+
 pb::Run::State signed_state(const pb::Run& run, Signatures& signatures) {
   if (!run.has_state_order()) return signatures.read_order(run.submission()).command.submit().run().state();
   const pb::Command order = signatures.read_order(run.state_order()).command;
@@ -139,6 +147,10 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
     if (may_try_again(old, histories, run)) {
       run.set_state(signed_state(run, signatures));
       retried.push_back(run.name());
+    }
+    if (run.has_submission() && is_paused_without_cause(histories, run)) {
+      run.set_state(signed_state(run, signatures));
+      run.mutable_accuracy_marks()->clear_paused_by();
     }
     run.set_failure(run.state() == pb::Run::FAILED ? shortened(run.failure()) : "");
     run.set_parent_name(shortened(run.parent_name()));

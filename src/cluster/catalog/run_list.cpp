@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_order.h"
@@ -380,7 +379,6 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id(); });
   if (const pb::Run* parent = find_run(config, run.parent())) {
     run.set_parent_name(parent->name());
-    *run.mutable_accuracy_marks() = inherited_marks(parent->accuracy_marks(), run.first_step());
     // Whenever a server joined the parent, it may work on all of the branch's own steps.
     for (const auto& joined : parent->joined_after())
       (*run.mutable_joined_after())[joined.first] = std::min(joined.second, run.first_step());

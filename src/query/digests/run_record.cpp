@@ -100,7 +100,7 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
   for (const char* field : {"in_doubt", "unconfirmed"}) {
     if (!described[field].is_null()) record[field] = described[field];
   }
-  if (const auto warnings = accuracy_warnings(run, history, {}); !warnings.empty()) {
+  if (const auto warnings = accuracy_warnings(config, run, history, {}); !warnings.empty()) {
     record["accuracy_warnings"] = warnings;
   }
   for (size_t i = 0; i < stretches.size(); ++i) {
