@@ -13,8 +13,8 @@
 namespace driftwell {
 namespace {
 
-Particles generate_all(const Model& model) {
-  const Grid grid = model.physics().grid;
+Particles generate_all(const Model& model, ModelDefaults defaults = ModelDefaults::current) {
+  const Grid grid = model.physics(defaults).grid;
   Particles particles;
   for (size_t block = 0; block < model.blocks(); ++block) model.generate(grid, block, particles);
   return particles;
@@ -80,7 +80,7 @@ TEST(Model, KeepsBlocksCloseToTheirLandmarksAtFullSize) {
 // These digests are those of the first release. `merger` is the benchmark, so they must never change.
 TEST(Model, TheFirstModelsKeepTheirBits) {
   EXPECT_EQ(tally(generate_all(*Model::parse("merger:n=5000,seed=3"))).state.hex(), "c9a9f3f007dd7d870cb34a17aef4f797");
-  EXPECT_EQ(tally(generate_all(*Model::parse("plummer:n=5000,seed=3"))).state.hex(),
+  EXPECT_EQ(tally(generate_all(*Model::parse("plummer:n=5000,seed=3"), ModelDefaults::before_0_6)).state.hex(),
             "866b53461ba3bdbe4d272236231db421");
 }
 
@@ -98,7 +98,7 @@ TEST(Model, AGalaxyHasTheSameBitsEverywhereAndInAnyOrderOfBlocks) {
 TEST(Model, ANewEncounterIsOfTheNewestVersionWhoseBitsAreFixedToo) {
   const std::string given = "encounter:n=500,galaxies=3,2.eccentricity=0.8,3.black_hole_mass=1e-3";
   EXPECT_EQ(with_newest_version(given), given + ",version=3");
-  EXPECT_EQ(tally(generate_all(*Model::parse(given + ",version=3"))).state.hex(), "TODO");
+  EXPECT_EQ(tally(generate_all(*Model::parse(given + ",version=3"))).state.hex(), "5de687be934e99bc86f5aabeced1b99c");
   const std::string text = with_newest_version(given, ModelDefaults::before_0_6);
   EXPECT_TRUE(text.ends_with(",version=2"));
   EXPECT_EQ(tally(generate_all(*Model::parse(text))).state.hex(), "e51c96a22ea6817f94cb23ac7a6aef5e");

@@ -85,10 +85,9 @@ def test_the_mark_of_pulls_that_cancel_outlasts_them(start_pool, driftwell, tmp_
     workload = tracers_in_an_even_shell(np.random.default_rng(5), 2000)
     snapshot = workload.snapshot
     snapshot.mass *= 1 + 1e-5 * np.random.default_rng(1).random(len(snapshot))
-    snapshot.velocity[:] = np.random.default_rng(2).normal(size=snapshot.velocity.shape)
-    dt = 0.1 * np.abs(snapshot.position).max()
-    snapshot.position -= snapshot.velocity * dt / 2  # The shell is even only in the middle of the first step.
-    workload.dt = dt
+    snapshot.velocity[:] = np.random.default_rng(2).normal(0, 300, snapshot.velocity.shape)
+    workload.dt = 0.003
+    snapshot.position -= snapshot.velocity * workload.dt / 2  # The shell is even only in the middle of the first step.
     pool = start_pool("--ic", write_hdf5(tmp_path / "shell.hdf5", snapshot), *workload.flags(), "--accuracy", 1e-5,
                       "--steps", 3)
     assert pool.wait() == 0

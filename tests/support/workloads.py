@@ -256,6 +256,6 @@ def tiny_units(rng, n):
 
 # A model and its flags. A light sphere flies through a dense host, where its default time step is too coarse, and out
 # again, where that step is sound.
-PLUNGE = ("galaxy:n=200,disc_mass=0,bulge_mass=0,halo_mass=0.01,halo_scale=0.2,softening=0.1,x=-60,vx=1500",
+PLUNGE = ("galaxy:n=200,disc_mass=0,bulge_mass=0,halo_mass=0.01,halo_scale=0.2,softening=0.1,x=-150,vx=5000",
           "--external", "plummer:mass=100,scale=1")
 PLUNGE_STEPS = 150
