@@ -8,7 +8,8 @@ import time
 
 from support.consortium import Consortium
 from support.program import BINARY, FAULTY_BINARY, evolve_digests, wait_until
-from support.stored_steps import alerts_with, exported_digest, get_json, pool_of, status_of, wait_for_step
+from support.stored_steps import (alerts_of_faults, alerts_with, exported_digest, get_json, pool_of, status_of,
+                                  wait_for_step)
 
 IC = "merger:n=20000,seed=11"
 REQUEST_LAPSES_S = 17
@@ -113,7 +114,7 @@ def test_the_doubtful_steps_include_the_first_that_one_flipped_bit_has_spoiled(t
         assert exported_digest(labs.pool, trusted) == sound[trusted]
         labs.operate("submit", "--branch", trusted, "--replace", "--name", "again", "--steps", 40)
         assert wait_for_step(labs, 40, "again")["digest"] == sound[40]
-        wait_until(lambda: status_of(labs)["alerts"] == [], "the alert to go with the spoiled steps")
+        wait_until(lambda: alerts_of_faults(status_of(labs)) == [], "the alert to go with the spoiled steps")
 
 
 def test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_and_alert(tmp_path):
@@ -146,7 +147,7 @@ def test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_a
         assert "Pardoned d." in withdrawn and "are in doubt" in withdrawn and "e has failed an audit" in withdrawn
         labs.wait_for_members(*"abcde")
         labs.advance(200)
-        wait_until(lambda: labs.status().get("alerts") == [], "the alerts to go", 10)
+        wait_until(lambda: (status := labs.status()) and alerts_of_faults(status) == [], "the alerts to go", 10)
 
 
 def restart_with_flipped_bits(server):

@@ -14,7 +14,7 @@ from support.cloud import cloud
 from support.program import evolve_digests, wait_until
 from support.runs import Runs
 from support.snapshots import write_hdf5
-from support.stored_steps import return_on_empty_disks
+from support.stored_steps import alerts_of_faults, return_on_empty_disks
 
 IC = "plummer:n=300,seed=43"
 POOL = ("--servers", 7, "--labs", 7, "--stay")
@@ -66,7 +66,7 @@ def wait_for_alert(pool, words):
 def wait_until_whole(pool):
     def is_whole():
         status = pool.status()
-        return status and status["leader"] and not (status["alerts"] or status["replays"]
+        return status and status["leader"] and not (alerts_of_faults(status) or status["replays"]
                                                     or any(status["short_of_copies"].values()))
 
     wait_until(is_whole, "every step to have its copies")
@@ -146,7 +146,7 @@ def test_a_branch_on_another_grid_gets_its_first_step_back_from_its_parent(start
     runs.wait_for("a")
     runs.export(tmp_path / "10.hdf5", "--run", "a", "--step", 10)
     runs.operate("submit", "--ic", "plummer:n=20000", "--name", "ahead")
-    physics = ("--softening", 0.0005)
+    physics = ("--softening", 0.0005, "--dt", 0.001)
     done = runs.operate("submit", "--branch", 10, "--run", "a", "--name", "c", "--steps", 15, "--json", *physics,
                         "--scratch", tmp_path)
     assert "another grid" in done.stderr

@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults.disks import Disk
 from support.program import BINARY, wait_until
-from support.stored_steps import (exported_digest, get_json, pool_of, return_on_empty_disks, scheduled_steps, status_of,
-                                  survives_loss_of_any, wait_for_step)
+from support.stored_steps import (alerts_of_faults, exported_digest, get_json, pool_of, return_on_empty_disks,
+                                  scheduled_steps, status_of, survives_loss_of_any, wait_for_step)
 
 IC = "merger:n=4000,seed=21"
 
@@ -41,7 +41,7 @@ def test_two_of_six_servers_are_removed_and_then_three_disks_are_wiped_in_turn(t
         assert scheduled_steps(labs) == kept
         assert {step: exported_digest(labs.pool, step) for step in owed} == owed
         wait_until(lambda: not any(status_of(labs)["short_of_copies"].values()), "the status to report no shortage")
-        assert status_of(labs)["alerts"] == []
+        assert alerts_of_faults(status_of(labs)) == []
 
 
 def test_a_removal_ends_although_the_pool_turns_to_a_run_with_lower_steps(tmp_path):

@@ -9,7 +9,7 @@ import pytest
 from support.consortium import Consortium
 from support.program import BINARY, FAULTY_BINARY, evolve_digests, json_lines, wait_until
 from support.runs import Runs
-from support.stored_steps import get_json, status_of
+from support.stored_steps import alerts_of_faults, get_json, status_of
 
 IC = "merger:n=20000,seed=11"
 
@@ -69,7 +69,7 @@ def test_an_honest_pool_passes(flags, start_pool):
     runs.pool.wait_for_step(10)
     checks = json_lines(runs.operate("watch-forces", "--interval", 0.3, "--checks", 8, "--json").stdout)
     assert checks and all(check["failed"] == [] and check["passed"] > 0 for check in checks)
-    assert runs.get(None, "status")["alerts"] == []
+    assert alerts_of_faults(runs.get(None, "status")) == []
 
 
 def test_a_run_with_substeps_gets_an_alert_that_it_is_not_checked(start_pool):

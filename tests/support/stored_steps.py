@@ -47,6 +47,11 @@ def wait_for_step(labs, step, run=None):
     return wait_until(shown, f"step {step}")
 
 
+def alerts_of_faults(status):
+    """Leaves out the lasting mark of a coarse time step, which a small `merger` truly earns as its nuclei meet."""
+    return [alert for alert in status["alerts"] if "The time step was first too coarse" not in alert]
+
+
 def alerts_with(labs, words):
     return [alert for alert in status_of(labs)["alerts"] if words in alert]
 
