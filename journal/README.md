@@ -40,6 +40,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Packing and loops](packing-and-loops.md): plain vectorised loops nearly halve the work around gravity.
 - [Reproducible sums](reproducible-sums.md): energies have the same bits however the particles are split.
 - [Built-in models](built-in-models.md): each server generates only the particles near its own slices.
+- [Coarse time steps](coarse-time-steps.md): a default step that is too coarse pauses the run, and any other is marked for good.
 - [Galaxies in equilibrium](equilibrium-galaxies.md): distribution functions that every server can solve in 0.2 s.
 - [The orbit of an encounter](orbits-of-encounters.md): solved in the real mass profiles, with friction, and old runs keep theirs.
 - [External potentials](external-potentials.md): a second kick, which is recomputed and never stored.
@@ -156,6 +157,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A branch with other units gave its parent's steps wrong physical values](bug-units-of-a-branchs-shared-steps.md)
 - [A branch's list of snapshots did not wait for that of the parting step](bug-parting-snapshot-not-pending.md)
 - [A built-in model ran in place of a file of the same name](bug-model-hid-a-file.md)
+- [A galaxy that was said to be at rest drifted](bug-galaxies-drifted.md)
 - [A changed schedule was applied to the past in three more places](bug-changed-schedules-and-the-past.md)
 - [A clump far smaller than its softening missed the accuracy, with no warning](bug-clumps-on-the-position-grid.md)
 - [A command for the copy of a run's folder reached the original](bug-command-for-a-copy.md)
@@ -434,6 +436,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The kept steps of an earlier schedule were thinned without an alert](bug-earlier-kept-steps-thinned-in-silence.md)
 - [The other servers could exceed `--memory` while one was leaving, barred or too slow](bug-memory-while-a-server-leaves.md)
 - [The page kept one run's charts under another run's name](bug-page-kept-another-runs-charts.md)
+- [The page showed three things that were false](bug-page-showed-false-figures.md)
+- [The example alerts fired for a healthy pool, and not for a dead one](bug-example-alerts-were-inverted.md)
+- [Through a web proxy, Python checked the certificate against the proxy's host](bug-python-checked-the-proxy.md)
 - [The pool recomputed from step 0, and `pause` could not free it](bug-recomputation-holds-the-pool.md)
 - [The pool went on committing forces that it knew to be wrong](bug-known-wrong-forces-go-on.md)
 - [The program's own advice for keeping a replaced run deleted it](bug-keeping-a-replaced-run-deleted-it.md)
