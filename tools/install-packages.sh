@@ -43,14 +43,17 @@ if ! apt_get install --no-remove --no-install-recommends $missing >/dev/null; th
   exit 1
 fi
 
-# Driftwell starts etcd itself, and does not want the system service that Debian's package has just switched on.
-case "$missing " in
-  *" etcd-server "*)
-    if [ -d /run/systemd/system ]; then
-      as_root systemctl disable --now etcd.service
-    else
-      as_root service etcd stop >/dev/null 2>&1 || true
-      as_root update-rc.d etcd disable >/dev/null 2>&1 || true
-    fi
-    ;;
-esac
+# The tests need only the programs of these packages, and not the services that Debian has just switched on.
+for package in $missing; do
+  case $package in
+    etcd-server) name=etcd ;;
+    prometheus) name=prometheus ;;
+    *) continue ;;
+  esac
+  if [ -d /run/systemd/system ]; then
+    as_root systemctl disable --now "$name.service"
+  else
+    as_root service "$name" stop >/dev/null 2>&1 || true
+    as_root update-rc.d "$name" disable >/dev/null 2>&1 || true
+  fi
+done

@@ -7,9 +7,9 @@
 #include <set>
 
 #include "cluster/consensus/campaign.h"
+#include "cluster/consensus/succession.h"
 #include "cluster/driver/recovery_point.h"
 #include "cluster/driver/step_coordinator.h"
-#include "cluster/health/commit_watch.h"
 #include "cluster/health/health_monitor.h"
 #include "cluster/health/slow_links.h"
 #include "cluster/health/step_pace.h"
@@ -26,7 +26,6 @@ class Leader {
     Polls& polls;
     RetentionWindow& retention_window;
     const StepPace& step_pace;
-    CommitWatch& commit_watch;
     const std::unique_ptr<Session>& session;  // This server's own. The leader's epoch ends before it is replaced.
     // The leader is destroyed after this, but not at once. `retires`: it must let others lead for a while.
     std::function<void(Campaign::Outcome lost, bool retires)> resign;
@@ -71,10 +70,10 @@ class Leader {
     pb::TrustOrder trust;
     RecoveryPoint recovery_point;
     std::unique_ptr<LogReplicator> replicator;
-    std::unique_ptr<EtcdCommitter> committer;
     std::unique_ptr<StorageManager> storage;
     std::unique_ptr<StepCoordinator> coordinator;
     Stragglers stragglers;
+    Instant next_succession_review{};
     Instant opened{};
     bool winding_down = false;  // A new epoch follows once the steps under way are committed.
     bool welcoming = false;
@@ -90,6 +89,8 @@ class Leader {
     bool copied = false;                      // Nothing depends on what it stores, or that has been given up.
     std::string given_up;                     // Why it was still needed, if it was forced to go.
     std::optional<Instant> lacks_room_since;  // For its copies, of which none has been made since.
+    std::optional<Instant> outside_since;     // Of the epoch.
+    std::optional<std::map<RunId, uint64_t>> newest_stored;  // By its last request to join since then.
   };
 
   // An audit has shown that a server computes wrongly.
@@ -121,7 +122,6 @@ class Leader {
   void review_runs();
   void review_disks(const Participants& participants);
   void review_stragglers();
-  bool cannot_commit();
   void overflow(ServerId server, uint64_t count);
   bool in_epoch() const { return stage_ == Stage::planning || stage_ == Stage::running; }
   bool stepping() const;
@@ -137,10 +137,9 @@ class Leader {
   bool may_join(ServerId server) const;
   bool lacks_commits(const pb::NodeStatus& node_status, uint64_t pieces) const;
   void review_own_speed();
-  bool could_not_commit(ServerId server) const;
   bool is_leaving(const pb::NodeStatus& node_status) const;
   void spare_slow_links(WorkerSet& worker_set) const;
-  bool unfit_to_vote(ServerId server) const;
+  void review_succession();
   const pb::NodeStatus* participant(ServerId server) const;
   WorkerSet worker_set() const;
   WorkerSet next_worker_set(const Plan& current);
@@ -148,12 +147,14 @@ class Leader {
   static bool are_enough(const pb::ClusterConfig& config, const Participants& participants,
                          const std::set<ServerId>& without);
   bool can_spare_all(const Participants& participants, const std::set<ServerId>& servers) const;
+  void note_process(const pb::NodeStatus& node_status);
   void cancel_unwanted_drain(ServerId server);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
   void note_missing_changes(const pb::NodeStatus& node_status);
   void welcome();
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void note_newcomers();
+  StorageManager::Leaving observe(ServerId server, Departure& departure);
   void review_departures();
   void dismiss_departed();
   void hand_over();

@@ -17,6 +17,9 @@
 namespace driftwell {
 namespace {
 
+// A server that an epoch has left out waits one suspicion timeout for a plan, and then for its turn to ask.
+constexpr int kTimeoutsToAskToJoin = 3;
+
 double median_or_one(std::vector<double> values) {
   std::erase_if(values, [](double value) { return !(std::isnormal(value) && value > 0); });
   if (values.empty()) return 1;
@@ -81,11 +84,6 @@ bool Leader::lacks_memory() const {
 
 bool Leader::shunned(ServerId server) const { return departing_.contains(server) || barred_servers().contains(server); }
 
-bool Leader::could_not_commit(ServerId server) const {
-  const pb::NodeStatus* node_status = participant(server);
-  return server != context_.self && node_status != nullptr && node_status->could_not_commit();
-}
-
 // The order for the last leader's departure reaches this one only after the first plan. If that plan gave it slices,
 // its removal would have to wait once more for the recent steps to expire.
 bool Leader::is_leaving(const pb::NodeStatus& node_status) const {
@@ -96,9 +94,19 @@ bool Leader::is_leaving(const pb::NodeStatus& node_status) const {
 }
 
 // Voters are the first to stand for election, and every round of a step waits for the leader.
-bool Leader::unfit_to_vote(ServerId server) const {
-  return shunned(server) || could_not_commit(server) ||
-         (leader_epoch_->coordinator && leader_epoch_->coordinator->latest().very_slow.contains(server));
+void Leader::review_succession() {
+  leader_epoch_->next_succession_review = context_.now() + context_.options.timing.suspicion / 2;
+  LogReplicator& replicator = *leader_epoch_->replicator;
+  if (replicator.config().runs().empty()) return;
+  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  // A newcomer gets no append until a step with it has been committed, so it would not know of its turn.
+  const auto is_fit = [&](ServerId id) {
+    return !shunned(id) && replicator.reaches(id) && !(coordinator && coordinator->latest().very_slow.contains(id));
+  };
+  if (auto revised = revise_succession(replicator.config(), context_.self, leader_epoch_->participants, is_fit)) {
+    context_.event("voters named");
+    *replicator.amend().mutable_succession() = std::move(*revised);
+  }
 }
 
 // Its own account must agree with the balancer's, to which a leader's other duties look like slowness. By now it may
@@ -141,7 +149,8 @@ bool Leader::yield_if_slow(const Participants& participants, Epoch epoch) {
 
 // While the run waits for lost slices, even a relieved server is asked once what it holds.
 bool Leader::may_join(ServerId server) const {
-  if (departing_.contains(server)) return false;
+  const auto departure = departing_.find(server);
+  if (departure != departing_.end() && (departure->second.copied || departure->second.force)) return false;
   const Eligibility::Entry* obstacle = health_.eligibility().obstacle(server);
   if (!obstacle) return true;
   return obstacle->state != Eligibility::State::unfit && leader_epoch_ &&
@@ -176,8 +185,7 @@ WorkerSet Leader::worker_set() const {
         node_status.force_speed() > 0 ? node_status.force_speed() : node_status.cpu_share() * threads * core_speed;
     const pb::DiskReport* disk = disks_.report_of(id);
     worker_set.servers.push_back({id, server.lab(), server.machine(), threads, memory.at(id),
-                                  disk ? disk->usable_bytes() : server.disk_bytes(),
-                                  is_voter(config().etcd_cluster(), id),
+                                  disk ? disk->usable_bytes() : server.disk_bytes(), is_voter(config(), id),
                                   is_leaving(node_status) || faulty.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
@@ -253,13 +261,13 @@ bool Leader::are_enough(const pb::ClusterConfig& config, const Participants& par
   return is_majority(config, rest) && (machines.size() >= 2 || config.runs().empty());
 }
 
-// A departing server leaves the worker set once it has held nothing for a step, and has no vote.
+// A departing server leaves the worker set once it has held nothing for a step, and is no voter.
 WorkerSet Leader::next_worker_set(const Plan& current) {
   for (const auto& entry : departing_) {
     const ServerId id = entry.first;
     const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
     const bool relieved = entry.second.copied && std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
-                          !is_voter(config().etcd_cluster(), id) && !is_voter(config().next_etcd_cluster(), id);
+                          !is_voter(config(), id);
     if (relieved && id != context_.self && leader_epoch_->participants.contains(id) &&
         can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->has_caught_up(id)) {
       leader_epoch_->released[id] = {std::move(leader_epoch_->participants.extract(id).mapped()),
@@ -322,9 +330,9 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   context_.notify(from, datagram);
 
   const auto departure = departing_.find(from);
-  if (departure != departing_.end() && departure->second.incarnation != node_status.incarnation()) {
-    departure->second.incarnation = node_status.incarnation();
-    if (!departure->second.for_good) departing_.erase(departure);
+  if (departure != departing_.end()) {
+    departure->second.newest_stored.emplace(node_status.newest_stored().begin(), node_status.newest_stored().end());
+    note_process(node_status);
   }
 
   if (in_epoch() && participant(from)) {
@@ -336,6 +344,15 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
   } else if (may_join(from) && !is_far_behind) {
     pending_joins_.insert(from);
   }
+}
+
+// A drain is meant for the process that ran when it was ordered. One that has started since has not caught up.
+void Leader::note_process(const pb::NodeStatus& node_status) {
+  const auto departure = departing_.find(id_of(node_status.server()));
+  if (departure == departing_.end()) return;
+  const uint64_t known = std::exchange(departure->second.incarnation, node_status.incarnation());
+  const bool has_restarted = known == 0 ? !node_status.caught_up() : known != node_status.incarnation();
+  if (has_restarted && !departure->second.for_good) departing_.erase(departure);
 }
 
 // A drain that no operator has signed is the server's own wish, but a forwarder can make that up.
@@ -431,6 +448,34 @@ void Leader::note_newcomers() {
     note_newcomer(leader_epoch_->replicator->amend(), parts_.metadata.histories(), id);
 }
 
+// A server that is outside the epoch may well be running. It counts as down only once it has had time to ask to join.
+StorageManager::Leaving Leader::observe(ServerId server, Departure& departure) {
+  using Presence = StorageManager::Leaving::Presence;
+  StorageManager::Leaving state{.for_good = departure.for_good,
+                                .has_work = steps_under_way() && parts_.session->has_slices_for(server)};
+  if (participant(server)) {
+    departure.outside_since.reset();
+    departure.newest_stored.reset();
+    state.presence = Presence::takes_part;
+  } else if (departure.force) {
+    state.presence = Presence::down;
+  } else if (departure.newest_stored) {
+    state.presence = Presence::left_out;
+    if (departure.for_good) state.newest_stored = *departure.newest_stored;
+  } else {
+    if (!departure.outside_since) departure.outside_since = context_.now();
+    // The requests of a server that was relieved for its links may not get through.
+    const Eligibility::Entry* obstacle = health_.eligibility().obstacle(server);
+    const bool may_be_unheard =
+        departure.for_good && obstacle &&
+        (obstacle->state == Eligibility::State::relieved || obstacle->state == Eligibility::State::probation);
+    const Duration patience = std::max(kTimeoutsToAskToJoin * context_.suspicion_timeout,
+                                       may_be_unheard ? context_.options.timing.retention : Duration{});
+    state.presence = context_.now() < *departure.outside_since + patience ? Presence::unknown : Presence::down;
+  }
+  return state;
+}
+
 // A departing server stays in the epoch until others have copies of all that it stores.
 void Leader::review_departures() {
   for (auto next = departing_.begin(); next != departing_.end();) {
@@ -440,9 +485,8 @@ void Leader::review_departures() {
   StorageManager& storage = *leader_epoch_->storage;
   std::map<ServerId, StorageManager::Leaving> leaving;
   for (auto& [id, departure] : departing_) {
-    const bool has_work = steps_under_way() && parts_.session->has_slices_for(id);
-    leaving[id] = {.for_good = departure.for_good, .takes_part = participant(id) != nullptr, .has_work = has_work};
-    departure.copied &= !has_work;
+    leaving[id] = observe(id, departure);
+    departure.copied &= !leaving[id].has_work;
   }
   storage.set_leaving(leaving);
   const auto lacks_room_for_two_copies = [&] {
@@ -465,7 +509,7 @@ void Leader::review_departures() {
                                                     .why_needed = "no second machine has room for new steps",
                                                     .lacks_only_room = true}
                           : storage.verdict_on(id);
-    const bool is_gone_for_now = !state.for_good && !state.takes_part;
+    const bool is_gone_for_now = !state.for_good && state.presence == StorageManager::Leaving::Presence::down;
     if (verdict.is_being_copied) departure.lacks_room_since.reset();
     if (departure.copied || (verdict.kind == Kind::wait && !is_gone_for_now)) continue;
     // A server that will return takes nothing away for good.
