@@ -351,7 +351,7 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
   if (!choices.dt) {
     physics.dt =
         std::copysign(model->time_step(smallest_softening(physics), defaults_for(choices.version)), physics.dt);
-    physics.guards_dt = !model->is_benchmark();
+    physics.guards_dt = !model->is_benchmark() && defaults_for(choices.version) == ModelDefaults::current;
   }
   physics.grid = choose_grid(model->extent(), physics);
   InitialConditions initial{.physics = physics,
