@@ -13,7 +13,7 @@ constexpr double kNeighboursOnOneSide = 5;  // With fewer, the step was over the
 
 struct GalaxyDescription {
   // Reads the shape, the orientation and the fraction of particles that are stars. Throws InputError.
-  static GalaxyDescription read(KeyValues& given);
+  static GalaxyDescription read(KeyValues& given, const DefaultUnits& units);
 
   // It follows the galaxy's smallest lengths, and the spacing of its particles.
   double default_softening() const;
