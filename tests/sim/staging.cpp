@@ -159,6 +159,45 @@ class Stage : Actors {
             "the removal of the leader begins again under its successor");
   }
 
+  // The leader dies after the order has ceased to be sent again. Its successor must end the departure by itself.
+  void crash_leader_during_a_departure() {
+    advance(run_, 12);
+    world.are_digests_being_fetched = true;  // That holds the departure up.
+    Host& leaver = *followers(1).front();
+    pb::Command order = removal_of(leaver);
+    const bool for_good = world.timeline.chance.happens(0.5);
+    for_good ? admin.remove(leaver) : order.set_drain(leaver.name());
+    Host& first_leader = leader();
+    first_leader.command(signed_by_operator(order, world.timeline), [](const pb::Reply&) {});
+    world.timeline.run(60s);
+    first_leader.crash();
+    world.timeline.run(5s);
+    first_leader.start();
+    world.are_digests_being_fetched = false;
+    await("go on with the departure", [&] {
+      return world.timeline.counts().contains("(sim) exits, dismissed") && !(for_good && referee.is_member(leaver));
+    });
+  }
+
+  // A leader that is being removed hands over while its run is paused, and nobody repeats the order. Its successor
+  // must give it no copy of the newest step.
+  void remove_leader_at_rest() {
+    advance(run_, 12);
+    world.are_digests_being_fetched = true;
+    Host& leaver = leader();
+    admin.remove(leaver);
+    admin.ask(removal_of(leaver));
+    world.timeline.run(60s);
+    await("pause", [&] {
+      admin.focus_on(nullptr);
+      return active_run(referee.config()).state() == pb::Run::PAUSED;
+    });
+    world.are_digests_being_fetched = false;
+    await("hand the lead over", [&] { return world.timeline.counts().contains("leader handed over"); });
+    require(world.timeline.run(world.scenario.timing.retention, [&] { return !referee.is_member(leaver); }),
+            "the removal of the leader does not go on under its successor");
+  }
+
   // A drained leader misses its successor's prepare round. It still runs, so it must not pass for gone.
   void drain_leader_that_misses_the_election() {
     advance(run_, 12);
@@ -208,7 +247,7 @@ class Stage : Actors {
             "a running server is removed while it stores a recent step");
   }
 
-  // The leader's successor would know nothing of the other removal, and give that server new steps to wait for.
+  // The leader's successor must go on with the other removal, and give that server no new steps to wait for.
   void remove_leader_and_follower() {
     advance(run_, 12);
     const std::vector<Host*> leavers{&leader(), followers(1).front()};
@@ -278,7 +317,7 @@ class Stage : Actors {
     }
   }
 
-  // A second removal is ordered while the leader lets the last steps settle for its own. It then stays to go last.
+  // A second removal is ordered while the leader lets the last steps settle for its own.
   void remove_follower_during_a_handover() {
     advance(run_, 12);
     const std::vector<Host*> leavers{&leader(), followers(1).front()};
@@ -1347,6 +1386,8 @@ const std::map<std::string, Situation>& situations() {
       {"pin-with-one-copy", {&Stage::pin_step_with_one_copy, keep_all_steps_as_recent}},
       {"drain-during-removals",
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
+      {"leader-dies-during-a-departure", {&Stage::crash_leader_during_a_departure}},
+      {"removed-leader-at-rest", {&Stage::remove_leader_at_rest, scramble_recent_steps}},
       {"drained-leader", {&Stage::drain_leader_that_misses_the_election}},
       {"removed-while-left-out", {&Stage::remove_server_that_is_left_out, scramble_recent_steps}},
       {"removed-leader", {&Stage::remove_leader, scramble_recent_steps}},
