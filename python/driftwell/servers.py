@@ -19,7 +19,7 @@ import requests
 import urllib3
 from tqdm.auto import tqdm
 
-from .errors import BadRequest, DriftwellError, Unavailable, error_for
+from .errors import BadRequest, DriftwellError, Unavailable, error_for, warn_of_doubt
 
 CONNECT_TIMEOUT_S = 3
 # The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
@@ -307,6 +307,8 @@ class Servers:
             if response.status_code not in (200, 202):
                 raise error_for(response.status_code, _complaint(response))
             self._download(response, file)
+            if "Driftwell-Warning" in response.headers:
+                warn_of_doubt(response.headers["Driftwell-Warning"])
             return response.headers
 
     def _download(self, response, file):

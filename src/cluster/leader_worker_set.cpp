@@ -258,7 +258,7 @@ WorkerSet Leader::next_worker_set(const Plan& current) {
     const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
     const bool relieved = entry.second.is_free && std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
                           !is_voter(config(), id);
-    if (relieved && can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->has_caught_up(id)) {
+    if (relieved && can_spare(leader_epoch_->participants, id) && leader_epoch_->replicator->may_release(id)) {
       leader_epoch_->released[id] = {std::move(leader_epoch_->participants.extract(id).mapped()),
                                      leader_epoch_->coordinator->planned()};
     }

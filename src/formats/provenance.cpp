@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* kGroup = "Driftwell";
 constexpr const char* kExternalAttribute = "ExternalPotentials";  // Absent if there are none.
+constexpr const char* kDoubtAttribute = "Doubt";
 constexpr const char* kGridBasisAttribute = "GridBasis";
 
 // Calls `visit(name, values)` for each group of doubles in the physics.
@@ -42,6 +43,14 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
   hdf5::write_scalar(group, "PhysicsVersion", physics.version);
   hdf5::write_scalar(group, "Step", provenance.step);
   hdf5::write_attribute<uint64_t>(group, "Digest", {provenance.digest.high, provenance.digest.low});
+}
+
+void write_doubt(const hdf5::Handle& file, const std::string& doubt) {
+  hdf5::write_text(hdf5::open_child(file, kGroup), kDoubtAttribute, doubt);
+}
+
+bool has_doubt(const hdf5::Handle& file) {
+  return hdf5::has_child(file, kGroup) && hdf5::has_attribute(hdf5::open_child(file, kGroup), kDoubtAttribute);
 }
 
 bool has_units_from_before_they_were_checked(const hdf5::Handle& file) {
