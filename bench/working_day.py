@@ -44,6 +44,8 @@ def add_plan_options(parser):
     group.add_argument("--warm-up-steps", type=int, default=20, help="the day starts no sooner than this step")
     for ingredient in ("speeds", "delays", "faults", "researchers"):
         group.add_argument(f"--{ingredient}", action=argparse.BooleanOptionalAction, default=True)
+    group.add_argument("--wander", action="store_true",
+                       help="let every server's speed wander as that of a virtual machine on a shared host does")
     group.add_argument("--fault-every", type=float, default=35, metavar="SECONDS")
     group.add_argument("--researcher-count", type=int, default=RESEARCHERS)
     group.add_argument("--load", type=float, default=1, help="the researchers think this many times faster")
@@ -53,7 +55,7 @@ def add_plan_options(parser):
 # Options that several commands have.
 OPTIONS = {
     "--program": dict(type=program_path, default=str(Path(__file__).resolve().parents[1] / "build/bin/driftwell")),
-    "--bare-program": dict(type=program_path, help="the first release, whose `evolve` gives the bare step and digests"),
+    "--bare-program": dict(type=program_path, help="the first release, whose `evolve` gives the bare step"),
     "--day": dict(type=absolute, required=True, help="the folder that `prepare` makes"),
     "--logs": dict(type=absolute, required=True, help="a new folder for this day's logs"),
     "--start-file": dict(type=absolute, required=True, help="the day starts at the Unix time that is written here"),
@@ -98,7 +100,8 @@ def parse_options():
 
     add_command("client", run_client, "--program --day --logs --start-file --scratch --check-answers")
 
-    command = add_command("report", run_report, "--bare-program --reference --evolve-seconds")
+    command = add_command("report", run_report, "--reference --evolve-seconds")
+    command.add_argument("--program", "--bare-program", type=program_path, help="compare digests with its `evolve`")
     command.add_argument("folder", type=absolute, help="holds the logs of the client and of all servers")
 
     options = parser.parse_args()
@@ -152,7 +155,7 @@ def run_client(options):
 
 def run_report(options):
     """Check the logs of a day, and print its figures."""
-    return 0 if Report(options.folder).print(options.reference, options.bare_program, options.evolve_seconds) else 1
+    return 0 if Report(options.folder).print(options.reference, options.program, options.evolve_seconds) else 1
 
 
 if __name__ == "__main__":

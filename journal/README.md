@@ -135,6 +135,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [The baseline](baseline.md): the commit that later work is timed against, and its figures.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
+- [The parts of the day](parts-of-the-day.md): where a day's time goes, and the noise of real machines on one machine.
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
 - [Modelling the consensus](modelling-the-consensus.md): why two planted bugs escaped, what Spin found, and how its searches were made to fit.

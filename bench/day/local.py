@@ -125,5 +125,4 @@ def play(given, plan):
         if plan.links:
             notes.append(sites.describe())
         os.sched_setaffinity(0, all_cores)
-        return Report(options.logs).print(options.reference, options.bare_program or options.program,
-                                          options.evolve_seconds, notes)
+        return Report(options.logs).print(options.reference, options.program, options.evolve_seconds, notes)

@@ -14,13 +14,13 @@ RETURN_ACTS_S = 5
 class ServerLogs:
     def __init__(self, folder):
         self._step_ends = {}
-        self._epochs = []
+        self.openings = []  # The Unix times at which epochs opened.
         for path in folder.rglob("server-*.log"):
             for line in path.read_text(errors="replace").splitlines():
                 if ended := STEP_ENDED.search(line):
                     self._step_ends.setdefault(int(ended[1]), []).append(self._time_of(line))
                 elif EPOCH_OPENED.search(line):
-                    self._epochs.append(self._time_of(line))
+                    self.openings.append(self._time_of(line))
 
     @staticmethod
     def _time_of(line):
@@ -46,8 +46,8 @@ class ServerLogs:
                        for fault in plan.faults)
 
         # The epoch in which the first step is computed has the submission as its cause.
-        first_epoch = max((at for at in self._epochs if at < min(self._step_ends.get(0, [start]))), default=0)
-        epochs_s = sorted(at - start for at in self._epochs if first_epoch < at <= start + plan.seconds)
+        first_epoch = max((at for at in self.openings if at < min(self._step_ends.get(0, [start]))), default=0)
+        epochs_s = sorted(at - start for at in self.openings if first_epoch < at <= start + plan.seconds)
         uncaused = [f"{at_s:.0f}" for at_s in epochs_s if not has_cause(at_s)]
         print(f"{len(epochs_s)} more epochs opened after the run's first.",
               f"No fault explains those at {', '.join(uncaused)} s." if uncaused else "")

@@ -11,6 +11,8 @@ import random
 import statistics
 from pathlib import Path
 
+from day.wander import draw_wander
+
 MAX_LABS = 40
 MAX_SITES = 8
 SPEED_SHARES = {1.0: 0.5, 0.5: 0.3, 0.4: 0.15, 0.1: 0.05}
@@ -34,6 +36,7 @@ class Server:
     lab: str
     site: int
     speed: float
+    wander: list = dataclasses.field(default_factory=list)  # See draw_wander. Empty if the speed is steady.
 
 
 @dataclasses.dataclass
@@ -73,7 +76,7 @@ class Plan:
 
     @property
     def mean_speed(self):
-        return statistics.mean(server.speed for server in self.servers)
+        return statistics.mean(server.speed * statistics.mean(server.wander or [1]) for server in self.servers)
 
     def first_of_each_lab(self):
         firsts = {}
@@ -134,6 +137,8 @@ def draw(options):
     for index, speed in enumerate(speeds):
         lab = index * labs // count
         servers.append(Server(f"server-{index}", "", f"lab-{lab}", lab * sites // labs, speed))
+        if options.wander:
+            servers[-1].wander = draw_wander(options.seconds, stream(f"wander {index}"))
     return Plan(seed=options.seed, seconds=options.seconds, particles=options.particles, threads=options.threads,
                 keep_every=options.keep_every, warm_up_steps=options.warm_up_steps,
                 researchers=options.researcher_count if options.researchers else 0, load=options.load, servers=servers,

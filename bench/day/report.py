@@ -6,11 +6,13 @@ import statistics
 import subprocess
 import threading
 
+from day import parts
 from day.logs import ServerLogs
 from day.plan import Plan
 from researchers import percentile, print_summary
 
 LONGEST_GAPS_SHOWN = 4
+NEWEST_FAULTS_SHOWN = 2  # Of those that overlap a gap.
 
 
 def read_lines(path):
@@ -45,12 +47,11 @@ class Report:
     def print(self, references=(), evolve_program=None, evolve_seconds=0, notes=()):
         """Returns whether every check passed."""
         self._print_plan()
-        for note in notes:
-            print(note)
         if "queries" in self._result:
             print_summary(self._result["queries"])
             self._print_lag()
-        self._print_bytes_written()
+        for note in notes:
+            print(note)
         self._print_surprises()
         self._check_commits()
         for path in references:
@@ -62,6 +63,8 @@ class Report:
             print("The digests were not compared with another record.")
         self._check_answers()
         self._logs.print(self._plan, self._commits, self._result["start"])
+        self._print_query_times()
+        self._print_bytes()
         steps = self._print_pace()
         for failure in self._failures:
             print("FAILED:", failure)
@@ -75,6 +78,7 @@ class Report:
         sites = len({server.site for server in plan.servers})
         print(f"Seed {plan.seed}: {plan.seconds:g} s on {len(plan.servers)} servers in {labs} labs, each with "
               f"{plan.threads} threads and {plan.particles} particles. Mean speed {plan.mean_speed:.3f}, "
+              f"{'wandering, ' if plan.servers[0].wander else ''}"
               f"{f'delays between {sites} sites' if plan.links else 'no delays'}, {len(plan.faults)} faults, "
               f"{plan.researchers} researchers at load {plan.load:g}{', on a busy day' if plan.is_busy else ''}.")
 
@@ -88,12 +92,27 @@ class Report:
                   f"{lags_s[-1]:.1f} s at most.")
             print(f"latest_lag_p99_s {percentile(lags_s, 99):.1f}")
 
-    def _print_bytes_written(self):
-        """A commit counts what the servers wrote while they worked on its step, for queries and repair too."""
-        written = [commit["costs"]["bytes"].get("written", 0) for commit in self._commits
-                   if "costs" in commit and 0 < commit["at"] - self._result["start"] <= self._plan.seconds]
-        if written:
-            print(f"bytes_written_per_particle_step {statistics.mean(written) / self._plan.n:.1f}")
+    def _print_query_times(self):
+        """Repeats the table's main rows, so that the end of the output has all the main figures."""
+        kinds = self._result.get("queries", {}).get("kinds", {})
+        for kind in ("small", "wide", "all"):
+            if row := kinds.get(kind):
+                times_ms = (row[f"p{percent}_ms"] for percent in (50, 90, 99))
+                print(f"{kind}_queries_p50_p90_p99_ms", *("never" if ms is None else ms for ms in times_ms),
+                      f"({row['unanswered']} of {row['sent']} unanswered)")
+
+    def _print_bytes(self):
+        """A commit counts what the servers wrote and sent while they worked on its step, for queries and repair too."""
+        costs = [commit["costs"] for commit in self._commits
+                 if "costs" in commit and 0 < commit["at"] - self._result["start"] <= self._plan.seconds]
+        if not costs:
+            return
+        totals = {kind: sum(each["bytes"].get(kind, 0) for each in costs) for kind in ("written", "sent")}
+        for kind, total in totals.items():
+            print(f"bytes_{kind}_per_particle_step {total / len(costs) / self._plan.n:.1f}")
+        if totals["sent"]:
+            busiest = sum(each["busiest_bytes"] for each in costs)
+            print(f"busiest_bytes_over_mean {busiest * len(self._plan.servers) / totals['sent']:.2f}")
 
     def _print_surprises(self):
         if self._result["client_late_s"] > 2:
@@ -141,7 +160,7 @@ class Report:
         gaps = sorted(((end - begin, begin) for begin, end in itertools.pairwise(moments)), reverse=True)
         for length_s, begin_s in gaps[:LONGEST_GAPS_SHOWN]:
             faults = [fault for fault in plan.faults if fault.start_s < begin_s + length_s and begin_s < fault.end_s]
-            print(f"Gap of {length_s:.1f} s from {begin_s:.0f} s", *faults, sep="; ")
+            print(f"Gap of {length_s:.1f} s from {begin_s:.0f} s", *faults[-NEWEST_FAULTS_SHOWN:], sep="; ")
         print(f"longest_gap_s {gaps[0][0]:.2f}")
         if last == first:
             print("No step was committed.")
@@ -149,10 +168,10 @@ class Report:
 
         mean_s = plan.seconds / (last - first)
         print(f"Steps {first + 1} to {last}: mean {mean_s:.3f} s, median {gaps[len(gaps) // 2][0]:.3f} s.")
-        self._print_ratio(mean_s)
+        self._print_ratio(last - first)
         return last - first
 
-    def _print_ratio(self, mean_s):
+    def _print_ratio(self, steps):
         timings = [event for event in self._events if event["event"] == "bare step"]
         if not timings:
             print("The bare step is in the servers' logs. Run `report` on all the logs to compare with the ideal step.")
@@ -164,4 +183,6 @@ class Report:
               f"ideal step {ideal_s:.3f} s.")
         if any(timing["is_by_own_program"] for timing in timings):
             print("WARNING: the bare step is that of the program under test, since no --bare-program was given.")
-        print(f"step_over_ideal {mean_s / ideal_s:.2f}")
+        division = parts.divide(self._commits, self._result["start"], self._plan.seconds, ideal_s, self._logs.openings)
+        print(parts.describe(division, steps, ideal_s))
+        print(f"step_over_ideal {self._plan.seconds / steps / ideal_s:.2f}")

@@ -14,6 +14,7 @@ import time
 
 from day.disk import LoopDisk
 from day.plan import DISK_FAULTS, DRAIN_S, SLOW_DISK_MIB_S, Plan, read_start
+from day.wander import share_at
 from throttle import Throttle
 
 BARE_STEPS = 11
@@ -92,9 +93,8 @@ class Supervisor:
             time.sleep(RESTART_AFTER_S)
         if not self._process:
             self._start()
-        speed = self._server.speed if now_s < self._plan.seconds + DRAIN_S else 1
-        if kind == "slow-cpu":
-            speed = min(speed, fault.speed)
+        speed = min(self._server.speed, fault.speed) if kind == "slow-cpu" else self._server.speed
+        speed = speed * share_at(self._server.wander, now_s) if now_s < self._plan.seconds + DRAIN_S else 1
         self._throttle.speed = 0 if kind == "pause" else speed
 
     def _start(self):

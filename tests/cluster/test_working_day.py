@@ -3,6 +3,8 @@
 import argparse
 import collections
 import json
+import math
+import statistics
 import subprocess
 import sys
 
@@ -21,7 +23,7 @@ def working_day(*arguments):
 def draw(**changes):
     options = dict(seed=1, seconds=600, servers=80, labs=None, particles=2_000_000, threads=1, keep_every=100,
                    warm_up_steps=20, speeds=True, delays=True, faults=True, researchers=True, fault_every=35,
-                   researcher_count=200, load=1, busy=False)
+                   researcher_count=200, load=1, busy=False, wander=False)
     return plan.draw(argparse.Namespace(**options | changes))
 
 
@@ -33,6 +35,20 @@ def test_the_plan_follows_the_definition_and_its_seed():
     assert 13 <= len(day.faults) <= 21
     assert draw() == day != draw(seed=2)
     assert draw(speeds=False, delays=False).faults == day.faults
+
+
+def test_wandering_speeds_have_the_fitted_noise_and_change_nothing_else():
+    steady, day = draw(), draw(wander=True)
+    logs = [[math.log(share) for share in server.wander] for server in day.servers]
+    assert 0.17 < statistics.pstdev(sum(logs, [])) < 0.21
+    for lag, least, most in ((1, 0.6, 0.8), (8, 0.35, 0.55), (32, 0.05, 0.25)):
+        earlier, later = (sum((each[part] for each in logs), []) for part in (slice(-lag), slice(lag, None)))
+        assert least < statistics.correlation(earlier, later) < most
+    assert 0.7 < day.mean_speed / steady.mean_speed < 0.77
+    assert day == draw(wander=True)
+    for server in day.servers:
+        server.wander = []
+    assert day == steady
 
 
 def test_answers_match_their_own_step_and_no_other(start_pool, tmp_path):
@@ -65,6 +81,7 @@ def test_a_short_day_gives_a_figure_only_if_its_digests_are_right(tmp_path):
                       "--scratch", tmp_path, "--logs", logs)
     assert day.returncode == 0, day.stdout + day.stderr
     assert day.stdout.splitlines()[-1].startswith("steps_per_hour ")
+    assert "between_epochs" in day.stdout
 
     reference = tmp_path / "reference.jsonl"
     reference.write_text(json.dumps(dict(step=2, digest="other")))
