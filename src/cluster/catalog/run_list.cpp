@@ -365,6 +365,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   run.clear_hidden();
   run.clear_replaced_by();
   run.clear_replay();
+  run.clear_accuracy_marks();
   run.clear_joined_after();
   run.clear_doubt();
   run.clear_findings();
