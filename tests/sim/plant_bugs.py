@@ -204,7 +204,7 @@ BUGS = {
         ("query/engine/scan.cpp", "scanned != expected_particles_", "scanned + 1 == 0"),
     ],
     "latest-from-one-server": [
-        ("query/engine/latest.cpp", "if (is_majority(", "if (votes.servers_size() > 0 || is_majority("),
+        ("query/engine/latest.cpp", "return is_majority(", "return votes.servers_size() > 0 || is_majority("),
     ],
     "refusal-from-an-old-view": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.size())")],
     "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],

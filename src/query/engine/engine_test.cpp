@@ -233,6 +233,29 @@ TEST(QueryEngine, StopsWorkThatIsCancelled) {
   EXPECT_EQ(pool.hosts[1].disk.bytes_written(), written) << "it went on to index its slice";
 }
 
+TEST(QueryEngine, AMapDoesNotWaitForALateServerButComesToIncludeIt) {
+  TestEngines pool(7, kParticles);
+  pool.cut_off({3});
+  const Instant before = pool.now();
+  EXPECT_EQ(pool.locate(5, 0).value().front()->slices(3).holders_size(), 1);
+  EXPECT_LT(pool.now() - before, 300ms);
+  pool.cut_off({});
+  pool.run(2s);
+  const StepMapPtr map = pool.locate(5, 0).value().front();
+  EXPECT_EQ(map->slices(3).holders_size(), 2);
+  EXPECT_FALSE(map->provisional());
+}
+
+TEST(Latest, WaitsOnlyForAMajority) {
+  for (const size_t servers : {5, 100}) {
+    TestEngines pool(servers, kParticles);
+    pool.cut_off({2, servers - 1});
+    const Instant before = pool.now();
+    EXPECT_EQ(pool.latest(1), 0);
+    EXPECT_LT(pool.now() - before, 100ms);
+  }
+}
+
 TEST(Latest, DoesNotGoBackOnAServerThatLags) {
   TestEngines pool(5, kParticles);
   pool.step();

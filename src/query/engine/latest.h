@@ -57,7 +57,9 @@ class LatestRegister {
   bool may_be_committed(RunId run, Step step) const;
   void begin_read(RunId run);
   Step step_to_propose(RunId run) const;
-  void propose(Attempt attempt, QueryCallback<Step> done);
+  void propose(const Attempt& attempt, QueryCallback<Step> done);
+  bool has_majority(const pb::LatestVotes& votes) const;
+  void count_votes(Attempt attempt, const pb::LatestVotes& votes, QueryCallback<Step> done);
   pb::LatestVotes vote(const pb::LatestProposal& proposal);
 
   net::Endpoint& net_;

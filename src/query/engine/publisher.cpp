@@ -49,7 +49,8 @@ void Publisher::notice_view() {
 }
 
 void Publisher::publish(const StepKey& step, net::Handle& scan, const Task& ended) {
-  locator_.locate({step}, false, [this, &scan, ended](const QueryOutcome<StepMaps>& outcome) {
+  // A provisional map could lack an owner, whose backups would then index and write its slices.
+  locator_.locate({step}, true, [this, &scan, ended](const QueryOutcome<StepMaps>& outcome) {
     const auto* maps = std::get_if<StepMaps>(&outcome);
     if (maps == nullptr) return;
     ScanRequest request{.maps = *maps, .parts = parts_touched(*maps, {})};
