@@ -8,6 +8,7 @@
 #include <bit>
 #include <numeric>
 
+#include "dynamics/kick_reader.h"
 #include "world/chunks.h"
 #include "world/vectorized.h"
 
@@ -16,27 +17,12 @@ namespace {
 
 using Word = uint16_t;
 
-// A word is a mantissa above two bits of the exponent. If the exponent is the predicted one, the differences of the
-// mantissas wrap around to at most 14 bits. Otherwise the differences of the whole words are stored, in 16.
-constexpr unsigned kExponentBits = 2;
-constexpr unsigned kFullWidth = 16;
+using namespace kick_code;
+
 constexpr size_t kWidths = kFullWidth + 1;
-constexpr size_t kBlockParticles = 512;  // The work on so many stays in the first-level cache.
-
-// A word among bytes, at any address.
-struct [[gnu::packed, gnu::may_alias]] LooseWord {
-  Word word;
-};
-
-template <class Byte>
-auto columns_of(Byte* kicks, size_t count, size_t first) {
-  auto* words = reinterpret_cast<std::conditional_t<std::is_const_v<Byte>, const LooseWord, LooseWord>*>(kicks);
-  return std::array{words + first, words + count + first, words + 2 * count + first};
-}
 
 // Maps 0, -1, 1, -2, ... to 0, 1, 2, 3, ...
 uint32_t zigzag(int32_t value) { return static_cast<uint32_t>(value) << 1 ^ static_cast<uint32_t>(value >> 31); }
-uint32_t unzigzag(uint32_t value) { return value >> 1 ^ (0 - (value & 1)); }
 
 // The same as std::bit_width for values under 2^23, in a form that every instruction set can vectorise.
 uint32_t width_of(uint32_t value) {
@@ -65,17 +51,6 @@ class BitWriter {
   uint64_t pending_ = 0;
   unsigned filled_ = 0;
 };
-
-// The eight bytes from `offset` on, with zeros for those beyond the end.
-uint64_t load_padded(ByteView bytes, size_t offset) {
-  uint64_t word = 0;
-  if (offset + sizeof word <= bytes.size()) [[likely]] {
-    std::memcpy(&word, bytes.data() + offset, sizeof word);
-  } else if (offset < bytes.size()) {
-    std::memcpy(&word, bytes.data() + offset, bytes.size() - offset);
-  }
-  return word;
-}
 
 struct Differences {
   std::array<uint8_t, kChunkParticles> widths;
@@ -153,66 +128,6 @@ Bytes encode_chunk(ByteView kicks, ByteView predictions, Chunk chunk) {
   return code;
 }
 
-// Reads a chunk's particles in turn. It never reads outside the code, whatever that holds.
-class ChunkReader {
- public:
-  explicit ChunkReader(ByteView code) {
-    ByteReader in(code);
-    by_rank_ = in.get<std::array<uint8_t, kWidths>>();
-    if (std::ranges::max(by_rank_) > kFullWidth) throw DataError("a kick is coded with too many bits");
-    ranks_ = in.get_bytes();
-    values_ = code.substr(sizeof by_rank_ + sizeof(uint64_t) + ranks_.size());
-  }
-
-  void read(size_t count, uint64_t* widths, uint64_t* bits) {
-    for (size_t i = 0; i < count;) {
-      // Each set bit ends a rank. At least 57 bits are loaded, which is enough for three of the longest.
-      uint64_t window = load_padded(ranks_, rank_bit_ / 8) >> rank_bit_ % 8;
-      for (const size_t end = std::min(i + 3, count); i < end; ++i) {
-        const auto rank = static_cast<unsigned>(std::countr_zero(window));
-        if (rank >= kWidths) throw DataError("the widths of some kicks are missing");
-        window >>= rank + 1;
-        rank_bit_ += rank + 1;
-        widths[i] = by_rank_[rank];
-        bits[i] = load_padded(values_, value_bit_ / 8) >> value_bit_ % 8;
-        value_bit_ += 3 * widths[i];
-      }
-    }
-  }
-
-  bool done() const { return (rank_bit_ + 7) / 8 == ranks_.size() && (value_bit_ + 7) / 8 == values_.size(); }
-
- private:
-  std::array<uint8_t, kWidths> by_rank_;
-  ByteView ranks_;
-  ByteView values_;
-  size_t rank_bit_ = 0;
-  size_t value_bit_ = 0;
-};
-
-// Returns whether the code had the right length.
-bool decode_chunk(ByteView code, Bytes& predictions, Chunk chunk) {
-  return vectorized([code, chunk, data = predictions.data(), all = predictions.size() / kCodedKickBytes] {
-    ChunkReader reader(code);
-    for (size_t first = chunk.begin; first < chunk.end; first += kBlockParticles) {
-      const size_t count = std::min(kBlockParticles, chunk.end - first);
-      std::array<uint64_t, kBlockParticles> widths;
-      std::array<uint64_t, kBlockParticles> bits;
-      reader.read(count, widths.data(), bits.data());
-      for (LooseWord* words : columns_of(data, all, first)) {
-#pragma omp simd
-        for (size_t i = 0; i < count; ++i) {
-          const uint64_t rest = bits[i] >> widths[i];
-          const uint32_t difference = unzigzag(static_cast<uint32_t>(bits[i] - (rest << widths[i])));
-          words[i].word += static_cast<Word>(widths[i] == kFullWidth ? difference : difference << kExponentBits);
-          bits[i] = rest;
-        }
-      }
-    }
-    return reader.done();
-  });
-}
-
 }  // namespace
 
 Bytes predict_kicks(ByteView last_kicks, const Indices& holes, size_t count) {
@@ -250,7 +165,15 @@ void decode_kicks(ByteView code, Bytes& predictions) {
   for (ByteView& chunk : chunks) chunk = in.get_bytes();
   if (!in.done()) throw DataError("a change has too many kicks");
   for_chunks(count, [&](Chunk chunk) {
-    if (!decode_chunk(chunks[chunk.index], predictions, chunk)) throw DataError("coded kicks have the wrong length");
+    KickReader reader(chunks[chunk.index]);
+    std::array<KickWords, KickReader::kMaxAtOnce> room;
+    for (size_t first = chunk.begin; first < chunk.end; first += room.size()) {
+      const std::span kicks(room.data(), std::min(room.size(), chunk.end - first));
+      load_kicks(predictions, first, kicks);
+      reader.read(kicks.size(), kicks.data());
+      store_kicks(kicks, first, predictions);
+    }
+    reader.require_end();
   });
 }
 

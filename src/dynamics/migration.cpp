@@ -115,4 +115,6 @@ Indices decode_holes(ByteView bytes, size_t limit) {
   return holes;
 }
 
+size_t count_holes(ByteView bytes) { return bytes.size() - std::ranges::count(bytes, static_cast<char>(kLongGap)); }
+
 }  // namespace driftwell

@@ -28,5 +28,6 @@ void admit_particles(Particles& slice, const Particles& arrivals);
 // Rising indices in about a byte each. Decoding throws DataError unless all are below `limit`.
 Bytes encode_holes(const Indices& holes);
 Indices decode_holes(ByteView bytes, size_t limit);
+size_t count_holes(ByteView bytes);
 
 }  // namespace driftwell

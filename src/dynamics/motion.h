@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 
+#include "dynamics/kick_codec.h"
 #include "gravity/force_pass.h"
 #include "world/physics.h"
 
@@ -30,11 +31,21 @@ class Motion {
   // Applies the stored kicks, and also the kick of any external potentials, which it computes from the positions.
   Offender kick(Particles& particles, size_t begin, size_t end, ByteView kicks, Direction direction) const;
 
+  // For replays, these give the bits of a forward `kick` and one or two of `drift`, in one pass. The drift that ends a
+  // step equals the one that begins the next, so it is computed once. They do not look for offenders.
+  enum class Until { end_of_step, middle_of_next };
+  // `kicks` points to the kick of particle `begin`.
+  void advance(Particles& particles, size_t begin, size_t end, const KickWords* kicks, Until until) const;
+  void advance(Particles& particles, size_t begin, size_t end, ByteView kicks, Until until) const;
+
   // The change of velocity over dt that `round_kicks` and `kick` make of a force and of an external acceleration. The
   // latter and the result are in the user's units.
   Vector applied(const Force& force, const Vector& external) const;
 
  private:
+  template <class KickOf>
+  void advance_with(Particles& particles, size_t begin, size_t end, const KickOf& kick_of, Until until) const;
+
   Physics physics_;
   double drift_scale_;  // From a velocity to half a step's displacement.
   double kick_scale_;   // From a Force's acceleration to a step's change of velocity.

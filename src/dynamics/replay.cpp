@@ -1,8 +1,12 @@
 // Migration moves particles only out of a slice's tail, into holes and off its end. So the tail is taken through all
-// the changes first. What it gives to the body is then known, and the body can go through them a block at a time.
+// the changes first. What it gives to the body is then known, and the body can go through them a block at a time, with
+// each block's kicks decoded just as they are needed. Between changes the particles stay at mid-step, where arrivals
+// are recorded.
 #include "dynamics/replay.h"
 
-#include "dynamics/kick_codec.h"
+#include <algorithm>
+
+#include "dynamics/kick_reader.h"
 #include "dynamics/migration.h"
 #include "dynamics/motion.h"
 #include "world/chunks.h"
@@ -10,99 +14,184 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kBlockParticles = 512;  // Their positions and velocities stay in the first-level cache.
+constexpr size_t kBlockParticles = KickReader::kMaxAtOnce;  // They and their kicks stay in the first-level cache.
+static_assert(kChunkParticles % kBlockParticles == 0);
 
-struct Change {
-  Indices holes;
-  size_t stayed = 0;
-  Particles arrivals;
-  Bytes kicks;
-  bool is_coded = false;
-  Particles fillers;  // For the first holes, which are in the body.
-};
-
-Change parse_change(ByteView bytes, size_t size, ByteView last_kicks, const Motion& motion) {
-  ByteReader in(bytes);
-  const auto head = in.get<uint64_t>();
-  if ((head & ~(kKicksAreCoded | kKicksArePredicted)) != size)
-    throw DataError("a change is for a slice of another size");
-  Change change{.holes = decode_holes(in.get_bytes(), size), .is_coded = (head & kKicksAreCoded) != 0};
-  change.stayed = size - change.holes.size();
-  change.arrivals = unpack(in.get_bytes());
-  const size_t count = change.stayed + change.arrivals.size();
-  if (!change.is_coded) {
-    change.kicks = in.take(count * motion.kick_bytes());
-    if (!in.done()) throw DataError("a change has too many kicks");
-    return change;
-  }
-  if (motion.kick_bytes() != kCodedKickBytes) throw DataError("a change has coded kicks, but this run's are too wide");
-  if ((head & kKicksArePredicted) == 0) {
-    last_kicks = {};
-  } else if (last_kicks.size() != size * kCodedKickBytes) {
-    throw DataError("a change is coded against kicks that are not known");
-  }
-  change.kicks = predict_kicks(last_kicks, change.holes, count);
-  decode_kicks(in.rest(), change.kicks);
-  return change;
-}
-
-// Calls `visit(begin, end)` for each block of [first, last), on any thread.
-template <class Visit>
-void for_blocks(size_t first, size_t last, const Visit& visit) {
-  for_chunks(last - first, [&](Chunk chunk) {
-    for (size_t begin = chunk.begin; begin < chunk.end; begin += kBlockParticles) {
-      visit(first + begin, first + std::min(chunk.end, begin + kBlockParticles));
+class Replay {
+ public:
+  Replay(const Physics& physics, std::span<const ByteView> changes, Particles& slice, Bytes& last_kicks)
+      : motion_(physics), slice_(slice), last_kicks_(last_kicks), body_(slice.size()) {
+    size_t size = slice.size();
+    bool has_kicks = last_kicks.size() == size * kCodedKickBytes;
+    for (const ByteView bytes : changes) {
+      const Change& change = changes_.emplace_back(bytes, motion_.kick_bytes());
+      if (change.count_before != size) throw DataError("a change is for a slice of another size");
+      if (change.is_predicted && !has_kicks) throw DataError("a change is coded against kicks that are not known");
+      size = change.count;
+      has_kicks = change.is_coded || size == 0;
+      body_ = std::min(body_, change.stayed);
     }
-  });
-}
-
-void fill_holes(const Change& change, size_t begin, size_t end, Particles& slice) {
-  const Indices& holes = change.holes;
-  const auto first_from = [&](size_t index) { return std::lower_bound(holes.begin(), holes.end(), index); };
-  const size_t first = first_from(begin) - holes.begin(), last = first_from(end) - holes.begin();
-  Particles::for_columns(
-      [&](auto& to, const auto& from) {
-        for (size_t k = first; k < last; ++k) to[holes[k]] = from[k];
-      },
-      slice, change.fillers);
-}
-
-void advance(const Motion& motion, const Change& change, size_t begin, size_t end, Particles& slice) {
-  // The arrivals were recorded after their first drift.
-  if (motion.drift(slice, begin, std::clamp(change.stayed, begin, end), Direction::forward) ||
-      motion.kick(slice, begin, end, change.kicks, Direction::forward) ||
-      motion.drift(slice, begin, end, Direction::forward)) {
-    throw DataError("a change takes a particle off the grid");
+    body_ -= body_ % kBlockParticles;
   }
-}
+
+  void run() {
+    if (changes_.empty()) return;
+    // Plain kicks predict nothing, because the bases of the release that wrote them have no last kicks either.
+    if (changes_.back().is_coded) new_kicks_.resize(changes_.back().count * kCodedKickBytes);
+    replay_tail();
+    for_chunks(body_, [&](Chunk chunk) { replay_body(chunk); });
+    last_kicks_ = std::move(new_kicks_);
+  }
+
+ private:
+  struct Change : ChangeParts {
+    using ChangeParts::ChangeParts;
+
+    // The holes in the body, with the particles that fill them and their last kicks.
+    Indices filled;
+    Particles fillers;
+    std::vector<KickWords> kicks_of_fillers;
+  };
+
+  void replay_tail() {
+    tail_kicks_.resize(slice_.size() - body_);
+    for_tail([&](Chunk part) { begin(part.begin, tail_kicks(part.begin, part.end)); });
+    for (Change& change : changes_) {
+      migrate(change);
+      for_tail([&](Chunk part) {
+        KickReader reader = reader_at(change, part.begin);
+        for (size_t first = part.begin; first < part.end; first += kBlockParticles) {
+          advance(change, reader, first, tail_kicks(first, std::min(part.end, first + kBlockParticles)));
+        }
+      });
+    }
+    if (!new_kicks_.empty()) store_kicks(tail_kicks_, body_, new_kicks_);
+  }
+
+  void replay_body(Chunk chunk) {
+    std::vector<KickReader> readers;
+    std::vector<size_t> next_fillers;
+    for (const Change& change : changes_) {
+      readers.push_back(reader_at(change, chunk.begin));
+      next_fillers.push_back(std::ranges::lower_bound(change.filled, chunk.begin) - change.filled.begin());
+    }
+    alignas(64) std::array<KickWords, kBlockParticles> kicks{};
+    for (size_t first = chunk.begin; first < chunk.end; first += kBlockParticles) {
+      begin(first, kicks);
+      for (size_t k = 0; k < changes_.size(); ++k) {
+        next_fillers[k] = fill_holes(changes_[k], next_fillers[k], first, kicks);
+        advance(changes_[k], readers[k], first, kicks);
+      }
+      if (!new_kicks_.empty()) store_kicks(kicks, first, new_kicks_);
+    }
+  }
+
+  // Calls `visit` for the part of each of the slice's chunks that lies in the tail, on any thread.
+  template <class Visit>
+  void for_tail(const Visit& visit) {
+    const size_t start = body_ - body_ % kChunkParticles;
+    for_chunks(slice_.size() - start, [&](Chunk chunk) {
+      const Chunk part{chunk.index, std::max(body_, start + chunk.begin), start + chunk.end};
+      if (part.size() > 0) visit(part);
+    });
+  }
+
+  std::span<KickWords> tail_kicks(size_t begin, size_t end) {
+    return std::span(tail_kicks_).subspan(begin - body_, end - begin);
+  }
+
+  void migrate(Change& change) {
+    Indices holes = decode_holes(change.holes, change.count_before);
+    const Indices sources = fillers(change.count_before, holes);
+    change.fillers = remove_particles_after(body_, slice_, holes);
+    change.kicks_of_fillers.resize(change.fillers.size());
+    for (size_t k = 0; k < sources.size(); ++k) {
+      (holes[k] < body_ ? change.kicks_of_fillers[k] : tail_kicks_[holes[k] - body_]) = tail_kicks_[sources[k] - body_];
+    }
+    holes.resize(change.fillers.size());
+    change.filled = std::move(holes);
+
+    admit_particles(slice_, unpack(change.arrivals));
+    tail_kicks_.resize(change.stayed - body_);
+    tail_kicks_.resize(change.count - body_, 0);
+    DW_CHECK(slice_.size() == change.count);
+  }
+
+  // Returns the number of the first filler that belongs to a later block.
+  size_t fill_holes(const Change& change, size_t next, size_t first, std::span<KickWords> kicks) {
+    const uint32_t* const holes = change.filled.data();
+    size_t end = next;
+    for (; end < change.filled.size() && holes[end] < first + kicks.size(); ++end) {
+      kicks[holes[end] - first] = change.kicks_of_fillers[end];
+      Particles::for_columns([&](auto& to, const auto& from) { to[holes[end]] = from[end]; }, slice_, change.fillers);
+    }
+    return end;
+  }
+
+  static KickReader reader_at(const Change& change, size_t first) {
+    if (!change.is_coded) return {};
+    KickReader reader(change.kicks[first / kChunkParticles]);
+    reader.skip(first % kChunkParticles);
+    return reader;
+  }
+
+  // In these two, `kicks` has the last kick of each of the particles that they move, from `first` on.
+  void begin(size_t first, std::span<KickWords> kicks) {
+    if (changes_.front().is_predicted) load_kicks(last_kicks_, first, kicks);
+    motion_.drift(slice_, first, first + kicks.size(), Direction::forward);
+  }
+
+  void advance(const Change& change, KickReader& reader, size_t first, std::span<KickWords> kicks) {
+    const size_t end = first + kicks.size();
+    const bool is_last = &change == &changes_.back();
+    const auto until = is_last ? Motion::Until::end_of_step : Motion::Until::middle_of_next;
+    if (change.is_coded) {
+      if (!change.is_predicted) std::ranges::fill(kicks, 0);
+      reader.read(kicks.size(), kicks.data());
+      if (end == change.count || end % kChunkParticles == 0) reader.require_end();
+      motion_.advance(slice_, first, end, kicks.data(), until);
+    } else {
+      motion_.advance(slice_, first, end, change.kicks.front(), until);
+    }
+  }
+
+  const Motion motion_;
+  Particles& slice_;
+  Bytes& last_kicks_;
+  std::vector<Change> changes_;
+  size_t body_;  // No change takes a particle from before this place to fill a hole. It begins a block.
+  std::vector<KickWords> tail_kicks_;
+  Bytes new_kicks_;
+};
 
 }  // namespace
 
+ChangeParts::ChangeParts(ByteView change, size_t kick_bytes) {
+  ByteReader in(change);
+  const auto head = in.get<uint64_t>();
+  is_coded = (head & kKicksAreCoded) != 0;
+  is_predicted = is_coded && (head & kKicksArePredicted) != 0;
+  count_before = head & ~(kKicksAreCoded | kKicksArePredicted);
+  holes = in.get_bytes();
+  arrivals = in.get_bytes();
+  const size_t departed = count_holes(holes);
+  const auto arrived = ByteReader(arrivals).get<uint64_t>();
+  if (count_before > UINT32_MAX || departed > count_before || arrived > arrivals.size()) {
+    throw DataError("a change has a senseless number of particles");
+  }
+  stayed = count_before - departed;
+  count = stayed + arrived;
+  if (is_coded) {
+    if (kick_bytes != kCodedKickBytes) throw DataError("a change has coded kicks, but this run's are too wide");
+    while (kicks.size() < chunk_count(count)) kicks.push_back(in.get_bytes());
+  } else {
+    kicks.push_back(in.take(count * kick_bytes));
+  }
+  if (!in.done()) throw DataError("a change has too many kicks");
+}
+
 void apply_changes(const Physics& physics, std::span<const ByteView> changes, Particles& slice, Bytes& last_kicks) {
-  const Motion motion(physics);
-  std::vector<Change> parsed;
-  parsed.reserve(changes.size());
-  ByteView kicks_before = last_kicks;
-  size_t size = slice.size(), body = size;
-  for (const ByteView bytes : changes) {
-    const Change& change = parsed.emplace_back(parse_change(bytes, size, kicks_before, motion));
-    kicks_before = change.is_coded ? ByteView(change.kicks) : ByteView();
-    size = change.stayed + change.arrivals.size();
-    body = std::min(body, change.stayed);
-  }
-  for (Change& change : parsed) {
-    change.fillers = remove_particles_after(body, slice, change.holes);
-    admit_particles(slice, change.arrivals);
-    for_blocks(body, slice.size(), [&](size_t begin, size_t end) { advance(motion, change, begin, end, slice); });
-  }
-  for_blocks(0, body, [&](size_t begin, size_t end) {
-    for (const Change& change : parsed) {
-      fill_holes(change, begin, end, slice);
-      advance(motion, change, begin, end, slice);
-    }
-  });
-  // Plain kicks predict nothing, because the bases of the release that wrote them have no last kicks either.
-  if (!parsed.empty()) last_kicks = parsed.back().is_coded ? std::move(parsed.back().kicks) : Bytes();
+  Replay(physics, changes, slice, last_kicks).run();
 }
 
 }  // namespace driftwell

@@ -10,7 +10,7 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kChangesAtOnce = 8;  // Together about as large as the slice.
+constexpr size_t kChangesAtOnce = 16;  // Together about as large as the slice.
 
 // A base, or consecutive changes. Returns whether they could be read and applied.
 bool apply_records(Disk& disk, const Physics& physics, std::span<const StoredRecord> records, SliceState& slice) {
