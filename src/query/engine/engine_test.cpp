@@ -136,21 +136,26 @@ TEST(QueryEngine, AHolderThatNoLongerHasASlicePassesItOnAtOnce) {
   EXPECT_LT(pool.now() - before, query_params::kSmallPatience);
 }
 
-TEST(QueryEngine, ABackupRebuildsASliceOnlyIfItsOwnerIsVeryLate) {
+// Of a step that the owners have open, and of which the backups have only a log.
+Duration time_to_scan(const pb::QueryTask& task, Duration owners_job_time) {
   TestEngines pool(3, 60'000);
   pool.step();
   pool.show(0, 3);
-  const auto time_to_scan = [&](Duration owners_job_time) {
-    pool.hosts[1].executor.job_time = owners_job_time;
-    const Instant before = pool.now();
-    EXPECT_TRUE(pool.scan(0, 1, pick_task()));
-    const Duration time = pool.now() - before;
-    pool.run(5s);
-    return time;
-  };
-  time_to_scan({});
-  EXPECT_GE(time_to_scan(400ms), 400ms);
-  EXPECT_LT(time_to_scan(10s), 1500ms);
+  EXPECT_TRUE(pool.scan(0, 1, task));
+  pool.hosts[1].executor.job_time = owners_job_time;
+  const Instant before = pool.now();
+  EXPECT_TRUE(pool.scan(0, 1, task));
+  return pool.now() - before;
+}
+
+TEST(QueryEngine, ABackupRebuildsASliceForAWideQueryOnlyIfItsOwnerIsVeryLate) {
+  EXPECT_GE(time_to_scan(sums_task(), 1500ms), 1500ms);
+  EXPECT_LT(time_to_scan(sums_task(), 10s), 2200ms);
+}
+
+TEST(QueryEngine, ABackupRebuildsASliceForASmallQueryAsSoonAsItIsAsked) {
+  EXPECT_GE(time_to_scan(pick_task(), 150ms), 150ms);
+  EXPECT_LT(time_to_scan(pick_task(), 10s), 300ms);
 }
 
 TEST(QueryEngine, BackupsAnswerForADeadOwnerInEveryStepWithoutWriting) {

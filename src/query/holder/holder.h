@@ -28,6 +28,7 @@ class Holder {
     SliceKey key;
     Physics physics;
     std::string user;
+    WorkClass work_class = WorkClass::indexing;
     bool is_metered = true;
     bool is_published = false;  // Then it is needed whether or not anybody goes on waiting for it.
   };
