@@ -58,7 +58,7 @@ struct Holding {
 // Times `scan` with the blocks that it needs in memory, and counts the bytes that it reads when they are not.
 void measure(benchmark::State& state, const std::function<size_t(const ServedSlice&)>& scan) {
   Holding holding(state.range(0));
-  for (const auto& slice : holding.slices) slice->id_index();
+  for (const auto& slice : holding.slices) slice->id_table();
   holding.disk.bytes_read = 0;
   size_t sent = 0;
   for (const auto& slice : holding.slices) sent += scan(*slice);
@@ -125,7 +125,7 @@ void index_ids(benchmark::State& state) {
   const Holding holding(state.range(0));
   for (auto _ : state) {
     for (SliceId slice = 0; slice < kSlices; ++slice) {
-      ServedSlice::open(holding.store, {sample_run().version(), slice})->id_index();
+      ServedSlice::open(holding.store, {sample_run().version(), slice})->id_table();
     }
   }
 }
@@ -138,7 +138,7 @@ void draw_fixed_samples(benchmark::State& state) {
     for (const ColumnGroup group : kColumnGroups) slice->read(group, numbers, true);
   }
   for (auto _ : state) {
-    for (const auto& slice : holding.slices) benchmark::DoNotOptimize(SliceSample::draw(*slice));
+    for (const auto& slice : holding.slices) benchmark::DoNotOptimize(SliceSample::draw(*slice, 0));
   }
 }
 

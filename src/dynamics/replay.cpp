@@ -5,6 +5,7 @@
 #include "dynamics/replay.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "dynamics/kick_reader.h"
 #include "dynamics/migration.h"
@@ -34,41 +35,58 @@ class Replay {
     body_ -= body_ % kBlockParticles;
   }
 
-  void run() {
-    if (changes_.empty()) return;
+  // Gives the tally after every so many changes, or none for 0.
+  std::vector<Tally> run(size_t tally_every) {
+    if (changes_.empty()) return {};
+    std::vector<Tally> tallies(tally_every == 0 ? 0 : changes_.size() / tally_every);
+    for (size_t k = 0; k < tallies.size(); ++k) changes_[(k + 1) * tally_every - 1].tally = k;
     // Plain kicks predict nothing, because the bases of the release that wrote them have no last kicks either.
     if (changes_.back().is_coded) new_kicks_.resize(changes_.back().count * kCodedKickBytes);
-    replay_tail();
-    for_chunks(body_, [&](Chunk chunk) { replay_body(chunk); });
+    replay_tail(tallies);
+    for (const auto& of_chunk : map_chunks(body_, [&](Chunk chunk) { return replay_body(chunk, tallies.size()); })) {
+      for (size_t k = 0; k < tallies.size(); ++k) tallies[k] += of_chunk[k];
+    }
     last_kicks_ = std::move(new_kicks_);
+    return tallies;
   }
 
  private:
   struct Change : ChangeParts {
     using ChangeParts::ChangeParts;
 
+    std::optional<size_t> tally;  // The number of the tally that is taken after it.
     // The holes in the body, with the particles that fill them and their last kicks.
     Indices filled;
     Particles fillers;
     std::vector<KickWords> kicks_of_fillers;
   };
 
-  void replay_tail() {
+  void replay_tail(std::span<Tally> tallies) {
     tail_kicks_.resize(slice_.size() - body_);
-    for_tail([&](Chunk part) { begin(part.begin, tail_kicks(part.begin, part.end)); });
+    begin(body_, tail_kicks_);
     for (Change& change : changes_) {
       migrate(change);
-      for_tail([&](Chunk part) {
-        KickReader reader = reader_at(change, part.begin);
-        for (size_t first = part.begin; first < part.end; first += kBlockParticles) {
-          advance(change, reader, first, tail_kicks(first, std::min(part.end, first + kBlockParticles)));
-        }
+      const size_t start = body_ - body_ % kChunkParticles;
+      const Tally sum = sum_chunks(change.count - start, [&](Chunk chunk) {
+        return advance_tail(change, std::max(body_, start + chunk.begin), start + chunk.end);
       });
+      if (change.tally) tallies[*change.tally] = sum;
     }
     if (!new_kicks_.empty()) store_kicks(tail_kicks_, body_, new_kicks_);
   }
 
-  void replay_body(Chunk chunk) {
+  // The particles lie within one of the slice's chunks.
+  Tally advance_tail(const Change& change, size_t first, size_t end) {
+    Tally sum;
+    KickReader reader = reader_at(change, first);
+    for (; first < end; first += kBlockParticles) {
+      sum += advance(change, reader, first, {&tail_kicks_[first - body_], std::min(kBlockParticles, end - first)});
+    }
+    return sum;
+  }
+
+  std::vector<Tally> replay_body(Chunk chunk, size_t tally_count) {
+    std::vector<Tally> tallies(tally_count);
     std::vector<KickReader> readers;
     std::vector<size_t> next_fillers;
     for (const Change& change : changes_) {
@@ -80,24 +98,12 @@ class Replay {
       begin(first, kicks);
       for (size_t k = 0; k < changes_.size(); ++k) {
         next_fillers[k] = fill_holes(changes_[k], next_fillers[k], first, kicks);
-        advance(changes_[k], readers[k], first, kicks);
+        const Tally sum = advance(changes_[k], readers[k], first, kicks);
+        if (const std::optional<size_t> number = changes_[k].tally) tallies[*number] += sum;
       }
       if (!new_kicks_.empty()) store_kicks(kicks, first, new_kicks_);
     }
-  }
-
-  // Calls `visit` for the part of each of the slice's chunks that lies in the tail, on any thread.
-  template <class Visit>
-  void for_tail(const Visit& visit) {
-    const size_t start = body_ - body_ % kChunkParticles;
-    for_chunks(slice_.size() - start, [&](Chunk chunk) {
-      const Chunk part{chunk.index, std::max(body_, start + chunk.begin), start + chunk.end};
-      if (part.size() > 0) visit(part);
-    });
-  }
-
-  std::span<KickWords> tail_kicks(size_t begin, size_t end) {
-    return std::span(tail_kicks_).subspan(begin - body_, end - begin);
+    return tallies;
   }
 
   void migrate(Change& change) {
@@ -141,10 +147,10 @@ class Replay {
     motion_.drift(slice_, first, first + kicks.size(), Direction::forward);
   }
 
-  void advance(const Change& change, KickReader& reader, size_t first, std::span<KickWords> kicks) {
+  Tally advance(const Change& change, KickReader& reader, size_t first, std::span<KickWords> kicks) {
     const size_t end = first + kicks.size();
     const bool is_last = &change == &changes_.back();
-    const auto until = is_last ? Motion::Until::end_of_step : Motion::Until::middle_of_next;
+    const auto until = is_last || change.tally ? Motion::Until::end_of_step : Motion::Until::middle_of_next;
     if (change.is_coded) {
       if (!change.is_predicted) std::ranges::fill(kicks, 0);
       reader.read(kicks.size(), kicks.data());
@@ -153,6 +159,10 @@ class Replay {
     } else {
       motion_.advance(slice_, first, end, change.kicks.front(), until);
     }
+    if (!change.tally) return {};
+    const Tally sum = tally(slice_, first, end);
+    if (!is_last) motion_.drift(slice_, first, end, Direction::forward);
+    return sum;
   }
 
   const Motion motion_;
@@ -191,7 +201,12 @@ ChangeParts::ChangeParts(ByteView change, size_t kick_bytes) {
 }
 
 void apply_changes(const Physics& physics, std::span<const ByteView> changes, Particles& slice, Bytes& last_kicks) {
-  Replay(physics, changes, slice, last_kicks).run();
+  Replay(physics, changes, slice, last_kicks).run(0);
+}
+
+std::vector<Tally> apply_and_tally_changes(const Physics& physics, std::span<const ByteView> changes, Particles& slice,
+                                           Bytes& last_kicks) {
+  return Replay(physics, changes, slice, last_kicks).run(physics.substeps);
 }
 
 }  // namespace driftwell

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "world/digest.h"
 #include "world/particles.h"
 #include "world/physics.h"
 
@@ -32,6 +33,10 @@ struct ChangeParts {
 // Throws DataError on malformed bytes, and may then have spoilt both. Other damage gives wrong particles, so the caller
 // must compare the result with a digest.
 void apply_changes(const Physics& physics, std::span<const ByteView> changes, Particles& slice, Bytes& last_kicks);
+
+// The same for the changes of whole steps, and gives the slice's tally after each of those steps.
+std::vector<Tally> apply_and_tally_changes(const Physics& physics, std::span<const ByteView> changes, Particles& slice,
+                                           Bytes& last_kicks);
 
 inline void apply_change(const Physics& physics, ByteView change, Particles& slice, Bytes& last_kicks) {
   apply_changes(physics, {&change, 1}, slice, last_kicks);

@@ -22,19 +22,25 @@ Bytes base_payload(Bytes particles, ByteView last_kicks) {
   return particles;
 }
 
-void read_base_payload(ByteView payload, SliceState& slice) {
+BaseParts split_base_payload(ByteView payload) {
   const auto take_last = [&](size_t size) {
     if (size > payload.size()) throw DataError("the last kicks of a base are cut short");
     const ByteView taken = payload.substr(payload.size() - size);
     payload.remove_suffix(size);
     return taken;
   };
-  slice.last_kicks.clear();
+  ByteView last_kicks;
   if (payload.ends_with(kMagic)) {
     take_last(kMagic.size());
-    slice.last_kicks = take_last(ByteReader(take_last(sizeof(uint64_t))).get<uint64_t>());
+    last_kicks = take_last(ByteReader(take_last(sizeof(uint64_t))).get<uint64_t>());
   }
-  slice.particles = unpack_base(payload);
+  return {payload, last_kicks};
+}
+
+void read_base_payload(ByteView payload, SliceState& slice) {
+  const BaseParts parts = split_base_payload(payload);
+  slice.last_kicks = parts.last_kicks;
+  slice.particles = unpack_base(parts.particles);
   if (!slice.last_kicks.empty() && slice.last_kicks.size() != slice.particles.size() * kCodedKickBytes) {
     throw DataError("a base does not have one last kick for each particle");
   }

@@ -14,6 +14,13 @@ Bytes base_payload(Bytes particles, ByteView last_kicks);
 // With packed particles.
 inline Bytes base_payload(const SliceState& slice) { return base_payload(pack(slice.particles), slice.last_kicks); }
 
+struct BaseParts {
+  ByteView particles;
+  ByteView last_kicks;
+};
+// The parts point into the payload. Throws DataError on bad bytes.
+BaseParts split_base_payload(ByteView payload);
+
 // Sets the slice's particles and last kicks. Throws DataError on bad bytes.
 void read_base_payload(ByteView payload, SliceState& slice);
 

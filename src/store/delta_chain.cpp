@@ -34,11 +34,15 @@ bool apply_records(Disk& disk, const Physics& physics, std::span<const StoredRec
 
 }  // namespace
 
+std::span<const StoredRecord> first_batch(const Physics& physics, std::span<const StoredRecord> records) {
+  return records.first(records.front().parent ? std::clamp<size_t>(kChangesAtOnce / physics.substeps, 1, records.size())
+                                              : 1);
+}
+
 const StoredRecord* follow_delta_chain(Disk& disk, const Physics& physics, std::span<const StoredRecord> delta_chain,
                                        SliceState& slice, bool careful) {
-  const size_t at_once = careful ? 1 : std::max<size_t>(1, kChangesAtOnce / physics.substeps);
   while (!delta_chain.empty()) {
-    const auto batch = delta_chain.first(delta_chain.front().parent ? std::min(at_once, delta_chain.size()) : 1);
+    const auto batch = careful ? delta_chain.first(1) : first_batch(physics, delta_chain);
     delta_chain = delta_chain.subspan(batch.size());
     if (!apply_records(disk, physics, batch, slice)) return &batch.back();
     if ((careful || delta_chain.empty()) && tally(slice.particles) != batch.back().info.tally) return &batch.back();

@@ -8,6 +8,7 @@
 
 #include "dynamics/leapfrog.h"
 #include "dynamics/model.h"
+#include "dynamics/substeps.h"
 #include "store/base_record.h"
 #include "store/store.h"
 
@@ -18,9 +19,11 @@ class SampleRun {
   static constexpr RunId kRun = 7;
 
   // A merger, cut into slices of about equal size.
-  SampleRun(size_t slices, size_t particles, uint64_t seed) : random_(seed) {
+  SampleRun(size_t slices, size_t particles, uint64_t seed, const std::function<void(Physics&)>& adjust = {})
+      : random_(seed) {
     const auto model = Model::parse(fmt::format("merger:n={},seed={}", particles, seed));
     physics_ = model->physics();
+    if (adjust) adjust(physics_);
     Particles all;
     for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics_.grid, block, all);
     std::vector<Key> keys;
@@ -50,6 +53,18 @@ class SampleRun {
   // Takes a step in that epoch, and returns its changes.
   std::vector<SliceRecord> step(Epoch epoch = {1}) {
     const Version parent = std::exchange(version_, {kRun, version_.step + 1, epoch});
+    std::vector<std::vector<SharedBytes>> changes(slices_.size());
+    for (uint32_t substep = 0; substep < physics_.substeps; ++substep) take_substep(changes);
+    std::vector<SliceRecord> records;
+    for (SliceId slice = 0; slice < slices_.size(); ++slice) {
+      infos_[slice] = info(slice);
+      records.push_back({infos_[slice], parent, join_changes(changes[slice])});
+    }
+    return records;
+  }
+
+ private:
+  void take_substep(std::vector<std::vector<SharedBytes>>& changes) {
     std::vector<SliceStepper> steppers;
     for (size_t i = 0; i < slices_.size(); ++i) steppers.emplace_back(physics_, std::move(slices_[i]), last_kicks_[i]);
     std::vector<std::map<size_t, Particles>> departures;
@@ -57,18 +72,13 @@ class SampleRun {
     for (auto& by_range : departures) {
       for (auto& [range, migrants] : by_range) steppers[range].arrive(std::move(migrants));
     }
-    std::vector<SliceRecord> records;
     for (SliceId slice = 0; slice < slices_.size(); ++slice) {
-      Bytes change = *steppers[slice].finish(forces(steppers[slice].particles().size())).change;
+      changes[slice].push_back(steppers[slice].finish(forces(steppers[slice].particles().size())).change);
       slices_[slice] = steppers[slice].particles();
       last_kicks_[slice] = steppers[slice].last_kicks();
-      infos_[slice] = info(slice);
-      records.push_back({infos_[slice], parent, share(std::move(change))});
     }
-    return records;
   }
 
- private:
   SliceInfo info(SliceId slice) const {
     return {slice, version_, starts_[slice], tally(slices_[slice]), bounds(slices_[slice])};
   }

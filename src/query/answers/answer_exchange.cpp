@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cctype>
 
-#include "query/holder/id_index.h"
 #include "query/params.h"
+#include "store/id_table.h"
 #include "store/wire.h"
 
 namespace driftwell {

@@ -224,6 +224,43 @@ TEST(QueryEngine, NeverServesADamagedBlock) {
   EXPECT_GT(pool.hosts[1].store.losses(), 0U);
 }
 
+TEST(QueryEngine, EitherHolderFollowsIdsThroughItsLogAndNeverThroughDamage) {
+  TestEngines pool(3, kLargeRun);
+  pb::QueryTask task = pick_task();
+  for (size_t i = 0; i < 30; ++i) task.mutable_selection()->add_ids(pool.sample.particles(1).id[3600 * i]);
+  std::map<uint64_t, Tally> expected;
+  for (uint64_t step = 1; step <= 5; ++step) {
+    pool.step();
+    for (SliceId slice = 0; slice < 3; ++slice) {
+      const Particles& all = pool.sample.particles(slice);
+      for (const uint64_t id : task.selection().ids()) {
+        const size_t place = std::find(all.id.data(), all.id.data() + all.size(), id) - all.id.data();
+        if (place < all.size()) expected[step] += tally(all, place, place + 1);
+      }
+    }
+  }
+  pool.show(0, 3);
+  const auto check_every_step = [&] {
+    for (const auto& [step, right] : expected) {
+      const pb::PartialResult result = pool.scan(0, step, task).value();
+      Tally found;
+      for (const auto& part : result.picked()) found += tally(unpack(part.particles()));
+      EXPECT_EQ(found, right) << step;
+    }
+  };
+  check_every_step();
+  pool.cut_off({1});
+  check_every_step();
+  pool.cut_off({});
+  pool.run(10s);
+  // A slice that had been rebuilt would be in memory, and its holder would not notice these.
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    pool.hosts[1].disk.corrupt(seed);
+    check_every_step();
+  }
+  EXPECT_GT(pool.hosts[1].store.losses(), 0U);
+}
+
 TEST(QueryEngine, StopsWorkThatIsCancelled) {
   TestEngines pool(3, 60'000);
   const StepMaps maps = pool.locate(0, 0).value();

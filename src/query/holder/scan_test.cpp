@@ -151,13 +151,12 @@ TEST_F(ScanTest, ALogarithmicAxisLeavesNegativeValuesOut) {
 }
 
 // Where the IDs crowd into one part of the table, each search passes through many buckets and meets their fingerprints.
-TEST(IdIndex, TheIdsOfASampleAreSpreadOverTheTable) {
+TEST(IdTable, TheIdsOfASampleAreSpreadOverTheTable) {
   std::vector<uint64_t> present, absent;
   for (uint64_t id = 0; absent.size() < 20'000; ++id) {
     if (scatter_id(id) < hash_limit_of(0.1)) (present.size() < 50'000 ? present : absent).push_back(id);
   }
-  IdIndex index(present.size());
-  index.add(present, 0);
+  const IdTable index(present, kIndexedBlockParticles);
   EXPECT_GE(index.find(present).size(), present.size());
   EXPECT_LT(index.find(absent).size(), absent.size() / 1000);
 }

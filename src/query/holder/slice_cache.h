@@ -2,7 +2,8 @@
 //
 // Every list of IDs needs the ID index of every slice of its step, while blocks can be read again a few at a time. So
 // blocks are freed first, for as long as the indexes take no more than three quarters of the memory. A slice that
-// exists only in memory costs far more to make again than blocks do, so such slices may keep up to half.
+// exists only in memory costs far more to make again than blocks do, so such slices may keep up to half. For the same
+// reason, the logs through which IDs are followed may keep up to a quarter.
 #pragma once
 
 #include <map>
@@ -10,6 +11,7 @@
 #include "env/lifetime.h"
 #include "env/runtime.h"
 #include "query/holder/served_slice.h"
+#include "store/indexed_log.h"
 
 namespace driftwell {
 
@@ -27,11 +29,20 @@ class SliceCache {
   void put(const SliceKey& key, std::shared_ptr<ServedSlice> slice, bool scanned);
   void erase(const SliceKey& key) { entries_.erase(key); }
 
+  // The same for logs. A log's key is that of its base.
+  std::shared_ptr<IndexedLog> find_log(const SliceKey& base) const;
+  void put_log(const SliceKey& base, std::shared_ptr<IndexedLog> log);
+  void erase_log(const SliceKey& base) { logs_.erase(base); }
+
  private:
   struct Entry {
     std::shared_ptr<ServedSlice> slice;
     Instant used{};
     Instant scanned{};
+  };
+  struct LogEntry {
+    std::shared_ptr<IndexedLog> log;
+    Instant used{};
   };
 
   // Returns false if the slices fit already.
@@ -41,6 +52,7 @@ class SliceCache {
   Clock& clock_;
   const uint64_t max_bytes_;
   std::map<SliceKey, Entry> entries_;
+  std::map<SliceKey, LogEntry> logs_;
   bool sweep_due_ = false;
   Lifetime lifetime_;
 };

@@ -6,7 +6,7 @@
 #include <cmath>
 #include <vector>
 
-#include "query/holder/id_index.h"
+#include "store/id_table.h"
 #include "world/particles.h"
 
 namespace driftwell {

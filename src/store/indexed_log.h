@@ -1,0 +1,45 @@
+// Finds particles by their IDs in any step of one log: a base of a slice, and the changes after it. Each particle is
+// followed from the base or from its arrival, by one chunk of kicks from each later change.
+//
+// A single particle has no digest. So the log is first replayed once, and a record is indexed only when its step has
+// come out with the right digest. The index has a checksum for each page, so later reads give those very bytes.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "store/record_index.h"
+
+namespace driftwell {
+
+// Any thread.
+class IndexedLog {
+ public:
+  IndexedLog(const Store& store, const Physics& physics, SliceId slice)
+      : store_(store), physics_(physics), slice_(slice) {}
+
+  // Blocks. Those of the slice's particles in that version that have one of these IDs. Throws DiskError, or DataError
+  // if a record is damaged or gone, or the version has another log. Only Store::load tells the store of damage.
+  Particles find(const Version& version, std::span<const uint64_t> ids);
+
+  // Whether `find` has nothing to replay for that step. Neither of these waits.
+  bool reaches(Step step) const { return step.value < end_step_; }
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  std::vector<const RecordIndex*> index(std::span<const StoredRecord> records);
+  void check_and_add(std::span<const StoredRecord> records);
+
+  const Store& store_;
+  const Physics physics_;
+  const SliceId slice_;
+  std::atomic<uint64_t> end_step_ = 0;
+  std::atomic<uint64_t> bytes_ = 0;
+
+  std::mutex mutex_;  // Guards all below. It is held during a replay.
+  std::deque<RecordIndex> records_;
+  std::optional<SliceState> state_;  // After the last of those. A replay that fails loses it.
+};
+
+}  // namespace driftwell
