@@ -6,6 +6,7 @@
 #include "env/memory_disk.h"
 #include "store/indexed_slice.h"
 #include "store/sample_run.h"
+#include "store/slice_file.h"
 
 namespace driftwell {
 namespace {
@@ -93,20 +94,20 @@ TEST(IndexedLog, NeverServesDamageFromBeforeOrAfterItWasIndexed) {
   writer.write({run.bases()[kSlice]});
   for (int step = 0; step < 10; ++step) writer.write({run.step()[kSlice]});
 
-  int refusals = 0;
   for (uint64_t seed = 0; seed < 200; ++seed) {
     MemoryDisk disk = sound;
     const Store store(disk, {});
     IndexedLog log(store, run.physics(), kSlice);
     if (seed % 2 == 0) log.find(run.version(), {});
     seed % 9 == 0 ? disk.lose_file(seed) : disk.corrupt(seed);
-    try {
+    // Some damage hits only the descriptions, which the store has in memory.
+    const auto is_sound = [&](const StoredRecord& record) { return read_payload(disk, record.location).has_value(); };
+    if (std::ranges::all_of(store.records_of(kSlice, run.version()), is_sound)) {
       EXPECT_EQ(tally(log.find(run.version(), run.particles(kSlice).id)), tally(run.particles(kSlice))) << seed;
-    } catch (const DataError&) {
-      ++refusals;
+    } else {
+      EXPECT_THROW(log.find(run.version(), run.particles(kSlice).id), DataError) << seed;
     }
   }
-  EXPECT_GT(refusals, 150);
 }
 
 // Its checksums are right, as they would be if it had been spoilt in a peer's memory.
