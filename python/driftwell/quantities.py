@@ -24,7 +24,12 @@ def _unit_of(value: Any) -> Any:
     """None for plain numbers. For a list it is the first unit in it."""
     if isinstance(value, (list, tuple)):
         return next((unit for unit in map(_unit_of, value) if unit is not None), None)
-    return getattr(value, "units", getattr(value, "unit", None))
+    unit = getattr(value, "units", getattr(value, "unit", None))
+    return None if str(unit) in ("", "dimensionless") else unit
+
+
+def _numbers_of(value: Any) -> Any:
+    return np.asarray(getattr(value, "magnitude", value), np.float64)
 
 
 def _size_in_cgs(name: str, unit: Any, dimensions: Dimensions) -> float:
@@ -32,9 +37,10 @@ def _size_in_cgs(name: str, unit: Any, dimensions: Dimensions) -> float:
     powers = {"cm": length + velocity, "g": mass, "s": -velocity}
     cgs = "*".join(base if power == 1 else f"{base}**{power}" for base, power in powers.items() if power)
     try:
-        return float((1.0 * unit).to_value(cgs))
+        return float(_numbers_of((1.0 * unit).to(cgs)))
     except Exception as error:  # Each library has exceptions of its own.
-        raise BadRequest(f"{name} has the unit '{unit}', which cannot be converted to {cgs}") from error
+        raise BadRequest(f"{name} has the unit '{unit}', which cannot be converted to {cgs}; give a quantity of "
+                         "unyt, Astropy or Pint, or plain numbers in the run's units") from error
 
 
 def _convert(name: str, value: Any, dimensions: Dimensions, bases: Bases) -> Any:
@@ -48,7 +54,14 @@ def _convert(name: str, value: Any, dimensions: Dimensions, bases: Bases) -> Any
     power_of_ten = 10.0 ** round(math.log10(factor))
     if math.isclose(factor, power_of_ten, rel_tol=TOLERANCE):
         factor = power_of_ten
-    return np.asarray(value, np.float64) * factor
+    return _numbers_of(value) * factor
+
+
+def _unit_setting_in_cgs(name: str, value: Any) -> Any:
+    """A setting such as `unit_length` may also be a bare unit, which multiplying turns into a quantity."""
+    if value is None or isinstance(value, (str, bytes)):
+        return value
+    return _convert(name, 1 * value, UNIT_SETTINGS[name], CGS)
 
 
 def _choose_bases(values: dict[str, Any]) -> Bases:
@@ -70,7 +83,7 @@ def _choose_bases(values: dict[str, Any]) -> Bases:
 def in_run_units(values: dict[str, Any]) -> dict[str, Any]:
     """Takes the arrays and settings of `submit` by name, and returns them as plain numbers. If any had a unit, the
     result names all three units of the run, so that the program refuses a G which contradicts them."""
-    values = {name: _convert(name, value, UNIT_SETTINGS[name], CGS) if name in UNIT_SETTINGS else value
+    values = {name: _unit_setting_in_cgs(name, value) if name in UNIT_SETTINGS else value
               for name, value in values.items()}
     with_units = [name for name in IN_RUN_UNITS if _unit_of(values.get(name)) is not None]
     if not with_units:

@@ -72,5 +72,7 @@ def test_which_units_a_submission_gets():
     assert (own["coordinates"], own["masses"]) == ([[1, 0.5, 0]], 2e10)
     assert in_run_units(dict(arrays, G=unyt.G))["G"] == pytest.approx(43007.1, rel=1e-3)
     assert in_run_units(dict(arrays, G=4.3, unit_mass=1e6 * sun))["masses"] == pytest.approx(2e4)
+    assert in_run_units(dict(arrays, G=unyt.G, unit_mass=sun))["masses"] == 2e10
+    assert in_run_units(dict(arrays, masses=unyt.unyt_array([3.0])))["masses"] == 3
     with pytest.raises(driftwell.BadRequest, match="masses has the unit 'kpc'"):
         in_run_units(dict(arrays, masses=1 * unyt.kpc))
