@@ -10,6 +10,8 @@ namespace driftwell {
 namespace {
 
 constexpr double kScaleFactorTolerance = 0.01;  // Some headers are written with three digits.
+constexpr double kLeastRedshift = 2e-3;         // Below this, such a scale factor cannot be told from 1.
+constexpr double kKpcInMpc = 1000;              // Some headers give the box in Mpc, beside coordinates in kpc.
 constexpr double kSideTolerance = 0.15;         // A lattice of 8 points a side spans 7/8 of its box.
 // Uniform matter has 48% of its mass outside the sphere that fits the box, and a halo cut off at that sphere has none.
 constexpr double kLeastShareInCorners = 0.15;
@@ -53,14 +55,14 @@ std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const
   if (cosmology.is_comoving && header.time > 0) return "its header says that the run was comoving";
 
   const double redshift = cosmology.redshift.value_or(0);
-  const bool has_redshift = std::abs(redshift) > 2 * kScaleFactorTolerance;
-  const bool time_is_scale_factor =
-      cosmology.redshift && std::abs(header.time * (1 + redshift) - 1) < kScaleFactorTolerance;
+  const bool has_redshift = std::abs(redshift) > kLeastRedshift;
+  const double tolerance = std::min(kScaleFactorTolerance, has_redshift ? std::abs(redshift) / 2 : 1);
+  const bool time_is_scale_factor = cosmology.redshift && std::abs(header.time * (1 + redshift) - 1) < tolerance;
   if (has_redshift && time_is_scale_factor) {
     return fmt::format("its time is the scale factor at its redshift of {:g}", redshift);
   }
   if ((cosmology.is_comoving || has_redshift || time_is_scale_factor || cosmology.omega_matter > 0) &&
-      fills_cube(header.box_size, extent, specimens)) {
+      (fills_cube(header.box_size, extent, specimens) || fills_cube(kKpcInMpc * header.box_size, extent, specimens))) {
     return fmt::format("its header has a cosmology, and its particles fill its box of {:g}", header.box_size);
   }
   if (cosmology.is_tipsy && header.time > 0 && header.time < 1 + kScaleFactorTolerance &&

@@ -17,6 +17,31 @@ double usable_hubble(double hubble, std::vector<std::string>& notes) {
   return 1;
 }
 
+Units divided_by(double hubble, const Units& units) {
+  return {units.length_cm / hubble, units.mass_g / hubble, units.velocity_cm_s};
+}
+
+Units with_flags(const Units& units, const PhysicsChoices& choices) {
+  return {positive("--unit-length", choices.unit_length_cm.value_or(units.length_cm)),
+          positive("--unit-mass", choices.unit_mass_g.value_or(units.mass_g)),
+          positive("--unit-velocity", choices.unit_velocity_cm_s.value_or(units.velocity_cm_s))};
+}
+
+// h is in the units of both length and mass, or in neither. If a flag gives only one of them, G must say which.
+double hubble_beside_flags(double hubble, const Units& input, const PhysicsChoices& choices, double G,
+                           std::vector<std::string>& notes) {
+  if (hubble == 1 || choices.unit_length_cm.has_value() == choices.unit_mass_g.has_value()) return hubble;
+  if (with_flags(divided_by(hubble, input), choices).agree_with(G)) return hubble;
+  if (!choices.unit_velocity_cm_s && !with_flags(input, choices).agree_with(G)) {
+    throw InputError(
+        "the input's Hubble parameter, h = {:g}, bears on its units of length and mass alike: give both --unit-length "
+        "and --unit-mass, or neither",
+        hubble);
+  }
+  notes.push_back(fmt::format("the flags and G fix the units, so the input's HubbleParam of {:g} is unused", hubble));
+  return 1;
+}
+
 }  // namespace
 
 double positive(const char* flag, double value) {
@@ -30,11 +55,9 @@ Units settle_units(const InputUnits& input, const PhysicsChoices& choices, doubl
                            .velocity = input.stated.velocity || choices.unit_velocity_cm_s};
   // A usual system of units is recognised by its G, which does not depend on h.
   const Units recognised = fixed.any() ? input.units : *input.units.fitted_to(G, fixed);
-  const double hubble = usable_hubble(input.hubble, notes);
-  const Units own{recognised.length_cm / hubble, recognised.mass_g / hubble, recognised.velocity_cm_s};
-  const Units chosen{positive("--unit-length", choices.unit_length_cm.value_or(own.length_cm)),
-                     positive("--unit-mass", choices.unit_mass_g.value_or(own.mass_g)),
-                     positive("--unit-velocity", choices.unit_velocity_cm_s.value_or(own.velocity_cm_s))};
+  const double hubble = hubble_beside_flags(usable_hubble(input.hubble, notes), recognised, choices, G, notes);
+  const Units own = divided_by(hubble, recognised);
+  const Units chosen = with_flags(own, choices);
   const std::optional<Units> units = chosen.fitted_to(G, fixed);
   if (!units) {
     throw InputError(
@@ -76,8 +99,7 @@ ModelInUnits settle_model_units(const std::string& text, const PhysicsChoices& c
                               .unit_mass_g = read_unit("unit_mass", "--unit-mass", choices.unit_mass_g),
                               .unit_velocity_cm_s = choices.unit_velocity_cm_s};
   const Units gadget;
-  const Units chosen{stated.unit_length_cm.value_or(gadget.length_cm), stated.unit_mass_g.value_or(gadget.mass_g),
-                     positive("--unit-velocity", stated.unit_velocity_cm_s.value_or(gadget.velocity_cm_s))};
+  const Units chosen = with_flags(gadget, stated);
   const double own_G = given.positive("G", chosen.agree_with(kGadgetG) ? kGadgetG : chosen.G());
   const double G = positive("--G", choices.G.value_or(own_G));
   model.units = settle_units({}, stated, G, model.notes);

@@ -49,8 +49,11 @@ std::optional<std::string> ZeroRowFinder::find() const {
     // A whole type at the origin is meant only if the snapshot is one heap with mass.
     const bool is_blank = coordinates_[type].is_all_zeros() && (!all_at_origin || masses_[type].is_all_zeros());
     if (is_blank || coordinates_[type].ends_in_unexpected_zeros()) return describe("Coordinates", coordinates_[type]);
+    const auto has_only_primaries = [](const Table& table) {
+      return table.rows - table.last_zero_rows <= kMostPrimaries;
+    };
     for (const auto& [name, table] : {std::pair("Velocities", velocities_[type]), std::pair("Masses", masses_[type])}) {
-      const bool is_restricted_problem = table.rows - table.last_zero_rows <= kMostPrimaries;
+      const bool is_restricted_problem = has_only_primaries(masses_[type]) && has_only_primaries(table);
       if (!is_restricted_problem && table.ends_in_unexpected_zeros()) return describe(name, table);
     }
   }

@@ -32,6 +32,10 @@ def universe(rng):
     return sum(haloes, Snapshot.of(rng.uniform(0, BOX, (1000, 3))))
 
 
+def universe_whose_box_is_in_megaparsecs(rng):
+    return Snapshot.of(1000 * universe(rng).position)
+
+
 def galaxy(rng):
     return blob(rng, 1000, centre=BOX / 2)
 
@@ -46,7 +50,8 @@ def galaxy_in_a_thin_background(rng):
 
 @pytest.mark.parametrize("write", WRITERS[:2])
 @pytest.mark.parametrize("make, time, redshift", [(universe, 1 / 64, 63), (universe, 1, 2e-16), (universe, 0, 49),
-                                                  (galaxy, 0.333, 2)])
+                                                  (galaxy, 0.333, 2), (galaxy, 1 / 1.015, 0.015),
+                                                  (universe_whose_box_is_in_megaparsecs, 1, 0)])
 def test_a_cosmological_snapshot_needs_a_flag(write, make, time, redshift, rng, evolve, refused, tmp_path):
     path = write_with_cosmology(write, tmp_path / "in", make(rng), time, redshift)
     assert "--cosmological-as-isolated" in refused(path, *PHYSICS)
@@ -55,7 +60,7 @@ def test_a_cosmological_snapshot_needs_a_flag(write, make, time, redshift, rng, 
 
 @pytest.mark.parametrize("write", WRITERS[:2])
 @pytest.mark.parametrize("make, time, redshift", [(galaxy, 0, 0), (galaxy, 1, 0), (galaxy, 0, 63), (galaxy, 2.5, 1),
-                                                  (sphere_that_fits_the_box, 1, 0),
+                                                  (galaxy, 1, 0.005), (sphere_that_fits_the_box, 1, 0),
                                                   (galaxy_in_a_thin_background, 0, 0)])
 def test_a_leftover_cosmology_needs_none(write, make, time, redshift, rng, evolve, tmp_path):
     snapshot = make(rng)
@@ -81,8 +86,9 @@ def test_tipsys_unit_box(rng, evolve, refused, tmp_path):
 
 
 @pytest.mark.parametrize("write", WRITERS)
-@pytest.mark.parametrize("field, table", [("mass", "Masses"), ("velocity", "Velocities"), ("position", "Coordinates")])
-@pytest.mark.parametrize("written", [3, 398])
+@pytest.mark.parametrize("field, table, written", [
+    ("mass", "Masses", 3), ("mass", "Masses", 398), ("velocity", "Velocities", 1), ("velocity", "Velocities", 398),
+    ("position", "Coordinates", 1), ("position", "Coordinates", 398)])
 def test_a_half_written_table_needs_a_flag(write, field, table, written, rng, evolve, refused, tmp_path):
     snapshot = blob(rng, 400) + blob(rng, 50, type=4)
     getattr(snapshot, field)[written:400] = 0

@@ -69,6 +69,19 @@ def test_the_hubble_parameter_of_a_binary_file_and_how_to_drop_it(rng, evolve, t
     assert units_of(evolve(path, 0, *PHYSICS, *advice)) == pytest.approx(list(GADGET.values()))
 
 
+@pytest.mark.parametrize("stated", [{}, GADGET])
+@pytest.mark.parametrize("flags, units", [
+    (["--G", 4.301e-6, "--unit-mass", MSUN], [KPC, MSUN, KM]),
+    (["--G", 43.0071, "--unit-length", 1e3 * KPC], [1e3 * KPC, 1e10 * MSUN, KM]),
+    (["--G", 43007.1, "--unit-length", KPC, "--unit-velocity", KM], list(GADGET.values())),
+    (["--G", 43007.1, "--unit-length", KPC / 0.7], list(GIZMO.values())),
+])
+def test_one_unit_flag_never_moves_the_hubble_parameter_into_the_velocities(stated, flags, units, ic, evolve, refused):
+    path = ic(Header={**stated, "HubbleParam": 0.7})
+    assert units_of(evolve(path, 0, *STEP, *flags)) == pytest.approx(units)
+    assert "both --unit-length and --unit-mass" in refused(path, *STEP, "--G", 1, *flags[2:4])
+
+
 @pytest.mark.parametrize("groups, G, mass", [
     ({"Units": SWIFT}, 43007.1, MSUN), ({"Header": GADGET}, 43.0071, 1e10 * MSUN), ({"Header": GADGET}, 1, 1e10 * MSUN),
 ])
