@@ -133,6 +133,7 @@ class GadgetHdf5 : public SnapshotFile {
     header_.box_size = read_hint(file_, {"BoxSize"}).value_or(0);
     header_.cosmology = read_cosmology(file_);
     header_.provenance = read_provenance(file_);
+    header_.has_doubt = has_doubt(file_);
     if (header_.provenance && header_.units && !header_.units->agree_with(header_.provenance->physics.G) &&
         has_units_from_before_they_were_checked(file_)) {
       header_.stated_units = {};
