@@ -70,15 +70,14 @@ class Regions {
 
   void add(uint32_t region, double mass) { regions_[region].mass += mass; }
 
-  // Takes two different current regions, and returns the one that goes on.
-  uint32_t meet(uint32_t one, uint32_t other, const Vector& saddle, double level) {
+  // Takes two different current regions. The one with the higher peak goes on.
+  void meet(uint32_t one, uint32_t other, const Vector& saddle, double level) {
     Region& lower = regions_[std::max(one, other)];
     lower.joined_to = std::min(one, other);
     const double by_chance = kContrastOfShapes + kContrastOfNoise / std::sqrt(effective_count(lower.summit.sum));
     lower.prominence = portable::log(lower.summit.density / level) / by_chance;
     lower.saddle_distance = std::sqrt(squared_distance(saddle, lower.summit.sum.centre));
-    regions_[lower.joined_to].mass += lower.mass;
-    return lower.joined_to;
+    if (lower.prominence < 1) regions_[lower.joined_to].mass += lower.mass;
   }
 
   std::vector<DensityPeak> peaks() const {
@@ -107,11 +106,13 @@ class Regions {
   std::vector<Region> regions_;
 };
 
-}  // namespace
+struct Landscape {
+  std::vector<DensityPeak> peaks;
+  std::vector<uint32_t> uphill;         // For each parcel, the peak to which its denser neighbours lead.
+  std::vector<uint32_t> across_saddle;  // For each peak that has a saddle, the peak on the other side.
+};
 
-std::vector<DensityPeak> find_density_peaks(std::vector<Parcel> parcels, double softening) {
-  std::erase_if(parcels, [](const Parcel& parcel) { return !(parcel.mass > 0); });
-  if (parcels.empty()) return {};
+Landscape map_landscape(std::span<const Parcel> parcels, double softening) {
   std::vector<Vector> centres;
   double count = 0;
   for (const Parcel& parcel : parcels) {
@@ -133,19 +134,39 @@ std::vector<DensityPeak> find_density_peaks(std::vector<Parcel> parcels, double 
 
   constexpr uint32_t kNone = UINT32_MAX;
   Regions regions;
-  std::vector<uint32_t> region_of(parcels.size(), kNone);
+  std::vector<uint32_t> uphill(parcels.size(), kNone), across_saddle(parcels.size(), kNone);
   for (const auto& [key, i] : densest_first) {
-    uint32_t region = kNone;
+    uint32_t side = kNone;  // A neighbour's peak, in the highest region that has been met here.
     for (const uint32_t neighbour : neighbours.of(i)) {
-      if (region_of[neighbour] == kNone) continue;
-      const uint32_t other = regions.current(region_of[neighbour]);
-      const bool is_saddle = region != kNone && region != other;
-      region = is_saddle ? regions.meet(region, other, parcels[i].centre, patches[i].density) : other;
+      const uint32_t other_side = uphill[neighbour];
+      if (other_side == kNone) continue;
+      if (side == kNone) side = uphill[i] = other_side;
+      const uint32_t region = regions.current(side), other = regions.current(other_side);
+      if (region == other) continue;
+      if (other < region) side = other_side;
+      across_saddle[std::max(region, other)] = side;
+      regions.meet(region, other, parcels[i].centre, patches[i].density);
     }
-    region_of[i] = region == kNone ? regions.begin(patches[i]) : region;
-    regions.add(region_of[i], parcels[i].mass);
+    if (side == kNone) uphill[i] = regions.begin(patches[i]);
+    regions.add(regions.current(uphill[i]), parcels[i].mass);
   }
-  return regions.peaks();
+  return {regions.peaks(), std::move(uphill), std::move(across_saddle)};
+}
+
+}  // namespace
+
+std::vector<DensityPeak> find_density_peaks(std::vector<Parcel> parcels, double softening) {
+  std::erase_if(parcels, [](const Parcel& parcel) { return !(parcel.mass > 0); });
+  if (parcels.empty()) return {};
+  return map_landscape(parcels, softening).peaks;
+}
+
+std::vector<uint32_t> find_basins(std::span<const Parcel> parcels, double softening) {
+  Landscape landscape = map_landscape(parcels, softening);
+  for (uint32_t& peak : landscape.uphill) {
+    while (landscape.peaks[peak].prominence < 1) peak = landscape.across_saddle[peak];
+  }
+  return std::move(landscape.uphill);
 }
 
 }  // namespace driftwell

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "dynamics/neighbours.h"
+#include "dynamics/passing_clumps.h"
 #include "gravity/force_pass.h"
 
 namespace driftwell {
@@ -91,6 +92,12 @@ void Unbinding::run_round() {
     mass_ = std::accumulate(remaining_.mass.begin(), remaining_.mass.end(), 0.0);
     find_frame();
     Particles bound = bound_particles();
+    if (bound.size() == remaining_.size() && bound.size() != count_when_searched_) {
+      const std::vector<size_t> order = innermost_first();
+      const size_t inner = *std::ranges::find_if(order, [&](size_t i) { return remaining_.mass[i] > 0; });
+      bound = without_passing_clumps(physics_, remaining_, inner);
+      count_when_searched_ = remaining_.size();
+    }
     if (bound.size() == remaining_.size()) {
       finished_ = !anchor_;
       anchor_.reset();

@@ -10,8 +10,9 @@
 namespace driftwell {
 
 // Each round computes the potential of the remaining particles alone, with the run's own method. It then removes those
-// with positive energy in the frame of the bound particles that lie deepest in that potential. The result has the same
-// bits on every machine, provided that the particles come in the same order.
+// with positive energy in the frame of the bound particles that lie deepest in that potential. If none goes, it
+// removes the clumps that only pass by. The result has the same bits on every machine, provided that the particles come
+// in the same order.
 class Unbinding {
  public:
   // Debris or a host may lie deeper than the system that is wanted. With an `anchor`, the frame is that of the
@@ -43,6 +44,7 @@ class Unbinding {
   std::optional<Vector> anchor_;
   Vector centre_{};
   Vector velocity_{};
+  size_t count_when_searched_ = 0;  // How many remained at the last search for passing clumps.
   bool finished_ = false;
 };
 

@@ -80,6 +80,27 @@ def test_satellites_as_small_as_the_stated_resolution(serve):
         assert {name: here[name].tobytes() for name in here} == {name: there[name].tobytes() for name in there}
 
 
+def test_a_slow_neighbour_belongs_to_a_system_only_if_it_cannot_escape(serve):
+    rng = np.random.default_rng(2)
+
+    def body(count, mass, radius, x=0, speed=0):
+        made = blob(rng, count, mass, radius, [x, 0, 0])
+        made.velocity += [0, speed, 0] - made.velocity.mean(axis=0)
+        return made
+
+    # From 300 kpc, the escape speed is 17 to 24 km/s. Each neighbour's own is over 150.
+    cases = {"lighter": (body(600, 0.2, 0.3, 300, 35), 1),
+             "lighter but deeper": (body(1500, 0.5, 0.1, 300, 35), 1),
+             "a close pair": (body(900, 0.3, 0.2, 300, 35) + body(900, 0.3, 0.2, 306, 35), 1),
+             "together heavier": (body(2400, 0.8, 0.3, 300, 40) + body(2400, 0.8, 0.3, -300, -40), 1),
+             "in orbit": (body(600, 0.2, 0.3, 300, 10), 1.2)}
+    worlds = [body(3000, 1, 1) + neighbours for neighbours, _ in cases.values()]
+    pool = serve(sum(worlds[1:], worlds[0]))
+    ends = np.cumsum([0, *map(len, worlds)])
+    masses = [float(arrays(pool, "bound", id_range=[first + 1, last])["mass"]) for first, last in zip(ends, ends[1:])]
+    assert dict(zip(cases, masses)) == pytest.approx({name: mass for name, (_, mass) in cases.items()}, rel=0.04)
+
+
 def test_a_sample_is_held_by_the_whole_selection(serve):
     pool = serve(blob(np.random.default_rng(1), 20_000))
     whole, tenth = (arrays(pool, "bound", members="true", **sample) for sample in ({}, dict(sample=0.1)))

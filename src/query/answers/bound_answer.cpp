@@ -105,10 +105,11 @@ class BoundSearch {
     for (const System& estimate : found) {
       if (estimate.mass <= kLowestEstimate * best.mass || measured == kMaxMeasured) break;
       if (is_near_centre(best, estimate.centre)) continue;
-      ++measured;
       System system = measure(estimate, count_);
       // A small `count` may cost precision, but must not lose the system.
       if (system.members.empty() && count_ < kDefaultSample) system = measure(estimate, kDefaultSample);
+      // Far neighbours are too thinly sampled to be told apart, and can inflate an estimate. It then takes no place.
+      if (system.mass >= kLowestEstimate * estimate.mass) ++measured;
       if (system.mass > best.mass) best = std::move(system);
     }
     return best;
