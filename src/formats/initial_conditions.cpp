@@ -62,7 +62,8 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
                   .accuracy = choices.accuracy.value_or(given.accuracy),
                   .external = choices.external.value_or(given.external),
                   .version = choices.version.value_or(given.version),
-                  .substeps = choices.substeps.value_or(given.substeps)};
+                  .substeps = choices.substeps.value_or(given.substeps),
+                  .guards_dt = given.guards_dt && !choices.dt};
   if (!choices.version && (given.version < kOldestPhysicsVersion || given.version > kPhysicsVersion)) {
     throw InputError(
         "the input has physics version {}, which this program lacks: --physics-version {} continues it with other bits",
@@ -344,7 +345,11 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
 InitialConditions open_stored_model(const std::string& text, const PhysicsChoices& choices) {
   const std::shared_ptr<const Model> model = Model::parse(text, choices.G);
   Physics physics = settle_physics(choices, model->defaults(), softened_types(model->defaults()));
-  if (!choices.dt) physics.dt = std::copysign(model->time_step(smallest_softening(physics)), physics.dt);
+  if (!choices.dt) {
+    physics.dt =
+        std::copysign(model->time_step(smallest_softening(physics), defaults_for(choices.version)), physics.dt);
+    physics.guards_dt = !model->is_benchmark() && defaults_for(choices.version) == ModelDefaults::current;
+  }
   physics.grid = choose_grid(model->extent(), physics);
   InitialConditions initial{.physics = physics,
                             .box_size = box_size_of_input(model->extent()),
@@ -358,7 +363,7 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
 
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices) {
   const auto open_model = [&](const std::string& text) {
-    const ModelInUnits model = settle_model_units(with_newest_version(text), choices);
+    const ModelInUnits model = settle_model_units(with_newest_version(text, defaults_for(choices.version)), choices);
     InitialConditions initial = open_stored_model(model.text, choices);
     initial.units = model.units;
     initial.notes.insert(initial.notes.end(), model.notes.begin(), model.notes.end());

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/former_members.h"
+#include "cluster/catalog/replays.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/context.h"
@@ -39,7 +41,6 @@ Config signed_part(const Config& old, Signatures& signatures) {
   config.set_epoch(old.epoch());
   config.set_revision(old.revision());
   config.set_is_checked(old.is_checked());
-  config.set_follows_whole_orders(old.follows_whole_orders());
   config.set_runs_submitted(old.runs_submitted());
   *config.mutable_deletions() = old.deletions();
   *config.mutable_removals() = old.removals();
@@ -120,6 +121,13 @@ bool may_try_again(const Config& config, const Histories& histories, const pb::R
          std::ranges::none_of(config.runs(), replaces_it);
 }
 
+// A leader may pause a run because of its time step, but then a commit shows why.
+bool is_paused_without_cause(const Histories& histories, const pb::Run& run) {
+  if (!is_paused_for_dt(run)) return false;
+  const pb::Commit* cause = history_of(histories, run.id()).find({run.accuracy_marks().paused_by().step()});
+  return !cause || !is_too_coarse(run.physics().dt(), *cause);
+}
+
 pb::Run::State signed_state(const pb::Run& run, Signatures& signatures) {
   if (!run.has_state_order()) return signatures.read_order(run.submission()).command.submit().run().state();
   const pb::Command order = signatures.read_order(run.state_order()).command;
@@ -140,6 +148,10 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
     if (may_try_again(old, histories, run)) {
       run.set_state(signed_state(run, signatures));
       retried.push_back(run.name());
+    }
+    if (run.has_submission() && is_paused_without_cause(histories, run)) {
+      run.set_state(signed_state(run, signatures));
+      run.mutable_accuracy_marks()->clear_paused_by();
     }
     // A verdict may be invented too, so the recheck is repeated. If the verdict is true, the run is paused again.
     if (may_be_paused_by_recheck(run) && !run.hidden() && run.has_submission()) {
@@ -249,10 +261,7 @@ void end_impossible_pins(Config& config, const RetentionInputs& inputs, Signatur
   }
   for (pb::Run& run : *config.mutable_runs()) {
     if (!run.has_replay()) continue;
-    auto& waiting = *run.mutable_replay()->mutable_waiting();
-    for (auto entry = waiting.begin(); entry != waiting.end();) {
-      entry = owners.contains(entry->first) ? std::next(entry) : waiting.erase(entry);
-    }
+    erase_awaited_pins(*run.mutable_replay(), [&](const auto& pin) { return !owners.contains(pin.owner()); });
   }
 }
 

@@ -6,6 +6,7 @@
 #include "cluster/catalog/replays.h"
 #include "cluster/consensus/quorum.h"
 #include "proto/query.pb.h"
+#include "query/alerts.h"
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"
 #include "query/records.h"
@@ -67,7 +68,7 @@ Json describe_replays(const PoolView& view) {
     if (!run || replay.replay().stage() != pb::Replay::COMPUTING) continue;
     std::set<std::string> tokens;
     const std::string for_pool = replay.replay().owed_to().empty() ? "scheduled snapshots" : replay.replay().owed_to();
-    for (const auto& entry : replay.replay().waiting()) tokens.insert(entry.first.empty() ? for_pool : entry.first);
+    for (const auto& pin : replay.replay().awaited_pins()) tokens.insert(pin.owner().empty() ? for_pool : pin.owner());
     if (is_for_recheck(replay)) tokens.insert("a recheck");
     const auto& lost = replay.replay().lost_steps();
     replays.push_back({{"run", run->name()},
@@ -139,11 +140,8 @@ Json name_of(const PoolView& view, ServerId server) {
 }
 
 std::vector<std::string> alerts_of(const PoolView& view, std::vector<std::string> signed_alerts) {
-  const pb::ClusterConfig& config = *view.config;
   std::vector<std::string> alerts = std::move(signed_alerts);
-  std::ranges::move(alert_texts(config), std::back_inserter(alerts));
-  std::ranges::move(coarse_grid_alerts(config, view.histories), std::back_inserter(alerts));
-  std::ranges::move(snapshot_alerts(config), std::back_inserter(alerts));
+  std::ranges::move(pool_alerts(*view.config, view.histories), std::back_inserter(alerts));
   return alerts;
 }
 
