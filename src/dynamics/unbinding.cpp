@@ -19,6 +19,8 @@ constexpr size_t kSeedParticles = 31;
 constexpr double kCoreFraction = 0.05;
 // But its velocity is that of at least this many, if so many are bound. A noisier frame wears a small remnant away.
 constexpr size_t kFewestForVelocity = 100;
+// Several equally deep clumps keep the frame moving, so the search for passing ones cannot wait until it has settled.
+constexpr int kRoundsBetweenSearches = 15;
 
 }  // namespace
 
@@ -92,10 +94,12 @@ void Unbinding::run_round() {
     mass_ = std::accumulate(remaining_.mass.begin(), remaining_.mass.end(), 0.0);
     find_frame();
     Particles bound = bound_particles();
-    if (bound.size() == remaining_.size() && bound.size() != count_when_searched_) {
+    const bool is_slow = ++rounds_ % kRoundsBetweenSearches == 0 && !bound.empty();
+    if (is_slow || (bound.size() == remaining_.size() && bound.size() != count_when_searched_)) {
       const std::vector<size_t> order = innermost_first();
       const size_t inner = *std::ranges::find_if(order, [&](size_t i) { return remaining_.mass[i] > 0; });
-      bound = without_passing_clumps(physics_, remaining_, inner);
+      Particles kept = without_passing_clumps(physics_, remaining_, inner);
+      if (kept.size() < remaining_.size()) bound = std::move(kept);
       count_when_searched_ = remaining_.size();
     }
     if (bound.size() == remaining_.size()) {

@@ -45,6 +45,7 @@ class Unbinding {
   Vector centre_{};
   Vector velocity_{};
   size_t count_when_searched_ = 0;  // How many remained at the last search for passing clumps.
+  int rounds_ = 0;
   bool finished_ = false;
 };
 

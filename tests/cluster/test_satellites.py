@@ -93,6 +93,8 @@ def test_a_slow_neighbour_belongs_to_a_system_only_if_it_cannot_escape(serve):
              "lighter but deeper": (body(1500, 0.5, 0.1, 300, 35), 1),
              "a close pair": (body(900, 0.3, 0.2, 300, 35) + body(900, 0.3, 0.2, 306, 35), 1),
              "together heavier": (body(2400, 0.8, 0.3, 300, 40) + body(2400, 0.8, 0.3, -300, -40), 1),
+             "a swarm of small ones": (sum((body(15, 0.01, 0.01, 100 * k, 35 * (-1)**k) for k in range(4, 24)),
+                                           body(15, 0.01, 0.01, 300, 35)), 1),
              "in orbit": (body(600, 0.2, 0.3, 300, 10), 1.2)}
     worlds = [body(3000, 1, 1) + neighbours for neighbours, _ in cases.values()]
     pool = serve(sum(worlds[1:], worlds[0]))
