@@ -157,6 +157,7 @@ void Leader::announce(Planned planned) {
       LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); },
                               [this] { return disks_.slow_to_sync(); }, [this] { committed(); },
                               [this] { return parts_.polls.date_reached(); },
+                              [this] { return parts_.polls.median_date().value_or(0); },
                               [this](ServerId id) { return departures_.is_removal(id) && may_go(id); }});
   review_succession();
   const bool has_start = recovery_point.found || recovery_point.steps;
