@@ -12,7 +12,7 @@ Refusing every zero would stop each cold start, so the rule (`formats/zero_rows.
 
 - A type whose velocities or masses are all zeros: a cold start, or tracers.
 - One last row, such as a black hole at rest at the origin, and a type of under 16 particles.
-- Massless or resting particles after only one or two bodies of their own type. The first rule refused this common set-up, which one of our own tests uses.
+- Massless particles, at rest or not, after only one or two bodies of their own type. The first rule refused this common set-up, which one of our own tests uses.
 - Zeros that are scattered through the table, if chance would put that many at its end once in a million times or more.
 - An export whose digest is right.
 

@@ -387,3 +387,22 @@ The known answer of version 9 changed once more before its release, with [the fi
 `test_a_server_that_leaves_beside_full_disks_neither_stops_the_run_nor_costs_a_kept_step` waited for an alert with the words "a, b, c are nearly full". The alert names servers in the order in which they joined, and nothing promises another.
 In two of nine trials c had joined before b, so the test would have timed out before it began its case. It now waits until the alert names exactly those three, in any order. So does one expected failure. Nothing else is changed.
 An independent review found the new form as strict. It also found the expected failure about forces below the rounding as strict as before. That now has unequal masses, and its old case has moved unchanged to `tests/cli`, where it must pass.
+
+## Inputs that now need a flag
+
+An independent review read these changes, and tried [other inputs](trials-of-inputs-and-satellites.md).
+
+- 9f2bd9a9 gives `--accept-zero-rows` to inputs that end in resting or massless particles. Their assertions about forces are unchanged, and the one refusal must still name its own cause. It is justified.
+- In 0545cfcd, three cases that change G or one unit now give `--unit-velocity`. Two of them no longer show that this unit is derived, but that derivation was the bug, and new tests require the refusal of such commands. It is justified.
+- 88d465b2 wrote three rows in place of one, in all three tables. **That was justified only for masses,** where one body and its tracers are an ordinary input. It let 4eb28a35 accept massive particles of which only
+  one or two had a velocity. The cases of one row are back for velocities and coordinates, and such a file is refused again.
+- bbb1cb35 moves the old table aside in place of deleting it, so that the new one really ends in zeros. The other case stays among the known issues. It is justified.
+- fe64f6f3 selects a thin stream by its IDs in place of `sample`. The old assertion demanded the bug, the new one is as strict, and another test covers `sample`. It is justified.
+
+## Tests beside the models' new defaults
+
+The same review read these, and found them justified.
+
+- 6740bd02 lets five checks for "no alert" pass over the mark of a coarse time step. They accept that one alert more, and no other.
+- a963e563 compares the physics versions at one `--dt`, since an older version now brings an older default. It requires the same equalities.
+- The hardest steps of a collapse, one branch, the first models' bits and the simulator's runs now name their time step or the old defaults. Their assertions are unchanged.

@@ -47,7 +47,7 @@ So `resolution_mass` uses the heaviest common type.
 
 We also put 13 subhaloes about a disc galaxy of 0.3, 2 and 24 million particles. The last of these uses the fixed samples. `centres` found all 26 that had
 `resolution_count` particles, and 9 of the 13 smaller ones. In one case `bound` joined two subhaloes that were 100 kpc apart, but only 25 km/s apart in velocity.
-Each one's own potential holds its particles in the other's frame. The rule of unbinding has always had this property, and a catalogue will have to part such pairs.
+Each one's own potential holds its particles in the other's frame. [Such pairs are now parted](trials-of-inputs-and-satellites.md#satellites).
 
 ## Cost
 
