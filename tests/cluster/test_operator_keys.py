@@ -60,7 +60,8 @@ def eavesdropper():
 def upload_a_file(labs):
     file = labs.folder / "ic.hdf5"
     driftwell("evolve", "--ic", IC, "--steps", 0, "--out", file)
-    done = labs.operate("submit", "--ic", file, "--softening", 0.05, "--dt", 0.01, "--G", 1, "--scratch", labs.folder)
+    done = labs.operate("submit", "--ic", file, "--softening", 0.05, "--dt", 0.01, "--G", 43007.1,
+                        "--scratch", labs.folder)
     labs.advance()
     return done
 
