@@ -4,6 +4,7 @@ import http.client
 import json
 import re
 import signal
+import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -16,6 +17,7 @@ from support.program import driftwell, wait_until
 from support.stored_steps import get_json, pool_of, wait_for_step
 
 IC = "plummer:n=300,seed=1"
+VIEW_LASTS_S = 20  # A server that has heard nothing for this long answers no request.
 
 
 @pytest.fixture
@@ -127,14 +129,19 @@ def test_a_revocation_waits_for_a_server_that_only_seems_to_need_no_telling(tmp_
         labs.wait_for_members(*"abcd")
         token = labs.operate("token", "mallory").stdout.strip()
         wait_until(lambda: labs.request("d", "/v1/status", token=token).status == 200, "d to know the token")
+        hung_at = time.monotonic()
         hang(labs, "d")
         if case == "was_just_removed":
             labs.operate("remove", "d")
         labs.operate("revoke", "token", "mallory")
+        assert time.monotonic() - hung_at >= VIEW_LASTS_S
         for name in "abc":
             labs.servers[name].kill()
         labs.servers["d"].signal(signal.SIGCONT)
-        assert labs.request("d", "/v1/status", token=token).status in (401, 503)
+        try:
+            assert labs.request("d", "/v1/status", token=token).status in (401, 503)
+        except OSError:  # The news of its removal was waiting in its socket, and it stopped before it could refuse.
+            assert case == "was_just_removed" and labs.servers["d"].wait() == 0
 
 
 def test_a_machine_that_wakes_from_a_suspend_knows_that_its_view_is_old(tmp_path):
