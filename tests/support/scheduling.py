@@ -7,6 +7,7 @@ from pathlib import Path
 from xdist.scheduler import LoadScheduling
 
 LONG_S = 8
+LONGEST_RUN = 4  # Of short tests for one worker. A new file of long tests is not listed yet, and must be shared too.
 
 
 def read_durations(path):
@@ -33,7 +34,7 @@ class LongTestsSingly(LoadScheduling):
     def _send_tests(self, node, num):
         if self.pending and self.collection[self.pending[0]] in DURATIONS:
             num = max(0, 2 - len(self.node2pending[node]))  # A worker starts a test only once it knows its next.
-        super()._send_tests(node, num)
+        super()._send_tests(node, min(num, LONGEST_RUN))
 
 
 class DurationRecorder:
