@@ -158,6 +158,21 @@ TEST(QueryEngine, ABackupRebuildsASliceForASmallQueryAsSoonAsItIsAsked) {
   EXPECT_LT(time_to_scan(pick_task(), 10s), 300ms);
 }
 
+TEST(QueryEngine, ABackupThatStandsInDoesNotQueueBehindIndexing) {
+  TestEngines pool(3, 60'000);
+  pool.step();
+  pool.show(0, 3);
+  ASSERT_TRUE(pool.scan(0, 1, pick_task()));
+  pool.cut_off({1});
+  TestEngines::Host& backup = pool.hosts[2];
+  backup.executor.job_time = 10s;
+  backup.engine.scheduler().submit({.work_class = WorkClass::indexing, .run = [] { return 0; }});
+  backup.executor.job_time = 1ms;
+  const Instant before = pool.now();
+  EXPECT_TRUE(pool.scan(0, 1, pick_task()));
+  EXPECT_LT(pool.now() - before, 1s);
+}
+
 TEST(QueryEngine, BackupsAnswerForADeadOwnerInEveryStepWithoutWriting) {
   TestEngines pool(3, 60'000);
   std::vector<Bytes> expected;

@@ -108,7 +108,10 @@ class TestEngines : public net::TestPool {
     Tally whole;
     for (size_t i = 0; i < records.size(); ++i) {
       whole += records[i].info.tally;
-      for (const size_t holder : {i, (i + 1) % records.size()}) hosts[holder].store.write({records[i]});
+      hosts[i].store.write({records[i]});
+      SliceRecord copy = records[i];
+      copy.from_peer = copy.parent.has_value();
+      hosts[(i + 1) % records.size()].store.write({copy});
     }
     pb::Commit commit;
     commit.set_step(sample.version().step.value);
