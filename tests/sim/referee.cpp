@@ -119,7 +119,10 @@ void Referee::observe(Host& host, const PoolView& view) {
   if (promises_apply_) check_order(host, seen, ends, view);
 
   const RunId active = active_run(*view.config).id();
+  if (is_newest && std::exchange(active_, active) != active) active_since_ = world_.timeline.now();
   if (std::exchange(seen.active, active) != active) seen.advances.clear();
+  // A suspension renews the promise of the recent steps, also if this server was away and did not see it.
+  std::erase_if(seen.advances, [&](const auto& advance) { return advance.first < active_since_; });
   if (ends[active] > seen.ends[active]) {
     if (promises_apply_ && view.leader == host.id) check_floor(host, seen, view);
     seen.advances.emplace_back(world_.timeline.now(), ends[active]);

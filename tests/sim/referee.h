@@ -96,6 +96,8 @@ class Referee {
   bool ever_damaged_ = false;
   bool judging_ = true;
   bool promises_apply_ = true;
+  RunId active_ = 0;  // In the newest configuration that any server has shown.
+  Instant active_since_;
 };
 
 }  // namespace driftwell::sim
