@@ -150,6 +150,7 @@ Entries from the first release use some words that have since changed. [Plain na
 Each entry says who found the bug, how it showed, its cause, its fix and its test. The README's [known issues](../README.md#known-issues) lists those that are still open, in whole or in part.
 
 - [What the fixes cost together](cost-of-the-fixes.md), and [every run of the full tests](runs-of-the-tests.md) on the way.
+- [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
 - [The unfinished redesign](the-unfinished-redesign.md): what was taken from it, and what was left.
 
 - [`--particles-per-file` replaced files that were not named](bug-split-output-replaced-other-files.md)
