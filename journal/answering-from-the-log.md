@@ -69,7 +69,21 @@ That one named a wrong block for one ID in 4,000, which is too often when a list
 It served no damage. The test flips five bits in files that it draws at random, and expects a loss to be counted. The prototype wrote no indexed base, so there was one file fewer to draw.
 We repeated the five flips on such a disk. Two hit the backup's copy of another slice, and three the empty frame that closes the owner's file. No query reads either. The test is unchanged, and passes.
 
-RESULTS
+## After a kill
+
+`bench/queries_after_a_kill.py` ran three servers of a million particles each on two shared cores of the busy machine. Visitors stayed on about ten steps, and sent five small queries a second, of which four were
+lists of 20 IDs. Each row is one run, with 450 queries before the kill and 75 after it. These are wall times in seconds. The new program was built with less optimisation than eb82e7a.
+
+| | Before: median, 90%, longest | After: median, 90%, longest | Refused |
+|---|---|---|---|
+| eb82e7a | 0.005, 0.02, 2.9 | 0.69, 21, 25 | 10 |
+| eb82e7a, earlier and perhaps on four cores | 0.004, 0.02, 2.7 | 1.3, 12, 19 | 0 |
+| All of the above, with the replays charged to small work | 0.005, 0.02, 2.8 | 7.0, 17, 21 | 6 |
+| **The same, with a bucket for standing in** | 0.008, 0.21, 7.6 | **0.011, 0.13, 0.99** | 0 |
+
+**The faster code gained nothing by itself.** We had blamed the replay's speed and its thread's priority, but the limit was the queries' share of the CPU. The survivors computed all the time, so
+a second or two of replays took 20 s to earn. Those replays now have savings of 4 s, which a healthy pool does not use. So a failure may cost the run that much once.
+The last run was slower before its kill. The machine was busier then, but we did not show that to be the cause.
 
 ## What comes next
 
