@@ -79,7 +79,9 @@ def test_so_is_that_of_a_parent_that_began_at_the_parting_step(grid_of_parent, s
     """The branch has a new grid, so it has no copy of the parent's step."""
     runs = Runs(start_pool("--ic", IC, "--name", "a", "--steps", 10, "--snapshot-every", 5, "--stay"))
     runs.wait_for("a")
-    runs.operate("submit", "--branch", 10, "--name", "b", "--steps", 11, "--softening", 0.02, *grid_of_parent)
+    dt = runs.get("a", "status")["run"]["dt"]  # Left as the default, it would pause the run as too coarse.
+    runs.operate("submit", "--branch", 10, "--name", "b", "--steps", 11, "--softening", 0.02, "--dt", dt,
+                 *grid_of_parent)
     runs.wait_for("b")
     runs.operate("submit", "--branch", 10, "--run", "b", "--name", "c", "--steps", 12, "--snapshot-every", 4,
                  "--new-grid", "--accuracy", 1e-4)
