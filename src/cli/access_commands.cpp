@@ -13,8 +13,8 @@
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "cluster/catalog/former_members.h"
+#include "cluster/consensus/params.h"
 #include "cluster/consensus/quorum.h"
-#include "cluster/health/params.h"
 #include "cluster/node.h"
 #include "formats/destination.h"
 #include "platform/files.h"
@@ -69,7 +69,7 @@ std::string make_operator_key(const Options& options, const std::string& pool_ce
 // timeout can grow. A small pool has no relays, and its leader cannot be replaced before the timeout has passed.
 std::chrono::seconds time_to_notice_cut(size_t servers) {
   if (servers <= balance::kFlatFanOut) return std::chrono::seconds(3);
-  return std::chrono::ceil<std::chrono::seconds>(health::kMaxTimeoutUnits * Timing().suspicion);
+  return std::chrono::ceil<std::chrono::seconds>(election::kMaxTimeoutUnits * Timing().suspicion);
 }
 
 // A server that was cut off may have been removed a moment ago, and not know it. Nobody can tell it of a revocation.

@@ -10,7 +10,7 @@
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "cli/watch/step_check.h"
-#include "cluster/retention/holds.h"
+#include "cluster/catalog/holds.h"
 #include "platform/trust/pool_signatures.h"
 #include "query/answers/commands.h"
 #include "query/records.h"

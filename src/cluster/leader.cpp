@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/catalog/config_rebuild.h"
+#include "cluster/catalog/capacity.h"
+#include "cluster/catalog/member_rules.h"
 #include "cluster/catalog/replays.h"
-#include "cluster/catalog/run_list.h"
+#include "cluster/catalog/standing.h"
+#include "cluster/catalog/turns.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/log_text.h"
+#include "cluster/driver/start_search.h"
 #include "cluster/health/params.h"
+#include "cluster/repair/config_rebuild.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -153,8 +157,9 @@ void Leader::announce(Planned planned) {
   session.announce(std::move(message));
 
   leader_epoch.replicator = std::make_unique<LogReplicator>(
-      context_, parts_.metadata, session, leader_epoch.participants, start.step, planned.plan,
-      LogReplicator::Handlers{[this] { leader_epoch_->storage->review_holds(); },
+      context_, parts_.metadata, member_rules(), epoch_, leader_epoch.participants, start.step, planned.plan,
+      LogReplicator::Handlers{std::bind_front(&Session::announce, &session), std::bind_front(&Session::fail, &session),
+                              [this] { leader_epoch_->storage->review_holds(); },
                               [this] { return disks_.slow_to_sync(); }, [this] { committed(); },
                               [this] { return parts_.polls.date_reached(); },
                               [this] { return parts_.polls.median_date().value_or(0); },
@@ -239,8 +244,8 @@ void Leader::prepare_next_epoch() {
   campaign_options.newcomers.merge(std::exchange(pending_joins_, {}));
 
   leader_epoch_.reset();
-  campaign_ = std::make_unique<Campaign>(context_, parts_.metadata, parts_.polls, std::move(campaign_options),
-                                         [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
+  campaign_ = begin_campaign(context_, parts_.metadata, parts_.polls, std::move(campaign_options),
+                             [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
 }
 
 void Leader::stop() {
@@ -327,8 +332,7 @@ void Leader::review_health() {
   // and each further relief would only begin them anew. Their delays are then held against nobody.
   const bool is_filling = stepping() && leader_epoch_->coordinator->is_filling();
   const bool is_excused = is_filling && now < fills_are_slow_until_;
-  if (is_excused &&
-      parts_.step_pace.overdue(now) > health::times(health::kDelayWorthARecovery, context_.suspicion_timeout))
+  if (is_excused && parts_.step_pace.overdue(now) > times(health::kDelayWorthARecovery, context_.suspicion_timeout))
     fills_are_slow_until_ = now + health::kSlowFillsRemembered;
   const auto can_spare = [&](const std::set<ServerId>& servers) {
     if (has_relieved_in_vain_ || slow_links_.are_many_slow(leader_epoch_->participants.size(), now)) {

@@ -3,8 +3,7 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/config_rebuild.h"
-#include "cluster/catalog/run_list.h"
+#include "cluster/catalog/bars.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/health/audit_signatures.h"

@@ -6,16 +6,18 @@
 
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/alert_text.h"
+#include "cluster/catalog/bars.h"
 #include "cluster/catalog/config_check.h"
-#include "cluster/catalog/config_rebuild.h"
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/physics_support.h"
+#include "cluster/catalog/replies.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/consensus/revocations.h"
 #include "cluster/leader.h"
+#include "cluster/repair/config_rebuild.h"
 #include "cluster/repair/recheck.h"
 #include "cluster/repair/replay_list.h"
-#include "cluster/retention/disk_budget.h"
-#include "store/wire.h"
+#include "cluster/retention/submission.h"
 
 namespace driftwell {
 namespace {

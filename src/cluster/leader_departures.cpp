@@ -4,7 +4,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/config_check.h"
-#include "cluster/catalog/run_list.h"
+#include "cluster/catalog/replies.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/leader.h"
 

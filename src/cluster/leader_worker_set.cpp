@@ -4,9 +4,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/catalog/bars.h"
+#include "cluster/catalog/capacity.h"
 #include "cluster/catalog/config_check.h"
-#include "cluster/catalog/config_rebuild.h"
-#include "cluster/catalog/run_list.h"
+#include "cluster/catalog/member_rules.h"
+#include "cluster/catalog/standing.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/params.h"
@@ -107,11 +109,11 @@ void Leader::review_own_speed() {
     return;
   }
   next_cpu_probe_ = context_.now() + kCpuProbeRest * context_.suspicion_timeout;
-  context_.probe_cpu(leader_epoch_->lifetime.guard([this] {
+  parts_.own_speed.probe(leader_epoch_->lifetime.guard([this] {
     if (!in_epoch()) return;
-    leader_epoch_->participants.at(context_.self).set_cpu_share(static_cast<float>(context_.cpu_share));
+    leader_epoch_->participants.at(context_.self).set_cpu_share(static_cast<float>(parts_.own_speed.cpu_share()));
     if (yield_if_slow(leader_epoch_->participants, epoch_)) return resign({}, true);
-    if (!context_.straggler_detector.has_slowed()) return;
+    if (!parts_.own_speed.detector().has_slowed()) return;
     spdlog::warn("This server has turned very slow, and lets another lead");
     context_.event("slow leader stepped down");
     resign({}, true);
@@ -131,7 +133,7 @@ bool Leader::yield_if_slow(const Participants& participants, Epoch epoch) {
   std::erase_if(fast, [](const auto& entry) { return !has_whole_core(entry.second); });
   pb::Relief relief;
   relief.set_reason(
-      fmt::format("{} gets only {:.0f}% of a core", context_.options.self.name(), 100 * context_.cpu_share));
+      fmt::format("{} gets only {:.0f}% of a core", context_.options.self.name(), 100 * parts_.own_speed.cpu_share()));
   if (!transfer_leadership(relief, fast, epoch)) return false;
   context_.event("slow leader stepped down");
   return true;
@@ -274,7 +276,7 @@ void Leader::take(const net::Path& path, const pb::JoinRequest& join_request) {
     tell_of_removal(node_status);
     if (!find_member(config(), from)) return;
   }
-  if (const std::string why = refusal(context_, config(), node_status); !why.empty()) {
+  if (const std::string why = member_rules().refusal(context_, config(), node_status); !why.empty()) {
     context_.event("server refused");
     return turn_away(from, node_status.incarnation(), why);
   }
@@ -389,7 +391,7 @@ void Leader::take_in(const std::set<ServerId>& asked, const pb::Answers& answers
     pending_joins_.insert(id_of(node_status.server()));
     leader_epoch.winding_down = true;
   }
-  for (auto& [id, node_status] : willing_servers(context_, config(), answers)) {
+  for (auto& [id, node_status] : willing_servers(context_, member_rules(), config(), answers)) {
     if (lacks_commits(node_status, kPiecesInAnAppend)) continue;
     if (!asked.contains(id) || !leader_epoch.seen.insert(id).second) continue;
     spdlog::info("{} joins the running epoch", node_status.server().name());

@@ -3,21 +3,24 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/catalog/config_check.h"
+#include "cluster/catalog/member_rules.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/member_key.h"
+#include "cluster/driver/start_search.h"
+#include "cluster/log_rules.h"
 #include "cluster/repair/holdings.h"
+#include "cluster/retention/floor.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
 // Holds this server's answer back until it can state its present speed.
-Polls::Reply after_cpu_probe(Context& context, Polls::Reply reply) {
-  return [&context, reply = std::move(reply)](pb::Answers answers) {
-    context.probe_cpu([&context, reply, answers]() mutable {
-      answers.mutable_servers(0)->set_cpu_share(static_cast<float>(context.cpu_share));
-      answers.mutable_servers(0)->set_force_speed(static_cast<float>(context.straggler_detector.force_speed()));
+Polls::Reply after_cpu_probe(OwnSpeed& speed, Polls::Reply reply) {
+  return [&speed, reply = std::move(reply)](pb::Answers answers) {
+    speed.probe([&speed, reply, answers]() mutable {
+      speed.describe(*answers.mutable_servers(0));
       reply(std::move(answers));
     });
   };
@@ -35,10 +38,6 @@ pb::MemberKeys keys_of(const pb::ClusterConfig& config) {
 
 uint64_t checksum_of(const pb::MemberKeys& keys) {
   return keys.fingerprints().empty() ? 0 : checksum(keys.SerializeAsString());
-}
-
-void require_sender(bool is_allowed) {
-  if (!is_allowed) throw DataError("its sender may not send it");
 }
 
 pb::Reply reply_of(pb::Reply::Outcome outcome, const std::string& message) {
@@ -63,7 +62,7 @@ Duration longest_harmless_pause(const Timing& timing) { return std::max(timing.r
 
 Member::Member(Environment environment, NodeOptions options)
     : context_(environment, std::move(options)),
-      metadata_(context_, [this](const std::exception_ptr& failure) { disk_failed(failure); }),
+      metadata_(context_, log_rules(), [this](const std::exception_ptr& failure) { disk_failed(failure); }),
       store_worker_(context_, {[this] {
                                  if (session_) session_->stored();
                                },
@@ -74,7 +73,7 @@ Member::Member(Environment environment, NodeOptions options)
   context_.suspicion_timeout =
       least_suspicion_timeout(context_.options.timing.suspicion, metadata_.config()->members().size());
   serve_peers();
-  context_.probe_cpu([] {});
+  own_speed_.probe([] {});
   context_.clock.after({}, [this] { tick(); });
 }
 
@@ -108,8 +107,8 @@ void Member::become_candidate(const std::optional<pb::Relief>& inherited) {
     if (!last_working.empty() && !last_working.contains(id)) options.suspected.insert(id);
   }
   role_ = Role::candidate;
-  campaign_ = std::make_unique<Campaign>(
-      context_, metadata_, polls_, std::move(options), [this, inherited](Campaign::Outcome outcome) {
+  campaign_ =
+      begin_campaign(context_, metadata_, polls_, std::move(options), [this, inherited](Campaign::Outcome outcome) {
         outcome.won ? become_leader(std::move(outcome), inherited) : take_defeat(std::move(outcome));
       });
 }
@@ -123,8 +122,8 @@ void Member::become_leader(Campaign::Outcome won, const std::optional<pb::Relief
   role_ = Role::leader;
   campaign_.reset();
   leader_ = std::make_unique<Leader>(
-      Leader::Parts{context_, metadata_, polls_, retention_window_, step_pace_, session_, resign}, std::move(won),
-      publisher_.draft().plan, inherited);
+      Leader::Parts{context_, metadata_, polls_, retention_window_, own_speed_, step_pace_, session_, resign},
+      std::move(won), publisher_.draft().plan, inherited);
 }
 
 void Member::become_dismissed(const pb::Decommission& order) {
@@ -251,9 +250,9 @@ void Member::report_slow_link() {
 // Only the leader knows whether the steps wait for this server alone, and whether the others can do without it.
 void Member::report_block() {
   const Duration blocked = progress_watch_.longest_block();
-  if (blocked < health::times(health::kReportDelayAfter, context_.suspicion_timeout)) return;
+  if (blocked < times(health::kReportDelayAfter, context_.suspicion_timeout)) return;
   if (!in_open_epoch() || context_.now() < next_block_report_) return;
-  next_block_report_ = context_.now() + health::times(health::kReportBlockEvery, context_.suspicion_timeout);
+  next_block_report_ = context_.now() + times(health::kReportBlockEvery, context_.suspicion_timeout);
   pb::Datagram datagram;
   datagram.mutable_delays()->set_epoch(session_->epoch().value);
   datagram.mutable_delays()->set_blocked_ms(static_cast<uint32_t>(blocked / std::chrono::milliseconds(1)));
@@ -456,7 +455,7 @@ void Member::take_backlog_piece(ServerId from, pb::BacklogPiece piece) {
 
 void Member::make_room(ServerId from, const pb::ClusterConfig& config) {
   const std::string why = check_runs(metadata_.committed_config(), config, context_.signatures);
-  if (why.empty()) return store_worker_.retain(metadata_.retention(config, {}));
+  if (why.empty()) return retain(config, {});
   spdlog::warn("Refused the cluster configuration in a redirect from {}: {}", name_and_lab(*metadata_.config(), from),
                why);
   context_.event("configuration refused");
@@ -601,8 +600,8 @@ void Member::end_trust(pb::Reply::Outcome outcome, const std::string& message) {
 bool Member::is_forgotten(const pb::NodeStatus& status) const {
   const pb::ClusterConfig& config = *metadata_.config();
   const auto& has_reference = context_.options.has_reference;
-  return is_forgotten_by(config, status) &&
-         (refusal(context_, config, status).empty() || (has_reference && has_reference(status.server())));
+  return is_forgotten_by(config, status) && (member_rules().refusal(context_, config, status).empty() ||
+                                             (has_reference && has_reference(status.server())));
 }
 
 // Ends this server's part in a fork, and tells the other members. Its promises then count only under a configuration
@@ -658,7 +657,7 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
     answers.set_history_epoch(metadata_.history_epoch().value);
   }
   if (!willing || question.kind() == pb::Poll::PRE_VOTE) return reply(std::move(answers));
-  if (question.cpu_probes()) reply = after_cpu_probe(context_, std::move(reply));
+  if (question.cpu_probes()) reply = after_cpu_probe(own_speed_, std::move(reply));
   metadata_.save([this, reply = std::move(reply), answers = std::move(answers)] {
     // Rule 1 of consensus/quorum.h: a promise counts only once it is on the disk.
     DW_CHECK(Epoch{answers.servers(0).promised()} <= metadata_.synced_promise());
@@ -741,7 +740,7 @@ void Member::promise(const pb::Poll::Question& question) {
                              [this] { refused(); }};
   metadata_.promise({question.epoch()});
   session_ = std::make_unique<Session>(
-      Session::Parts{context_, metadata_, backlog_, store_worker_, local_domain_, auditor_, step_pace_},
+      Session::Parts{context_, metadata_, backlog_, store_worker_, local_domain_, auditor_, own_speed_, step_pace_},
       Epoch{question.epoch()}, leader, std::move(handlers));
   promise_ = {.leader = question.origin()};
   context_.set_suspicion_timeout_ms(question.suspicion_timeout_ms());
@@ -767,9 +766,16 @@ void Member::committed(const pb::Append& append) {
   const pb::ClusterConfig& config = *metadata_.config();
   const RunId active = active_run(config).id();
   retention_window_.shown(active, publisher_.draft().histories.at(active), context_.now());
-  store_worker_.retain(metadata_.retention(config, from_wire(append.stored())));
+  retain(config, from_wire(append.stored()));
   if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
   publish();
+}
+
+// The store keeps the holds of a committed configuration, and this server's floor.
+void Member::retain(const pb::ClusterConfig& committed, const Version& stored) {
+  Retention retention = store_retention(committed, stored);
+  add_floors(retention, metadata_.floor(), committed, metadata_.histories());
+  store_worker_.retain(std::move(retention));
 }
 
 void Member::refused() {
@@ -842,8 +848,7 @@ pb::NodeStatus Member::node_status() const {
   status.set_unfit(disk_.why_unfit());
   status.set_asked_to_leave(asked_to_leave_);
   for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
-  status.set_force_speed(static_cast<float>(context_.straggler_detector.force_speed()));
-  status.set_cpu_share(static_cast<float>(context_.cpu_share));
+  own_speed_.describe(status);
   describe_committed(metadata_.committed_config(), status);
   if (forgotten_ && is_forgotten(*forgotten_)) status.set_forgotten_member(forgotten_->server().name());
   if (log_is_current_) return status;

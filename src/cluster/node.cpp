@@ -1,5 +1,6 @@
 #include "cluster/node.h"
 
+#include "cluster/log_rules.h"
 #include "cluster/member.h"
 
 namespace driftwell {
@@ -21,6 +22,18 @@ std::optional<int64_t> Node::median_date() const { return member_->median_date()
 
 void Node::copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done) {
   member_->copy_slice(slice, version, std::move(done));
+}
+
+std::optional<MetadataRecord> read_metadata_record(Disk& disk) {
+  const MetadataLog::State state = MetadataLog::read_state(disk, log_rules());
+  if (state.config->members().empty()) return std::nullopt;
+  return MetadataRecord{state.promised, *state.config, state.histories};
+}
+
+void write_metadata_record(Disk& disk, const MetadataRecord& metadata_record) {
+  const Epoch promised = std::max(metadata_record.promised, Epoch{metadata_record.config.epoch()});
+  MetadataLog::write_state(
+      disk, {promised, std::make_shared<const pb::ClusterConfig>(metadata_record.config), metadata_record.histories});
 }
 
 }  // namespace driftwell

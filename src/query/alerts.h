@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/catalog/history.h"
+#include "cluster/consensus/history.h"
 
 namespace driftwell {
 

@@ -2,9 +2,9 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "cluster/catalog/holds.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
-#include "cluster/retention/holds.h"
 #include "formats/box_size.h"
 #include "query/alerts.h"
 #include "store/wire.h"

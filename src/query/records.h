@@ -4,9 +4,9 @@
 #include <array>
 
 #include "base/ids.h"
-#include "cluster/catalog/history.h"
 #include "cluster/catalog/snapshot_schedule.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/consensus/history.h"
 #include "formats/units.h"
 #include "proto/pool.pb.h"
 #include "query/json.h"

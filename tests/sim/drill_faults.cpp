@@ -1,6 +1,7 @@
 // Whom each of the drill's faults strikes, and how.
 #include <algorithm>
 
+#include "cluster/catalog/view.h"
 #include "cluster/consensus/succession.h"
 #include "proto/cluster.pb.h"
 #include "store/wire.h"

@@ -1,5 +1,6 @@
 #include "tests/sim/faults.h"
 
+#include "cluster/catalog/view.h"
 #include "cluster/consensus/succession.h"
 
 namespace driftwell::sim {

@@ -109,7 +109,7 @@ BUGS = {
          "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, metadata_.history().end()); publish(); }"),
     ],
     "pins-ignored": [
-        ("cluster/retention/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
+        ("cluster/catalog/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
          "if (hold.reason() == pb::Hold::PIN) continue; Retention::OfRun& run = retention.runs[hold.run()];"),
     ],
     "kept-steps-not-repaired": [

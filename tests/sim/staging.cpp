@@ -2,10 +2,12 @@
 
 #include "balance/balancer.h"
 #include "cluster/catalog/replays.h"
+#include "cluster/consensus/context.h"
 #include "cluster/consensus/params.h"
 #include "cluster/consensus/succession.h"
 #include "cluster/health/audit_signatures.h"
 #include "cluster/health/suspicion_timeout.h"
+#include "cluster/node.h"
 #include "dynamics/model.h"
 #include "proto/cluster.pb.h"
 #include "store/wire.h"

@@ -12,8 +12,8 @@
 #include "cli/admin/ended_pins.h"
 #include "cli/admin/false_commits.h"
 #include "cli/admin/in_parallel.h"
+#include "cluster/catalog/holds.h"
 #include "cluster/catalog/runs.h"
-#include "cluster/retention/holds.h"
 #include "store/wire.h"
 
 namespace driftwell {

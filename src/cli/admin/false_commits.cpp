@@ -6,9 +6,9 @@
 #include "cli/admin/branch.h"
 #include "cli/admin/replaced_runs.h"
 #include "cli/admin/second_opinion.h"
+#include "cluster/catalog/holds.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_order.h"
-#include "cluster/retention/holds.h"
 #include "platform/proto_json.h"
 #include "store/wire.h"
 

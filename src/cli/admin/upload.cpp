@@ -9,7 +9,7 @@
 #include "api/client.h"
 #include "balance/plan.h"
 #include "cli/new_run.h"
-#include "cluster/retention/holds.h"
+#include "cluster/catalog/holds.h"
 #include "platform/posix_disk.h"
 
 namespace driftwell {

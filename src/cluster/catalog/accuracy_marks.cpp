@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "cluster/catalog/holds.h"
 #include "cluster/catalog/runs.h"
-#include "cluster/retention/holds.h"
 
 namespace driftwell {
 namespace {

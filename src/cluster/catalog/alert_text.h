@@ -1,28 +1,26 @@
 // Wording that several alerts share.
 #pragma once
 
-#include <fmt/ranges.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <string>
-#include <vector>
 
 namespace driftwell {
-
-constexpr int kMaxAlerts = 256;
 
 // The key of the alert that says why a run has failed.
 inline std::string failure_alert(uint64_t run) { return fmt::format("failed {:x}", run); }
 // That of the alert about its kept steps.
 inline std::string thinning_alert(uint64_t run) { return fmt::format("thinned {:x}", run); }
 
-// The first few items, and how many more there are.
-template <class Item>
-std::string list_some(const std::vector<Item>& items) {
-  constexpr size_t kMaxListed = 8;
-  const size_t listed = std::min(items.size(), kMaxListed);
-  const std::string rest = listed < items.size() ? fmt::format(" and {} more", items.size() - listed) : "";
-  return fmt::format("{}{}", fmt::join(items.begin(), items.begin() + listed, ", "), rest);
+// Several times what any text of an honest leader needs.
+constexpr size_t kMaxTextBytes = 2048;
+
+// The cut must not split a character, since Protocol Buffers refuses text that is not UTF-8.
+inline std::string shortened(const std::string& text) {
+  size_t length = std::min(text.size(), kMaxTextBytes);
+  while (length > 0 && (static_cast<unsigned char>(text[length]) & 0xC0) == 0x80) --length;
+  return text.substr(0, length);
 }
 
 }  // namespace driftwell

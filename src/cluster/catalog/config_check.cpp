@@ -11,6 +11,7 @@
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/consensus/revocations.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
 
@@ -19,7 +20,6 @@ namespace {
 
 using Config = pb::ClusterConfig;
 using Request = pb::Command::SignedRequest;
-using Records = std::map<std::pair<pb::AccessRecord::Kind, std::string>, pb::AccessRecord>;
 
 // For a server's description and for a lab's certificate, which take a few hundred bytes.
 constexpr size_t kMaxEnrolmentBytes = 4096;
@@ -52,20 +52,6 @@ template <class Map, class Key>
 const typename Map::mapped_type* find_in(const Map& map, const Key& key) {
   const auto found = map.find(key);
   return found == map.end() ? nullptr : &found->second;
-}
-
-Records records_in(const Config& config, Signatures& signatures) {
-  Records records;
-  for (const auto& note : config.notes()) {
-    if (auto record = signatures.read_note(note.first, note.second))
-      records[{record->kind(), record->name()}] = *record;
-  }
-  return records;
-}
-
-// The keys of the records that can revoke the server.
-std::array<Records::key_type, 2> record_keys_of(const pb::Server& server) {
-  return {{{pb::AccessRecord::SERVER, server.name()}, {pb::AccessRecord::LAB, server.lab()}}};
 }
 
 // What decides a run's results and what is kept of them. None of it changes after the submission.
@@ -140,7 +126,7 @@ class Rules {
             "no operator has vouched for the disks");
   }
 
-  void check_records(const Records& records) const {
+  void check_records(const AccessRecords& records) const {
     for (const auto& [key, old] : old_records_) {
       const pb::AccessRecord* record = find_in(records, key);
       require(record && record->serial() >= old.serial(), "it takes back the operator's record about {:?}", old.name());
@@ -226,7 +212,7 @@ class Rules {
             "the replay {:?} does not follow from its run", replay.name());
   }
 
-  void check_members(const Config& next, const Records& records) const {
+  void check_members(const Config& next, const AccessRecords& records) const {
     std::unordered_map<ServerId, const pb::MemberEntry*> members;
     std::unordered_map<std::string_view, uint32_t> listed_of_lab;
     for (const pb::MemberEntry& member : next.members()) {
@@ -481,11 +467,11 @@ class Rules {
            (member.state() == pb::MemberEntry::ENROLLED || member.state() == old.state());
   }
 
-  bool may_go(const pb::MemberEntry& old, const Config& next, const Records& records) const {
+  bool may_go(const pb::MemberEntry& old, const Config& next, const AccessRecords& records) const {
     const std::string& name = old.server().name();
     const Request* removal = find_in(next.removals(), name);
     // A record that has been replaced may have been a revocation that was withdrawn since.
-    const auto revokes_it = [&](const Records::key_type& key) {
+    const auto revokes_it = [&](const AccessRecords::key_type& key) {
       const pb::AccessRecord* record = find_in(records, key);
       const pb::AccessRecord* old_record = find_in(old_records_, key);
       return record && (record->revoked() || !old_record || record->serial() > old_record->serial());
@@ -496,7 +482,7 @@ class Rules {
 
   const Config& old_;
   Signatures& signatures_;
-  const Records old_records_;
+  const AccessRecords old_records_;
   const std::map<RunId, Step> old_runs_;  // Those that are in use.
   // A version without signatures may have changed anything since the committed configuration.
   const bool allows_unsigned_;
@@ -550,7 +536,7 @@ std::string check_config(const Config& committed, const Config& next, Signatures
   return objection_of([&] {
     require(!is_oversized(next, signatures), "it is too large");
     const Rules rules(binding_part(committed, next, signatures), signatures);
-    const Records records = records_in(next, signatures);
+    const AccessRecords records = records_in(next, signatures);
     rules.check_identity(next);
     rules.check_trust(next);
     rules.check_records(records);
@@ -619,18 +605,6 @@ std::string check_removal(const Config& config, const std::string& name, const R
   return objection_of([&] {
     require(Rules(config, signatures).is_new_removal(name, order), "that order has removed {} once already", name);
   });
-}
-
-std::vector<const pb::MemberEntry*> revoked_members(const Config& config, Signatures& signatures) {
-  const Records records = records_in(config, signatures);
-  const auto is_revocation = [&](const Records::key_type& key) {
-    return records.contains(key) && records.at(key).revoked();
-  };
-  std::vector<const pb::MemberEntry*> revoked;
-  for (const pb::MemberEntry& member : config.members()) {
-    if (std::ranges::any_of(record_keys_of(member.server()), is_revocation)) revoked.push_back(&member);
-  }
-  return revoked;
 }
 
 }  // namespace driftwell

@@ -47,10 +47,4 @@ bool is_enrolled_as(const pb::ClusterConfig& config, const pb::Server& server);
 std::string check_removal(const pb::ClusterConfig& config, const std::string& name,
                           const pb::Command::SignedRequest& order, Signatures& signatures);
 
-// The key of an empty note, which says that this member was dropped as part of a revoked majority, with no removal.
-inline std::string dropped_member_note(const std::string& name) { return "dropped/" + name; }
-
-// The members whose own name or whose lab the configuration's notes revoke.
-std::vector<const pb::MemberEntry*> revoked_members(const pb::ClusterConfig& config, Signatures& signatures);
-
 }  // namespace driftwell

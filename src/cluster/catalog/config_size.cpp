@@ -54,17 +54,4 @@ bool is_oversized(const pb::ClusterConfig& config, Signatures& signatures) { ret
 
 bool is_half_full(const pb::ClusterConfig& config, Signatures& signatures) { return exceeds(config, signatures, 2); }
 
-void drop_unused_certificates(pb::ClusterConfig& config) {
-  google::protobuf::RepeatedPtrField<std::string> listed;
-  listed.Swap(config.mutable_lab_certificates());
-  std::map<int, uint32_t> new_indices;
-  for (pb::MemberEntry& member : *config.mutable_members()) {
-    const auto index = static_cast<int>(member.enrolment().certificate_index());
-    if (!member.has_enrolment() || index < 0 || index >= listed.size()) continue;
-    const auto [entry, is_new] = new_indices.try_emplace(index, config.lab_certificates_size());
-    if (is_new) config.add_lab_certificates(listed[index]);
-    member.mutable_enrolment()->set_certificate_index(entry->second);
-  }
-}
-
 }  // namespace driftwell

@@ -2,7 +2,7 @@
 //
 // A hostile leader could fill a configuration right up to any limit, so that the next honest change would exceed it.
 // There are therefore two limits. Every server refuses a configuration that is oversized. A leader that inherits one of
-// half that size, which honest leaders never come near, rebuilds it first (catalog/config_rebuild.h).
+// half that size, which honest leaders never come near, rebuilds it first (repair/config_rebuild.h).
 #pragma once
 
 #include "cluster/consensus/signatures.h"
@@ -15,8 +15,5 @@ constexpr size_t kMaxRetentionBytes = 4 << 20;
 bool is_oversized(const pb::Retention& retention);
 bool is_oversized(const pb::ClusterConfig& config, Signatures& signatures);
 bool is_half_full(const pb::ClusterConfig& config, Signatures& signatures);
-
-// Removes the labs' certificates to which no member refers.
-void drop_unused_certificates(pb::ClusterConfig& config);
 
 }  // namespace driftwell

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <sstream>
 
-#include "cluster/catalog/config_check.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/consensus/revocations.h"
 
 namespace driftwell {
 

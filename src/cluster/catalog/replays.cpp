@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/retention/holds.h"
-#include "cluster/retention/storage_params.h"
+#include "cluster/catalog/holds.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -193,6 +192,14 @@ std::set<std::pair<RunId, Step>> steps_in_demand(const pb::ClusterConfig& config
 
 double run_time_per_time_of(const pb::Run& replay) {
   return is_restoring(replay) ? kRunTimePerRestoringTime : kRunTimePerReplayTime;
+}
+
+bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step) {
+  const History& history = history_of(histories, run.id());
+  if (step == newest_or_first(run, history) && wants_steps(run, history)) return true;
+  return std::ranges::any_of(config.retention().holds(), [&](const pb::Hold& hold) {
+    return hold.run() == run.id() && hold.first() == step.value && waiting_branch(config, hold);
+  });
 }
 
 }  // namespace driftwell

@@ -30,6 +30,8 @@ const pb::Run* find_restoring_replay(const pb::ClusterConfig& config, RunId hold
 bool is_being_restored(const pb::ClusterConfig& config, RunId holder, Step step);
 // Whether the pool has tried to recompute the run's newest step, and has found that it cannot come out as committed.
 bool is_refuted(const pb::ClusterConfig& config, const pb::Run& run, Step newest);
+// Whether a branch, or the run itself, cannot go on without the step.
+bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step);
 // If the replay recomputes the holder's first step in an ancestor: the branches that have rounded it to a new grid on
 // its way from there, in order. The holder may be the last of them.
 std::vector<const pb::Run*> changes_of_grid(const pb::ClusterConfig& config, const pb::Run& replay,
@@ -78,6 +80,8 @@ std::optional<Step> better_start(const pb::Run& replay, const Histories& histori
 std::set<std::pair<RunId, Step>> steps_in_demand(const pb::ClusterConfig& config, const Histories& histories,
                                                  const std::set<std::pair<RunId, Step>>& lost);
 
+// About what the inventories and the changes of run cost, which another replay would need.
+constexpr std::chrono::seconds kTimeToBeginAReplay(3);
 // While both have work, ordinary runs get this many times as much of the pool's time as clients' replays do.
 constexpr double kRunTimePerReplayTime = 2;
 // Lost steps outrank the run. Their restoration costs it the same time whenever it is done, and then ends. The run's

@@ -9,25 +9,6 @@
 #include "proto/trust.pb.h"
 
 namespace driftwell {
-namespace {
-
-template <class Test>
-const pb::Run* last_run_that(const pb::ClusterConfig& config, Test test) {
-  const auto found = std::find_if(config.runs().rbegin(), config.runs().rend(), test);
-  return found == config.runs().rend() ? nullptr : &*found;
-}
-
-const pb::Run& or_none(const pb::Run* run) { return run ? *run : pb::Run::default_instance(); }
-
-}  // namespace
-
-const pb::Run* find_run(const pb::ClusterConfig& config, RunId id) {
-  return last_run_that(config, [&](const pb::Run& run) { return run.id() == id; });
-}
-
-pb::Run* find_run(pb::ClusterConfig& config, RunId id) {
-  return const_cast<pb::Run*>(find_run(std::as_const(config), id));
-}
 
 // While one run replaces another of the same name, the name still means the old one.
 const pb::Run* find_run(const pb::ClusterConfig& config, std::string_view name) {
@@ -38,21 +19,10 @@ const pb::Run* find_run(const pb::ClusterConfig& config, std::string_view name) 
 }
 
 const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::string_view text) {
-  const pb::Run* by_id =
-      last_run_that(config, [&](const pb::Run& run) { return !run.hidden() && run_id_text(run.id()) == text; });
-  return by_id ? by_id : find_run(config, text);
-}
-
-uint64_t revocations_checksum(const pb::ClusterConfig& config) {
-  uint64_t sum = 0;
-  for (const auto& note : config.notes()) {
-    if (!note.first.starts_with("revoked/")) continue;
-    // Only the part that is signed, since a leader can change the other bytes of a note that stays valid.
-    pb::SignedRecord signed_record;
-    const bool is_signed = signed_record.ParseFromString(note.second) && !signed_record.record().empty();
-    sum += checksum(note.first + (is_signed ? signed_record.record() : note.second));
+  for (const pb::Run& run : config.runs()) {
+    if (!run.hidden() && run_id_text(run.id()) == text) return &run;
   }
-  return sum;
+  return find_run(config, text);
 }
 
 std::string run_id_text(RunId id) { return fmt::format("{:016x}", id); }
@@ -74,10 +44,6 @@ std::string flaw_of_name(std::string_view name) {
   return "";
 }
 
-const pb::Run& active_run(const pb::ClusterConfig& config) {
-  return or_none(last_run_that(config, [](const pb::Run& run) { return !run.has_suspended_at(); }));
-}
-
 const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& histories) {
   const pb::Run* last = nullptr;
   const pb::Run* last_begun = nullptr;
@@ -86,7 +52,8 @@ const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& his
     last = run;
     if (!history_of(histories, run->id()).empty()) last_begun = run;
   }
-  return or_none(last_begun ? last_begun : last);
+  if (last_begun) return *last_begun;
+  return last ? *last : pb::Run::default_instance();
 }
 
 std::vector<const pb::Run*> lineage_of(const pb::ClusterConfig& config, const pb::Run& run) {

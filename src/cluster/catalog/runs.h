@@ -3,21 +3,11 @@
 #pragma once
 
 #include <string_view>
-#include <utility>
 
-#include "cluster/catalog/history.h"
+#include "cluster/consensus/config.h"
+#include "cluster/consensus/history.h"
 
 namespace driftwell {
-
-// An epoch is a count above random bits, so that candidates who cannot hear each other still choose different ones.
-constexpr int kEpochRandomBits = 24;
-
-// Of two cluster configurations, the one with the later version wins.
-using ConfigVersion = std::pair<uint64_t, uint64_t>;
-inline ConfigVersion config_version(const pb::ClusterConfig& config) { return {config.epoch(), config.revision()}; }
-
-// Changes whenever a lab or a server is revoked. Whatever rests on a member's unchecked word must not outlast that.
-uint64_t revocations_checksum(const pb::ClusterConfig& config);
 
 // How many machines must store each slice of a step.
 inline uint32_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U); }
@@ -30,8 +20,6 @@ inline bool is_deleted(const pb::Run& run) { return run.hidden() && !run.has_rep
 inline bool is_recoverable(const pb::Run& run) { return run.hidden() && run.replaced_by() != 0; }
 
 // These return null if there is no such run. Hidden runs have no name.
-const pb::Run* find_run(const pb::ClusterConfig& config, RunId id);
-pb::Run* find_run(pb::ClusterConfig& config, RunId id);
 const pb::Run* find_run(const pb::ClusterConfig& config, std::string_view name);
 // Finds a run that is not hidden, by what a user calls it: its name, or its ID as `run_id_text` writes it.
 const pb::Run* find_run_by_name_or_id(const pb::ClusterConfig& config, std::string_view text);
@@ -40,9 +28,8 @@ bool is_run_id_text(std::string_view text);
 // Why a run cannot have this name, or nothing.
 std::string flaw_of_name(std::string_view name);
 
-// These return a run whose ID is 0 if there is none.
-const pb::Run& active_run(const pb::ClusterConfig& config);
 // The run that a client means if it names none: the last submitted one that has committed a step, or else the last.
+// Its ID is 0 if there is none.
 const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& histories);
 // The run whose slices and commits stand for this step of `run`. That is `run` itself, unless the step lies before the
 // start of a branch.

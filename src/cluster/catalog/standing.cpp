@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "cluster/catalog/former_members.h"
+#include "cluster/catalog/holds.h"
 
 namespace driftwell {
 namespace {
@@ -136,6 +137,56 @@ pb::Run::Steps to_wire(StepSpan steps) {
 StepSpan cover(StepSpan a, StepSpan b) {
   if (a.empty() || b.empty()) return a.empty() ? b : a;
   return {std::min(a.first, b.first), std::max(a.last, b.last)};
+}
+
+void note_newcomer(pb::ClusterConfig& config, const Histories& histories, ServerId server) {
+  for (pb::Run& run : *config.mutable_runs()) {
+    const Step newest = newest_or_first(run, history_of(histories, run.id()));
+    if (newest != Step{}) run.mutable_joined_after()->insert({server, newest.value});
+  }
+}
+
+void note_removal(pb::ClusterConfig& config, ServerId server) {
+  for (pb::Run& run : *config.mutable_runs()) run.mutable_joined_after()->insert({server, 0});
+}
+
+// An audit repeats only a small sample, so one that passed proves nothing about the rest of its step. Everything since
+// the server could first have worked is therefore in doubt.
+std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
+                                   Step last_begun) {
+  const std::string& name = faulty.server().name();
+  const std::string verdict =
+      !faulty.failed_audit().empty()
+          ? fmt::format("{} has failed an audit, and cannot be barred: {}.", name, faulty.failed_audit())
+          : fmt::format("{} is put out of work: {}, as two other servers agree.", name, faulty.barred());
+  restart_rechecks(config);
+  std::vector<pb::Alert> alerts;
+  for (pb::Run& run : *config.mutable_runs()) {
+    if (run.hidden() && !is_recoverable(run)) continue;
+    const auto joined = run.joined_after().find(server_id(name));
+    const Step first_doubtful{joined == run.joined_after().end() ? 1 : joined->second + 1};
+    const Step newest = newest_or_first(run, history_of(histories, run.id()));
+    const Step last = run.has_suspended_at() ? newest : std::max(newest, last_begun);
+    if (last < first_doubtful) continue;
+    add_doubt(run, {first_doubtful.value, last.value});
+    if (run.hidden()) continue;  // It has no stored steps, and shows its doubt if it is brought back.
+
+    pb::Alert& alert = alerts.emplace_back();
+    alert.set_key(fmt::format("{}{} {:x} {}", kDoubtAlert, name, run.id(), last_begun.value));
+    alert.set_run(run.id());
+    std::string text = fmt::format("{} Steps {} to {} are in doubt in run {}, and so is every later one.", verdict,
+                                   first_doubtful.value, last.value, run.name());
+    const pb::Run& source = run_with_step(config, run, first_doubtful - 1);
+    std::set<Step> sound = lasting_steps(config, source.id(), first_doubtful);
+    if (is_held(config, source.id(), first_doubtful - 1)) sound.insert(first_doubtful - 1);
+    if (!sound.empty()) {
+      const Step step = *sound.rbegin();
+      *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::TRUSTED, source.id(), step, kCheckpointCopies);
+      text += fmt::format(" Step {} is the last stored one before them, and is held: branch from it.", step.value);
+    }
+    alert.set_text(text);
+  }
+  return alerts;
 }
 
 }  // namespace driftwell

@@ -50,6 +50,13 @@ constexpr std::string_view kDisputeAlert = "dispute";
 
 // ---- For the leader's draft of the configuration. ----
 
+// Notes that a server which is not a member is about to get work, or that a member is being removed.
+void note_newcomer(pb::ClusterConfig& config, const Histories& histories, ServerId server);
+void note_removal(pb::ClusterConfig& config, ServerId server);
+// A server was caught computing wrongly. For each run that it may have worked on, this notes the steps in doubt,
+// holds the last stored step before them, and returns an alert.
+std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
+                                   Step last_begun);
 void add_doubt(pb::Run& run, StepSpan steps);
 // For a replay that has come out wrong across these steps of `origin`. If they pass for sound, they are now in doubt in
 // every run that has them.

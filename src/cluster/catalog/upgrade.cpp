@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
+#include "cluster/catalog/holds.h"
 #include "cluster/catalog/runs.h"
-#include "cluster/retention/holds.h"
 
 namespace driftwell {
 namespace {

@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "balance/plan.h"
+#include "cluster/catalog/holds.h"
 #include "cluster/catalog/runs.h"
-#include "cluster/retention/holds.h"
 #include "env/runtime.h"
 
 namespace driftwell {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 
+#include "cluster/catalog/view.h"
 #include "cluster/consensus/context.h"
 #include "cluster/consensus/metadata_log.h"
 

@@ -2,13 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/catalog/alert_text.h"
-#include "cluster/catalog/config_check.h"
-#include "cluster/catalog/physics_support.h"
 #include "cluster/consensus/disputes.h"
+#include "cluster/consensus/log_text.h"
+#include "cluster/consensus/revocations.h"
 #include "cluster/consensus/vote.h"
-#include "cluster/repair/holdings.h"
-#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -22,14 +19,6 @@ Epoch epoch_after(Epoch epoch, uint64_t random) {
 bool names_a_leader(const pb::Answers& answers) {
   const auto follows_another = [](const pb::NodeStatus& node_status) { return node_status.has_leader(); };
   return std::any_of(answers.servers().begin(), answers.servers().end(), follows_another);
-}
-
-// By all that this server has heard, which may be more than the configuration says.
-bool has_revoked_member(pb::ClusterConfig config, Signatures& signatures) {
-  if (!revoked_members(config, signatures).empty()) return true;
-  for (const pb::Command::Note& note : signatures.notes_missing_from(config))
-    (*config.mutable_notes())[note.key()] = note.value();
-  return !revoked_members(config, signatures).empty();
 }
 
 // Why a majority is not enough, and what the operator would vouch for.
@@ -67,18 +56,6 @@ std::string why_in_doubt(const pb::ClusterConfig& config, const Participants& pr
 
 }  // namespace
 
-std::string refusal(const Context& context, const pb::ClusterConfig& config, const pb::NodeStatus& node_status) {
-  const pb::Server& server = node_status.server();
-  if (const std::string why = physics_mismatch(config, node_status); !why.empty())
-    return fmt::format("{} (it runs {}, and the leader {})", why, server.software(), context.options.self.software());
-  const pb::MemberEntry* member = find_member(config, id_of(server));
-  if (member && (member->server().name() != server.name() || member->server().lab() != server.lab())) {
-    return fmt::format("its name is taken by {} of lab {}", member->server().name(), member->server().lab());
-  }
-  std::string why = context.options.admit ? context.options.admit(server, config) : "";
-  return why.empty() && !member ? check_enrolment(config, server, node_status.enrolment(), context.signatures) : why;
-}
-
 pb::Poll::Question question_from(const Context& context, const MetadataLog& metadata, pb::Poll::Kind kind,
                                  Epoch epoch) {
   pb::Poll::Question question;
@@ -93,10 +70,11 @@ pb::Poll::Question question_from(const Context& context, const MetadataLog& meta
   return question;
 }
 
-Participants willing_servers(const Context& context, const pb::ClusterConfig& config, const pb::Answers& answers) {
+Participants willing_servers(const Context& context, const MemberRules& rules, const pb::ClusterConfig& config,
+                             const pb::Answers& answers) {
   Participants participants;
   for (const pb::NodeStatus& node_status : answers.servers()) {
-    if (!node_status.willing() || !refusal(context, config, node_status).empty()) continue;
+    if (!node_status.willing() || !rules.refusal(context, config, node_status).empty()) continue;
     pb::NodeStatus& status = participants[id_of(node_status.server())] = node_status;
     // A hostile leader can call anyone replaced, and that must not outlast its revocation.
     if (status.caught_up() && is_replaced(config, status) && !has_revoked_member(config, context.signatures))
@@ -105,17 +83,17 @@ Participants willing_servers(const Context& context, const pb::ClusterConfig& co
   return participants;
 }
 
-Campaign::Campaign(Context& context, MetadataLog& metadata, Polls& polls, Options campaign_options,
-                   std::function<void(Outcome)> done)
+Campaign::Campaign(Context& context, MetadataLog& metadata, Polls& polls, const MemberRules& rules,
+                   std::unique_ptr<PrepareSurvey> survey, Options campaign_options, std::function<void(Outcome)> done)
     : context_(context),
       metadata_(metadata),
       polls_(polls),
+      rules_(rules),
+      survey_(std::move(survey)),
       campaign_options_(std::move(campaign_options)),
       done_(std::move(done)),
       polls_left_(kMaxPolls) {
   campaign_options_.above = std::max(campaign_options_.above, metadata.promised());
-  // The first plan of a run has nothing else to go by.
-  campaign_options_.cpu_probes |= active_run(*metadata_.config()).id() != 0 && metadata_.history().empty();
   if (!campaign_options_.incumbent) metadata_.forget_revoked_majority();
   ask(campaign_options_.incumbent || campaign_options_.successor ? pb::Poll::PREPARE : pb::Poll::PRE_VOTE);
 }
@@ -142,13 +120,7 @@ void Campaign::ask(pb::Poll::Kind kind) {
   question.set_awaits_operator(campaign_options_.blocked_reason.awaits_operator);
   question.mutable_waiting_for()->Add(campaign_options_.blocked_reason.servers.begin(),
                                       campaign_options_.blocked_reason.servers.end());
-  if (const pb::Run& run = active_run(*metadata_.config()); kind == pb::Poll::PREPARE && run.id() != 0) {
-    question.add_steps(newest_or_first(run, metadata_.history()).value);
-    for (const pb::Commit& finished : metadata_.finished_steps()) question.add_steps(finished.step());
-    question.set_deep(deep_);
-    for (const Step step : deep_ ? fallback_page().steps : std::set<Step>()) question.add_steps(step.value);
-  }
-
+  if (kind == pb::Poll::PREPARE) survey_->add_to(question);
   question.set_fast(std::exchange(fast_, true));
   polls_.ask(question, targets(),
              lifetime_.guard([this, question](pb::Answers answers) { weigh(question, std::move(answers)); }));
@@ -186,27 +158,6 @@ bool Campaign::promises_stand_together(const Participants& present) {
     if (!promises_.emplace(epoch_, id, node_status.incarnation()).second) repeated[id] = node_status;
   }
   return is_majority(*metadata_.config(), caught_up) || has_quorum(repeated);
-}
-
-bool Campaign::has_newest_step(const Participants& present) const {
-  const pb::Run& run = active_run(*metadata_.config());
-  const History& history = metadata_.history();
-  if (run.id() == 0 || (history.empty() && !run.model().empty())) return true;
-  const auto whole = newest_whole_version(run, history, present);
-  return whole && whole->version.step + 1 >= history.end();
-}
-
-FallbackPage Campaign::fallback_page() const {
-  return fallback_steps(*metadata_.config(), active_run(*metadata_.config()), metadata_.history(), page_start_);
-}
-
-// Returns false if no later page can have a newer whole step than these answers.
-bool Campaign::turn_page(const Participants& present) {
-  const std::optional<Step> next = fallback_page().next_newest;
-  const auto whole = newest_whole_version(active_run(*metadata_.config()), metadata_.history(), present);
-  if (!next || (whole && whole->version.step >= *next)) return false;
-  page_start_ = *next;
-  return true;
 }
 
 // Those beneath a silent relay were not asked, and are probably well unless most of the pool is silent too.
@@ -250,19 +201,19 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   }
 
   const auto& yields = campaign_options_.yields;
-  if (yields && yields(willing_servers(context_, *metadata_.config(), answers), epoch_))
+  if (yields && yields(willing_servers(context_, rules_, *metadata_.config(), answers), epoch_))
     return finish({.yielded = true});
 
   // To learn a living leader's cluster configuration is to promise its epoch, which this server could then not join
   // without a pause.
   if (kind == pb::Poll::PRE_VOTE && names_a_leader(answers)) {
-    const Participants willing = willing_servers(context_, *metadata_.config(), answers);
+    const Participants willing = willing_servers(context_, rules_, *metadata_.config(), answers);
     if (!has_quorum(willing)) return pre_vote_again_or_lose(question, answers, willing);
   }
 
   const auto asked_config_version = std::pair(question.config_epoch(), question.config_revision());
   const bool learned = learn(question, answers) || asked_config_version != config_version(*metadata_.config());
-  Participants present = willing_servers(context_, *metadata_.config(), answers);
+  Participants present = willing_servers(context_, rules_, *metadata_.config(), answers);
 
   const bool quorate = has_quorum(present);
   note_doubts(answers, quorate);
@@ -275,13 +226,15 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
   const bool missed_some = !answers.unasked().empty() && polls_left_ > kMaxPolls / 2;
   const bool is_settled = kind == pb::Poll::PREPARE && promises_stand_together(present);
   if (!is_settled || learned || outbid || missed_some) return ask(pb::Poll::PREPARE);
-  if (!has_newest_step(present) && (!std::exchange(deep_, true) || question.fast())) {
-    fast_ = false;
-    return ask(kind);
-  }
-  if (question.deep() && turn_page(present)) {
-    ++polls_left_;  // This poll has not failed.
-    return ask(kind);
+  switch (survey_->weigh(question, present)) {
+    case PrepareSurvey::Next::ask_patiently:
+      fast_ = false;
+      return ask(kind);
+    case PrepareSurvey::Next::ask_more:
+      ++polls_left_;  // This poll has not failed.
+      return ask(kind);
+    case PrepareSurvey::Next::done:
+      break;
   }
   win(std::move(present));
 }

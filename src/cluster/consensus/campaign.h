@@ -9,18 +9,29 @@
 #include "cluster/consensus/metadata_log.h"
 #include "cluster/consensus/polls.h"
 #include "cluster/consensus/quorum.h"
-#include "cluster/repair/holdings.h"
 
 namespace driftwell {
-
-// Why this server may not take part in the pool, or nothing.
-std::string refusal(const Context& context, const pb::ClusterConfig& config, const pb::NodeStatus& node_status);
 
 // A question that tells the others what this server knows already.
 pb::Poll::Question question_from(const Context& context, const MetadataLog& metadata, pb::Poll::Kind kind, Epoch epoch);
 
 // The answers of those who are willing and may take part.
-Participants willing_servers(const Context& context, const pb::ClusterConfig& config, const pb::Answers& answers);
+Participants willing_servers(const Context& context, const MemberRules& rules, const pb::ClusterConfig& config,
+                             const pb::Answers& answers);
+
+// What else the prepare rounds of one campaign are to find out. It has no part in who wins.
+class PrepareSurvey {
+ public:
+  enum class Next {
+    done,
+    ask_patiently,  // In another round, which waits for the slow servers too.
+    ask_more,       // In another round, which does not count as a failed try.
+  };
+  virtual ~PrepareSurvey() = default;
+  virtual void add_to(pb::Poll::Question& question) const = 0;
+  // Takes the answers of a round that would win the campaign.
+  virtual Next weigh(const pb::Poll::Question& question, const Participants& present) = 0;
+};
 
 class Campaign {
  public:
@@ -49,8 +60,8 @@ class Campaign {
     ServerId informant = 0;  // Who has named that leader.
   };
   // `done` runs once, later, and may destroy the campaign.
-  Campaign(Context& context, MetadataLog& metadata, Polls& polls, Options campaign_options,
-           std::function<void(Outcome)> done);
+  Campaign(Context& context, MetadataLog& metadata, Polls& polls, const MemberRules& rules,
+           std::unique_ptr<PrepareSurvey> survey, Options campaign_options, std::function<void(Outcome)> done);
 
  private:
   void ask(pb::Poll::Kind kind);
@@ -63,9 +74,6 @@ class Campaign {
   bool learn(const pb::Poll::Question& question, pb::Answers& answers);
   bool has_quorum(const Participants& present) const;
   bool promises_stand_together(const Participants& present);
-  bool has_newest_step(const Participants& present) const;
-  FallbackPage fallback_page() const;
-  bool turn_page(const Participants& present);
   void win(Participants present);
   void lose(const pb::Answers& answers, const Participants& present);
   void finish(Outcome outcome);
@@ -73,14 +81,14 @@ class Campaign {
   Context& context_;
   MetadataLog& metadata_;
   Polls& polls_;
+  const MemberRules& rules_;
+  std::unique_ptr<PrepareSurvey> survey_;
   Options campaign_options_;
   std::function<void(Outcome)> done_;
   Epoch epoch_;
   std::set<std::tuple<Epoch, ServerId, uint64_t>> promises_;  // Of earlier rounds, with the incarnation that gave each.
-  bool deep_ = false;
   bool fast_ = true;
   int most_answers_ = 0;
-  Step page_start_{UINT64_MAX};  // The newest of the older steps that a deep poll asks about.
   int polls_left_;
   Lifetime lifetime_;
 };

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/runs.h"
+#include "cluster/consensus/config.h"
 
 namespace driftwell {
 namespace {

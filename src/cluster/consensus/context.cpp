@@ -1,18 +1,10 @@
 #include "cluster/consensus/context.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
-#include "cluster/health/params.h"
+#include "cluster/consensus/params.h"
 
 namespace driftwell {
-namespace {
-
-// A server that measures at least this share of a core counts as having all of it, since the measurement is rough.
-constexpr double kNearlyWholeCore = 0.7;
-
-}  // namespace
 
 Context::Context(Environment environment, NodeOptions node_options)
     : Environment(environment),
@@ -70,15 +62,6 @@ void Context::attempt(Queue queue, Task job, std::function<void(const std::excep
       [failure, done = std::move(done)] { done(*failure); });
 }
 
-void Context::probe_cpu(Task done) {
-  executor.cpu_probe(kCpuProbeSpan, [this, began = now(), done = std::move(done)](double share) {
-    cpu_share = share < kNearlyWholeCore ? share : 1;
-    if (cpu_share < 1) spdlog::info("This server gets only {:.0f}% of a core", 100 * share);
-    straggler_detector.cpu_probed(share, now() - began);
-    done();
-  });
-}
-
 bool has_whole_core(const pb::NodeStatus& node_status) {
   return !(node_status.cpu_share() > 0 && node_status.cpu_share() < 1);
 }
@@ -86,7 +69,7 @@ bool has_whole_core(const pb::NodeStatus& node_status) {
 void Context::set_suspicion_timeout_ms(uint32_t milliseconds) {
   const Duration least = options.timing.suspicion;
   suspicion_timeout =
-      std::clamp<Duration>(std::chrono::milliseconds(milliseconds), least, health::kMaxTimeoutUnits * least);
+      std::clamp<Duration>(std::chrono::milliseconds(milliseconds), least, election::kMaxTimeoutUnits * least);
 }
 
 uint32_t Context::suspicion_timeout_ms() const {

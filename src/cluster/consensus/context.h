@@ -6,8 +6,8 @@
 #include <random>
 #include <utility>
 
-#include "cluster/health/stragglers.h"
-#include "cluster/node.h"
+#include "base/errors.h"
+#include "cluster/consensus/options.h"
 #include "env/lifetime.h"
 #include "proto/cluster.pb.h"
 
@@ -34,9 +34,6 @@ struct Context : Environment {
   // Runs `job` on a queue, then `done` on the loop with the Error that it threw, or with null.
   void attempt(Queue queue, Task job, std::function<void(const std::exception_ptr&)> done);
 
-  // Measures `cpu_share`, which takes kCpuProbeSpan. `done` runs on the loop.
-  void probe_cpu(Task done);
-
   // Adopts the suspicion timeout that a leader asks for.
   void set_suspicion_timeout_ms(uint32_t milliseconds);
   uint32_t suspicion_timeout_ms() const;
@@ -48,8 +45,6 @@ struct Context : Environment {
   std::mt19937_64 random;
   const uint64_t incarnation;
   Duration suspicion_timeout;  // How long a silent server is waited for.
-  StragglerDetector straggler_detector;
-  double cpu_share = 0;  // Of a core, when this server last measured that, or 0 if it never has.
 };
 
 inline ServerId id_of(const pb::Server& server) { return server_id(server.name()); }
@@ -58,5 +53,9 @@ bool has_whole_core(const pb::NodeStatus& node_status);
 std::vector<net::Member> members_of(const pb::ClusterConfig& config);
 pb::Contact contact_of(const pb::Server& server);
 pb::Contact contact_of(const pb::NodeStatus& node_status);
+
+inline void require_sender(bool is_allowed) {
+  if (!is_allowed) throw DataError("its sender may not send it");
+}
 
 }  // namespace driftwell

@@ -3,7 +3,7 @@
 // leader's commits a history has been brought into agreement. Only between equal ones do the commits' epochs decide.
 #pragma once
 
-#include "cluster/catalog/history.h"
+#include "cluster/consensus/history.h"
 #include "proto/cluster.pb.h"
 #include "run/params.h"
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "cluster/consensus/context.h"
 #include "cluster/consensus/succession.h"
 
 namespace driftwell {

@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "cluster/catalog/view.h"
+#include "cluster/consensus/config.h"
 #include "cluster/consensus/params.h"
+#include "env/runtime.h"
 
 namespace driftwell {
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/runs.h"
 #include "cluster/consensus/disputes.h"
 
 namespace driftwell {
@@ -16,7 +15,7 @@ void FinishedSteps::add(const pb::Commit& commit) {
 
 std::vector<pb::Commit> FinishedSteps::after(const pb::Run& run, const History& history) const {
   std::vector<pb::Commit> steps;
-  if (history.empty() || !wants_steps(run, history)) return steps;
+  if (history.empty()) return steps;
   const pb::Tally& known = history.newest().tally();
   for (uint64_t step = history.end().value; !run.has_last_step() || step <= run.last_step(); ++step) {
     const auto found = std::ranges::find(commits_, step, &pb::Commit::step);

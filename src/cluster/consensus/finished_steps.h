@@ -6,7 +6,7 @@
 #include <deque>
 #include <vector>
 
-#include "cluster/catalog/history.h"
+#include "cluster/consensus/history.h"
 
 namespace driftwell {
 

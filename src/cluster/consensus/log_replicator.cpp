@@ -2,11 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/catalog/alert_text.h"
-#include "cluster/catalog/config_check.h"
-#include "cluster/catalog/config_rebuild.h"
-#include "cluster/catalog/config_size.h"
-#include "cluster/catalog/run_list.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -17,19 +12,19 @@ constexpr int64_t kLongestSilenceSeconds = 60;
 
 }  // namespace
 
-LogReplicator::LogReplicator(Context& context, const MetadataLog& metadata, Session& session,
+LogReplicator::LogReplicator(Context& context, const MetadataLog& metadata, const MemberRules& rules, Epoch epoch,
                              const Participants& participants, Step step, std::shared_ptr<const Plan> plan,
                              Handlers handlers)
     : context_(context),
       metadata_(metadata),
-      session_(session),
+      rules_(rules),
       participants_(participants),
       handlers_(std::move(handlers)),
       draft_(*metadata.config()),
       run_(active_run(draft_).id()),
       tree_step_(step),
       tree_plan_(std::move(plan)) {
-  draft_.set_epoch(session.epoch().value);
+  draft_.set_epoch(epoch.value);
   draft_.set_revision(0);
   draft_.set_is_checked(true);
   schedule();
@@ -71,15 +66,13 @@ void LogReplicator::when_committed(Task done) {
 
 // A server whose lab has no room for it is not listed. The others then close their links to it.
 void LogReplicator::enrol_participant(ServerId server) {
-  const pb::NodeStatus& status = participants_.at(server);
-  if (is_enrolled_as(draft_, status.server())) return;
-  if (!check_enrolment(draft_, status.server(), status.enrolment(), context_.signatures).empty()) return;
   const bool is_new = !find_member(draft_, server);
-  pb::MemberEntry& member = enrol(amend(), status.server(), status.enrolment());
+  pb::MemberEntry* member = rules_.enrol(draft_, participants_.at(server), context_.signatures);
+  if (!member) return;
+  amend();
   if (!is_new) return;
-  member.set_state(pb::MemberEntry::JOINING);
-  restore_bar(draft_, member);
-  member.set_taken_in_epoch(draft_.epoch());
+  member->set_state(pb::MemberEntry::JOINING);
+  member->set_taken_in_epoch(draft_.epoch());
 }
 
 void LogReplicator::record(StoredStep step) {
@@ -111,7 +104,7 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
   auto& members = *draft_.mutable_members();
   const auto is_pending = [](const pb::MemberEntry& member) { return member.state() != pb::MemberEntry::ENROLLED; };
   if (std::any_of(members.begin(), members.end(), is_pending)) {
-    drop_leaving_members(draft_);
+    rules_.drop_leaving_members(draft_);
     for (pb::MemberEntry& member : members) member.set_state(pb::MemberEntry::ENROLLED);
     drop_unused_certificates(draft_);
     context_.event("membership changed");
@@ -127,11 +120,9 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
     if (!member.has_departure()) continue;
     const ServerId id = id_of(member.server());
     if (tree.contains(id) || !handlers_.is_removal_done(id)) continue;
-    const std::string& name = member.server().name();
-    if (!check_removal(draft_, name, member.departure().order(), context_.signatures).empty()) continue;
+    if (!rules_.record_removal(draft_, member, context_.signatures)) continue;
     member.set_state(pb::MemberEntry::LEAVING);
-    (*draft_.mutable_removals())[name] = member.departure().order();
-    note_removal(amend(), id);
+    amend();
   }
   if (std::any_of(members.begin(), members.end(), is_pending)) waiters_.push_back([this] { schedule(); });
 }
@@ -188,7 +179,7 @@ void LogReplicator::issue() {
   handlers_.before_append();
   // Nothing may be committed by less than a majority. The leader never plans so, and this is the last guard.
   if (!is_majority(draft_, tree))
-    return session_.fail(std::make_exception_ptr(DataError("the worker set is no majority")));
+    return handlers_.fail(std::make_exception_ptr(DataError("the worker set is no majority")));
 
   pb::Message message;
   pb::Append& append = *message.mutable_append();
@@ -222,7 +213,7 @@ void LogReplicator::issue() {
   in_flight_->history_end = {append.history_end()};
   in_flight_->waiters = std::exchange(waiters_, {});
   due_ = number_ == 1;
-  session_.announce(std::move(message));
+  handlers_.announce(std::move(message));
 }
 
 void LogReplicator::tick() {
@@ -237,7 +228,7 @@ void LogReplicator::acked(uint64_t number) {
   committed_end_ = committed.history_end;
   pb::Message message;
   message.set_committed(number);
-  session_.announce(std::move(message));
+  handlers_.announce(std::move(message));
   if (std::exchange(due_, false)) schedule();
   for (const Task& waiter : committed.waiters) waiter();
   handlers_.committed();

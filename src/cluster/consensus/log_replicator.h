@@ -7,8 +7,8 @@
 #include <set>
 #include <vector>
 
+#include "cluster/consensus/metadata_log.h"
 #include "cluster/consensus/quorum.h"
-#include "cluster/driver/session.h"
 
 namespace driftwell {
 
@@ -22,7 +22,9 @@ struct StoredStep {
 class LogReplicator {
  public:
   struct Handlers {
-    Task before_append;  // May change the draft.
+    std::function<void(pb::Message)> announce;  // Sends the message down the tree, which begins with this server.
+    std::function<void(const std::exception_ptr&)> fail;  // Ends the epoch.
+    Task before_append;                                   // May change the draft.
     // The servers whose metadata logs are slow to sync, the slowest first.
     std::function<std::vector<ServerId>()> slow_to_sync;
     Task committed;
@@ -32,8 +34,8 @@ class LogReplicator {
         is_removal_done;  // Whether this member, which is departing, is to be taken off the list.
   };
   // The first append travels on `plan`, the plan of `step`.
-  LogReplicator(Context& context, const MetadataLog& metadata, Session& session, const Participants& participants,
-                Step step, std::shared_ptr<const Plan> plan, Handlers handlers);
+  LogReplicator(Context& context, const MetadataLog& metadata, const MemberRules& rules, Epoch epoch,
+                const Participants& participants, Step step, std::shared_ptr<const Plan> plan, Handlers handlers);
 
   const pb::ClusterConfig& config() const { return draft_; }
   pb::ClusterConfig& amend();
@@ -78,7 +80,7 @@ class LogReplicator {
 
   Context& context_;
   const MetadataLog& metadata_;
-  Session& session_;
+  const MemberRules& rules_;
   const Participants& participants_;
   Handlers handlers_;
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/consensus/context.h"
 #include "cluster/consensus/quorum.h"
 
 namespace driftwell {
@@ -33,6 +34,14 @@ std::string describe(const pb::Command& command) {
   pb::Command unsigned_part = command;
   unsigned_part.clear_signed_request();
   return fmt::format("{{{}}}", unsigned_part.ShortDebugString().substr(0, kMaxLength));
+}
+
+std::vector<std::string> names_of_members(const pb::ClusterConfig& config, const std::function<bool(ServerId)>& test) {
+  std::vector<std::string> names;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (test(id_of(member.server()))) names.push_back(member.server().name());
+  }
+  return names;
 }
 
 }  // namespace driftwell

@@ -2,13 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/catalog/commit_check.h"
-#include "cluster/catalog/config_check.h"
-#include "cluster/catalog/config_size.h"
-#include "cluster/catalog/upgrade.h"
 #include "cluster/consensus/disputes.h"
 #include "cluster/consensus/quorum.h"
-#include "cluster/retention/floor.h"
+#include "cluster/consensus/revocations.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -17,8 +13,6 @@ namespace {
 constexpr const char* kJournalName = "witness";
 constexpr uint64_t kRewriteAfterBytes = 8 << 20;
 constexpr uint64_t kThinEverySteps = 512;
-// For an enrolment to reach a server, and for the difference between its clock and the leader's.
-constexpr Duration kEnrolmentDelay = std::chrono::seconds(3);
 
 // A suspended run's later commits, if there are any, never reached a majority. A run that is gone needs none.
 void trim_histories(MetadataLog::State& state, std::map<RunId, Step>& fixed) {
@@ -38,7 +32,7 @@ std::map<RunId, Step> irreplaceable_ends(std::map<RunId, Step> fixed, const pb::
   return fixed;
 }
 
-void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
+void absorb(MetadataLog::State& state, const pb::MetadataRecord& record, const LogRules& rules) {
   state.promised = std::max(state.promised, Epoch{record.promised()});
   if (record.has_config() || record.has_update()) {
     auto config = std::make_shared<pb::ClusterConfig>(record.has_config() ? record.config() : *state.config);
@@ -50,7 +44,7 @@ void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
   }
   if (record.has_committed_config()) state.committed = std::make_shared<pb::ClusterConfig>(record.committed_config());
   if (record.config_is_committed()) state.committed = state.config;
-  std::map<RunId, Step> fixed = fixed_ends(state.floor, *state.config);
+  std::map<RunId, Step> fixed = rules.fixed_ends(state.floor, *state.config);
   std::map<RunId, Step> irreplaceable = irreplaceable_ends(fixed, *state.config);
   for (pb::Commit commit : record.commits()) {
     if (commit.run() == 0) commit.set_run(active_run(*state.config).id());  // As version 0.1 wrote it.
@@ -64,53 +58,9 @@ void absorb(MetadataLog::State& state, const pb::MetadataRecord& record) {
   state.incomplete = record.incomplete();
 }
 
-MetadataLog::State read_state(Disk& disk) {
-  Journal::Contents contents = Journal::read(disk, kJournalName);
-  MetadataLog::State state;
-  Step legacy_floor;
-  bool knows_committed = false;
-  try {
-    for (const Bytes& bytes : contents.records) {
-      const auto record = parse<pb::MetadataRecord>(bytes);
-      if (record.has_legacy_floor()) legacy_floor = {record.legacy_floor()};
-      knows_committed |= record.committed_case() != pb::MetadataRecord::COMMITTED_NOT_SET;
-      absorb(state, record);
-    }
-  } catch (const DataError&) {
-    contents.damaged = true;
-  }
-  state.config = std::make_shared<pb::ClusterConfig>(upgrade_config(*state.config, legacy_floor));
-  state.committed = std::make_shared<pb::ClusterConfig>(upgrade_config(*state.committed, legacy_floor));
-  if (!knows_committed) state.committed = state.config;  // An older version wrote it, and it is not checked.
-  if (state.history_epoch == Epoch{}) state.history_epoch = {state.config->epoch()};  // It is the best guess.
-  state.incomplete |= contents.damaged;
-  return state;
-}
-
 void add_committed_config(const MetadataLog::State& state, pb::MetadataRecord& record) {
   if (state.committed == state.config) return record.set_config_is_committed(true);
   *record.mutable_committed_config() = *state.committed;
-}
-
-// Whether the operator has forced the revocation of one of these members, and saw the same ones remain. Otherwise the
-// membership may be an old one, while the true pool goes on with a majority.
-bool is_forced(const pb::ClusterConfig& config, Signatures& signatures) {
-  const std::vector<const pb::MemberEntry*> revoked = revoked_members(config, signatures);
-  std::set<ServerId> remaining;
-  for (const pb::MemberEntry& member : config.members()) remaining.insert(id_of(member.server()));
-  for (const pb::MemberEntry* member : revoked) remaining.erase(id_of(member->server()));
-  return std::any_of(config.notes().begin(), config.notes().end(), [&](const auto& note) {
-    const std::optional<pb::AccessRecord> record = signatures.read_note(note.first, note.second);
-    if (!record || record->other_members().empty()) return false;
-    std::set<ServerId> seen(record->other_members().begin(), record->other_members().end());
-    bool names_a_member = false;
-    for (const pb::MemberEntry* member : revoked) {
-      const pb::Server& server = member->server();
-      names_a_member |= record->name() == (record->kind() == pb::AccessRecord::LAB ? server.lab() : server.name());
-      seen.erase(id_of(server));
-    }
-    return names_a_member && seen == remaining;
-  });
 }
 
 Bytes whole_record(const MetadataLog::State& state) {
@@ -130,26 +80,42 @@ Bytes whole_record(const MetadataLog::State& state) {
 
 }  // namespace
 
-std::optional<MetadataRecord> read_metadata_record(Disk& disk) {
-  const MetadataLog::State state = read_state(disk);
-  if (state.config->members().empty()) return std::nullopt;
-  return MetadataRecord{state.promised, *state.config, state.histories};
+MetadataLog::State MetadataLog::read_state(Disk& disk, const LogRules& rules) {
+  Journal::Contents contents = Journal::read(disk, kJournalName);
+  MetadataLog::State state;
+  Step legacy_floor;
+  bool knows_committed = false;
+  try {
+    for (const Bytes& bytes : contents.records) {
+      const auto record = parse<pb::MetadataRecord>(bytes);
+      if (record.has_legacy_floor()) legacy_floor = {record.legacy_floor()};
+      knows_committed |= record.committed_case() != pb::MetadataRecord::COMMITTED_NOT_SET;
+      absorb(state, record, rules);
+    }
+  } catch (const DataError&) {
+    contents.damaged = true;
+  }
+  state.config = std::make_shared<pb::ClusterConfig>(rules.upgraded(*state.config, legacy_floor));
+  state.committed = std::make_shared<pb::ClusterConfig>(rules.upgraded(*state.committed, legacy_floor));
+  if (!knows_committed) state.committed = state.config;  // An older version wrote it, and it is not checked.
+  if (state.history_epoch == Epoch{}) state.history_epoch = {state.config->epoch()};  // It is the best guess.
+  state.incomplete |= contents.damaged;
+  return state;
 }
 
-void write_metadata_record(Disk& disk, const MetadataRecord& metadata_record) {
-  const Epoch promised = std::max(metadata_record.promised, Epoch{metadata_record.config.epoch()});
-  Journal(disk, kJournalName)
-      .rewrite(whole_record(
-          {promised, std::make_shared<const pb::ClusterConfig>(metadata_record.config), metadata_record.histories}));
+void MetadataLog::write_state(Disk& disk, const State& state) {
+  Journal(disk, kJournalName).rewrite(whole_record(state));
 }
 
-MetadataLog::MetadataLog(Context& context, std::function<void(const std::exception_ptr&)> on_disk_error)
+MetadataLog::MetadataLog(Context& context, const LogRules& rules,
+                         std::function<void(const std::exception_ptr&)> on_disk_error)
     : context_(context),
+      rules_(rules),
       on_disk_error_(std::move(on_disk_error)),
       journal_(context.disk, kJournalName),
       config_received_(context.now()) {
   try {
-    state_ = read_state(context.disk);
+    state_ = read_state(context.disk, rules);
   } catch (const DiskError&) {
     state_.incomplete = true;
   }
@@ -181,6 +147,11 @@ void MetadataLog::promise(Epoch epoch) {
   changed_ = true;
 }
 
+std::vector<pb::Commit> MetadataLog::finished_steps() const {
+  const pb::Run& run = active_run(*state_.config);
+  return rules_.may_grow(run, history()) ? finished_.after(run, history()) : std::vector<pb::Commit>();
+}
+
 uint64_t MetadataLog::clock_ms() const {
   const auto elapsed = std::chrono::duration_cast<std::chrono::milliseconds>(context_.now() - config_received_);
   return state_.config->retention().clock_ms() + elapsed.count();
@@ -200,17 +171,11 @@ void MetadataLog::add_commits_after(const HistoryEnds& ends, Commits& commits) c
   }
 }
 
-Retention MetadataLog::retention(const pb::ClusterConfig& committed, const Version& stored) const {
-  Retention retention = store_retention(committed, stored);
-  add_floors(retention, state_.floor, committed, state_.histories);
-  return retention;
-}
-
 std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
   if (config.pool() != context_.options.pool) return "it is of another pool";
   // An older one is only ever passed on, and whoever it is news to checks it.
   if (config_version(config) <= config_version(*state_.committed)) return "";
-  return check_config(*state_.committed, config, context_.signatures);
+  return rules_.objection_to(*state_.committed, config, context_.signatures);
 }
 
 // A date that is too late would make this server refuse true members after a restart, so it takes two clocks to advance
@@ -243,12 +208,7 @@ std::optional<Duration> MetadataLog::time_since_up_to_date() const {
 std::string MetadataLog::doubt_about(const pb::ClusterConfig* config, const Commits& commits) const {
   const KnownHistory known{*state_.committed, state_.histories, time_since_up_to_date()};
   const bool is_news = config && config_version(*config) > config_version(*state_.config);
-  if (is_news && known.age) {
-    std::string why =
-        check_deadlines(*state_.committed, *state_.config, *config, *known.age + kEnrolmentDelay, context_.signatures);
-    if (!why.empty()) return why;
-  }
-  return check_commits(known, is_news ? *config : *state_.config, commits);
+  return rules_.doubt_about(known, *state_.config, is_news ? config : nullptr, commits, context_.signatures);
 }
 
 void MetadataLog::learn(pb::MetadataRecord news) {
@@ -258,7 +218,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   }
   const uint64_t revision = (news.has_config() ? news.config() : *state_.config).revision();
   if (news.update().revision() <= revision) news.clear_update();
-  if (is_oversized(news.update().retention())) throw DataError("a list of holds is refused: it is too large");
+  if (rules_.is_oversized(news.update().retention())) throw DataError("a list of holds is refused: it is too large");
   if (news.has_config() && (news.config().members_size() < state_.config->members_size() ||
                             revocations_checksum(news.config()) != revocations_checksum(*state_.config))) {
     forget_finished();
@@ -271,9 +231,9 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   const uint64_t history_epoch = std::min(news.history_epoch(), std::max(state_.promised.value, news.promised()));
   news.set_history_epoch(history_epoch);
   const pb::ClusterConfig& next = news.has_config() ? news.config() : *state_.config;
-  const auto irreplaceable = irreplaceable_ends(fixed_ends(state_.floor, next), next);
+  const auto irreplaceable = irreplaceable_ends(rules_.fixed_ends(state_.floor, next), next);
   must_rewrite_ |= settle_disputes(state_.histories, state_.history_epoch, irreplaceable, news);
-  absorb(state_, news);
+  absorb(state_, news, rules_);
   news.set_history_epoch(state_.history_epoch.value);
   if (news.has_config()) announce_members();
 
@@ -287,8 +247,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
 
   commits_since_thinning_ += news.commits_size();
   if (commits_since_thinning_ > kThinEverySteps) {
-    for (auto& [run, history] : state_.histories)
-      history.thin(*state_.config, run, floor_checkpoints(state_.floor, run));
+    rules_.thin(state_.histories, *state_.config, state_.floor);
     commits_since_thinning_ = 0;
   }
 }
@@ -299,8 +258,7 @@ void MetadataLog::mark_committed() {
   const auto elapsed = std::chrono::duration_cast<std::chrono::milliseconds>(context_.now() - floor_clock_read_);
   floor_clock_read_ += elapsed;
   state_.floor.set_clock_ms(state_.floor.clock_ms() + elapsed.count());
-  floor_is_unsaved_ |=
-      note_checkpoints(state_.floor, *state_.config, state_.histories, context_.options.timing.checkpoint_every);
+  floor_is_unsaved_ |= rules_.raise_floor(state_.floor, *state_.config, state_.histories, context_.options.timing);
   committed_is_unsaved_ |= std::exchange(is_amended_, false);
   if (!floor_is_unsaved_ && !committed_is_unsaved_) return;
   changed_ = true;
@@ -308,33 +266,9 @@ void MetadataLog::mark_committed() {
 }
 
 void MetadataLog::forget_revoked_majority() {
-  auto config = std::make_shared<pb::ClusterConfig>(*state_.config);
-  for (const pb::Command::Note& note : context_.signatures.notes_missing_from(*config)) {
-    // The configuration may have a newer record, which this server has not yet shown to anyone.
-    const auto listed = context_.signatures.read_note(note.key(), (*config->mutable_notes())[note.key()]);
-    const auto known = context_.signatures.read_note(note.key(), note.value());
-    if (!listed || (known && known->serial() > listed->serial())) (*config->mutable_notes())[note.key()] = note.value();
-  }
-  std::set<ServerId> others;
-  for (const pb::MemberEntry& member : config->members()) others.insert(id_of(member.server()));
-  for (const pb::MemberEntry* member : revoked_members(*config, context_.signatures))
-    others.erase(id_of(member->server()));
-  if (!others.contains(context_.self) || is_majority(*config, others)) return;
-  // The operator has seen a committed membership, and a hostile leader may have left a change of it unfinished.
-  pb::ClusterConfig committed = *state_.committed;
-  *committed.mutable_notes() = config->notes();
-  if (!is_forced(*config, context_.signatures) && !is_forced(committed, context_.signatures)) return;
-
-  spdlog::warn("{} of {} members are revoked, and no longer count towards a majority",
-               config->members().size() - others.size(), config->members_size());
-  auto& members = *config->mutable_members();
-  const auto is_revoked = [&](const pb::MemberEntry& member) { return !others.contains(id_of(member.server())); };
-  for (const pb::MemberEntry& member : members) {
-    if (is_revoked(member)) (*config->mutable_notes())[dropped_member_note(member.server().name())] = "";
-  }
-  members.erase(std::remove_if(members.begin(), members.end(), is_revoked), members.end());
-  drop_unused_certificates(*config);
-  state_.config = std::move(config);
+  auto config = without_revoked_majority(*state_.config, *state_.committed, context_.self, context_.signatures);
+  if (!config) return;
+  state_.config = std::make_shared<pb::ClusterConfig>(std::move(*config));
   must_rewrite_ = true;
   announce_members();
 }
@@ -353,8 +287,7 @@ void MetadataLog::drop_given_up_commits(Step active_end) {
     spdlog::warn("This server drops its commits of steps {} to {} of run {}, which `trust-disks` has given up",
                  end.value, history.newest().step(), run.name());
     history = history.before(end);
-    const std::set<Step> checkpoints = floor_checkpoints(state_.floor, id);
-    if (checkpoints.lower_bound(end) != checkpoints.end()) state_.floor.mutable_runs()->erase(id);
+    rules_.lower_floor(state_.floor, id, end);
     must_rewrite_ = true;
   }
 }

@@ -7,9 +7,9 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/consensus/context.h"
 #include "cluster/consensus/epoch_limiter.h"
 #include "cluster/consensus/finished_steps.h"
+#include "cluster/consensus/rules.h"
 #include "cluster/consensus/withdrawn_commits.h"
 #include "store/journal.h"
 
@@ -18,7 +18,7 @@ namespace driftwell {
 class MetadataLog {
  public:
   // Blocks, to read the disk. Throws InputError if the disk belongs to another pool.
-  MetadataLog(Context& context, std::function<void(const std::exception_ptr&)> on_disk_error);
+  MetadataLog(Context& context, const LogRules& rules, std::function<void(const std::exception_ptr&)> on_disk_error);
 
   Epoch promised() const { return state_.promised; }
   Epoch synced_promise() const { return synced_promise_; }  // The latest that this process has made durable.
@@ -27,15 +27,13 @@ class MetadataLog {
   const std::shared_ptr<const pb::ClusterConfig>& config() const { return state_.config; }
   const pb::ClusterConfig& committed_config() const { return *state_.committed; }
   const pb::Floor& floor() const { return state_.floor; }
-  // What the store must keep under a committed configuration: its holds, and this server's floor.
-  Retention retention(const pb::ClusterConfig& committed, const Version& stored) const;
   const Histories& histories() const { return state_.histories; }
   Epoch history_epoch() const { return state_.history_epoch; }  // See consensus/disputes.h.
   const History& history(RunId run) const { return history_of(state_.histories, run); }
   // Of the active run.
   const History& history() const { return history(active_run(*state_.config).id()); }
   // Those of the active run that would continue its history. They are not written to the journal.
-  std::vector<pb::Commit> finished_steps() const { return finished_.after(active_run(*state_.config), history()); }
+  std::vector<pb::Commit> finished_steps() const;
   void note_finished(const pb::Commit& commit) { finished_.add(commit); }
   // Nobody signs them, so they must not outlast a revocation.
   void forget_finished() { finished_.clear(); }
@@ -52,7 +50,7 @@ class MetadataLog {
   bool informed() const { return !state_.incomplete && state_.config->members_size() > 0; }
 
   void promise(Epoch epoch);
-  // Why this server will not take the configuration (catalog/config_check.h), or nothing.
+  // Why this server will not take the configuration, or nothing.
   std::string objection_to(const pb::ClusterConfig& config) const;
   // This server knew all that was committed at that time.
   void note_up_to_date(Instant time) { up_to_date_at_ = time; }
@@ -95,6 +93,9 @@ class MetadataLog {
     Epoch history_epoch;
     int64_t up_to_date_on = 0;
   };
+  // For a disk that no log has open. Both block.
+  static State read_state(Disk& disk, const LogRules& rules);
+  static void write_state(Disk& disk, const State& state);
 
  private:
   std::optional<Duration> time_since_up_to_date() const;
@@ -102,6 +103,7 @@ class MetadataLog {
   void write();
 
   Context& context_;
+  const LogRules& rules_;
   std::function<void(const std::exception_ptr&)> on_disk_error_;
   State state_;
   FinishedSteps finished_;

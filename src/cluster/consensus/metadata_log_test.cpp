@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cluster/consensus/disputes.h"
+#include "cluster/consensus/quorum.h"
 #include "cluster/consensus/test_environment.h"
 #include "env/memory_disk.h"
 #include "net/test_pool.h"
@@ -14,6 +15,22 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kShownDigest = 100;
 constexpr uint64_t kSpoiledDigest = 666;
+
+struct NoRules final : LogRules {
+  using Config = pb::ClusterConfig;
+  Config upgraded(Config config, Step) const override { return config; }
+  std::string objection_to(const Config&, const Config&, Signatures&) const override { return ""; }
+  std::string doubt_about(const KnownHistory&, const Config&, const Config*, const Commits&,
+                          Signatures&) const override {
+    return "";
+  }
+  bool is_oversized(const pb::Retention&) const override { return false; }
+  bool may_grow(const pb::Run&, const History&) const override { return true; }
+  bool raise_floor(pb::Floor&, const Config&, const Histories&, const Timing&) const override { return false; }
+  void lower_floor(pb::Floor&, RunId, Step) const override {}
+  std::map<RunId, Step> fixed_ends(const pb::Floor&, const Config&) const override { return {}; }
+  void thin(Histories&, const Config&, const pb::Floor&) const override {}
+};
 
 pb::Answers answer_with(uint64_t epoch, uint64_t digest) {
   pb::Answers answer;
@@ -41,17 +58,18 @@ TEST(MetadataLog, ThatHasForgottenItsHistoriesLendsItsEpochToNoOtherHistory) {
   MemoryDisk disk;
   Store store{disk, {}};
   Context context{{pool, executor, pool[1], disk, store, signatures}, {}};
-  MetadataRecord of_epoch_7;
-  of_epoch_7.config.set_epoch(7);
-  write_metadata_record(disk, of_epoch_7);
-  MetadataLog log(context, {});
+  const NoRules rules;
+  const auto of_epoch_7 = std::make_shared<pb::ClusterConfig>();
+  of_epoch_7->set_epoch(7);
+  MetadataLog::write_state(disk, {Epoch{7}, of_epoch_7});
+  MetadataLog log(context, rules, {});
   ASSERT_EQ(log.history_epoch(), Epoch{7});
 
   log.forget_histories();
   EXPECT_EQ(digest_after_poll(log), kShownDigest);
   log.save([] {});
   pool.run(3s);
-  EXPECT_EQ(digest_after_poll(MetadataLog(context, {})), kShownDigest) << "after a restart";
+  EXPECT_EQ(digest_after_poll(MetadataLog(context, rules, {})), kShownDigest) << "after a restart";
 }
 
 }  // namespace

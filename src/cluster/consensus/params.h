@@ -6,6 +6,9 @@
 
 namespace driftwell::election {
 
+// The suspicion timeout grows to at most this many times Timing::suspicion.
+constexpr int kMaxTimeoutUnits = 16;
+
 // How long after a prepare round its first plan may take. The leader plans for 600 servers in about a second.
 constexpr int kOpeningTimeouts = 3;
 

@@ -7,7 +7,6 @@
 #include "cluster/consensus/disputes.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/metadata_log.h"
-#include "cluster/health/params.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -105,7 +104,7 @@ void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, 
   const Duration max_silence = context_.suspicion_timeout * 2 / 3;
   const net::TreeOptions options{
       .shape = net::TreeShape::own_group_first,
-      .call = {.timeout = health::times(question.fast() ? kLongestFastPoll : kLongestPoll, context_.suspicion_timeout),
+      .call = {.timeout = times(question.fast() ? kLongestFastPoll : kLongestPoll, context_.suspicion_timeout),
                .max_silence = question.fast() ? net::kDefaultMaxSilence : max_silence,
                .max_silence_unconnected = max_silence},
       .wait_for_suspects = !question.fast()};

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "cluster/catalog/config_check.h"
 #include "cluster/consensus/context.h"
+#include "cluster/consensus/revocations.h"
 
 namespace driftwell {
 namespace {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/consensus/context.h"
+
 namespace driftwell {
 namespace {
 

@@ -6,7 +6,7 @@
 #include <functional>
 #include <optional>
 
-#include "cluster/consensus/log_replicator.h"
+#include "cluster/consensus/quorum.h"
 
 namespace driftwell {
 

@@ -1,7 +1,7 @@
 // For tests: stand-ins for those parts of a node's environment that a test has no use for.
 #pragma once
 
-#include "cluster/node.h"
+#include "cluster/consensus/signatures.h"
 
 namespace driftwell {
 

@@ -1,6 +1,6 @@
 #include "cluster/consensus/vote.h"
 
-#include "cluster/catalog/view.h"
+#include "cluster/consensus/config.h"
 
 namespace driftwell {
 

@@ -1,6 +1,7 @@
 #include "cluster/consensus/withdrawn_commits.h"
 
-#include "cluster/catalog/runs.h"
+#include "cluster/consensus/config.h"
+#include "cluster/consensus/revocations.h"
 #include "store/wire.h"
 
 namespace driftwell {

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "cluster/catalog/history.h"
+#include "cluster/consensus/history.h"
 #include "proto/cluster.pb.h"
 
 namespace driftwell {

@@ -35,7 +35,7 @@ void FailureReports::report_delays(const pb::Delays& delays) {
   const bool is_urgent = last_delays_.silent().empty() && !delays.silent().empty();
   if ((is_empty(delays) && is_empty(last_delays_)) || (context_.now() < delays_due_ && !is_urgent)) return;
   last_delays_ = delays;
-  delays_due_ = context_.now() + health::times(health::kReportEvery, context_.suspicion_timeout);
+  delays_due_ = context_.now() + times(health::kReportEvery, context_.suspicion_timeout);
   pb::Datagram datagram;
   *datagram.mutable_delays() = delays;
   datagram.mutable_delays()->set_epoch(epoch_.value);

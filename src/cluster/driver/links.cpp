@@ -46,7 +46,7 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   // The server then reports its own link as slow, and accuses nobody (health/slow_links.h).
   if (overlay.is_held_back()) channel_.restart_delays();
   const Duration timeout = context_.suspicion_timeout;
-  const Duration noticeable = health::times(health::kReportDelayAfter, timeout);
+  const Duration noticeable = times(health::kReportDelayAfter, timeout);
   pb::Delays delays;
   const auto add_silent = [&](ServerId server, bool watched) {
     pb::Delays::Silent& silent = *delays.add_silent();

@@ -17,21 +17,6 @@ struct RecoveryPoint {
   std::vector<pb::Commit> adopted;  // The uncommitted steps up to `found`. They are committed once that is stored.
 };
 
-// What each may use, or 0 if that is not known. Those without a limit of their own share their machine's memory with
-// the other servers there, in proportion to their threads.
-std::map<ServerId, uint64_t> usable_memory(const Participants& servers);
-
-// Why the particles cannot fit in the memory of those present, or nothing. Servers that are `draining` own none.
-std::string lack_of_memory(uint64_t particles, const Participants& present, const std::set<ServerId>& draining);
-
-// Whether the others can take the steps of a run as well as all of these servers can: they have the memory, a machine
-// for each copy, and a second lab.
-bool can_do_without(const Participants& servers, const std::set<ServerId>& without, const pb::Run& run,
-                    uint64_t particles);
-
-// Whether the server has failed an audit and could not be barred. No step is computed while such a server is present.
-bool has_failed_audit(const pb::ClusterConfig& config, ServerId server);
-
 // `previous` is the last plan known. The holders of lost slices get as long to return as recomputing would take, but at
 // most `longest_wait`, of which `waited` has passed.
 RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/config_check.h"
+#include "cluster/catalog/replies.h"
 #include "cluster/consensus/log_text.h"
 #include "run/plan_wire.h"
 #include "store/wire.h"
@@ -33,9 +34,9 @@ bool is_for_earlier_incarnation(const pb::StepPlan& step_plan, const Context& co
 // A step is also late if the server's own queries and messages have taken its core. That is over sooner than a new
 // epoch would be. A probe tells the two apart, except among several busy threads, which use a core between them in any
 // case.
-bool may_lack_cpu(const Context& context) {
+bool may_lack_cpu(const Context& context, const OwnSpeed& speed) {
   constexpr double kShareOfAStraggler = 1.0 / 3;
-  return context.options.self.threads() > 1 || context.cpu_share < kShareOfAStraggler;
+  return context.options.self.threads() > 1 || speed.cpu_share() < kShareOfAStraggler;
 }
 
 }  // namespace
@@ -185,8 +186,8 @@ void Session::begin(const pb::StepPlan& step_plan, SharedLayout layout) {
   opened_ = parts_.context.now();
   blocked_reason_ = {start_.waiting(), {start_.waiting_for().begin(), start_.waiting_for().end()}};
   if (!start_.has_run()) return;
-  const Worker::Parts parts{epoch_context_, parts_.local_domain, parts_.store_worker, parts_.auditor,
-                            std::bind_front(&Session::report, this)};
+  const Worker::Parts parts{epoch_context_, parts_.local_domain,         parts_.store_worker,
+                            parts_.auditor, parts_.own_speed.detector(), std::bind_front(&Session::report, this)};
   worker_ = std::make_unique<Worker>(parts, step_plan, std::move(layout));
   for (auto& [from, message] : std::exchange(early_work_, {})) worker_->runner().receive(from, std::move(message));
 }
@@ -401,8 +402,8 @@ void Session::tick(bool was_paused) {
   report_delays(was_paused);
 
   if (worker_ && worker_->overdue(was_paused)) {
-    parts_.context.probe_cpu(lifetime_.guard([this, step = worker_->runner().step()] {
-      if (!closed_ && may_lack_cpu(parts_.context)) failure_reports_.mention_overdue(step);
+    parts_.own_speed.probe(lifetime_.guard([this, step = worker_->runner().step()] {
+      if (!closed_ && may_lack_cpu(parts_.context, parts_.own_speed)) failure_reports_.mention_overdue(step);
     }));
   }
   // If the leader cannot hear this one, it will hear of this server's silence.

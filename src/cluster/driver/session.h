@@ -11,6 +11,7 @@
 #include "cluster/driver/failure_reports.h"
 #include "cluster/driver/relay.h"
 #include "cluster/driver/worker.h"
+#include "cluster/health/own_speed.h"
 #include "cluster/health/step_pace.h"
 
 namespace driftwell {
@@ -31,6 +32,7 @@ class Session {
     StoreWorker& store_worker;
     LocalDomain& local_domain;
     Auditor& auditor;
+    OwnSpeed& own_speed;
     const StepPace& step_pace;
   };
   Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers);

@@ -7,6 +7,7 @@
 
 #include "cluster/consensus/log_replicator.h"
 #include "cluster/driver/planner.h"
+#include "cluster/driver/session.h"
 
 namespace driftwell {
 

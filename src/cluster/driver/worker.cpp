@@ -10,13 +10,13 @@ Worker::Worker(Parts parts, const pb::StepPlan& plan, SharedLayout layout)
       runner_({context_.self, context_.clock, context_.executor, context_.store, parts_.local_domain, *this,
                context_.random(), context_.options.reach_margin},
               parts_.epoch_context.epoch, plan, std::move(layout)) {
-  context_.straggler_detector.begin_epoch(plan.start().version().run());
+  parts_.straggler_detector.begin_epoch(plan.start().version().run());
 }
 
 bool Worker::overdue(bool was_paused) {
-  context_.straggler_detector.tick(context_.now(), was_paused);
+  parts_.straggler_detector.tick(context_.now(), was_paused);
   const std::optional<StepRunner::Progress> progress = runner_.progress();
-  return progress && context_.straggler_detector.overdue(progress->busy_s, progress->cost);
+  return progress && parts_.straggler_detector.overdue(progress->busy_s, progress->cost);
 }
 
 void Worker::send(std::span<const ServerId> to, pb::StepMessage message) {
@@ -49,12 +49,12 @@ void Worker::request_audit(ServerId auditor, const Version& version, Bytes sampl
 
 void Worker::set_idle(bool idle) { idle ? parts_.auditor.idle() : parts_.auditor.busy(); }
 
-void Worker::worked(double cost, double busy_s) { context_.straggler_detector.worked(cost, busy_s); }
+void Worker::worked(double cost, double busy_s) { parts_.straggler_detector.worked(cost, busy_s); }
 
-void Worker::moved_many_particles() { context_.straggler_detector.forgive(); }
+void Worker::moved_many_particles() { parts_.straggler_detector.forgive(); }
 
 void Worker::step_ended(double cost, pb::Costs& costs) {
-  context_.straggler_detector.end_step(context_.now(), cost);
+  parts_.straggler_detector.end_step(context_.now(), cost);
   Links::Traffic traffic = parts_.epoch_context.links.take_traffic();
   const uint64_t sent = context_.net.overlay.bytes_sent();
   const uint64_t written = context_.disk.bytes_written();

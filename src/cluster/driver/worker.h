@@ -4,6 +4,7 @@
 
 #include "cluster/driver/epoch_context.h"
 #include "cluster/health/auditor.h"
+#include "cluster/health/stragglers.h"
 #include "cluster/repair/store_worker.h"
 #include "run/step_runner.h"
 
@@ -16,6 +17,7 @@ class Worker final : private RunHost {
     LocalDomain& local_domain;
     StoreWorker& store_worker;
     Auditor& auditor;
+    StragglerDetector& straggler_detector;
     // Takes a report to this server's own place in the relay tree.
     std::function<void(pb::Report)> report;
   };

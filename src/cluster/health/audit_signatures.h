@@ -7,7 +7,7 @@
 // These functions may be called from any thread.
 #pragma once
 
-#include "cluster/node.h"
+#include "cluster/consensus/options.h"
 #include "proto/cluster.pb.h"
 
 namespace driftwell {

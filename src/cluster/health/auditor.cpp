@@ -1,9 +1,10 @@
 #include "cluster/health/auditor.h"
 
-#include "cluster/catalog/config_rebuild.h"
+#include "cluster/catalog/bars.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/health/audit_signatures.h"
 #include "cluster/health/params.h"
+#include "cluster/repair/store_worker.h"
 #include "gravity/force_pass.h"
 #include "store/wire.h"
 

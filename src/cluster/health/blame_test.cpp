@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include "cluster/health/delay_ledger.h"
-#include "cluster/health/params.h"
 
 namespace driftwell {
 namespace {

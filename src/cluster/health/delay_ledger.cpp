@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/consensus/timing.h"
 #include "cluster/health/params.h"
 
 namespace driftwell {
@@ -25,12 +26,12 @@ void DelayLedger::report(ServerId accuser, std::vector<ServerId> accused, Instan
     if (std::find(before.begin(), before.end(), server) != before.end()) continue;
     evidence_[{accuser, server}] += health::kReportDelayAfter * seconds(suspicion_timeout);
   }
-  reports_[accuser] = {std::move(accused), now + health::times(2 * health::kReportEvery, suspicion_timeout)};
+  reports_[accuser] = {std::move(accused), now + times(2 * health::kReportEvery, suspicion_timeout)};
 }
 
 void DelayLedger::tick(Instant now, Duration suspicion_timeout, bool steps_are_late, const ServerPlaces& places) {
   // If the leader itself has stood still, nobody is charged for that time.
-  const Duration longest_tick = health::times(health::kReportEvery, suspicion_timeout);
+  const Duration longest_tick = times(health::kReportEvery, suspicion_timeout);
   const double elapsed_s = seconds(std::min(now - std::exchange(ticked_, now), longest_tick));
   const double kept = 1 - elapsed_s / (health::kEvidenceLasts * seconds(suspicion_timeout));
   decay(evidence_, kept);

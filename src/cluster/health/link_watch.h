@@ -15,7 +15,7 @@ class LinkWatch {
   // Call this at every tick.
   void observe(const net::Overlay& overlay, Duration suspicion_timeout) {
     const Instant now = overlay.clock().now();
-    for (const ServerId peer : overlay.broken_links(health::times(health::kReportDelayAfter, suspicion_timeout))) {
+    for (const ServerId peer : overlay.broken_links(times(health::kReportDelayAfter, suspicion_timeout))) {
       remembered_until_[peer] = now + health::kTroubleRemembered * suspicion_timeout;
     }
     std::erase_if(remembered_until_, [&](const auto& entry) { return now >= entry.second; });

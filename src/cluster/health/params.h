@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 // more servers there are, so the timeout grows by Timing::suspicion for each so many servers.
 constexpr size_t kServersPerTimeoutUnit = 300;
 constexpr size_t kServersForFullTimeout = 450;  // It stops at 2.25 s, so that a recovery takes less than 5 s.
-constexpr int kMaxTimeoutUnits = 16;
 // One false alarm in this time is tolerated. Each further one makes the timeout grow, and it takes as long to shrink
 // back. So there are two in this time on a noisy network. Each costs about 1.5 s, which makes 0.7% of the time.
 constexpr Duration kFalseAlarmEvery = 420s;
@@ -119,9 +118,5 @@ constexpr Duration kLongestProbation = 10min;
 
 static_assert(kReportDelayAfter < kWatchedSilence, "the leader should have all the evidence when an epoch must end");
 static_assert(kTroubleRemembered < kProbationTimeouts);
-
-inline Duration times(double factor, Duration duration) {
-  return std::chrono::duration_cast<Duration>(factor * duration);
-}
 
 }  // namespace driftwell::health

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/runs.h"
 #include "cluster/health/params.h"
 
 namespace driftwell {

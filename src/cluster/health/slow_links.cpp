@@ -3,19 +3,20 @@
 #include <algorithm>
 #include <utility>
 
+#include "cluster/consensus/timing.h"
 #include "cluster/health/params.h"
 
 namespace driftwell {
 
 bool CongestionWatch::observe(Sample sample, Instant now, Duration usual_step, Duration suspicion_timeout) {
-  const Duration report_every = health::times(health::kReportEvery, suspicion_timeout);
+  const Duration report_every = times(health::kReportEvery, suspicion_timeout);
   // If this server has stood still, one look must not count for all that time.
   const Duration elapsed = std::min(now - std::exchange(observed_, now), report_every);
   const Duration memory = health::kCongestionRemembered * std::max(usual_step, suspicion_timeout);
   congested_share_ += ((sample.is_congested ? 1 : 0) - congested_share_) * seconds(elapsed) / seconds(memory);
   // A delay for which a peer would have been accused, if the packets had left this server.
   if (!sample.is_held_back) last_free_ = now;
-  const bool delays_itself = now - last_free_ > health::times(health::kReportDelayAfter, suspicion_timeout);
+  const bool delays_itself = now - last_free_ > times(health::kReportDelayAfter, suspicion_timeout);
   if (delays_itself || congested_share_ >= health::kBusyShare) {
     lately_until_ = now + health::kEvidenceLasts * suspicion_timeout;
   }

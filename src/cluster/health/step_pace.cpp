@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/consensus/timing.h"
 #include "cluster/health/params.h"
 
 namespace driftwell {
@@ -13,7 +14,7 @@ void StepPace::observe(const History& history, Instant now) {
   for (const pb::Commit* commit : history.since(end_ - std::min<uint64_t>(end_.value, health::kStepsForPace))) {
     constexpr double kLongestStepS = 86400;
     if (commit->interval_s() > 0 && commit->interval_s() < kLongestStepS) {
-      intervals.push_back(health::times(commit->interval_s(), std::chrono::seconds(1)));
+      intervals.push_back(times(commit->interval_s(), std::chrono::seconds(1)));
     }
   }
   usual_.reset();
@@ -25,7 +26,7 @@ void StepPace::observe(const History& history, Instant now) {
 }
 
 bool StepPace::is_late(Instant now) const {
-  return usual_ && std::max(now - last_commit_, longest_recent_) > health::times(health::kLateStep, *usual_);
+  return usual_ && std::max(now - last_commit_, longest_recent_) > times(health::kLateStep, *usual_);
 }
 
 }  // namespace driftwell

@@ -4,11 +4,14 @@
 #include <cmath>
 #include <utility>
 
+#include "cluster/consensus/params.h"
+#include "cluster/consensus/timing.h"
+
 namespace driftwell {
 
 Duration least_suspicion_timeout(Duration unit, size_t pool_size) {
   const auto servers = static_cast<double>(std::min(pool_size, health::kServersForFullTimeout));
-  return health::times(1 + servers / health::kServersPerTimeoutUnit, unit);
+  return times(1 + servers / health::kServersPerTimeoutUnit, unit);
 }
 
 Duration TimeoutController::after_false_alarm(Duration current) {
@@ -17,7 +20,7 @@ Duration TimeoutController::after_false_alarm(Duration current) {
     return current;
   }
   allowed_alarms_ = 0;
-  return std::min(health::times(health::kTimeoutGrowth, current), health::kMaxTimeoutUnits * unit_);
+  return std::min(times(health::kTimeoutGrowth, current), election::kMaxTimeoutUnits * unit_);
 }
 
 // The timeout shrinks by one growth step in each period of the budget.
@@ -27,7 +30,7 @@ Duration TimeoutController::after_tick(Duration current, size_t pool_size, Insta
   allowed_alarms_ = std::min(allowed_alarms_ + periods, health::kFalseAlarmBurst);
   const Duration least = least_suspicion_timeout(unit_, pool_size);
   const double haste = std::max(seconds(current) / (2 * seconds(least)), 1.0);
-  return std::max(least, health::times(std::pow(health::kTimeoutGrowth, -periods * haste * haste), current));
+  return std::max(least, times(std::pow(health::kTimeoutGrowth, -periods * haste * haste), current));
 }
 
 }  // namespace driftwell

@@ -8,7 +8,9 @@
 #include <map>
 #include <optional>
 
-#include "cluster/node.h"
+#include "base/ids.h"
+#include "cluster/consensus/signatures.h"
+#include "cluster/consensus/timing.h"
 #include "proto/cluster.pb.h"
 
 namespace driftwell {

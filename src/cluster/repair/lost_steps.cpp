@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <deque>
 
-#include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/replays.h"
+#include "cluster/consensus/log_text.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -27,12 +27,6 @@ struct RunLoss {
   std::map<Step, const char*> steps;  // With what an alert calls each, or null if it was never promised to last.
   bool can_be_recomputed = false;
 };
-
-// The run that waits to be copied from this step, if the hold is for one. A replay does not wait, but starts elsewhere.
-const pb::Run* waiting_branch(const pb::ClusterConfig& config, const Hold& hold) {
-  const pb::Run* branch = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : nullptr;
-  return branch && !branch->hidden() ? branch : nullptr;
-}
 
 // Whether the step is held for a client that wants it now. Nothing may have been promised, as when the copies of a pin
 // were lost before it could be confirmed. But such a hold can last or be renewed, so the step must come back.
@@ -279,14 +273,6 @@ std::string describe(const RetentionInputs& inputs, const RunLoss& missing, cons
 }
 
 }  // namespace
-
-bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step) {
-  const History& history = history_of(histories, run.id());
-  if (step == newest_or_first(run, history) && wants_steps(run, history)) return true;
-  return std::ranges::any_of(config.retention().holds(), [&](const Hold& hold) {
-    return hold.run() == run.id() && hold.first() == step.value && waiting_branch(config, hold);
-  });
-}
 
 std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs) {
   std::set<RunStep> steps;

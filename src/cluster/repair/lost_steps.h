@@ -26,9 +26,6 @@ std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs);
 // Begins replays for those steps, and fails the branches that can never start.
 LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, const LossSurvey& survey);
 
-// Whether a branch, or the run itself, cannot go on without the step.
-bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step);
-
 // Takes the steps of which an inventory has found `copies` off Retention.kept_again, so that a later loss is called
 // one.
 void note_steps_that_are_back(const Amend& amend, const pb::ClusterConfig& config,

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "cluster/catalog/run_list.h"
+#include "cluster/catalog/replies.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/retention/disk_budget.h"
 #include "store/wire.h"

@@ -5,6 +5,7 @@
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/catalog/turns.h"
 
 namespace driftwell {
 namespace {

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
-#include "cluster/retention/holds.h"
+#include "cluster/catalog/holds.h"
+#include "cluster/catalog/runs.h"
+#include "cluster/catalog/standing.h"
+#include "cluster/repair/store_worker.h"
 #include "cluster/retention/storage_params.h"
 #include "store/whole_version.h"
 #include "store/wire.h"

@@ -6,7 +6,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/retention/holds.h"
+#include "cluster/catalog/holds.h"
 #include "proto/cluster.pb.h"
 #include "store/store.h"
 

@@ -4,8 +4,9 @@
 #include <random>
 
 #include "cluster/catalog/replays.h"
-#include "cluster/catalog/run_list.h"
+#include "cluster/catalog/replies.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/catalog/turns.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/storage_params.h"

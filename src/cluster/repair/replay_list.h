@@ -1,5 +1,5 @@
 // Begins and ends replays (catalog/replays.h). These are pure functions on the leader's draft of the cluster
-// configuration. run_list.h gives replays their turns, and removes those that have ended.
+// configuration. catalog/turns.h gives replays their turns, and catalog/run_list.h removes those that have ended.
 //
 // No client can read a replay's step, and no run gets it back, before its digest has been compared with the one that
 // the run recorded.

@@ -5,6 +5,7 @@
 
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/catalog/turns.h"
 #include "cluster/repair/holdings.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/retention/disk_budget.h"

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/holds.h"
 #include "cluster/retention/storage_params.h"
 #include "store/base_record.h"
 #include "store/wire.h"

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "cluster/catalog/alert_text.h"
+#include "cluster/catalog/capacity.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/consensus/campaign.h"
-#include "cluster/driver/recovery_point.h"
+#include "cluster/consensus/log_text.h"
 #include "cluster/repair/recheck.h"
 #include "cluster/repair/replay_list.h"
+#include "cluster/repair/store_worker.h"
 #include "cluster/retention/storage_params.h"
 #include "store/wire.h"
 
@@ -21,23 +23,11 @@ using Presence = Leaving::Presence;
 // All of a large run's. A small run may have many more, which are only recomputed if they are lost.
 constexpr uint64_t kMaxVisitedStepsToRepair = kMaxPinsOfALargeRun;
 
-bool awaits_confirmation(const Hold& hold) { return is_clients_pin(hold) && hold.copies_seen_ms() <= hold.asked_ms(); }
-
-bool is_checkpoint(const Hold& hold) { return hold.reason() == Hold::INITIAL || hold.reason() == Hold::CHECKPOINT; }
-
 bool stores_any_from(const auto& newest_stored, const std::map<RunId, Step>& first_steps) {
   return std::ranges::any_of(first_steps, [&](const auto& first) {
     const auto newest = newest_stored.find(first.first);
     return newest != newest_stored.end() && Step{newest->second} >= first.second;
   });
-}
-
-std::vector<std::string> names_of_members(const pb::ClusterConfig& config, const std::function<bool(ServerId)>& test) {
-  std::vector<std::string> names;
-  for (const pb::MemberEntry& member : config.members()) {
-    if (test(id_of(member.server()))) names.push_back(member.server().name());
-  }
-  return names;
 }
 
 // For example "steps 10, 20 of run a, and step 0 of run b".

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cluster/catalog/holds.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/retention/storage_params.h"
 #include "dynamics/grid_change.h"

@@ -1,4 +1,4 @@
-// Divides the pool's disk space between the ranks of holds (retention/holds.h). It only reads the list of holds, and
+// Divides the pool's disk space between the ranks of holds (catalog/holds.h). It only reads the list of holds, and
 // retention_policy.h acts on what it says.
 //
 // A confirmed pin, or a step that was promised to a client, is never taken back. So the lower ranks are granted only

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/holds.h"
 #include "cluster/catalog/runs.h"
-#include "cluster/retention/holds.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -109,6 +109,25 @@ void add_floors(Retention& retention, const pb::Floor& floor, const pb::ClusterC
     if (!checkpoints.empty() && !run->hidden()) of_run.newest_checkpoint = *checkpoints.rbegin();
     of_run.older_checkpoints = {checkpoints.begin(), checkpoints.lower_bound(end)};
   }
+}
+
+void thin_history(History& history, const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints) {
+  const pb::Run* listed = find_run(config, run);
+  const std::vector<StepRange> schedules = listed ? schedules_of(*listed) : std::vector<StepRange>();
+  // A replaced run has no holds, but may be brought back with all of its kept steps, and with those of its ancestors.
+  const uint64_t most = listed && is_deleted(*listed) ? kMaxKeptSteps : kKeptStepsOfAFloor;
+  // This depends on the step's place in its schedule and not on the run's length, which a hostile leader can invent.
+  const auto may_be_kept = [&](uint64_t step) {
+    return std::ranges::any_of(schedules, [&](const StepRange& schedule) {
+      if (!schedule.contains({step})) return false;
+      const uint64_t place = (step - schedule.first.value) / schedule.stride;
+      return step / schedule.stride % std::bit_ceil(place / (2 * most) + 1) == 0;
+    });
+  };
+  const auto may_be_stored = [&](uint64_t step) {
+    return is_held(config, run, {step}) || checkpoints.contains({step}) || may_be_kept(step);
+  };
+  history.thin(may_be_stored);
 }
 
 }  // namespace driftwell

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "cluster/catalog/history.h"
+#include "cluster/consensus/history.h"
 #include "env/runtime.h"
 #include "proto/cluster.pb.h"
 #include "store/store.h"
@@ -24,5 +24,9 @@ std::map<RunId, Step> fixed_ends(const pb::Floor& floor, const pb::ClusterConfig
 // Gives the store's retention the floor of every run that is not deleted, and of its ancestors.
 void add_floors(Retention& retention, const pb::Floor& floor, const pb::ClusterConfig& committed,
                 const Histories& histories);
+
+// Thins the history. It keeps the commits of the steps that the configuration holds, and those that a floor may need:
+// of the kept steps, and of `checkpoints`.
+void thin_history(History& history, const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints = {});
 
 }  // namespace driftwell

@@ -6,6 +6,7 @@
 #include "cluster/catalog/run_list.h"
 #include "cluster/retention/floor.h"
 #include "cluster/retention/storage_params.h"
+#include "cluster/retention/submission.h"
 
 namespace driftwell {
 namespace {
@@ -100,7 +101,7 @@ TEST_F(HoldRestorationTest, CommitsUpToTheNewestCheckpointAreNeitherReplacedNorT
   EXPECT_EQ(history.end(), Step{6002});
 
   (*config.mutable_retention()->add_holds() = hold_on_step(Hold::CHECKPOINT, kRun, {6000}, 3)).set_complete(true);
-  history.thin(config, kRun, {{11}});
+  thin_history(history, config, kRun, {{11}});
   EXPECT_TRUE(history.find({11}) && history.find({25}) && !history.find({13}));
 }
 
@@ -113,7 +114,7 @@ TEST_F(HoldRestorationTest, ACommitFarAheadDoesNotThinAwayThoseOfKeptSteps) {
   config.mutable_retention()->clear_holds();
   (*config.mutable_retention()->add_holds() = hold_on_step(Hold::CHECKPOINT, kRun, {invented.step()}, 3))
       .set_complete(true);
-  history.thin(config, kRun);
+  thin_history(history, config, kRun);
   for (const uint64_t step : {25, 50, 75, 100, 125}) EXPECT_TRUE(history.find({step})) << step;
   EXPECT_FALSE(history.find({26}));
 }
@@ -207,7 +208,7 @@ TEST_F(HoldRestorationTest, ALongRunThatIsBroughtBackHasTheStepsAndCommitsOfItsE
   restore();
   EXPECT_EQ(kept(), before);
   config.mutable_retention()->clear_holds();
-  histories[kRun].thin(config, kRun);
+  thin_history(histories[kRun], config, kRun);
   restore_holds_of_lineage(*config.mutable_retention(), inputs(), run);
   EXPECT_EQ(kept(), before);
   for (const uint64_t step : before) EXPECT_TRUE(histories[kRun].find({step})) << step;
@@ -231,7 +232,7 @@ TEST_F(HoldRestorationTest, NoStepIsHeldAgainWithoutItsCommit) {
   for (const bool is_by_older_version : {false, true}) {
     config.mutable_retention()->clear_holds();
     (*run.mutable_labels())[kKeepingBeginsLabel] = is_by_older_version ? "0" : "10101";
-    histories[kRun].thin(config, kRun);
+    thin_history(histories[kRun], config, kRun);
     (*run.mutable_labels())[kKeepingBeginsLabel] = "10101";
     restore_holds_of_lineage(*config.mutable_retention(), inputs(), run);
     EXPECT_GE(kept().size(), is_by_older_version ? 490 : 980);
@@ -253,7 +254,7 @@ TEST_F(HoldRestorationTest, ARunComesBackWithThousandsOfKeptStepsOrWithAnAlert) 
   const auto replace_and_recover = [&] {
     run.set_hidden(true);
     config.mutable_retention()->clear_holds();
-    histories[kRun].thin(config, kRun);
+    thin_history(histories[kRun], config, kRun);
     RetentionInputs known = inputs();
     known.disks.usable_bytes = uint64_t{1} << 40;
     recover_run(config, known, run);

@@ -21,28 +21,6 @@ uint64_t milliseconds_in(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
 }
 
-template <class Retention>
-auto holds_of(Retention& retention, RunId run, Hold::Reason reason) {
-  std::vector<std::conditional_t<std::is_const_v<Retention>, const Hold*, Hold*>> found;
-  for (int i = 0; i < retention.holds_size(); ++i) {
-    if (retention.holds(i).run() != run || retention.holds(i).reason() != reason) continue;
-    if constexpr (std::is_const_v<Retention>) {
-      found.push_back(&retention.holds(i));
-    } else {
-      found.push_back(retention.mutable_holds(i));
-    }
-  }
-  return found;
-}
-
-bool is_upload(const Hold& hold) { return hold.reason() == Hold::UPLOAD; }
-
-bool covers(const pb::Retention& retention, RunId run, Step step) {
-  return std::ranges::any_of(retention.holds(), [&](const Hold& hold) {
-    return hold.run() == run && is_readable(hold) && range_of(hold).contains(step);
-  });
-}
-
 // The steps from `first` to before `end` leave the disks, although a status may have shown them a moment ago.
 void owe_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, RunId run, Step first, Step end) {
   if (first >= end) return;

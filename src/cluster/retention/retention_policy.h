@@ -1,8 +1,12 @@
-// Decides which steps stay on disk, by changing the list of holds (retention/holds.h). These are pure functions: the
+// Decides which steps stay on disk, by changing the list of holds (catalog/holds.h). These are pure functions: the
 // leader calls them on its draft of the cluster configuration, and nothing takes effect until that is committed.
 #pragma once
 
-#include "cluster/node.h"
+#include <functional>
+
+#include "cluster/catalog/holds.h"
+#include "cluster/catalog/runs.h"
+#include "cluster/consensus/timing.h"
 #include "cluster/retention/disk_planner.h"
 
 namespace driftwell {
@@ -63,12 +67,5 @@ std::string expect_upload(pb::Retention& retention, const RetentionInputs& input
 
 // What the operator must know if some of the run's k-th steps were dropped, or else nothing.
 std::string describe_thinning(const pb::Retention& retention, const pb::Run& run);
-
-// Removes the holds that pass the test.
-template <class Test>
-void erase_holds(pb::Retention& retention, Test test) {
-  auto& holds = *retention.mutable_holds();
-  holds.erase(std::remove_if(holds.begin(), holds.end(), test), holds.end());
-}
 
 }  // namespace driftwell

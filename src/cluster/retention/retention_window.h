@@ -7,7 +7,7 @@
 #include <map>
 #include <utility>
 
-#include "cluster/catalog/history.h"
+#include "cluster/consensus/history.h"
 #include "env/runtime.h"
 
 namespace driftwell {

@@ -105,11 +105,6 @@ constexpr int kMaxReplays = 64;
 constexpr int kMaxReplaysOfAnOwner = kMaxPinsOfAnOwner;
 constexpr int kMaxAwaitedReplaysOfAnOwner = 4;
 constexpr size_t kMaxWaitingForAReplay = 256;
-// The longest that a client's replay keeps another run waiting. A change of runs costs about as much as a few steps.
-constexpr std::chrono::seconds kLongestReplayTurn(15);
-// A replay that the pool has begun by itself pauses the run for two steps and this long, which includes the changes of
-// run. It leaves a margin to the two steps and 2 s that a worker's fault may cost.
-constexpr std::chrono::milliseconds kPauseForAShortTurn(1700);
 // A replay is given up after this long if it has no step to start from, and none can come back.
 constexpr std::chrono::seconds kWaitForSource(60);
 constexpr std::chrono::seconds kFailedReplayStays = std::chrono::hours(1);
@@ -131,8 +126,6 @@ constexpr int kMaxRestoringReplaysForClients = kMaxRestoringReplays - kMaxUnawai
 // A replay has up to this many steps on its list at a time, within this much computing.
 constexpr size_t kMaxStepsRestoredTogether = 64;
 constexpr std::chrono::seconds kLongestRestoringStretch(60);
-// About what the inventories and the changes of run cost, which another replay would need.
-constexpr std::chrono::seconds kTimeToBeginAReplay(3);
 
 // ---- Repair. ----
 // What a server sends for each of its compute threads, which is about 5% of a core. At this rate the 16 partners of a

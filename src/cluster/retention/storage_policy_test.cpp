@@ -1,13 +1,12 @@
-// The pure parts of retention: the policy, the disk planner and the repair plan.
+// The pure parts of retention: the policy and the disk planner.
 #include <gmock/gmock.h>
 
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/upgrade.h"
-#include "cluster/repair/repair_plan.h"
 #include "cluster/retention/disk_budget.h"
+#include "cluster/retention/floor.h"
 #include "cluster/retention/retention_policy.h"
 #include "cluster/retention/storage_params.h"
-#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -98,7 +97,7 @@ TEST_F(RetentionPolicyTest, ThousandsOfStepsAreKeptInALargePoolIfTheyFit) {
   disks.usable_bytes = uint64_t{1} << 40;
   start(1, 0);
   commit_up_to(9000);
-  histories[kRun].thin(config, kRun);
+  thin_history(histories[kRun], config, kRun);
   EXPECT_EQ(kept().size(), 9001);
   EXPECT_EQ(histories[kRun].since({}).size(), 9001);
 }
@@ -149,7 +148,7 @@ TEST_F(RetentionPolicyTest, ARunGetsCheckpointsOnCrowdedDisks) {
 TEST_F(RetentionPolicyTest, TheHistoryIsBoundedEvenIfNoCheckpointIsEverCompleted) {
   start(0, 0);
   commit_up_to(12'000);
-  histories[kRun].thin(config, kRun);
+  thin_history(histories[kRun], config, kRun);
   EXPECT_LT(histories[kRun].since({}).size(), 5200);
 }
 
@@ -750,100 +749,6 @@ TEST(DiskPlanner, LimitsOnlyADiskThatIsMuchSlowerThanTheOthers) {
   EXPECT_THAT(planner.slow_to_sync(), ElementsAre(1));
   measure({10e6, 12e6, 15e6});
   EXPECT_EQ(planner.store_limit_bytes(1, 2), 0);
-}
-
-class RepairPlanTest : public testing::Test {
- protected:
-  RepairPlanTest() {
-    for (ServerId id = 1; id <= 4; ++id) inventory[id] = {fmt::format("lab{}", id), fmt::format("machine{}", id)};
-  }
-
-  // Every slice has one particle.
-  void store(uint64_t step, SliceId slice, std::initializer_list<ServerId> holders) {
-    for (const ServerId holder : holders) {
-      pb::Holding& holding = inventory[holder].holdings.emplace_back();
-      *holding.mutable_version() = to_wire(Version{kRun, {step}, {1}});
-      holding.add_slices(slice);
-      holding.add_counts(1);
-      holding.add_digests_low(0);
-      holding.add_digests_high(0);
-      holding.add_copied_in(0);
-      holding.add_has_base(true);
-    }
-  }
-
-  Inventory inventory;
-};
-
-TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
-  store(10, 0, {1, 3});
-  store(20, 0, {1});
-  const WantedStep three{.copies = 3, .count = 1};
-  const RepairPlan plan = plan_repairs({{{kRun, {10}}, three}, {{kRun, {20}}, three}}, inventory);
-  ASSERT_EQ(plan.orders.at(2).orders_size(), 2);
-  EXPECT_EQ(plan.orders.at(2).orders(0).version().step(), 20);
-  EXPECT_EQ(plan.lacking_bytes.size(), 2);
-}
-
-TEST_F(RepairPlanTest, ACheckpointIsNotCompleteWhileACopyIsUnchecked) {
-  store(10, 0, {1, 2, 3});
-  inventory[2].holdings[0].set_has_base(0, false);
-  const RepairPlan plan =
-      plan_repairs({{{kRun, {10}}, {.copies = 3, .count = 1, .needs_checked_copies = true}}}, inventory);
-  EXPECT_THAT(plan.complete, testing::IsEmpty());
-  EXPECT_TRUE(plan.orders.at(2).orders(0).check());
-}
-
-TEST_F(RepairPlanTest, ACheckpointIsSettledOnceNoDiskHasRoomForItsThirdCopy) {
-  store(10, 0, {1, 2});
-  const auto is_settled = [&] {
-    const WantedStep checkpoint{.copies = 3, .count = 1, .needs_checked_copies = true};
-    return !plan_repairs({{{kRun, {10}}, checkpoint}}, inventory).settled.empty();
-  };
-  EXPECT_FALSE(is_settled());
-  inventory[3].has_room = inventory[4].has_room = false;
-  EXPECT_TRUE(is_settled());
-  inventory[2].holdings[0].set_has_base(0, false);
-  EXPECT_FALSE(is_settled());
-}
-
-TEST_F(RepairPlanTest, AHolderThatStatesAnotherDigestIsNoCopyAndGetsNone) {
-  store(10, 0, {1, 2});
-  inventory[2].holdings[0].set_digests_high(0, 1);
-  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory);
-  EXPECT_THAT(plan.orders, ElementsAre(testing::Key(3)));
-  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(1));
-}
-
-TEST_F(RepairPlanTest, ASliceThatAMemberAddsToAWholeStepIsNotCopied) {
-  store(10, 0, {1, 2});
-  store(10, 1, {3});
-  EXPECT_THAT(plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory).orders, testing::IsEmpty());
-}
-
-TEST_F(RepairPlanTest, ALeavingServerStoresNoFirstStepOfABranch) {
-  store(10, 0, {1, 2, 3});
-  inventory[1].leaving = true;
-  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1, .branches = {{kRun + 1, {10}}}}}}, inventory);
-  EXPECT_THAT(plan.orders, ElementsAre(testing::Key(2), testing::Key(3)));
-}
-
-TEST_F(RepairPlanTest, ALeavingServerIsNeededEvenForAStepThatIsNotWhole) {
-  store(10, 0, {1, 2});
-  inventory[1].leaving = true;
-  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 2}}}, inventory);
-  EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
-  EXPECT_EQ(plan.unreadable.size(), 1);
-  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(2, 1));
-}
-
-TEST_F(RepairPlanTest, ALeavingServerStaysWhileItsSliceIsCopiedToAnotherLab) {
-  store(10, 0, {1, 2, 3});
-  inventory[1].leaving = true;
-  inventory[3].lab = inventory[2].lab;
-  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory);
-  EXPECT_THAT(plan.orders.at(4).orders(0).fetch().sources(), ElementsAre(2, 3, 1));
-  EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
 }
 
 }  // namespace

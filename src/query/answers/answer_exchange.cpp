@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 
+#include "cluster/consensus/revocations.h"
 #include "query/holder/id_index.h"
 #include "query/params.h"
 #include "store/wire.h"

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <random>
 
-#include "cluster/retention/holds.h"
+#include "cluster/catalog/holds.h"
 #include "cluster/retention/storage_params.h"
 #include "query/memo.h"
 #include "query/service.h"

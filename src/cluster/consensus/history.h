@@ -1,6 +1,7 @@
 // The record of the steps that each run has committed.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -31,9 +32,8 @@ class History {
   // commits before `fixed_end` are never replaced.
   // It also ignores a later step with other particles than the first.
   void add(pb::Commit commit, Step fixed_end = {});
-  // Bounds the size. Keeps the commits of the steps that the configuration holds, and the last few thousand.
-  // It also keeps those that a floor may need (floor.h): of the kept steps, and of `checkpoints`.
-  void thin(const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints = {});
+  // Bounds the size. Keeps the commits that are needed, a sample of the others, and the last few thousand.
+  void thin(const std::function<bool(uint64_t step)>& is_needed);
 
  private:
   using Chunk = std::vector<std::shared_ptr<const pb::Commit>>;

@@ -1,8 +1,13 @@
 // Submitting, replacing and deleting runs, on a pool that is only a cluster configuration.
-#include "cluster/catalog/run_list.h"
+#include "cluster/retention/submission.h"
 
 #include <gmock/gmock.h>
 
+#include "cluster/catalog/run_list.h"
+#include "cluster/catalog/standing.h"
+#include "cluster/catalog/turns.h"
+#include "cluster/retention/disk_planner.h"
+#include "cluster/retention/retention_policy.h"
 #include "store/wire.h"
 
 namespace driftwell {

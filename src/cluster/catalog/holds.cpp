@@ -1,4 +1,4 @@
-#include "cluster/retention/holds.h"
+#include "cluster/catalog/holds.h"
 
 #include <fmt/format.h>
 
@@ -102,12 +102,6 @@ bool is_pin_confirmed(const pb::ClusterConfig& config, RunId run, Step step, con
 
 bool is_readable(const pb::Hold& hold) {
   return hold.reason() != pb::Hold::RECOVERY && hold.reason() != pb::Hold::UPLOAD;
-}
-
-bool is_held(const pb::ClusterConfig& config, RunId run, Step step) {
-  return std::ranges::any_of(config.retention().holds(), [&](const pb::Hold& hold) {
-    return hold.run() == run && is_readable(hold) && range_of(hold).contains(step);
-  });
 }
 
 bool is_owed(const pb::Retention& retention, RunId run, Step step) {
@@ -328,5 +322,18 @@ bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command
   return unpin.has_asked_until_ms() &&
          std::ranges::any_of(asked_pins(config, command.run(), {unpin.step()}, unpin.owner()), is_newer);
 }
+
+const pb::Run* waiting_branch(const pb::ClusterConfig& config, const pb::Hold& hold) {
+  const pb::Run* branch = hold.reason() == pb::Hold::BRANCH ? find_run(config, hold.branch()) : nullptr;
+  return branch && !branch->hidden() ? branch : nullptr;
+}
+
+bool covers(const pb::Retention& retention, RunId run, Step step) {
+  return std::ranges::any_of(retention.holds(), [&](const pb::Hold& hold) {
+    return hold.run() == run && is_readable(hold) && range_of(hold).contains(step);
+  });
+}
+
+bool is_held(const pb::ClusterConfig& config, RunId run, Step step) { return covers(config.retention(), run, step); }
 
 }  // namespace driftwell

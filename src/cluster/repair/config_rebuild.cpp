@@ -1,15 +1,17 @@
-#include "cluster/catalog/config_rebuild.h"
+#include "cluster/repair/config_rebuild.h"
 
 #include <algorithm>
 
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/alert_text.h"
+#include "cluster/catalog/bars.h"
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/context.h"
+#include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/repair/replay_list.h"
 #include "cluster/retention/hold_restoration.h"
@@ -21,18 +23,10 @@ namespace {
 using Config = pb::ClusterConfig;
 
 // Each of these is several times what honest leaders need.
-constexpr size_t kMaxTextBytes = 2048;
 constexpr size_t kMaxHoldBytes = 512;
 constexpr size_t kMaxUnsignedNoteBytes = 256 << 10;  // For all of them together.
 constexpr size_t kMaxUsedSignatures = 1 << 14;
 constexpr int kMaxRangesOfAKind = 8;  // Holds on more than one step, for one run and one reason.
-
-// The cut must not split a character, since Protocol Buffers refuses text that is not UTF-8.
-std::string shortened(const std::string& text) {
-  size_t length = std::min(text.size(), kMaxTextBytes);
-  while (length > 0 && (static_cast<unsigned char>(text[length]) & 0xC0) == 0x80) --length;
-  return text.substr(0, length);
-}
 
 Config signed_part(const Config& old, Signatures& signatures) {
   Config config;
@@ -277,43 +271,6 @@ void copy_what_mends_itself(const Config& old, Config& config) {
 }
 
 }  // namespace
-
-bool are_bars_ignored(const Config& config) {
-  const auto barred = std::ranges::count_if(config.members(), [](auto& member) { return !member.barred().empty(); });
-  return barred > 1 && 2 * barred >= config.members_size();
-}
-
-void drop_leaving_members(Config& config) {
-  const bool were_ignored = are_bars_ignored(config);
-  auto& members = *config.mutable_members();
-  const auto is_leaving = [](const pb::MemberEntry& member) { return member.state() == pb::MemberEntry::LEAVING; };
-  for (const pb::MemberEntry& member : members) {
-    const std::string& why = member.barred().empty() ? member.failed_audit() : member.barred();
-    if (!is_leaving(member)) continue;
-    note_former_member(config, member.server());
-    if (!why.empty() && !were_ignored) (*config.mutable_notes())[kBarNote + member.server().name()] = why;
-  }
-  members.erase(std::remove_if(members.begin(), members.end(), is_leaving), members.end());
-  if (were_ignored) return;
-  for (pb::MemberEntry& member : members) {
-    if (member.barred().empty() || !are_bars_ignored(config)) continue;
-    member.set_failed_audit(member.barred());
-    member.clear_barred();
-  }
-}
-
-void restore_bar(Config& config, pb::MemberEntry& member) {
-  const auto note = config.mutable_notes()->find(kBarNote + member.server().name());
-  if (note == config.mutable_notes()->end()) return;
-  // A note may hold any bytes, and a text must be UTF-8.
-  const auto is_plain = [](char c) { return c >= ' ' && c <= '~'; };
-  const bool is_text = !note->second.empty() && std::ranges::all_of(note->second, is_plain);
-  member.set_barred(is_text ? shortened(note->second) : "it was barred when it was removed");
-  config.mutable_notes()->erase(note);
-  if (!are_bars_ignored(config)) return;
-  member.set_failed_audit(member.barred());
-  member.clear_barred();
-}
 
 bool needs_rebuilding(const Config& config, Signatures& signatures) {
   return is_half_full(config, signatures) ||

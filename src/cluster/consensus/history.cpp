@@ -1,12 +1,9 @@
-#include "cluster/catalog/history.h"
+#include "cluster/consensus/history.h"
 
 #include <algorithm>
 #include <bit>
 
 #include "base/errors.h"
-#include "cluster/catalog/runs.h"
-#include "cluster/retention/holds.h"
-#include "cluster/retention/storage_params.h"
 
 namespace driftwell {
 namespace {
@@ -105,33 +102,18 @@ void History::push(std::shared_ptr<const pb::Commit> commit) {
   chunks_.push_back(std::make_shared<const Chunk>(std::move(last)));
 }
 
-void History::thin(const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints) {
+void History::thin(const std::function<bool(uint64_t step)>& is_needed) {
   if (empty()) return;
   const uint64_t first = chunks_.front()->front()->step();
   const uint64_t last = end().value;
   const uint64_t whole_from = last - std::min(last, kRecentSteps);
   const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
-  const pb::Run* listed = find_run(config, run);
-  const std::vector<StepRange> schedules = listed ? schedules_of(*listed) : std::vector<StepRange>();
-  // A replaced run has no holds, but may be brought back with all of its kept steps, and with those of its ancestors.
-  const uint64_t most = listed && is_deleted(*listed) ? kMaxKeptSteps : kKeptStepsOfAFloor;
-  // This depends on the step's place in its schedule and not on the run's length, which a hostile leader can invent.
-  const auto may_be_kept = [&](uint64_t step) {
-    return std::ranges::any_of(schedules, [&](const StepRange& schedule) {
-      if (!schedule.contains({step})) return false;
-      const uint64_t place = (step - schedule.first.value) / schedule.stride;
-      return step / schedule.stride % std::bit_ceil(place / (2 * most) + 1) == 0;
-    });
-  };
-  const auto may_be_stored = [&](uint64_t step) {
-    return is_held(config, run, {step}) || checkpoints.contains({step}) || may_be_kept(step);
-  };
   History thinned;
   for (const auto& chunk : chunks_) {
     for (auto commit : *chunk) {
       const uint64_t step = commit->step();
       // The second step has the first energies, against which all later ones are judged.
-      if (step < whole_from && step % stride != 0 && step > first + 1 && !may_be_stored(step)) continue;
+      if (step < whole_from && step % stride != 0 && step > first + 1 && !is_needed(step)) continue;
       if (commit->has_costs() && step + kStepsWithCosts < last) {
         auto bare = std::make_shared<pb::Commit>(*commit);
         bare->clear_costs();

@@ -20,15 +20,4 @@ bool needs_rebuilding(const pb::ClusterConfig& config, Signatures& signatures);
 std::string rebuild_config(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Floor& floor,
                            Signatures& signatures);
 
-// Only a hostile leader bars half of the pool. Such bars are ignored, or the pool could not even remove that leader.
-bool are_bars_ignored(const pb::ClusterConfig& config);
-
-// Takes the members that are leaving off the list. If that would leave half of the pool barred, some bars become failed
-// audits, for which the run waits, so that no true bar is ever ignored.
-void drop_leaving_members(pb::ClusterConfig& config);
-// A removal is no pardon. The bar of a removed server is kept in a note, whose key is this and the server's name.
-constexpr const char* kBarNote = "barred/";
-// For a member that has just been enrolled.
-void restore_bar(pb::ClusterConfig& config, pb::MemberEntry& member);
-
 }  // namespace driftwell

@@ -2,11 +2,12 @@
 // proto/pool.proto): the leader repairs by it, every store deletes by it, and queries learn from it what they can read.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <set>
 
 #include "base/ids.h"
-#include "cluster/catalog/history.h"
+#include "cluster/consensus/history.h"
 #include "store/store.h"
 
 namespace driftwell {
@@ -50,11 +51,14 @@ inline bool is_brief(const pb::Hold& hold) { return rank_of(hold) == Rank::serve
 bool is_readable(const pb::Hold& hold);
 // Whether a readable hold covers the step.
 bool is_held(const pb::ClusterConfig& config, RunId run, Step step);
+bool covers(const pb::Retention& retention, RunId run, Step step);
 // Whether a client may have been promised the step, so that it must be recomputed if it is not stored.
 bool is_owed(const pb::Retention& retention, RunId run, Step step);
 
 // Whether the run still waits for its first step to be copied from another run.
 bool is_being_branched(const pb::ClusterConfig& config, RunId run);
+// The run that waits to be copied from this step, if the hold is for one. A replay does not wait, but starts elsewhere.
+const pb::Run* waiting_branch(const pb::ClusterConfig& config, const pb::Hold& hold);
 
 // Whether anybody was promised that the hold's steps will last. The pool holds the others for its own purposes, or only
 // for a moment. Of a run's recent steps, this speaks for the newest alone.
@@ -131,5 +135,35 @@ std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Ste
 inline uint64_t longest_stay_after_release_ms(const pb::Hold& pin) { return 2 * uint64_t{pin.notice_ms()}; }
 // Whether a command to unpin would end a pin that is newer than the one that its sender meant.
 bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command);
+
+inline bool is_upload(const pb::Hold& hold) { return hold.reason() == pb::Hold::UPLOAD; }
+
+template <class Retention>
+auto holds_of(Retention& retention, RunId run, pb::Hold::Reason reason) {
+  std::vector<std::conditional_t<std::is_const_v<Retention>, const pb::Hold*, pb::Hold*>> found;
+  for (int i = 0; i < retention.holds_size(); ++i) {
+    if (retention.holds(i).run() != run || retention.holds(i).reason() != reason) continue;
+    if constexpr (std::is_const_v<Retention>) {
+      found.push_back(&retention.holds(i));
+    } else {
+      found.push_back(retention.mutable_holds(i));
+    }
+  }
+  return found;
+}
+
+// Removes the holds that pass the test.
+template <class Test>
+void erase_holds(pb::Retention& retention, Test test) {
+  auto& holds = *retention.mutable_holds();
+  holds.erase(std::remove_if(holds.begin(), holds.end(), test), holds.end());
+}
+
+inline bool awaits_confirmation(const pb::Hold& hold) {
+  return is_clients_pin(hold) && hold.copies_seen_ms() <= hold.asked_ms();
+}
+inline bool is_checkpoint(const pb::Hold& hold) {
+  return hold.reason() == pb::Hold::INITIAL || hold.reason() == pb::Hold::CHECKPOINT;
+}
 
 }  // namespace driftwell

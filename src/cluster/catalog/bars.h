@@ -1,0 +1,25 @@
+// The members that have been caught computing wrongly. A barred one gets no work. One that has failed an audit and
+// could not be barred makes the run wait. These are pure functions.
+#pragma once
+
+#include <set>
+
+#include "base/ids.h"
+#include "proto/pool.pb.h"
+
+namespace driftwell {
+
+// Only a hostile leader bars half of the pool. Such bars are ignored, or the pool could not even remove that leader.
+bool are_bars_ignored(const pb::ClusterConfig& config);
+// Whether the server has failed an audit and could not be barred. No step is computed while such a server is present.
+bool has_failed_audit(const pb::ClusterConfig& config, ServerId server);
+
+// Takes the members that are leaving off the list. If that would leave half of the pool barred, some bars become failed
+// audits, for which the run waits, so that no true bar is ever ignored.
+void drop_leaving_members(pb::ClusterConfig& config);
+// A removal is no pardon. The bar of a removed server is kept in a note, whose key is this and the server's name.
+constexpr const char* kBarNote = "barred/";
+// For a member that has just been enrolled.
+void restore_bar(pb::ClusterConfig& config, pb::MemberEntry& member);
+
+}  // namespace driftwell

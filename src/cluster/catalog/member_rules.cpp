@@ -1,0 +1,56 @@
+#include "cluster/catalog/member_rules.h"
+
+#include <fmt/format.h>
+
+#include "cluster/catalog/bars.h"
+#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/physics_support.h"
+#include "cluster/catalog/standing.h"
+
+namespace driftwell {
+namespace {
+
+class PoolMemberRules final : public MemberRules {
+ public:
+  std::string refusal(const Context& context, const pb::ClusterConfig& config,
+                      const pb::NodeStatus& node_status) const override {
+    const pb::Server& server = node_status.server();
+    if (const std::string why = physics_mismatch(config, node_status); !why.empty())
+      return fmt::format("{} (it runs {}, and the leader {})", why, server.software(), context.options.self.software());
+    const pb::MemberEntry* member = find_member(config, id_of(server));
+    if (member && (member->server().name() != server.name() || member->server().lab() != server.lab())) {
+      return fmt::format("its name is taken by {} of lab {}", member->server().name(), member->server().lab());
+    }
+    std::string why = context.options.admit ? context.options.admit(server, config) : "";
+    return why.empty() && !member ? check_enrolment(config, server, node_status.enrolment(), context.signatures) : why;
+  }
+
+  pb::MemberEntry* enrol(pb::ClusterConfig& draft, const pb::NodeStatus& status,
+                         Signatures& signatures) const override {
+    if (is_enrolled_as(draft, status.server())) return nullptr;
+    if (!check_enrolment(draft, status.server(), status.enrolment(), signatures).empty()) return nullptr;
+    const bool is_new = !find_member(draft, id_of(status.server()));
+    pb::MemberEntry& member = driftwell::enrol(draft, status.server(), status.enrolment());
+    if (is_new) restore_bar(draft, member);
+    return &member;
+  }
+
+  bool record_removal(pb::ClusterConfig& draft, const pb::MemberEntry& member, Signatures& signatures) const override {
+    const std::string& name = member.server().name();
+    if (!check_removal(draft, name, member.departure().order(), signatures).empty()) return false;
+    (*draft.mutable_removals())[name] = member.departure().order();
+    note_removal(draft, id_of(member.server()));
+    return true;
+  }
+
+  void drop_leaving_members(pb::ClusterConfig& draft) const override { driftwell::drop_leaving_members(draft); }
+};
+
+}  // namespace
+
+const MemberRules& member_rules() {
+  static const PoolMemberRules kRules;
+  return kRules;
+}
+
+}  // namespace driftwell

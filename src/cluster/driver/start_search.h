@@ -1,0 +1,12 @@
+// Has a campaign's prepare rounds look for a stored step from which the active run can go on. They ask about the newest
+// step, and only if that is not whole, about the older ones. recovery_point.h then chooses among what they have found.
+#pragma once
+
+#include "cluster/consensus/campaign.h"
+
+namespace driftwell {
+
+std::unique_ptr<Campaign> begin_campaign(Context& context, MetadataLog& metadata, Polls& polls,
+                                         Campaign::Options options, std::function<void(Campaign::Outcome)> done);
+
+}  // namespace driftwell

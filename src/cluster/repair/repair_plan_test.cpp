@@ -1,0 +1,110 @@
+#include "cluster/repair/repair_plan.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/catalog/standing.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr RunId kRun = 7;
+
+class RepairPlanTest : public testing::Test {
+ protected:
+  RepairPlanTest() {
+    for (ServerId id = 1; id <= 4; ++id) inventory[id] = {fmt::format("lab{}", id), fmt::format("machine{}", id)};
+  }
+
+  // Every slice has one particle.
+  void store(uint64_t step, SliceId slice, std::initializer_list<ServerId> holders) {
+    for (const ServerId holder : holders) {
+      pb::Holding& holding = inventory[holder].holdings.emplace_back();
+      *holding.mutable_version() = to_wire(Version{kRun, {step}, {1}});
+      holding.add_slices(slice);
+      holding.add_counts(1);
+      holding.add_digests_low(0);
+      holding.add_digests_high(0);
+      holding.add_copied_in(0);
+      holding.add_has_base(true);
+    }
+  }
+
+  Inventory inventory;
+};
+
+TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
+  store(10, 0, {1, 3});
+  store(20, 0, {1});
+  const WantedStep three{.copies = 3, .count = 1};
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, three}, {{kRun, {20}}, three}}, inventory);
+  ASSERT_EQ(plan.orders.at(2).orders_size(), 2);
+  EXPECT_EQ(plan.orders.at(2).orders(0).version().step(), 20);
+  EXPECT_EQ(plan.lacking_bytes.size(), 2);
+}
+
+TEST_F(RepairPlanTest, ACheckpointIsNotCompleteWhileACopyIsUnchecked) {
+  store(10, 0, {1, 2, 3});
+  inventory[2].holdings[0].set_has_base(0, false);
+  const RepairPlan plan =
+      plan_repairs({{{kRun, {10}}, {.copies = 3, .count = 1, .needs_checked_copies = true}}}, inventory);
+  EXPECT_THAT(plan.complete, testing::IsEmpty());
+  EXPECT_TRUE(plan.orders.at(2).orders(0).check());
+}
+
+TEST_F(RepairPlanTest, ACheckpointIsSettledOnceNoDiskHasRoomForItsThirdCopy) {
+  store(10, 0, {1, 2});
+  const auto is_settled = [&] {
+    const WantedStep checkpoint{.copies = 3, .count = 1, .needs_checked_copies = true};
+    return !plan_repairs({{{kRun, {10}}, checkpoint}}, inventory).settled.empty();
+  };
+  EXPECT_FALSE(is_settled());
+  inventory[3].has_room = inventory[4].has_room = false;
+  EXPECT_TRUE(is_settled());
+  inventory[2].holdings[0].set_has_base(0, false);
+  EXPECT_FALSE(is_settled());
+}
+
+TEST_F(RepairPlanTest, AHolderThatStatesAnotherDigestIsNoCopyAndGetsNone) {
+  store(10, 0, {1, 2});
+  inventory[2].holdings[0].set_digests_high(0, 1);
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory);
+  EXPECT_THAT(plan.orders, ElementsAre(testing::Key(3)));
+  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(1));
+}
+
+TEST_F(RepairPlanTest, ASliceThatAMemberAddsToAWholeStepIsNotCopied) {
+  store(10, 0, {1, 2});
+  store(10, 1, {3});
+  EXPECT_THAT(plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory).orders, testing::IsEmpty());
+}
+
+TEST_F(RepairPlanTest, ALeavingServerStoresNoFirstStepOfABranch) {
+  store(10, 0, {1, 2, 3});
+  inventory[1].leaving = true;
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1, .branches = {{kRun + 1, {10}}}}}}, inventory);
+  EXPECT_THAT(plan.orders, ElementsAre(testing::Key(2), testing::Key(3)));
+}
+
+TEST_F(RepairPlanTest, ALeavingServerIsNeededEvenForAStepThatIsNotWhole) {
+  store(10, 0, {1, 2});
+  inventory[1].leaving = true;
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 2}}}, inventory);
+  EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
+  EXPECT_EQ(plan.unreadable.size(), 1);
+  EXPECT_THAT(plan.orders.at(3).orders(0).fetch().sources(), ElementsAre(2, 1));
+}
+
+TEST_F(RepairPlanTest, ALeavingServerStaysWhileItsSliceIsCopiedToAnotherLab) {
+  store(10, 0, {1, 2, 3});
+  inventory[1].leaving = true;
+  inventory[3].lab = inventory[2].lab;
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory);
+  EXPECT_THAT(plan.orders.at(4).orders(0).fetch().sources(), ElementsAre(2, 3, 1));
+  EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
+}
+
+}  // namespace
+}  // namespace driftwell

@@ -1,0 +1,14 @@
+// Adds a run to the leader's draft of the cluster configuration, if it makes sense and the disks have room for it.
+// These are pure functions.
+#pragma once
+
+#include "cluster/retention/retention_policy.h"
+
+namespace driftwell {
+
+// A command that is repeated has no further effect. The reply says what is kept and what will be deleted.
+pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
+// Lists a recoverable run again. Its kept steps and its newest are then recomputed like lost ones.
+void recover_run(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run& run);
+
+}  // namespace driftwell
