@@ -7,6 +7,7 @@
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/member_key.h"
+#include "cluster/consensus/replies.h"
 #include "cluster/driver/start_search.h"
 #include "cluster/log_rules.h"
 #include "cluster/repair/holdings.h"
@@ -38,13 +39,6 @@ pb::MemberKeys keys_of(const pb::ClusterConfig& config) {
 
 uint64_t checksum_of(const pb::MemberKeys& keys) {
   return keys.fingerprints().empty() ? 0 : checksum(keys.SerializeAsString());
-}
-
-pb::Reply reply_of(pb::Reply::Outcome outcome, const std::string& message) {
-  pb::Reply reply;
-  reply.set_outcome(outcome);
-  reply.set_message(message);
-  return reply;
 }
 
 // A server whose epoch has ended finds that out within this many suspicion timeouts.

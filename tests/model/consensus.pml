@@ -259,7 +259,7 @@ inline ask() {
 
 #define STAND_TOGETHER(is_trusted) (IS_MAJORITY(entry[e], witnesses[e]) || HAS_QUORUM(e, repeated[e], is_trusted) || \
                                     PLANTED(promises_not_repeated))
-/* Leader::choose_worker_set may spare some of those who are present. */
+/* WorkerChoice::choose_participants may spare some of those who are present. */
 #define MAY_OPEN_WITH(set) (((set) & ~present[e]) == 0 && HAS(set, s) && IS_MAJORITY(entry[e], set) && \
                             ((witnesses[e] & ~(set)) == 0 || KNOWS_EVERYTHING(entry[e], SOUND(e, set)) || \
                              PLANTED(witness_spared)))
@@ -274,7 +274,7 @@ inline win() {
   clear_round(e)
 }
 
-/* ---- A leader (log_replicator.cpp and leader_worker_set.cpp) ---- */
+/* ---- A leader (log_replicator.cpp and driver/joins.cpp) ---- */
 
 #define IS_FIRST_APPEND (entry[e] < FIRST(e))
 #define MAY_ISSUE (stage[e] == OPEN && entry[e] + 1 < FIRST(e + 1))
@@ -447,7 +447,7 @@ init {
        ACTION(HAS(followers[e] & committed_tree[e], s) && config[s] == committed[e])
          printf("Server %d sees that entry %d is committed\n", s, config[s]); see_commit(s) END
 
-       /* Leader::take_in and Leader::next_worker_set change the tree of a running epoch. */
+       /* Joins::take_in and WorkerChoice::next_worker_set change the tree of a running epoch. */
        ACTION(HAS_LEADER(e) && MAY_ISSUE && !HAS(ever_in_tree[e], s) && IS_WILLING)
          printf("Server %d joins epoch %d\n", s, e); promise(); ADD(tree[e], s); ADD(ever_in_tree[e], s) END
        ACTION(HAS_LEADER(e) && MAY_ISSUE && HAS(tree[e], s) && s != leader[e] &&

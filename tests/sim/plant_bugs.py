@@ -76,10 +76,10 @@ BUGS = {
          "commit.epoch() > known->epoch()"),
     ],
     "forced-removal-waits": [
-        ("cluster/leader_departures.cpp", "!may_have_newest || departures_.is_forced(server)", "!may_have_newest"),
+        ("cluster/driver/dismissals.cpp", "!may_have_newest || departures_.is_forced(server)", "!may_have_newest"),
     ],
     "removals-crowd-out-commands": [
-        ("cluster/leader_commands.cpp", "return is_departure(entry.second.command()) == is_departure(command);", "return true;"),
+        ("cluster/driver/pending_commands.cpp", "return is_departure(entry.second.command()) == is_departure(command);", "return true;"),
     ],
     "removed-leader-gets-slices": [
         ("cluster/repair/departures.cpp", "!member.has_departure()) continue;", "!before) continue;"),
@@ -90,7 +90,7 @@ BUGS = {
     ],
     "fork-goes-on": [("cluster/consensus/quorum.cpp", "if (!status.forgotten_member().empty() &&", "if (false &&")],
     "missing-commits-without-an-alert": [
-        ("cluster/leader_worker_set.cpp", "if (!has_changes_missing_from(config(), node_status))", "if (true)"),
+        ("cluster/driver/joins.cpp", "if (!has_changes_missing_from(lead_.config(), node_status))", "if (true)"),
     ],
     "inherited-removal-ignored": [
         ("cluster/repair/departures.cpp", "if (!order) continue;", "if (!order || is_struck) continue;"),
@@ -210,7 +210,7 @@ BUGS = {
     "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],
     "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
     "barrier-without-a-majority": [
-        ("cluster/leader_commands.cpp", "leader_epoch_->replicator->when_committed(answer);", "answer();"),
+        ("cluster/consensus/read_barriers.cpp", "replicator.when_committed(answer);", "answer();"),
     ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [

@@ -4,6 +4,7 @@
 
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/former_members.h"
+#include "cluster/consensus/context.h"
 #include "cluster/consensus/quorum.h"
 
 namespace driftwell {
@@ -48,6 +49,29 @@ void restore_bar(pb::ClusterConfig& config, pb::MemberEntry& member) {
   if (!are_bars_ignored(config)) return;
   member.set_failed_audit(member.barred());
   member.clear_barred();
+}
+
+std::set<ServerId> barred_servers(const pb::ClusterConfig& config) {
+  std::set<ServerId> barred;
+  // A newcomer gets work before it is enrolled.
+  for (const auto& note : config.notes()) {
+    if (!note.first.starts_with(kBarNote)) continue;
+    const ServerId id = server_id(note.first.substr(std::string_view(kBarNote).size()));
+    if (!find_member(config, id)) barred.insert(id);
+  }
+  if (are_bars_ignored(config)) return barred;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (!member.barred().empty()) barred.insert(id_of(member.server()));
+  }
+  return barred;
+}
+
+std::set<ServerId> faulty_servers(const pb::ClusterConfig& config) {
+  std::set<ServerId> faulty = barred_servers(config);
+  for (const pb::MemberEntry& member : config.members()) {
+    if (!member.failed_audit().empty()) faulty.insert(id_of(member.server()));
+  }
+  return faulty;
 }
 
 }  // namespace driftwell

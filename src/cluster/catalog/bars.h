@@ -14,6 +14,10 @@ bool are_bars_ignored(const pb::ClusterConfig& config);
 // Whether the server has failed an audit and could not be barred. No step is computed while such a server is present.
 bool has_failed_audit(const pb::ClusterConfig& config, ServerId server);
 
+std::set<ServerId> barred_servers(const pb::ClusterConfig& config);
+// Those, and the ones that have failed an audit.
+std::set<ServerId> faulty_servers(const pb::ClusterConfig& config);
+
 // Takes the members that are leaving off the list. If that would leave half of the pool barred, some bars become failed
 // audits, for which the run waits, so that no true bar is ever ignored.
 void drop_leaving_members(pb::ClusterConfig& config);

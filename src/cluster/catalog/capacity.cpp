@@ -53,4 +53,15 @@ bool can_do_without(const Participants& servers, const std::set<ServerId>& witho
          lack_of_memory(particles, servers, without).empty();
 }
 
+bool are_enough(const pb::ClusterConfig& config, const Participants& participants, const std::set<ServerId>& without) {
+  std::set<ServerId> rest;
+  std::set<std::string> machines;
+  for (const auto& [id, node_status] : participants) {
+    if (without.contains(id)) continue;
+    rest.insert(id);
+    machines.insert(node_status.server().machine());
+  }
+  return is_majority(config, rest) && (machines.size() >= 2 || config.runs().empty());
+}
+
 }  // namespace driftwell

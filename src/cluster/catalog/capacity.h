@@ -17,4 +17,7 @@ std::string lack_of_memory(uint64_t particles, const Participants& present, cons
 bool can_do_without(const Participants& servers, const std::set<ServerId>& without, const pb::Run& run,
                     uint64_t particles);
 
+// Whether the participants are a majority without these, and on two machines if there is a run.
+bool are_enough(const pb::ClusterConfig& config, const Participants& participants, const std::set<ServerId>& without);
+
 }  // namespace driftwell

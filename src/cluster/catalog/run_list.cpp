@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cluster/catalog/holds.h"
-#include "cluster/catalog/replies.h"
 #include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/consensus/replies.h"
 
 namespace driftwell {
 namespace {

@@ -20,6 +20,10 @@ uint64_t count_lacking(const MetadataLog& metadata, const MetadataLog::HistoryEn
   return count;
 }
 
+bool lacks_commits(const Context& context, const MetadataLog& metadata, const pb::NodeStatus& status, uint64_t pieces) {
+  return count_lacking(metadata, status.history_ends()) > pieces * context.options.commits_in_a_piece;
+}
+
 pb::BacklogPiece next_piece(const Histories& histories, const MetadataLog::HistoryEnds& ends, uint64_t commits) {
   pb::BacklogPiece piece;
   for (const auto& [run, history] : histories) {

@@ -12,6 +12,11 @@ namespace driftwell {
 uint64_t count_lacking(const MetadataLog& metadata, const MetadataLog::HistoryEnds& ends);
 pb::BacklogPiece next_piece(const Histories& histories, const MetadataLog::HistoryEnds& ends, uint64_t commits);
 
+// Whether the server lacks more than so many pieces.
+bool lacks_commits(const Context& context, const MetadataLog& metadata, const pb::NodeStatus& status, uint64_t pieces);
+// A server may join when it lacks at most one piece of commits. The run goes on until it has been taken in.
+constexpr uint64_t kPiecesInAnAppend = 2;
+
 class CommitBacklog {
  public:
   explicit CommitBacklog(const MetadataLog& metadata) : metadata_(metadata) {}

@@ -5,8 +5,9 @@
 #include <algorithm>
 
 #include "cluster/catalog/config_check.h"
-#include "cluster/catalog/replies.h"
 #include "cluster/consensus/log_text.h"
+#include "cluster/consensus/replies.h"
+#include "cluster/driver/leadership.h"
 #include "run/plan_wire.h"
 #include "store/wire.h"
 

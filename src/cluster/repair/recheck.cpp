@@ -5,8 +5,9 @@
 #include <algorithm>
 #include <bit>
 
-#include "cluster/catalog/replies.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/consensus/replies.h"
+#include "cluster/repair/store_worker.h"
 #include "cluster/retention/disk_budget.h"
 #include "store/wire.h"
 

@@ -4,10 +4,11 @@
 #include <random>
 
 #include "cluster/catalog/replays.h"
-#include "cluster/catalog/replies.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/catalog/turns.h"
+#include "cluster/consensus/replies.h"
 #include "cluster/repair/lost_steps.h"
+#include "cluster/repair/store_worker.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/storage_params.h"
 #include "store/wire.h"

@@ -6,9 +6,9 @@
 
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/replays.h"
-#include "cluster/catalog/replies.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/consensus/replies.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/hold_restoration.h"
 #include "dynamics/model.h"

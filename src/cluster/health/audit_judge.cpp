@@ -1,4 +1,5 @@
-// The leader's handling of disputed audit samples, and of the servers that it bars.
+#include "cluster/health/audit_judge.h"
+
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -8,7 +9,6 @@
 #include "cluster/consensus/log_text.h"
 #include "cluster/health/audit_signatures.h"
 #include "cluster/health/params.h"
-#include "cluster/leader.h"
 
 namespace driftwell {
 namespace {
@@ -20,18 +20,16 @@ std::string in_alert_key(ServerId server) { return fmt::format(" {:08x}", server
 
 }  // namespace
 
-// A dispute outlasts its epoch, and its subject need not be here. One that comes between two epochs is brought up
-// again.
-void Leader::take(const net::Path& path, pb::Audit audit) {
+void AuditJudge::take(const net::Path& path, pb::Audit audit) {
   if (!find_member(config(), audit.subject()) || !find_member(config(), audit.auditor())) return;
-  const std::set<ServerId> faulty = faulty_servers();
+  const std::set<ServerId> faulty = faulty_servers(config());
   if (faulty.contains(audit.subject()) || faulty.contains(audit.auditor())) return;
   if (!is_signed_by_sender(context_.options, config(), audit, path.origin)) {
     return spdlog::warn("Ignored a message about an audit, which its sender has not signed. It came from {}",
                         describe(config(), path));
   }
   if (audit.stage() == pb::Audit::DISPUTED) {
-    if (stage_ == Stage::running && path.origin == audit.auditor()) take_dispute(path, std::move(audit));
+    if (handlers_.replicator() && path.origin == audit.auditor()) take_dispute(path, std::move(audit));
     return;
   }
 
@@ -44,27 +42,24 @@ void Leader::take(const net::Path& path, pb::Audit audit) {
                name_and_lab(config(), audit.auditor()), describe(config(), path));
   convict(loser, {.why = fmt::format("it computed wrong forces for step {}", audit.step()),
                   .is_proven = true,
-                  .last_begun = last_step_begun()});
+                  .last_begun = handlers_.last_step_begun()});
 }
 
-// Between epochs, the steps that were under way in the last one count.
-Step Leader::last_step_begun() const {
-  const Step end = parts_.metadata.history().end();
-  const StepCoordinator* coordinator = leader_epoch_ ? leader_epoch_->coordinator.get() : nullptr;
-  return coordinator ? std::max(coordinator->planned() + 1, end) : end + kRunAheadSteps;
+void AuditJudge::begin_epoch() {
+  for (const auto& [server, conviction] : std::map(convictions_)) convict(server, conviction);
 }
 
 // Nothing more that the server has computed may be committed, so the steps under way are given up. The next epoch gives
 // it no work if it is barred, and otherwise waits (recovery_point.h).
-void Leader::convict(ServerId server, const Conviction& conviction) {
+void AuditJudge::convict(ServerId server, const Conviction& conviction) {
   const pb::MemberEntry* member = find_member(config(), server);
-  if (!member || barred_servers().contains(server) || !member->failed_audit().empty()) {
+  if (!member || barred_servers(config()).contains(server) || !member->failed_audit().empty()) {
     return void(convictions_.erase(server));
   }
   convictions_[server] = conviction;
-  parts_.metadata.forget_finished();
-  if (stage_ != Stage::running) return;  // The next epoch begins with it.
-  LogReplicator& replicator = *leader_epoch_->replicator;
+  metadata_.forget_finished();
+  if (!handlers_.replicator()) return;  // The next epoch begins with it.
+  LogReplicator& replicator = *handlers_.replicator();
   for (const pb::Alert& alert : std::vector(config().alerts().begin(), config().alerts().end())) {
     if (alert.key().starts_with(kDisputeAlert) && alert.key().find(in_alert_key(server)) != std::string::npos)
       replicator.set_alert(alert.key(), "");
@@ -74,25 +69,25 @@ void Leader::convict(ServerId server, const Conviction& conviction) {
     find_member(replicator.amend(), server)->set_failed_audit(conviction.why);
   }
   for (const pb::Alert& alert :
-       doubt_steps(replicator.amend(), parts_.metadata.histories(), *member, conviction.last_begun)) {
+       doubt_steps(replicator.amend(), metadata_.histories(), *member, conviction.last_begun)) {
     replicator.set_alert(alert.key(), alert.text(), alert.run());
   }
-  if (leader_epoch_->coordinator) leader_epoch_->coordinator->hold();
+  handlers_.hold_steps();
   replicator.refuse_further_steps();
   replicator.when_committed([this, server] {
     convictions_.erase(server);
-    reopen("a server has failed an audit");
+    handlers_.reopen("a server has failed an audit");
   });
 }
 
-void Leader::take_dispute(const net::Path& path, pb::Audit audit) {
+void AuditJudge::take_dispute(const net::Path& path, pb::Audit audit) {
   if (!is_signed_by_subject(context_.options, config(), audit)) {
     spdlog::warn("A sample that {} has not signed was disputed by {}", name_and_lab(config(), audit.subject()),
                  describe(config(), path));
     if (bar(audit.auditor(), "it disputed a forged audit sample, so it may be hostile")) return;
     const std::string who = name_and_lab(config(), audit.auditor());
-    leader_epoch_->replicator->set_alert("not barred " + who,
-                                         who + " disputed a forged audit sample, so it may be hostile: revoke it.");
+    handlers_.replicator()->set_alert("not barred " + who,
+                                      who + " disputed a forged audit sample, so it may be hostile: revoke it.");
     return;
   }
   if (!find_run(config(), audit.run())) return;
@@ -102,12 +97,12 @@ void Leader::take_dispute(const net::Path& path, pb::Audit audit) {
   if (appeals_.size() >= kMaxAppeals) appeals_.erase(appeals_.begin());
   Appeal& appeal = appeals_[{audit.subject(), audit.auditor(), audit.step(), audit.subject_signature()}];
   if (appeal.asked.empty() || context_.now() >= appeal.next_turn ||
-      !leader_epoch_->participants.contains(appeal.asked.back())) {
+      !handlers_.participants().contains(appeal.asked.back())) {
     const ServerId third = choose_third(audit, appeal.asked);
     if (third == 0) {
       const std::string why = fmt::format("{} of step {}, and no third server can decide", quarrel, audit.step());
       for (const ServerId id : {audit.subject(), audit.auditor()})
-        convict(id, {.why = why, .last_begun = last_step_begun()});
+        convict(id, {.why = why, .last_begun = handlers_.last_step_begun()});
       return;
     }
     std::erase(appeal.asked, third);
@@ -115,7 +110,7 @@ void Leader::take_dispute(const net::Path& path, pb::Audit audit) {
     appeal.next_turn = context_.now() + health::kAppealTimeouts * context_.suspicion_timeout;
   }
   // The auditor may die with the only copy of the sample.
-  leader_epoch_->replicator->set_alert(
+  handlers_.replicator()->set_alert(
       fmt::format("{}{}{}", kDisputeAlert, in_alert_key(audit.subject()), in_alert_key(audit.auditor())),
       quarrel +
           ", so one of them computes wrongly. If no verdict follows, test both machines, doubt every step that "
@@ -128,13 +123,13 @@ void Leader::take_dispute(const net::Path& path, pb::Audit audit) {
 }
 
 // One that has not been asked yet, and is in another lab than both, if there is such a one. Returns 0 if there is none.
-ServerId Leader::choose_third(const pb::Audit& audit, const std::vector<ServerId>& asked) const {
-  const std::set<ServerId> faulty = faulty_servers();
+ServerId AuditJudge::choose_third(const pb::Audit& audit, const std::vector<ServerId>& asked) const {
+  const std::set<ServerId> faulty = faulty_servers(config());
   const std::string& subjects_lab = find_member(config(), audit.subject())->server().lab();
   const std::string& auditors_lab = find_member(config(), audit.auditor())->server().lab();
   ServerId third = 0;
   std::pair<bool, int> best_merit;
-  for (const auto& [id, status] : leader_epoch_->participants) {
+  for (const auto& [id, status] : handlers_.participants()) {
     if (id == audit.subject() || id == audit.auditor() || departures_.contains(id) || faulty.contains(id)) continue;
     const std::pair merit(std::ranges::count(asked, id) == 0,
                           1 + (status.server().lab() != subjects_lab) + (status.server().lab() != auditors_lab));
@@ -145,7 +140,7 @@ ServerId Leader::choose_third(const pb::Audit& audit, const std::vector<ServerId
 
 // Two hostile servers can outvote an honest one in a dispute, so only a fifth of the pool can be barred, or one server.
 // Returns whether this one is.
-bool Leader::bar(ServerId server, const std::string& why) {
+bool AuditJudge::bar(ServerId server, const std::string& why) {
   if (!find_member(config(), server)) return false;
   const auto is_barred = [](const pb::MemberEntry& each) { return !each.barred().empty(); };
   const int most = std::max(1, config().members_size() / kMembersForEachBarred);
@@ -155,34 +150,8 @@ bool Leader::bar(ServerId server, const std::string& why) {
   }
   context_.event("server barred");
   spdlog::warn("{} is barred: {}", name_and_lab(config(), server), why);
-  find_member(leader_epoch_->replicator->amend(), server)->set_barred(why);
+  find_member(handlers_.replicator()->amend(), server)->set_barred(why);
   return true;
-}
-
-// The steps that were in doubt stay so.
-void Leader::pardon(pb::MemberEntry& member) {
-  leader_epoch_->winding_down |= !member.failed_audit().empty();  // The epoch may be waiting for that reason.
-  member.clear_barred();
-  member.clear_failed_audit();
-}
-
-// A hostile leader can bar any server and raise any alert, and the next leader cannot tell those from true ones.
-pb::Reply Leader::pardon_all() {
-  pb::ClusterConfig& draft = leader_epoch_->replicator->amend();
-  pb::Reply reply;
-  std::string& withdrawn = *reply.mutable_message();
-  for (pb::MemberEntry& member : *draft.mutable_members()) {
-    if (member.barred().empty() && member.failed_audit().empty()) continue;
-    withdrawn += fmt::format("Pardoned {}.\n", member.server().name());
-    pardon(member);
-  }
-  auto& notes = *draft.mutable_notes();
-  for (auto note = notes.begin(); note != notes.end();) {
-    note = note->first.starts_with(kBarNote) ? notes.erase(note) : std::next(note);
-  }
-  for (const pb::Alert& alert : draft.alerts()) withdrawn += fmt::format("Withdrew {}\n", quote_briefly(alert.text()));
-  draft.clear_alerts();
-  return reply;
 }
 
 }  // namespace driftwell

@@ -1,0 +1,305 @@
+#include "cluster/driver/command_runner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/catalog/accuracy_marks.h"
+#include "cluster/catalog/alert_text.h"
+#include "cluster/catalog/bars.h"
+#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/former_members.h"
+#include "cluster/catalog/physics_support.h"
+#include "cluster/catalog/run_list.h"
+#include "cluster/consensus/log_text.h"
+#include "cluster/consensus/replies.h"
+#include "cluster/consensus/revocations.h"
+#include "cluster/repair/config_rebuild.h"
+#include "cluster/repair/recheck.h"
+#include "cluster/retention/submission.h"
+
+namespace driftwell {
+namespace {
+
+constexpr Duration kTimeToCutLinks = std::chrono::seconds(2);  // To a server that has been revoked.
+constexpr size_t kMaxConfigBytes = 4 << 20;
+
+// Removals and revocations are not among these, since they may be the only way to get a second machine back.
+bool is_order_about_a_run(const pb::Command& command) {
+  return command.has_submit() || command.has_delete_run() || command.has_set_state() || command.has_set_last_step();
+}
+
+// Whether a deletion was meant for a replaced run that the operator has brought back since.
+bool has_come_back(const pb::ClusterConfig& config, const pb::Command& deletion) {
+  const RunId replacement = deletion.expected_settings().replaced_by();
+  const pb::Run* run = find_run(config, deletion.run());
+  return replacement != 0 && run && (!run->hidden() || (is_recoverable(*run) && run->replaced_by() != replacement));
+}
+
+// Whether the participants share one machine, although the pool has another.
+bool lacks_second_machine(const pb::ClusterConfig& config, const Participants& participants) {
+  const std::string& machine = participants.begin()->second.server().machine();
+  const auto is_here = [&](const auto& entry) { return entry.second.server().machine() == machine; };
+  const auto is_away = [&](const pb::MemberEntry& member) {
+    return !participants.contains(id_of(member.server())) && member.server().machine() != machine;
+  };
+  return std::ranges::all_of(participants, is_here) && std::ranges::any_of(config.members(), is_away);
+}
+
+// A forced revocation enters the servers' configurations before any leader has carried it out.
+bool repeats_a_revocation(const pb::ClusterConfig& config, const pb::Command::Note& note,
+                          const pb::AccessRecord& record, Signatures& signatures) {
+  const auto listed = config.notes().find(note.key());
+  const auto earlier = listed == config.notes().end() ? std::nullopt : signatures.read_note(note.key(), listed->second);
+  return earlier && earlier->revoked() && !may_have_dropped_members(config, record) &&
+         revoked_members(config, signatures).empty();
+}
+
+std::map<RunId, uint64_t> newest_steps(const pb::ClusterConfig& config, const Histories& histories) {
+  std::map<RunId, uint64_t> steps;
+  for (const auto& entry : ends_of_use(config)) {
+    const pb::Run* run = find_run(config, entry.first);
+    if (run) steps[run->id()] = newest_or_first(*run, history_of(histories, run->id())).value;
+  }
+  return steps;
+}
+
+}  // namespace
+
+void CommandRunner::take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation) {
+  if (!pending_.has_place_for(request.command(), lead_.config().members().size()))
+    return responder.refuse("it has too many commands to carry out");
+  if (pending_.add(request, responder) && lead_.is_running()) carry_out(request, false);
+  // The order stands in the configuration, so the request is kept only for as long as somebody waits for its answer.
+  if (is_departure(request.command()))
+    cancellation.on_cancel(lifetime_.guard([this, id = request.id()] { pending_.forget(id); }));
+}
+
+void CommandRunner::begin_epoch() {
+  for (const auto& entry : pending_.all()) carry_out(entry.second, false);
+}
+
+// Forged messages can leave an epoch stuck, or make servers ignore its changes, in ways that none of them notices. So
+// the revocation of a lab or a server is carried out in a new epoch, which opens once the links to it have been cut.
+bool CommandRunner::awaits_new_epoch(const pb::Command& command) {
+  if (!command.has_note()) return false;
+  const auto record = context_.signatures.read_note(command.note().key(), command.note().value());
+  if (!record || !record->revoked() || record->kind() == pb::AccessRecord::TOKEN) return false;
+  const auto [entry, is_new] = has_reopened_for_.try_emplace({command.note().key(), record->serial()}, false);
+  if (is_new) {
+    context_.clock.after(kTimeToCutLinks, lifetime_.guard([this, entry = entry] {
+      entry->second = true;
+      metadata_.forget_finished();
+      lead_.reopen("a lab or a server was revoked");
+    }));
+  }
+  return !entry->second;
+}
+
+void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_reports) {
+  if (is_order_about_a_run(request.command()) && lacks_second_machine(lead_.config(), lead_.participants())) {
+    return pending_.respond(
+        request, reply_of(pb::Reply::UNAVAILABLE, "an order must be stored on two machines, and only one is here"));
+  }
+  const CommandVerdict& verdict = pending_.verdict_on(request, lead_.config());
+  if (verdict.outcome != pb::Reply::DONE) return pending_.respond(request, reply_of(verdict.outcome, verdict.why));
+  if (verdict.amend) verdict.amend(lead_.replicator().amend());
+  if (awaits_new_epoch(request.command())) return;
+  pb::Command command = request.command();
+  if (command.has_signed_request() && context_.options.authorize) {
+    command.mutable_signed_request()->set_signer_record(verdict.signer_record);
+  }
+  pb::Reply reply = amend_as_others_allow(command);
+  if (reply.outcome() == pb::Reply::REFUSED) {
+    const bool needs_room = command.has_submit() || command.has_expect_run();
+    if (!needs_room || has_fresh_disk_reports) return pending_.respond(request, reply);
+    // The operator may just have made room. Every server reports its disk when it acknowledges an append.
+    return lead_.replicator().when_committed([this, request] {
+      if (!lead_.in_epoch()) return;  // The next epoch carries it out.
+      workers_.review_disks(lead_.participants());
+      carry_out(request, true);
+    });
+  }
+  if (is_departure(request.command())) return;  // `confirm` answers these.
+  lead_.replicator().when_committed([this, request, reply] { pending_.respond(request, reply); });
+}
+
+// A command that is valid by itself may have been overtaken, by a later one or by the revocation of its signer.
+pb::Reply CommandRunner::amend_as_others_allow(const pb::Command& command) {
+  const bool is_checked = command.has_submit() || command.has_delete_run() || command.has_set_state() ||
+                          command.has_set_last_step() || command.has_note();
+  if (!is_checked) return amend(command);
+  pb::ClusterConfig before = lead_.config();
+  pb::Reply reply = amend(command);
+  const std::string why = check_config(before, lead_.config(), context_.signatures);
+  if (why.empty()) return reply;
+  lead_.replicator().amend() = std::move(before);
+  return refuse(why);
+}
+
+pb::Reply CommandRunner::write_note(const pb::Command::Note& note) {
+  LogReplicator& replicator = lead_.replicator();
+  if (!note.has_value()) {
+    replicator.amend().mutable_notes()->erase(note.key());
+    return accept();
+  }
+  const std::optional<pb::AccessRecord> record = context_.signatures.read_note(note.key(), note.value());
+  const bool is_revocation = record && record->revoked();  // Filling the configuration must not prevent one.
+  size_t bytes = lead_.config().ByteSizeLong() + note.ByteSizeLong();
+  for (const auto& deletion : lead_.config().deletions())
+    bytes -= deletion.second.ByteSizeLong();  // Nobody can remove them.
+  if (!is_revocation && bytes > kMaxConfigBytes) {
+    return refuse("the cluster configuration is full");
+  }
+  const bool is_repeated = is_revocation && repeats_a_revocation(lead_.config(), note, *record, context_.signatures);
+  (*replicator.amend().mutable_notes())[note.key()] = note.value();
+  if (!is_revocation || record->kind() == pb::AccessRecord::TOKEN) return accept();
+
+  const bool ends_a_membership =
+      record->kind() != pb::AccessRecord::ALERT && !is_repeated && may_have_been_member(lead_.config(), *record);
+  const std::string message = rebuild_config();
+  if (ends_a_membership)
+    note_unconfirmed_steps(replicator.amend(), newest_steps(lead_.config(), metadata_.histories()));
+  return accept(message);
+}
+
+std::string CommandRunner::rebuild_config() {
+  context_.event("configuration rebuilt");
+  const bool had_failed = active_run(lead_.config()).state() == pb::Run::FAILED;
+  std::string message = driftwell::rebuild_config(lead_.replicator().amend(), lead_.epoch()->storage->inputs(),
+                                                  metadata_.floor(), context_.signatures);
+  dismissals_.forget_unawaited_drains();
+  // The epoch chose where to start by the holds that it found, and a step that has failed is still under way.
+  const bool was_blocked = !lead_.epoch()->recovery_point.blocked_reason.why.empty() && !lead_.stepping();
+  lead_.epoch()->winding_down |= was_blocked || (had_failed && active_run(lead_.config()).state() != pb::Run::FAILED);
+  return message;
+}
+
+pb::Reply CommandRunner::amend(const pb::Command& command) {
+  LogReplicator& replicator = lead_.replicator();
+  const RetentionInputs inputs = lead_.epoch()->storage->inputs();
+  pb::Retention retention = lead_.config().retention();
+  switch (command.kind_case()) {
+    case pb::Command::kPin:
+    case pb::Command::kSetState:
+    case pb::Command::kSetLastStep:
+      return amend_run(command);
+    case pb::Command::kUnpin:
+      if (is_late_release(lead_.config(), command)) return refuse("the step has been pinned again since");
+      remove_pins(retention, inputs, command.run(), command.unpin());
+      replicator.set_retention(std::move(retention));
+      if (waits_for_replay(lead_.config(), command)) stop_waiting_for_replay(replicator.amend(), command);
+      return accept();
+    case pb::Command::kReplay:
+      return request_replay(replicator.amend(), inputs, command);
+    case pb::Command::kRecheck:
+      return command.recheck() ? begin_recheck(replicator.amend(), inputs, command.run())
+                               : call_off_recheck(replicator.amend(), command.run());
+    case pb::Command::kExpectRun: {
+      if (find_run(lead_.config(), command.expect_run())) return accept();
+      const std::string why = expect_upload(retention, inputs, command);
+      replicator.set_retention(std::move(retention));
+      return why.empty() ? accept() : refuse(why);
+    }
+    case pb::Command::kSubmit: {
+      const std::string lack = lack_of_version(lead_.participants(), command.submit().run().physics().version());
+      return lack.empty() ? submit_run(replicator.amend(), inputs, command) : refuse(lack);
+    }
+    case pb::Command::kDeleteRun:
+      if (command.run() == 0) return refuse("name the run to delete");
+      if (has_come_back(lead_.config(), command)) return refuse("the run has been brought back meanwhile");
+      return delete_run(replicator.amend(), inputs.histories, command.run(), command.signed_request());
+    case pb::Command::kDrain:
+    case pb::Command::kRemove:
+      return dismissals_.send_away(command);
+    case pb::Command::kNote:
+      return write_note(command.note());
+    case pb::Command::kPardon:
+      if (!find_member(lead_.config(), server_id(command.pardon()))) {
+        if (replicator.amend().mutable_notes()->erase(kBarNote + command.pardon()) > 0) return accept();
+        return refuse(fmt::format("no server is named {}", command.pardon()));
+      }
+      pardon(*find_member(replicator.amend(), server_id(command.pardon())));
+      return accept();
+    case pb::Command::kPardonAll:
+      return pardon_all();
+    default:
+      return refuse("the leader does not know this command");
+  }
+}
+
+pb::Reply CommandRunner::amend_run(const pb::Command& command) {
+  LogReplicator& replicator = lead_.replicator();
+  const RunId id = command.run() != 0 ? command.run() : default_run(lead_.config(), metadata_.histories()).id();
+  const pb::Run* found = find_run(lead_.config(), id);
+  if (!found) return refuse(command.run() != 0 ? "the run has been deleted" : "the pool has no run");
+  if (command.has_pin()) {
+    pb::Retention retention = lead_.config().retention();
+    const pb::Run& source = run_with_step(lead_.config(), *found, {command.pin().step()});
+    pb::Reply reply = reply_to_pin(retention, lead_.epoch()->storage->inputs(), source, command.pin());
+    replicator.set_retention(std::move(retention));
+    return reply;
+  }
+
+  const bool recovers = is_recoverable(*found) && command.has_set_state();
+  if (found->hidden() && !recovers) return refuse("the run has been deleted");
+  if (command.set_state() > pb::Run::STOPPED) return refuse("a run can only be resumed, paused or stopped");
+  // Steps that are under way will be committed, so the run could not stop before them. One more may be in planning.
+  if (command.has_set_last_step() && (!found->has_last_step() || command.set_last_step() < found->last_step())) {
+    Step begun = newest_or_first(*found, metadata_.history(id));
+    const StepCoordinator* coordinator = id == replicator.opening_run() ? lead_.coordinator() : nullptr;
+    if (coordinator) begun = std::max(begun, coordinator->planned() + (coordinator->quiet() ? 0 : 1));
+    if (command.set_last_step() < begun.value) {
+      return refuse(fmt::format("the run cannot end at step {}, since the steps up to {} are done or under way",
+                                command.set_last_step(), begun.value));
+    }
+  }
+  pb::Run& run = *find_run(replicator.amend(), id);
+  if (command.has_set_last_step()) {
+    run.set_last_step(command.set_last_step());
+    *run.mutable_last_step_order() = command.signed_request();
+    return accept();
+  }
+  if (recovers) {
+    recover_run(replicator.amend(), lead_.epoch()->storage->inputs(), run);
+    lead_.epoch()->storage->take_inventory_soon();
+  }
+  // The failed step is still under way.
+  lead_.epoch()->winding_down |= run.state() == pb::Run::FAILED && id == replicator.opening_run();
+  set_ordered_state(run, command.set_state());
+  *run.mutable_state_order() = command.signed_request();
+  run.clear_failure();
+  for (pb::Run& other : *replicator.amend().mutable_runs()) {
+    if (other.replaces() == id) other.clear_replaces();  // The operator's later word counts.
+  }
+  replicator.set_alert(failure_alert(id), "");
+  return accept();
+}
+
+// The steps that were in doubt stay so.
+void CommandRunner::pardon(pb::MemberEntry& member) {
+  lead_.epoch()->winding_down |= !member.failed_audit().empty();  // The epoch may be waiting for that reason.
+  member.clear_barred();
+  member.clear_failed_audit();
+}
+
+// A hostile leader can bar any server and raise any alert, and the next leader cannot tell those from true ones.
+pb::Reply CommandRunner::pardon_all() {
+  pb::ClusterConfig& draft = lead_.replicator().amend();
+  pb::Reply reply;
+  std::string& withdrawn = *reply.mutable_message();
+  for (pb::MemberEntry& member : *draft.mutable_members()) {
+    if (member.barred().empty() && member.failed_audit().empty()) continue;
+    withdrawn += fmt::format("Pardoned {}.\n", member.server().name());
+    pardon(member);
+  }
+  auto& notes = *draft.mutable_notes();
+  for (auto note = notes.begin(); note != notes.end();) {
+    note = note->first.starts_with(kBarNote) ? notes.erase(note) : std::next(note);
+  }
+  for (const pb::Alert& alert : draft.alerts()) withdrawn += fmt::format("Withdrew {}\n", quote_briefly(alert.text()));
+  draft.clear_alerts();
+  return reply;
+}
+
+}  // namespace driftwell

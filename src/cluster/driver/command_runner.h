@@ -1,0 +1,48 @@
+// Carries out the commands of operators and researchers. A change is confirmed only once it is committed, and is made
+// again if its epoch ends before that.
+#pragma once
+
+#include "cluster/driver/dismissals.h"
+#include "cluster/driver/leadership.h"
+#include "cluster/driver/worker_choice.h"
+
+namespace driftwell {
+
+class CommandRunner {
+ public:
+  CommandRunner(Context& context, MetadataLog& metadata, Leadership& lead, PendingCommands& pending,
+                Dismissals& dismissals, WorkerChoice& workers)
+      : context_(context),
+        metadata_(metadata),
+        lead_(lead),
+        pending_(pending),
+        dismissals_(dismissals),
+        workers_(workers) {}
+
+  void take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation);
+  // Carries out those that earlier epochs have left.
+  void begin_epoch();
+  // As after a revocation. Returns some sentences for the operator, or nothing.
+  std::string rebuild_config();
+
+ private:
+  bool awaits_new_epoch(const pb::Command& command);
+  void carry_out(const pb::Request& request, bool has_fresh_disk_reports);
+  pb::Reply amend_as_others_allow(const pb::Command& command);
+  pb::Reply write_note(const pb::Command::Note& note);
+  pb::Reply amend(const pb::Command& command);
+  pb::Reply amend_run(const pb::Command& command);
+  void pardon(pb::MemberEntry& member);
+  pb::Reply pardon_all();
+
+  Context& context_;
+  MetadataLog& metadata_;
+  Leadership& lead_;
+  PendingCommands& pending_;
+  Dismissals& dismissals_;
+  WorkerChoice& workers_;
+  std::map<std::pair<std::string, uint64_t>, bool> has_reopened_for_;  // Each revocation, by its key and serial number.
+  Lifetime lifetime_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,222 @@
+#include "cluster/driver/dismissals.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/catalog/bars.h"
+#include "cluster/catalog/capacity.h"
+#include "cluster/catalog/config_check.h"
+#include "cluster/consensus/log_text.h"
+#include "cluster/consensus/replies.h"
+
+namespace driftwell {
+
+pb::Reply Dismissals::send_away(const pb::Command& order) {
+  if (const std::string why = why_spent(order); !why.empty()) return refuse(why);
+  const std::string& name = name_to_depart(order);
+  const ServerId id = server_id(name);
+  const pb::MemberEntry* member = find_member(lead_.config(), id);
+  const auto present = lead_.participants().find(id);
+  if (present == lead_.participants().end()) {
+    if (!member && !departures_.contains(id)) return refuse(fmt::format("no server is named {}", name));
+    departures_.order(order, departures_.process_outside(id, context_.now(), context_.suspicion_timeout));
+    commit_departures();
+    return accept();
+  }
+  Participants staying = lead_.participants();
+  for (const auto& entry : departures_.all()) staying.erase(entry.first);
+  // Removals are carried out one after another, and the earlier ones make the pool smaller, and its majority too.
+  pb::ClusterConfig then = lead_.config();
+  const auto goes_earlier = [&](const pb::MemberEntry& other) {
+    return order.has_remove() && id_of(other.server()) != id && departures_.is_removal(id_of(other.server()));
+  };
+  auto& members = *then.mutable_members();
+  members.erase(std::remove_if(members.begin(), members.end(), goes_earlier), members.end());
+  if (!are_enough(then, staying, {id})) {
+    const std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
+    // The same order may have been granted in an epoch that had more servers. A refused drain leaves a removal alone.
+    if (departures_.contains(id) && departures_.is_removal(id) == order.has_remove()) call_off(id, why);
+    return refuse(why);
+  }
+  departures_.order(order, present->second.incarnation());
+  commit_departures();
+  return accept();
+}
+
+void Dismissals::cancel_unwanted_drain(const pb::NodeStatus& node_status) {
+  if (!departures_.is_unwanted(node_status)) return;
+  context_.event("drain cancelled");
+  call_off(id_of(node_status.server()), "the server did not ask to be drained");
+}
+
+void Dismissals::forget_unawaited_drains() {
+  for (const ServerId id : ids_of(departures_.all())) {
+    if (!departures_.is_removal(id) && pending_.requests_to_depart(id).empty()) departures_.forget(id);
+  }
+  commit_departures();
+}
+
+void Dismissals::review_departures() {
+  std::map<ServerId, Leaving> leaving;
+  for (const ServerId id : ids_of(departures_.all())) {
+    const DepartureList::Entry& departure = *departures_.find(id);
+    if (const std::string why = why_spent(departure.order); !why.empty()) {
+      call_off(id, why);
+    } else if (!departure.record.has_ended() || lead_.participant(id)) {
+      const Eligibility::Entry* obstacle = health_.eligibility().obstacle(id);
+      const bool is_relieved = obstacle && (obstacle->state == Eligibility::State::relieved ||
+                                            obstacle->state == Eligibility::State::probation);
+      leaving[id] =
+          departures_.observe(id, {.now = context_.now(),
+                                   .suspicion_timeout = context_.suspicion_timeout,
+                                   .takes_part = lead_.participant(id) != nullptr,
+                                   .has_work = lead_.steps_under_way() && lead_.epoch()->session.has_slices_for(id),
+                                   .is_relieved = is_relieved});
+    }
+  }
+  lead_.epoch()->storage->set_leaving(leaving);
+  for (const auto& [id, state] : leaving) {
+    const std::string why = departures_.weigh(id, state, dependence_on(id, state), context_.now());
+    if (why.empty()) continue;
+    call_off(id, fmt::format("the server's copies may still be needed, since {}. Bring absent servers back, "
+                             "free some disk space, or give up its copies with --force",
+                             why));
+  }
+  commit_departures();
+}
+
+bool Dismissals::may_go(ServerId server) const {
+  const LogReplicator& replicator = lead_.replicator();
+  const StepCoordinator* coordinator = lead_.coordinator();
+  const Plan* plan = replicator.committed_plan();
+  if (!departures_.is_free(server) || lead_.participant(server) || !plan || plan->parents.contains(server))
+    return false;
+  if (!coordinator) return true;
+  // Its copies are not needed once a step has been stored without it. But while the newest step is being recomputed,
+  // it may have one of the two.
+  const bool may_have_newest = coordinator->replaying() && departures_.is_removal(server);
+  return replicator.committed_version() && (!may_have_newest || departures_.is_forced(server));
+}
+
+void Dismissals::dismiss_departed() {
+  LogReplicator& replicator = lead_.replicator();
+  if (!lead_.in_epoch() || !replicator.committed_plan()) return;
+  if (lead_.coordinator() && !replicator.committed_version()) return;
+  for (const ServerId id : ids_of(departures_.all())) {
+    const DepartureList::Entry& departure = *departures_.find(id);
+    if (departure.record.has_ended() || !may_go(id)) continue;
+    if (departure.for_good() && !replicator.idle()) continue;
+    if (departure.for_good() && find_member(lead_.config(), id)) {
+      // The next two appends take it off the list.
+      if (why_spent(departure.order).empty()) replicator.when_committed([] {});
+      continue;
+    }
+    context_.event("server dismissed");
+    dismiss(id);
+    pb::Reply reply;
+    if (!departure.given_up.empty()) {
+      reply.set_message(fmt::format("the copies of {} are {}, although {}", name_to_depart(departure.order),
+                                    departure.for_good() ? "given up" : "out of reach until it returns",
+                                    departure.given_up));
+    }
+    for (const pb::Request& request : pending_.requests_to_depart(id)) pending_.respond(request, reply);
+    departure.for_good() ? departures_.forget(id) : departures_.end_drain(id);
+    commit_departures();
+  }
+  for (const auto& entry : pending_.all()) {
+    if (is_departure(entry.second.command())) confirm(entry.second);
+  }
+  if (departures_.is_free(context_.self)) hand_over();
+}
+
+void Dismissals::dismiss(ServerId server) {
+  const DepartureList::Entry& departure = *departures_.find(server);
+  pb::Datagram datagram;
+  pb::Decommission& order = *datagram.mutable_decommission();
+  order.set_incarnation(departure.record.incarnation());
+  order.set_why(departure.for_good() ? "it was removed" : "its work is handed over");
+  *order.mutable_command() = departure.order;
+  context_.notify(server, datagram);
+}
+
+void Dismissals::commit_departures() {
+  if (lead_.is_running() && departures_.differs_from(lead_.config())) {
+    departures_.write(lead_.replicator().amend());
+  }
+}
+
+// Why this order can remove nobody any more, or nothing. A client that has missed the answer signs its command again,
+// but keeps the serial number that it chose to go above the last removal.
+std::string Dismissals::why_spent(const pb::Command& order) const {
+  const pb::MemberEntry* member = order.has_remove() ? find_member(lead_.config(), server_id(order.remove())) : nullptr;
+  if (!member || member->state() == pb::MemberEntry::LEAVING) return "";
+  if (order.serial() != 0 && order.serial() <= last_removal_of(lead_.config(), order.remove(), context_.signatures)) {
+    return fmt::format("{} was removed after this command was given, and has joined again since", order.remove());
+  }
+  return check_removal(lead_.config(), order.remove(), order.signed_request(), context_.signatures);
+}
+
+void Dismissals::call_off(ServerId server, const std::string& why) {
+  spdlog::warn("The departure of {} is called off: {}", name_and_lab(lead_.config(), server), why);
+  departures_.forget(server);
+  commit_departures();
+  for (const pb::Request& request : pending_.requests_to_depart(server)) pending_.respond(request, refuse(why));
+}
+
+Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) const {
+  // It would go on getting the second copies of new steps, so no inventory could ever judge it.
+  if (state.for_good && state.has_work && !departures_.is_forced(server)) {
+    const std::set<ServerId> faulty = faulty_servers(lead_.config());
+    std::set<std::string_view> machines;
+    for (const auto& [id, node_status] : lead_.participants()) {
+      if (departures_.contains(id) || faulty.contains(id) || disks_.is_relieved(id)) continue;
+      machines.insert(node_status.server().machine());
+    }
+    if (machines.size() < 2) {
+      return {.kind = Dependence::Kind::needed,
+              .why_needed = "no second machine has room for new steps",
+              .lacks_only_room = true};
+    }
+  }
+  Dependence dependence = lead_.epoch()->storage->dependence_on(server);
+  // The snapshots of a server that is down are written again.
+  if (dependence.kind == Dependence::Kind::wait || state.presence == Leaving::Presence::down) return dependence;
+  const std::optional<std::string> failure = context_.options.snapshot_handover(server);
+  if (!failure) return {};
+  if (failure->empty()) return dependence;
+  return {.kind = Dependence::Kind::needed,
+          .why_needed = dependence.why_needed + (dependence.why_needed.empty() ? "" : "; ") + *failure};
+}
+
+// Answers a request for a departure that is over. A removal has succeeded only if the server is no member any more.
+void Dismissals::confirm(const pb::Request& request) {
+  const std::string& name = name_to_depart(request.command());
+  const DepartureList::Entry* departure = departures_.find(server_id(name));
+  if (departure && !departure->record.has_ended()) return;
+  if (request.command().has_remove() && find_member(*metadata_.config(), server_id(name))) {
+    return pending_.respond(request,
+                            refuse(fmt::format("the removal of {} was called off; give the command again", name)));
+  }
+  pending_.respond(request, accept());
+}
+
+// A departing leader gives its slices away like any server, and waits for the copies of what it stores, since the next
+// leader may leave it out. Then it lets the steps under way settle, and steps down.
+void Dismissals::hand_over() {
+  LeaderEpoch& leader_epoch = *lead_.epoch();
+  if (StepCoordinator* coordinator = leader_epoch.coordinator.get()) {
+    const std::vector<SlicePlan>& slices = coordinator->latest().plan->slices;
+    const auto is_mine = [&](const SlicePlan& slice) { return holds(slice, context_.self); };
+    if (lead_.stepping() && std::any_of(slices.begin(), slices.end(), is_mine)) return;
+    if (!coordinator->held()) context_.event("leader began to hand over");
+    coordinator->hold();
+    leader_epoch.winding_down = true;  // If the departure is called off after all, only a new epoch takes steps again.
+    if (!coordinator->quiet()) return;
+  }
+  if (!leader_epoch.replicator->idle()) return;
+  context_.event("leader handed over");
+  lead_.retire();
+}
+
+}  // namespace driftwell

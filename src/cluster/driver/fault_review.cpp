@@ -1,0 +1,147 @@
+#include "cluster/driver/fault_review.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/catalog/capacity.h"
+#include "cluster/consensus/log_text.h"
+
+namespace driftwell {
+
+void FaultReview::take(const net::Path& path, const pb::FailureReport& failure_report) {
+  const ServerId from = path.origin;
+  if (!lead_.in_epoch() || Epoch{failure_report.epoch()} != lead_.number() || !lead_.participant(from)) return;
+  spdlog::info("The failure report {} came from {}", quote_briefly(failure_report.ShortDebugString()),
+               describe(lead_.config(), path));
+  if (failure_report.has_off_grid()) {
+    if (lead_.coordinator()) lead_.coordinator()->fail_at({failure_report.step()}, failure_report.off_grid());
+  } else if (failure_report.has_no_room_for()) {
+    overflow(from, failure_report.no_room_for());
+  } else if (failure_report.has_overdue()) {
+    lead_.epoch()->stragglers.add(from, {failure_report.step()}, context_.now());
+  } else if (failure_report.has_stuck()) {
+    lead_.reopen(fmt::format("{} says that {}", lead_.participant(from)->server().name(),
+                             quote_briefly(failure_report.stuck())));
+  }
+}
+
+void FaultReview::take(const net::Path& path, pb::Delays delays) {
+  const ServerId from = path.origin;
+  if (!lead_.in_epoch() || Epoch{delays.epoch()} != lead_.number() || !lead_.participant(from)) return;
+  if (delays.blocked_ms() > 0) return review_block(from, std::chrono::milliseconds(delays.blocked_ms()));
+  if (delays.own_link_is_busy()) return slow_links_.take_busy_report(from, context_.now(), context_.suspicion_timeout);
+  if (delays.own_link_is_slow()) {
+    if (!slow_links_.take_report(from, lead_.participants().size(), context_.now(), context_.suspicion_timeout)) return;
+    spdlog::warn("{} has a slow link, so it gets no slices for a while if the others can do without it",
+                 lead_.participant(from)->server().name());
+    return context_.event("server spared for its slow link");
+  }
+  const auto is_irrelevant = [&](ServerId id) { return id == from || !lead_.participant(id); };
+  auto& slow = *delays.mutable_slow();
+  slow.erase(std::remove_if(slow.begin(), slow.end(), is_irrelevant), slow.end());
+  auto& silent = *delays.mutable_silent();
+  silent.erase(std::remove_if(silent.begin(), silent.end(), [&](auto& each) { return is_irrelevant(each.server()); }),
+               silent.end());
+  if (const auto verdict = health_.take_report(from, delays)) {
+    lead_.reopen(fmt::format("{}, as reported by {}", verdict->why, describe(lead_.config(), path)),
+                 verdict->suspected);
+  }
+}
+
+void FaultReview::review_health() {
+  const Instant now = context_.now();
+  if (lead_.replicator().committed_version()) has_relieved_in_vain_ = false;
+  // A relief sends whole slices to new holders. If that holds up the pool as well, whole slices are slow on any link,
+  // and each further relief would only begin them anew. Their delays are then held against nobody.
+  const bool is_filling = lead_.stepping() && lead_.coordinator()->is_filling();
+  const bool is_excused = is_filling && now < fills_are_slow_until_;
+  if (is_excused && step_pace_.overdue(now) > times(health::kDelayWorthARecovery, context_.suspicion_timeout))
+    fills_are_slow_until_ = now + health::kSlowFillsRemembered;
+  const auto can_spare = [&](const std::set<ServerId>& servers) {
+    if (has_relieved_in_vain_ || slow_links_.are_many_slow(lead_.participants().size(), now)) {
+      if (is_filling) fills_are_slow_until_ = now + health::kSlowFillsRemembered;
+      return false;
+    }
+    // Those who were relieved before and are here all the same were needed for their slices. Until a step has been
+    // committed without that need, a new epoch would only take them again.
+    const auto was_needed = [&](ServerId id) { return lead_.participant(id) && !health_.eligibility().may_work(id); };
+    const std::optional<Version>& committed = lead_.replicator().committed_version();
+    const bool has_advanced = committed && committed->epoch == lead_.number();
+    return are_enough(lead_.config(), lead_.participants(), servers) &&
+           (has_advanced || std::none_of(servers.begin(), servers.end(), was_needed));
+  };
+  const bool is_late = step_pace_.is_late(context_.now());
+  if (const auto verdict =
+          health_.tick(is_late, lead_.stepping() && !is_excused ? can_spare : HealthMonitor::CanSpare())) {
+    has_relieved_in_vain_ = true;
+    lead_.reopen(verdict->why, verdict->suspected);
+  }
+}
+
+void FaultReview::review_stragglers() {
+  const std::set<ServerId> slow =
+      lead_.epoch()->stragglers.take(context_.now(), lead_.coordinator()->observed(), lead_.participants().size());
+  const auto adaptive = static_cast<uint32_t>(BalanceMode::adaptive);
+  if (slow.empty() || !lead_.stepping() || active_run(lead_.config()).balance_mode() != adaptive) return;
+  context_.event("step taken from a straggler");
+  lead_.epoch()->held_up = true;
+  context_.executor.submit(
+      Queue::plan, [planner = planner_, slow] { planner->slowed(slow); }, [] {});
+  const auto first = lead_.participant(*slow.begin());
+  lead_.reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
+}
+
+void FaultReview::review_stall(bool was_paused) {
+  const StepCoordinator* coordinator = lead_.coordinator();
+  if (was_paused) lead_.epoch()->opened = context_.now();
+  if (const auto& committed = lead_.replicator().committed_version(); committed && committed->epoch == lead_.number()) {
+    const std::chrono::duration<double> few_steps(kRunAheadSteps * metadata_.history().typical_step_s());
+    if (few_steps < stall_limit_ / 2) stall_limit_ = std::max(kFirstStallLimit, stall_limit_ / 2);
+  }
+  const Instant progress = std::max(coordinator->last_progress(), lead_.epoch()->opened);
+  if (!coordinator->quiet() && coordinator->wants_more_steps() &&
+      context_.now() - progress > stall_limit_ * coordinator->substeps()) {
+    stall_limit_ *= 2;
+    context_.event("stall");
+    lead_.reopen("no step has been stored for a long time");
+  }
+}
+
+// A server whose work is blocked is waited for as long as a silent one. If many are blocked, or the others cannot do
+// without it, leaving it out would not help, and only its own far longer limit applies (health/progress_watch.h).
+void FaultReview::review_block(ServerId server, Duration blocked) {
+  const Instant now = context_.now();
+  const Duration timeout = context_.suspicion_timeout;
+  const Participants& participants = lead_.participants();
+  last_blocked_[server] = now;
+  std::erase_if(last_blocked_, [&](const auto& entry) {
+    return now - entry.second > health::kEvidenceLasts * timeout || !lead_.participant(entry.first);
+  });
+  const Duration limit = server == context_.self ? health::kLeaderBlockedTimeouts * timeout : timeout;
+  if (!lead_.is_running() || !lead_.steps_under_way() || std::min(blocked, step_pace_.overdue(now)) < limit) return;
+  if (last_blocked_.size() > std::max<size_t>(1, participants.size() / health::kRelievedUpToOneIn)) return;
+  // Until a step of this epoch is stored, the server may have the only copy of a slice.
+  const std::optional<Version>& committed = lead_.replicator().committed_version();
+  if (!committed || !are_enough(lead_.config(), participants, {server})) return;
+  std::set<ServerId> without = workers_.draining_among(participants);
+  without.insert(server);
+  if (!lack_of_memory(lead_.epoch()->recovery_point.particles, participants, without).empty()) return;
+  context_.event("blocked server told to give up");
+  pb::Datagram datagram;
+  datagram.set_give_up(lead_.number().value);
+  context_.notify(server, datagram);
+}
+
+void FaultReview::overflow(ServerId server, uint64_t count) {
+  context_.event("step given up for lack of memory");
+  lead_.epoch()->ends_as_planned =
+      true;  // The planner learns from this, and would forget it during another run's turn.
+  context_.executor.submit(
+      Queue::plan, [planner = planner_] { planner->surprised(); }, [] {});
+  const pb::NodeStatus* node_status = lead_.participant(server);
+  lead_.reopen(fmt::format("{} would get {} particles, which is more than it has memory for",
+                           node_status ? node_status->server().name() : "a server", count));
+}
+
+}  // namespace driftwell

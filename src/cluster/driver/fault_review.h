@@ -1,0 +1,52 @@
+// Takes the servers' reports of failures and delays, asks the parts of health/ what they prove, and ends an epoch that
+// is held up.
+#pragma once
+
+#include "cluster/driver/leadership.h"
+#include "cluster/driver/worker_choice.h"
+
+namespace driftwell {
+
+class FaultReview {
+ public:
+  FaultReview(Context& context, const MetadataLog& metadata, Leadership& lead, const WorkerChoice& workers,
+              HealthMonitor& health, SlowLinks& slow_links, const StepPace& step_pace, std::shared_ptr<Planner> planner)
+      : context_(context),
+        metadata_(metadata),
+        lead_(lead),
+        workers_(workers),
+        health_(health),
+        slow_links_(slow_links),
+        step_pace_(step_pace),
+        planner_(std::move(planner)) {}
+
+  void take(const net::Path& path, const pb::FailureReport& failure_report);
+  void take(const net::Path& path, pb::Delays delays);
+  void review_health();
+  // These two need a step coordinator.
+  void review_stragglers();
+  void review_stall(bool was_paused);
+
+ private:
+  // The last resort against an epoch in which every server is sound, but waits for another. It doubles each time until
+  // a step is stored, so a step that is merely long ends.
+  static constexpr Duration kFirstStallLimit = std::chrono::minutes(5);
+
+  void review_block(ServerId server, Duration blocked);
+  void overflow(ServerId server, uint64_t count);
+
+  Context& context_;
+  const MetadataLog& metadata_;
+  Leadership& lead_;
+  const WorkerChoice& workers_;
+  HealthMonitor& health_;
+  SlowLinks& slow_links_;
+  const StepPace& step_pace_;
+  std::shared_ptr<Planner> planner_;
+  bool has_relieved_in_vain_ = false;  // No step has been stored since the last relief for delays.
+  Instant fills_are_slow_until_{};
+  std::map<ServerId, Instant> last_blocked_;  // When each server last said that its work was blocked.
+  Duration stall_limit_ = kFirstStallLimit;
+};
+
+}  // namespace driftwell

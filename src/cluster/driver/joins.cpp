@@ -1,0 +1,191 @@
+#include "cluster/driver/joins.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/catalog/bars.h"
+#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/member_rules.h"
+#include "cluster/catalog/standing.h"
+#include "cluster/consensus/campaign.h"
+#include "cluster/consensus/cold_starts.h"
+#include "cluster/consensus/log_text.h"
+#include "cluster/consensus/vote.h"
+
+namespace driftwell {
+
+void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
+  const ServerId from = path.origin;
+  const pb::NodeStatus& node_status = join_request.node_status();
+  const std::string& name = node_status.server().name();
+  if (node_status.enrolment().signed_at() < last_removal_of(lead_.config(), name, context_.signatures)) {
+    tell_of_removal(node_status);
+    if (!find_member(lead_.config(), from)) return;
+  }
+  if (const std::string why = member_rules().refusal(context_, lead_.config(), node_status); !why.empty()) {
+    context_.event("server refused");
+    return turn_away(from, node_status.incarnation(), why);
+  }
+  // A restarted process has not caught up, so this is one that the participant has replaced.
+  if (lead_.in_epoch() && lead_.participant(from) &&
+      lead_.participant(from)->incarnation() != node_status.incarnation() && node_status.caught_up()) {
+    return context_.event("replaced process ignored");
+  }
+  departures_.note_join_request(node_status, context_.now());
+  dismissals_.cancel_unwanted_drain(node_status);
+  if (const DepartureList::Entry* gone = departures_.find(from); gone && gone->record.has_ended()) {
+    return dismissals_.dismiss(from);  // It has not heard.
+  }
+  if (lead_.is_running()) note_missing_changes(node_status);
+  if (!can_outbid({node_status.promised()}, metadata_.epoch_ceiling())) return climb_toward(path, node_status);
+  highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
+  health_.take_join_request(node_status, [this](ServerId id) { return lead_.epoch() && lead_.participant(id); });
+
+  pb::Datagram datagram;
+  *datagram.mutable_redirect()->mutable_leader() = context_.contact();
+  datagram.mutable_redirect()->set_epoch(lead_.number().value);
+  datagram.mutable_redirect()->set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
+  const Eligibility::Entry* obstacle = health_.eligibility().obstacle(from);
+  datagram.mutable_redirect()->set_on_probation(obstacle && obstacle->state == Eligibility::State::probation);
+  // Otherwise its full share would drive it out again, before its link could be judged.
+  if (obstacle && join_request.link_was_slow())
+    slow_links_.spare(from, lead_.config().members().size(), context_.now());
+  const bool is_far_behind = node_status.unfit().empty() && lacks_commits(context_, metadata_, node_status, 1);
+  datagram.mutable_redirect()->set_lacks_many_commits(is_far_behind);
+  if (is_far_behind && join_request.wants_commits()) {
+    pb::Datagram piece;
+    *piece.mutable_backlog_piece() =
+        next_piece(metadata_.histories(), node_status.history_ends(), context_.options.commits_in_a_piece);
+    context_.notify(from, piece, Lane::background);
+  }
+  if (!node_status.unfit().empty() && lead_.is_running() && lead_.replicator().idle()) {
+    pb::ClusterConfig& committed = *datagram.mutable_redirect()->mutable_config() = *metadata_.config();
+    committed.clear_members();
+    committed.clear_notes();
+    committed.clear_removals();
+    committed.clear_lab_certificates();
+  }
+  context_.notify(from, datagram);
+
+  if (lead_.in_epoch() && lead_.participant(from)) {
+    const bool restarted = lead_.participant(from)->incarnation() != node_status.incarnation();
+    const Epoch promised{node_status.promised()};
+    if (restarted || promised > lead_.number() || (promised == lead_.number() && join_request.orphaned())) {
+      lead_.reopen(
+          fmt::format("{} has dropped out, says {}", node_status.server().name(), describe(lead_.config(), path)));
+    }
+  } else if (may_join(from) && !is_far_behind) {
+    pending_joins_.insert(from);
+  }
+}
+
+void Joins::welcome() {
+  LeaderEpoch& leader_epoch = *lead_.epoch();
+  std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id) || !may_join(id); });
+  if (leader_epoch.welcoming || pending_joins_.empty() || !lead_.stepping()) return;
+  for (const ServerId id : pending_joins_) {
+    leader_epoch.winding_down |= leader_epoch.seen.contains(id);  // Its links are used up.
+    leader_epoch.winding_down |= has_failed_audit(lead_.config(), id);
+  }
+  if (leader_epoch.winding_down) return;
+
+  leader_epoch.welcoming = true;
+  const pb::Poll::Question question = question_from(context_, metadata_, pb::Poll::PREPARE, lead_.number());
+  const auto done = leader_epoch.lifetime.guard(
+      [this, asked = pending_joins_](const pb::Answers& answers) { take_in(asked, answers); });
+  PollTargets targets;
+  for (const ServerId id : pending_joins_) targets[id].contact = polls_.target_for(id).contact;
+  polls_.ask(question, targets, done);
+}
+
+void Joins::note_missing_changes(const pb::NodeStatus& node_status) {
+  if (!has_changes_missing_from(lead_.config(), node_status)) return;
+  const std::string& name = node_status.server().name();
+  const std::string text = fmt::format(
+      "{0} has returned with commits that the pool lacks, as the two went on apart after an outage. Check the runs, "
+      "commands and pins of that time. If {0} stays out, keep its folder: it may hold their only copy",
+      name);
+  if (lead_.replicator().set_alert("missing changes " + name, text)) context_.event("missing changes found");
+}
+
+void Joins::note_newcomers() {
+  std::set<ServerId> newcomers = ids_of(lead_.participants());
+  for (const pb::MemberEntry& member : lead_.config().members()) newcomers.erase(id_of(member.server()));
+  for (const ServerId id : newcomers) note_newcomer(lead_.replicator().amend(), metadata_.histories(), id);
+}
+
+// While the run waits for lost slices, even a relieved server is asked once what it holds.
+bool Joins::may_join(ServerId server) const {
+  if (departures_.is_free(server) || departures_.is_forced(server)) return false;
+  const Eligibility::Entry* obstacle = health_.eligibility().obstacle(server);
+  if (!obstacle) return true;
+  return obstacle->state != Eligibility::State::unfit && lead_.epoch() &&
+         !lead_.epoch()->recovery_point.blocked_reason.why.empty() && !lead_.epoch()->answered.contains(server);
+}
+
+// No epoch that this leader may open now could take the server in. The pool's ceiling rises only while part of its
+// allowance is spent (EpochLimiter), so the leader spends half. If the promise is beyond reach, that costs one epoch
+// every few hours.
+void Joins::climb_toward(const net::Path& path, const pb::NodeStatus& node_status) {
+  context_.event("epoch too far ahead");
+  if (!lead_.in_epoch() || !find_member(lead_.config(), path.origin)) return;
+  if (!lead_.participant(path.origin)) {
+    pb::NodeStatus waiting = node_status;  // So that the pool's status says why it is left out.
+    waiting.set_unfit("it was led to promise an epoch that is far ahead of the pool's");
+    health_.take_join_request(waiting, [](ServerId) { return false; });
+  }
+  constexpr uint64_t kHalfBurst = static_cast<uint64_t>(election::kEpochBurst / 2) << kEpochRandomBits;
+  if (metadata_.epoch_ceiling().value - lead_.number().value < kHalfBurst * 3 / 2) return;
+  highest_promise_ = std::max(highest_promise_, Epoch{lead_.number().value + kHalfBurst});
+  lead_.reopen(fmt::format("the far later epoch {:x} was promised by {}", node_status.promised(),
+                           describe(lead_.config(), path)));
+}
+
+void Joins::take_in(const std::set<ServerId>& asked, const pb::Answers& answers) {
+  LeaderEpoch& leader_epoch = *lead_.epoch();
+  leader_epoch.welcoming = false;
+  for (const ServerId id : asked) pending_joins_.erase(id);
+  for (const pb::NodeStatus& node_status : answers.servers()) {
+    // It has promised this epoch or a later one before, so only a new epoch can take it.
+    if (node_status.willing() || Epoch{node_status.promised()} < lead_.number()) continue;
+    if (!can_outbid({node_status.promised()}, metadata_.epoch_ceiling())) continue;
+    highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
+    pending_joins_.insert(id_of(node_status.server()));
+    leader_epoch.winding_down = true;
+  }
+  for (auto& [id, node_status] : willing_servers(context_, member_rules(), lead_.config(), answers)) {
+    if (lacks_commits(context_, metadata_, node_status, kPiecesInAnAppend)) continue;
+    if (!asked.contains(id) || !leader_epoch.seen.insert(id).second) continue;
+    spdlog::info("{} joins the running epoch", node_status.server().name());
+    context_.event("server joined without a pause");
+    health_.add(node_status.server());
+    leader_epoch.participants[id] = std::move(node_status);
+  }
+  note_newcomers();
+}
+
+// Only the server can tell whether the removal was meant for it, or for an earlier process of the same name.
+void Joins::tell_of_removal(const pb::NodeStatus& node_status) {
+  const auto removal = lead_.config().removals().find(node_status.server().name());
+  if (removal == lead_.config().removals().end()) return;
+  pb::Datagram datagram;
+  pb::Decommission& order = *datagram.mutable_decommission();
+  order.set_incarnation(node_status.incarnation());
+  order.set_why("it was removed");
+  order.set_is_carried_out(true);
+  *order.mutable_command() = context_.signatures.read_order(removal->second).command;
+  *order.mutable_command()->mutable_signed_request() = removal->second;
+  context_.notify(id_of(node_status.server()), datagram);
+}
+
+void Joins::turn_away(ServerId server, uint64_t incarnation, const std::string& why) {
+  pb::Datagram datagram;
+  pb::Decommission& order = *datagram.mutable_decommission();
+  order.set_incarnation(incarnation);
+  order.set_refused(true);
+  order.set_why(why);
+  context_.notify(server, datagram);
+}
+
+}  // namespace driftwell

@@ -1,0 +1,56 @@
+// Answers the servers that ask the leader to take them in, and brings them into the running epoch or the next.
+#pragma once
+
+#include "cluster/driver/dismissals.h"
+#include "cluster/driver/leadership.h"
+#include "cluster/health/health_monitor.h"
+#include "cluster/health/slow_links.h"
+
+namespace driftwell {
+
+class Joins {
+ public:
+  Joins(Context& context, MetadataLog& metadata, Leadership& lead, Polls& polls, DepartureList& departures,
+        Dismissals& dismissals, HealthMonitor& health, SlowLinks& slow_links)
+      : context_(context),
+        metadata_(metadata),
+        lead_(lead),
+        polls_(polls),
+        departures_(departures),
+        dismissals_(dismissals),
+        health_(health),
+        slow_links_(slow_links) {}
+
+  void take(const net::Path& path, const pb::JoinRequest& join_request);
+  // Takes servers into the running epoch, with a prepare round of their own. The next plan gives them a place.
+  void welcome();
+  // The alert outlasts the server's return, since the changes do not come back with it.
+  void note_missing_changes(const pb::NodeStatus& node_status);
+  void note_newcomers();
+
+  // Those that wait to be taken in.
+  std::set<ServerId>& pending() { return pending_joins_; }
+  const std::set<ServerId>& pending() const { return pending_joins_; }
+  // The next epoch must be later than this.
+  Epoch highest_promise() const { return highest_promise_; }
+
+ private:
+  bool may_join(ServerId server) const;
+  void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
+  void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
+  void tell_of_removal(const pb::NodeStatus& node_status);
+  void turn_away(ServerId server, uint64_t incarnation, const std::string& why);
+
+  Context& context_;
+  MetadataLog& metadata_;
+  Leadership& lead_;
+  Polls& polls_;
+  DepartureList& departures_;
+  Dismissals& dismissals_;
+  HealthMonitor& health_;
+  SlowLinks& slow_links_;
+  std::set<ServerId> pending_joins_;
+  Epoch highest_promise_;
+};
+
+}  // namespace driftwell

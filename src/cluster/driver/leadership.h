@@ -1,0 +1,88 @@
+// What the parts of a leader share: its present epoch, and the means to end that. Only `Leader`, which implements this,
+// moves from one stage to the next.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "cluster/driver/recovery_point.h"
+#include "cluster/driver/step_coordinator.h"
+#include "cluster/health/stragglers.h"
+#include "cluster/repair/storage_manager.h"
+
+namespace driftwell {
+
+// What lasts for one epoch. The step coordinator is absent while there is nothing to compute.
+struct LeaderEpoch {
+  explicit LeaderEpoch(Session& own_session) : session(own_session) {}
+
+  Session& session;  // The epoch ends before that is replaced.
+  Participants participants;
+  std::set<ServerId> answered;  // The prepare round, even if they were then left out.
+  std::set<ServerId> seen;      // Everyone who has had a part in this epoch.
+  // Those who have left the set of participants, with the last step that needs them. Its tree still counts on them.
+  std::map<ServerId, std::pair<pb::NodeStatus, Step>> released;
+  std::optional<pb::ColdStart> cold_start;
+  pb::TrustOrder trust;
+  RecoveryPoint recovery_point;
+  std::unique_ptr<LogReplicator> replicator;
+  std::unique_ptr<StorageManager> storage;
+  std::unique_ptr<StepCoordinator> coordinator;
+  Stragglers stragglers;
+  std::optional<Instant> holders_awaited_until;  // Then the lost slices are recomputed.
+  Instant next_succession_review{};
+  Instant opened{};
+  bool winding_down = false;  // A new epoch follows once the steps under way are committed.
+  bool welcoming = false;
+  bool cuts_turn_short = false;  // It computes nothing, and only hands the pool from a replay back to a run.
+  bool held_up = false;          // By a straggler, which is why it ends.
+  bool ends_as_planned = false;  // And not for a fault.
+  Lifetime lifetime;
+};
+
+class Leadership {
+ public:
+  // The draft while there is one, and otherwise the log's.
+  const pb::ClusterConfig& config() const;
+  bool in_epoch() const { return stage_ == Stage::planning || stage_ == Stage::running; }
+  bool is_running() const { return stage_ == Stage::running; }
+  Epoch number() const { return epoch_; }                     // Of the last epoch that was won.
+  LeaderEpoch* epoch() const { return leader_epoch_.get(); }  // Null during a prepare round.
+
+  // Between epochs, the steps that were under way in the last one count.
+  Step last_step_begun() const;
+
+  // These need an epoch, and the replicator exists only once that has begun to run.
+  Participants& participants() const { return leader_epoch_->participants; }
+  LogReplicator& replicator() const { return *leader_epoch_->replicator; }
+  StepCoordinator* coordinator() const { return leader_epoch_->coordinator.get(); }
+  // Null unless the epoch depends on this server.
+  const pb::NodeStatus* participant(ServerId server) const;
+  bool stepping() const;
+  bool steps_under_way() const;
+
+  // Ends the epoch. The next prepare round does not wait for the `suspected`.
+  virtual void reopen(const std::string& why, const std::set<ServerId>& suspected = {}) = 0;
+  // Gives up the lead, and lets others have it for a while.
+  virtual void retire() = 0;
+
+ protected:
+  enum class Stage {
+    preparing,  // A prepare round for the next epoch is under way.
+    planning,   // The epoch has been won, and its first plan is being made.
+    running,
+    ending,  // The epoch is over. Its state goes once none of it is on the call stack.
+    stopped,
+  };
+
+  explicit Leadership(MetadataLog& metadata) : metadata_(metadata) {}
+  ~Leadership() = default;
+
+  MetadataLog& metadata_;
+  Stage stage_ = Stage::preparing;
+  Epoch epoch_;
+  std::unique_ptr<LeaderEpoch> leader_epoch_;
+};
+
+}  // namespace driftwell

@@ -1,0 +1,38 @@
+// Answers requests for the leader's account of every server.
+#pragma once
+
+#include "cluster/driver/joins.h"
+#include "cluster/driver/leadership.h"
+
+namespace driftwell {
+
+class StatusReporter {
+ public:
+  StatusReporter(const Context& context, const Leadership& lead, const DepartureList& departures,
+                 const DiskPlanner& disks, const HealthMonitor& health, const SlowLinks& slow_links, const Joins& joins)
+      : context_(context),
+        lead_(lead),
+        departures_(departures),
+        disks_(disks),
+        health_(health),
+        slow_links_(slow_links),
+        joins_(joins) {}
+
+  void answer(const net::Responder& responder);
+
+ private:
+  bool has_time_for_status();
+  pb::Reply status() const;
+
+  const Context& context_;
+  const Leadership& lead_;
+  const DepartureList& departures_;
+  const DiskPlanner& disks_;
+  const HealthMonitor& health_;
+  const SlowLinks& slow_links_;
+  const Joins& joins_;
+  Instant statuses_since_{};
+  int statuses_ = 0;
+};
+
+}  // namespace driftwell

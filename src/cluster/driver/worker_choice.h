@@ -1,0 +1,49 @@
+// Chooses the servers that take part in an epoch, and tells the balancer which of them may have slices.
+#pragma once
+
+#include "cluster/driver/leadership.h"
+#include "cluster/health/health_monitor.h"
+#include "cluster/health/slow_links.h"
+
+namespace driftwell {
+
+class WorkerChoice {
+ public:
+  WorkerChoice(Context& context, const MetadataLog& metadata, Leadership& lead, const DepartureList& departures,
+               DiskPlanner& disks, const HealthMonitor& health, const SlowLinks& slow_links)
+      : context_(context),
+        metadata_(metadata),
+        lead_(lead),
+        departures_(departures),
+        disks_(disks),
+        health_(health),
+        slow_links_(slow_links) {}
+
+  // Leaves out the relieved, the departing and those far behind, as far as the rest can do as much without them.
+  // Also sets where they start. `waited` is how long the holders of lost slices have been waited for.
+  Participants choose_participants(Participants present, const Plan& last_plan, Duration waited,
+                                   RecoveryPoint& recovery_point);
+  WorkerSet worker_set() const;
+  // A departing server leaves the worker set once it has held nothing for a step, and is no voter.
+  WorkerSet next_worker_set(const Plan& current);
+  // Those that are to own no particles. If that would be all, the sound servers must work, even if they are leaving.
+  std::set<ServerId> draining_among(const Participants& participants) const;
+  bool lacks_memory() const;
+  // Decides which servers get no slices because their disks are full.
+  void review_disks(const Participants& participants);
+  bool is_disk_review_due() const { return context_.now() >= next_disk_review_; }
+
+ private:
+  void spare_slow_links(WorkerSet& worker_set) const;
+
+  Context& context_;
+  const MetadataLog& metadata_;
+  Leadership& lead_;
+  const DepartureList& departures_;
+  DiskPlanner& disks_;
+  const HealthMonitor& health_;
+  const SlowLinks& slow_links_;
+  Instant next_disk_review_{};
+};
+
+}  // namespace driftwell

@@ -1,0 +1,60 @@
+// The leader's part in audits (auditor.h). It has a third server decide each dispute, and bars the loser.
+#pragma once
+
+#include <map>
+#include <tuple>
+
+#include "cluster/consensus/log_replicator.h"
+#include "cluster/repair/departures.h"
+
+namespace driftwell {
+
+class AuditJudge {
+ public:
+  struct Handlers {
+    std::function<const pb::ClusterConfig*()> config;
+    std::function<LogReplicator*()> replicator;  // Null unless an epoch is running.
+    std::function<const Participants&()> participants;
+    std::function<Step()> last_step_begun;
+    Task hold_steps;
+    std::function<void(const std::string& why)> reopen;  // Ends the epoch.
+  };
+  AuditJudge(Context& context, MetadataLog& metadata, const DepartureList& departures, Handlers handlers)
+      : context_(context), metadata_(metadata), departures_(departures), handlers_(std::move(handlers)) {}
+
+  // Takes a dispute about some forces, or the verdict on it.
+  // A dispute outlasts its epoch, and its subject need not be here. One that comes between two epochs is brought up
+  // again.
+  void take(const net::Path& path, pb::Audit audit);
+  // Commits the convictions that earlier epochs have left.
+  void begin_epoch();
+
+ private:
+  // An audit has shown that a server computes wrongly.
+  struct Conviction {
+    std::string why;
+    bool is_proven = false;  // Otherwise it is one of two servers that disagree.
+    Step last_begun;         // It cannot have worked on a later step.
+  };
+
+  struct Appeal {
+    std::vector<ServerId> asked;  // The third servers, in turn. Any of them may decide.
+    Instant next_turn{};
+  };
+
+  const pb::ClusterConfig& config() const { return *handlers_.config(); }
+  void convict(ServerId server, const Conviction& conviction);
+  void take_dispute(const net::Path& path, pb::Audit audit);
+  ServerId choose_third(const pb::Audit& audit, const std::vector<ServerId>& asked) const;
+  bool bar(ServerId server, const std::string& why);
+
+  Context& context_;
+  MetadataLog& metadata_;
+  const DepartureList& departures_;
+  Handlers handlers_;
+  // By the dispute's subject, its auditor, its step and its sample's signature.
+  std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, Appeal> appeals_;
+  std::map<ServerId, Conviction> convictions_;  // Until they are committed.
+};
+
+}  // namespace driftwell
