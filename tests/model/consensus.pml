@@ -152,7 +152,7 @@ inline review_cover() {
                (holders & before[confirmed] & after[confirmed]) != 0
 }
 
-/* ---- A server (member.cpp, metadata_log.cpp, vote.cpp and driver/session.cpp) ---- */
+/* ---- A server (voter.cpp, metadata_log.cpp, vote.cpp and driver/session.cpp) ---- */
 
 inline save(server) {
   synced_promised[server] = promised[server];

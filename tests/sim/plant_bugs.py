@@ -46,7 +46,7 @@ BUGS = {
         ("cluster/consensus/quorum.cpp", "return sound + majority > members.size();", "return sound + majority > 0;"),
     ],
     "promise-not-synced": [
-        ("cluster/member.cpp", "metadata_.save([this, reply = std::move(reply), answers = std::move(answers)] {",
+        ("cluster/consensus/voter.cpp", "metadata_.save([this, reply = std::move(reply), answers = std::move(answers)] {",
          "reply(answers); metadata_.save([this, reply = [](const pb::Answers&) {}, answers] {"),
     ],
     "no-joint-majority": [
@@ -95,7 +95,7 @@ BUGS = {
     "inherited-removal-ignored": [
         ("cluster/repair/departures.cpp", "if (!order) continue;", "if (!order || is_struck) continue;"),
     ],
-    "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_", "false")],
+    "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_.is_given()", "false")],
     "one-machine-is-enough": [("cluster/repair/storage_manager.cpp", "machines_here.size() == 1", "false")],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),

@@ -30,6 +30,8 @@ constexpr size_t kMaxEnquired = 32;
 constexpr size_t kAskedAtOnce = 2;
 // A first contact may take seconds, and the later seeds are everyone's, so a new server stays with each for this long.
 constexpr int kTimeoutsPerSeed = 3;
+// How long a server waits for a piece of the commits that it lacks, before it asks again.
+constexpr int kBacklogPieceTimeouts = 6;
 // A server asks beyond its usual links only once they have all been silent for this long.
 constexpr int kTimeoutsBeforeAskingAnyone = 16;
 

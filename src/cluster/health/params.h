@@ -102,8 +102,6 @@ constexpr int kAppealTimeouts = 10;
 
 // ---- Coming back ----
 
-// In suspicion timeouts: how long a server waits for a piece of the commits that it lacks, before it asks again.
-constexpr int kBacklogPieceTimeouts = 6;
 // From its second strike on, a party rests for 2^strikes times Timing::suspicion, up to this many.
 constexpr int kLongestRestUnits = 32;
 // Each new try may hold up the whole pool. So the rest is longer by its own length for each so many servers that the

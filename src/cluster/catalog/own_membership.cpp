@@ -1,0 +1,55 @@
+#include "cluster/catalog/own_membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "cluster/catalog/config_check.h"
+#include "cluster/consensus/quorum.h"
+
+namespace driftwell {
+
+pb::Enrolment OwnMembership::enrolment() const {
+  const pb::Server& self = context_.options.self;
+  const pb::ClusterConfig& config = *metadata_.config();
+  const pb::MemberEntry* listed = find_member(config, context_.self);
+  const bool is_enrolled = listed && listed->state() != pb::MemberEntry::LEAVING;
+  const int64_t followed = is_enrolled ? last_removal_of(config, self.name(), context_.signatures) : 0;
+  return context_.signatures.sign_enrolment(self, std::max(earlier_removal_, followed));
+}
+
+bool OwnMembership::must_obey(const pb::Decommission& order, bool has_taken_part) {
+  if (order.incarnation() != context_.incarnation) return false;
+  const pb::Command& command = order.command();
+  if (order.is_carried_out() && !has_taken_part) {
+    note_earlier_removal(command.signed_request());
+    return false;
+  }
+  const bool names_this_server =
+      (command.has_drain() ? command.drain() : command.remove()) == context_.options.self.name();
+  const auto& is_signed = context_.options.is_signed;
+  if (order.refused()) {
+    require_sender(!has_taken_part);
+    // One of the two clocks is wrong, and may yet be set.
+    if (order.why() == kInvitationExpired && !context_.signatures.had_expired(enrolment().lab_certificate(), {}))
+      return false;
+  } else if (!asked_to_leave_ && !(names_this_server && (!is_signed || is_signed(command)))) {
+    if (std::exchange(has_declined_to_leave_, true)) return false;
+    spdlog::warn("This server was told to leave, but stays: no operator has signed that since it started");
+    return false;
+  }
+  return true;
+}
+
+void OwnMembership::note_command(const pb::Command& command) {
+  asked_to_leave_ |= command.has_drain() && command.drain() == context_.options.self.name();
+}
+
+// A process that has never taken part was started in order to join, so the removal was meant for an earlier one.
+void OwnMembership::note_earlier_removal(const pb::Command::SignedRequest& request) {
+  const Order order = context_.signatures.read_order(request);
+  require_sender(order.command.has_remove() && order.command.remove() == context_.options.self.name());
+  earlier_removal_ = std::max(earlier_removal_, order.serial);
+}
+
+}  // namespace driftwell

@@ -1,0 +1,32 @@
+// Whether this server wants to be in the pool. It signs its enrolment, and judges the orders to leave.
+#pragma once
+
+#include "cluster/consensus/metadata_log.h"
+
+namespace driftwell {
+
+class OwnMembership {
+ public:
+  OwnMembership(const Context& context, const MetadataLog& metadata) : context_(context), metadata_(metadata) {}
+
+  // It never follows a removal that came after this process took part, so a removed server cannot return by itself.
+  pb::Enrolment enrolment() const;
+  // No server can make another exit. That takes the server's own wish, or an operator's signature. Only a server that
+  // has just started, and has never been taken in, gives up when the leader refuses it. Throws DataError if the order
+  // is forged.
+  bool must_obey(const pb::Decommission& order, bool has_taken_part);
+  // Takes each command that this server sends to the leader.
+  void note_command(const pb::Command& command);
+  bool has_asked_to_leave() const { return asked_to_leave_; }
+
+ private:
+  void note_earlier_removal(const pb::Command::SignedRequest& request);
+
+  const Context& context_;
+  const MetadataLog& metadata_;
+  bool asked_to_leave_ = false;
+  bool has_declined_to_leave_ = false;
+  int64_t earlier_removal_ = 0;  // The serial number of a removal of this name from before this process took part.
+};
+
+}  // namespace driftwell

@@ -1,0 +1,40 @@
+#include "cluster/health/own_delays.h"
+
+#include "cluster/health/params.h"
+
+namespace driftwell {
+
+void OwnDelays::tick(const VoterState::Following& following) {
+  report_slow_link(following);
+  report_block(following);
+}
+
+void OwnDelays::report_slow_link(const VoterState::Following& following) {
+  const CongestionWatch::Sample sample{.is_congested = context_.net.overlay.is_congested(),
+                                       .is_held_back = context_.net.overlay.is_held_back(),
+                                       .steps_are_late = step_pace_.is_late(context_.now())};
+  const bool is_due = congestion_watch_.observe(sample, context_.now(), step_pace_.usual().value_or(Duration{}),
+                                                context_.suspicion_timeout);
+  const bool is_busy = congestion_watch_.was_lately_congested(context_.now()) && context_.now() >= next_link_report_;
+  if (!(is_due || is_busy) || !following.has_plan) return;
+  next_link_report_ = context_.now() + context_.suspicion_timeout / 2;
+  pb::Datagram datagram;
+  datagram.mutable_delays()->set_epoch(following.epoch.value);
+  datagram.mutable_delays()->set_own_link_is_slow(is_due);
+  datagram.mutable_delays()->set_own_link_is_busy(!is_due);
+  context_.notify(following.leader, datagram);
+}
+
+// Only the leader knows whether the steps wait for this server alone, and whether the others can do without it.
+void OwnDelays::report_block(const VoterState::Following& following) {
+  const Duration blocked = progress_watch_.longest_block();
+  if (blocked < times(health::kReportDelayAfter, context_.suspicion_timeout)) return;
+  if (!following.has_plan || context_.now() < next_block_report_) return;
+  next_block_report_ = context_.now() + times(health::kReportBlockEvery, context_.suspicion_timeout);
+  pb::Datagram datagram;
+  datagram.mutable_delays()->set_epoch(following.epoch.value);
+  datagram.mutable_delays()->set_blocked_ms(static_cast<uint32_t>(blocked / std::chrono::milliseconds(1)));
+  context_.notify(following.leader, datagram);
+}
+
+}  // namespace driftwell
