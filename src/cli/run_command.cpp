@@ -20,6 +20,7 @@
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/retention/hold_restoration.h"
+#include "cluster/retention/retention_policy.h"
 #include "cluster/retention/submission.h"
 #include "platform/machine.h"
 #include "platform/trust/authority.h"

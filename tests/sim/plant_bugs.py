@@ -96,7 +96,7 @@ BUGS = {
         ("cluster/repair/departures.cpp", "if (!order) continue;", "if (!order || is_struck) continue;"),
     ],
     "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_.is_given()", "false")],
-    "one-machine-is-enough": [("cluster/repair/storage_manager.cpp", "machines_here.size() == 1", "false")],
+    "one-machine-is-enough": [("cluster/repair/dependence.cpp", "machines_here.size() == 1", "false")],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
@@ -113,11 +113,11 @@ BUGS = {
          "if (hold.reason() == pb::Hold::PIN) continue; Retention::OfRun& run = retention.runs[hold.run()];"),
     ],
     "kept-steps-not-repaired": [
-        ("cluster/repair/storage_manager.cpp", "} else if (hold.copies() > 0) {",
+        ("cluster/repair/repair_goals.cpp", "} else if (hold.copies() > 0) {",
          "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
     ],
     "pins-not-repaired": [
-        ("cluster/repair/storage_manager.cpp", "if (is_brief(hold) && leaving_", "if (rank_of(hold) >= Rank::pinned && leaving_"),
+        ("cluster/repair/repair_goals.cpp", "if (is_brief(hold) && !epoch", "if (rank_of(hold) >= Rank::pinned && !epoch"),
     ],
     "pin-confirmed-before-its-copies": [
         ("cluster/repair/storage_manager.cpp", "    if (!plan.complete.contains(step)) continue;",
@@ -125,8 +125,8 @@ BUGS = {
          "    if (!plan.complete.contains(step)) continue;"),
     ],
     "suspended-run-not-repaired": [
-        ("cluster/repair/storage_manager.cpp", "at_rest = run->has_suspended_at() || !stepping_;",
-         "at_rest = !run->has_suspended_at() && !stepping_;"),
+        ("cluster/repair/repair_goals.cpp", "at_rest = run->has_suspended_at() || !epoch.is_stepping;",
+         "at_rest = !run->has_suspended_at() && !epoch.is_stepping;"),
     ],
     "third-copy-ignored": [("cluster/repair/repair_plan.cpp", "machines = std::min<size_t>(wanted.copies,",
                             "machines = std::min<size_t>(2,"),
@@ -144,13 +144,13 @@ BUGS = {
         ("cluster/repair/lost_steps.cpp", "if (!loss.steps.empty()) report.alerts", "if (loss.steps.size() + 1 == 0) report.alerts"),
     ],
     "lost-steps-not-restored": [("cluster/repair/lost_steps.cpp", "has_waited || is_certain(loss, step)", "has_waited && step + 1 == step")],
-    "restored-steps-not-stored": [("cluster/repair/storage_manager.cpp", "if (is_checked && result", "if (!is_checked && is_checked && result")],
-    "restoring-never-ends": [("cluster/repair/replay_list.cpp", "found->second < 2)", "found->second < 200)")],
+    "restored-steps-not-stored": [("cluster/repair/repair_goals.cpp", "if (is_checked && result", "if (!is_checked && is_checked && result")],
+    "restoring-never-ends": [("cluster/repair/replay_review.cpp", "found->second < 2)", "found->second < 200)")],
     "absent-servers-called-empty": [("cluster/repair/storage_manager.cpp", "return !trusted.contains(id);", "return id == 0;")],
     "left-out-servers-list-nothing": [("cluster/member.cpp", "if (own.lists_holdings()) list_holdings", "if (willing) list_holdings")],
     "every-lost-step-called-kept": [("cluster/repair/lost_steps.cpp", "return kind.second;", "return kKindsOfStep[0].second;")],
     "replay-waits-for-a-lost-source": [
-        ("cluster/repair/replay_list.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
+        ("cluster/repair/replay_review.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
     ],
     "slices-dropped-under-a-replay": [("cluster/repair/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
     "alerts-never-end": [

@@ -16,6 +16,9 @@
 #include "cluster/consensus/revocations.h"
 #include "cluster/repair/config_rebuild.h"
 #include "cluster/repair/recheck.h"
+#include "cluster/repair/replay_requests.h"
+#include "cluster/retention/admission.h"
+#include "cluster/retention/pins.h"
 #include "cluster/retention/submission.h"
 
 namespace driftwell {

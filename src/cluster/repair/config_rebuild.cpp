@@ -13,7 +13,7 @@
 #include "cluster/consensus/context.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
-#include "cluster/repair/replay_list.h"
+#include "cluster/repair/replay_requests.h"
 #include "cluster/retention/hold_restoration.h"
 #include "cluster/retention/storage_params.h"
 

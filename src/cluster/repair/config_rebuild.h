@@ -7,7 +7,7 @@
 #pragma once
 
 #include "cluster/consensus/signatures.h"
-#include "cluster/retention/retention_policy.h"
+#include "cluster/retention/inputs.h"
 #include "proto/cluster.pb.h"
 
 namespace driftwell {

@@ -347,4 +347,21 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
   return report;
 }
 
+RetentionInputs after_waiting(const RetentionInputs& inputs) {
+  const pb::ClusterConfig& config = inputs.config;
+  RetentionInputs later = inputs;
+  later.unreadable = nullptr;
+  if (!inputs.unreadable || !config.retention().losses().are_certain()) return later;
+  std::set<RunStep> beyond_help = *inputs.unreadable;
+  std::map<RunId, LostStepRoutes> routes;
+  for (const auto& [id, step] : unreadable_lasting_steps(inputs)) {
+    const LostStepRoutes& of_run =
+        routes.try_emplace(id, inputs, *find_run(config, id), Sources::lasting).first->second;
+    const bool has_a_replay = find_restoring_replay(config, id, step) != nullptr;
+    if (has_a_replay ? is_being_restored(config, id, step) : of_run.to(step).has_value()) beyond_help.erase({id, step});
+  }
+  later.unreadable = std::make_shared<const std::set<RunStep>>(std::move(beyond_help));
+  return later;
+}
+
 }  // namespace driftwell

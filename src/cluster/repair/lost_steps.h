@@ -31,4 +31,7 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
 void note_steps_that_are_back(const Amend& amend, const pb::ClusterConfig& config,
                               const std::map<RunStep, size_t>& copies);
 
+// The pool as it will be if it waits: absent servers have returned, and the lost steps that it can restore are back.
+RetentionInputs after_waiting(const RetentionInputs& inputs);
+
 }  // namespace driftwell

@@ -6,6 +6,7 @@
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/catalog/turns.h"
+#include "cluster/repair/replay_review.h"
 
 namespace driftwell {
 namespace {

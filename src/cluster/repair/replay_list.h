@@ -1,8 +1,5 @@
 // Begins and ends replays (catalog/replays.h). These are pure functions on the leader's draft of the cluster
 // configuration. catalog/turns.h gives replays their turns, and catalog/run_list.h removes those that have ended.
-//
-// No client can read a replay's step, and no run gets it back, before its digest has been compared with the one that
-// the run recorded.
 #pragma once
 
 #include <functional>
@@ -14,10 +11,6 @@ namespace driftwell {
 
 // Gives `inputs.config` for changing. Each call has the whole configuration sent to every server.
 using Amend = std::function<pb::ClusterConfig&()>;
-
-// Begins a replay, or joins the one under way. A step that is held is simply pinned, and restored if it cannot be read.
-// A request without an owner is the pool's own, for a scheduled snapshot. Repeating it changes nothing.
-pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command);
 
 // Begins a replay, to which the caller gives its purpose.
 pb::Run& begin_plain_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route);
@@ -32,24 +25,17 @@ void add_lost_step(pb::ClusterConfig& config, RunId id, Step step);
 // Takes the step off the list of the restoring replay `id`, which goes on only as far as its other steps.
 void forget_lost_step(pb::ClusterConfig& config, RunId id, Step step);
 
-// Whether the command is about a replay that is still computing, and for which its owner waits.
-bool waits_for_replay(const pb::ClusterConfig& config, const pb::Command& unpin);
-// The owner no longer waits. A replay for which nobody waits is given up.
-void stop_waiting_for_replay(pb::ClusterConfig& config, const pb::Command& unpin);
-
-// Whether `review_replays` would change anything.
-bool has_replays_to_review(const RetentionInputs& inputs);
-// Checks and pins the steps that have been reached, and ends the replays that have failed or are no longer wanted.
-// `config` is `inputs.config`.
-void review_replays(pb::ClusterConfig& config, const RetentionInputs& inputs);
-
-// For a configuration that a hostile leader may have written. Every replay ends, unless it has finished and is needed.
-// Those for which clients wait begin again, as if they had just been asked for. `config` is `inputs.config`.
-void restart_replays(pb::ClusterConfig& config, const RetentionInputs& inputs);
-
-// Acts on an inventory, which found the steps of `copies` whole. Restoring replays let go of the steps that are back. A
-// replay begins again from another step if it has lost its own start, or if a much nearer step has appeared.
-void review_replays_after_inventory(const Amend& amend, const RetentionInputs& inputs,
-                                    const std::map<RunStep, size_t>& copies);
+// The simulator must repeat itself exactly, so the numbers depend only on the epoch and the time.
+RunId unused_run_id(const pb::ClusterConfig& config, uint64_t clock_ms);
+pb::Run& begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const ReplayRoute& route, RunId id);
+// What is left is an ordinary hidden run, which `sweep_runs` removes.
+void end_replay(pb::ClusterConfig& config, pb::Run& replay);
+// A deleted run's step is of use only to the branches that share it, that are being copied from it, or that part from
+// the run there and list its snapshot.
+bool is_wanted(const pb::ClusterConfig& config, RunId id, Step step);
+// The replay of an owed step must fit in the least room that `submit` leaves. If it loses its newest step, it begins
+// again.
+void keep_no_copy_of_start(pb::ClusterConfig& config, const pb::Run& replay);
+void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to);
 
 }  // namespace driftwell

@@ -8,7 +8,11 @@
 #include "cluster/catalog/turns.h"
 #include "cluster/repair/holdings.h"
 #include "cluster/repair/lost_steps.h"
+#include "cluster/repair/replay_requests.h"
+#include "cluster/repair/replay_review.h"
 #include "cluster/retention/disk_budget.h"
+#include "cluster/retention/pins.h"
+#include "cluster/retention/retention_policy.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cluster/catalog/replays.h"
-#include "cluster/retention/retention_policy.h"
+#include "cluster/retention/inputs.h"
 
 namespace driftwell {
 

@@ -4,15 +4,15 @@
 
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/capacity.h"
-#include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/consensus/campaign.h"
 #include "cluster/consensus/log_text.h"
+#include "cluster/repair/dependence.h"
 #include "cluster/repair/recheck.h"
-#include "cluster/repair/replay_list.h"
-#include "cluster/repair/store_worker.h"
+#include "cluster/repair/repair_goals.h"
+#include "cluster/repair/replay_review.h"
+#include "cluster/retention/retention_policy.h"
 #include "cluster/retention/storage_params.h"
-#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -20,29 +20,11 @@ namespace {
 using Hold = pb::Hold;
 using Presence = Leaving::Presence;
 
-// All of a large run's. A small run may have many more, which are only recomputed if they are lost.
-constexpr uint64_t kMaxVisitedStepsToRepair = kMaxPinsOfALargeRun;
-
 bool stores_any_from(const auto& newest_stored, const std::map<RunId, Step>& first_steps) {
   return std::ranges::any_of(first_steps, [&](const auto& first) {
     const auto newest = newest_stored.find(first.first);
     return newest != newest_stored.end() && Step{newest->second} >= first.second;
   });
-}
-
-// For example "steps 10, 20 of run a, and step 0 of run b".
-std::string name_steps(const pb::ClusterConfig& config, const std::set<RunStep>& steps) {
-  std::vector<std::string> parts;
-  for (const pb::Run& run : config.runs()) {
-    std::vector<uint64_t> numbers;
-    for (const auto& [id, step] : steps) {
-      if (id == run.id()) numbers.push_back(step.value);
-    }
-    if (numbers.empty()) continue;
-    parts.push_back(
-        fmt::format("{} {} of run {}", numbers.size() == 1 ? "step" : "steps", list_some(numbers), run.name()));
-  }
-  return fmt::to_string(fmt::join(parts, ", and "));
 }
 
 }  // namespace
@@ -187,122 +169,8 @@ StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) co
   return unrepaired;
 }
 
-// A server that is present says what it stores. One that is absent may have any copy that is lacking.
-Dependence StorageManager::judge(ServerId server, const RepairPlan& plan, const std::set<ServerId>& present) const {
-  const pb::ClusterConfig& config = parts_.replicator.config();
-  const bool is_present = present.contains(server);
-  const bool is_left_out = leaving_.at(server).state.presence == Presence::left_out;
-  const bool is_anyone_absent = !names_of_members(config, [&](ServerId id) { return !present.contains(id); }).empty();
-  std::set<RunStep> unreadable;
-  std::set<RunStep> without_room;
-  bool is_any_promised = false;
-  for (const auto& [step, wanted] : wanted_steps()) {
-    is_any_promised |= wanted.is_promised;
-    const bool depends_on_it = is_present ? plan.still_needed.contains({server, step})
-                                          : (wanted.is_promised || is_left_out) && plan.short_of_copies.contains(step);
-    if (!depends_on_it) continue;
-    if (plan.being_copied.contains(step)) return {.is_being_copied = true};
-    if (!wanted.is_promised) continue;
-    if (!plan.unreadable.contains(step)) {
-      without_room.insert(step);
-    } else if (is_anyone_absent || plan.disputed.contains(step)) {  // Or else it is lost with this server too.
-      unreadable.insert(step);
-    }
-  }
-  // Repair asks for no more copies than there are machines here, so on one machine it finds nothing lacking.
-  std::set<std::string_view> machines_here;
-  std::set<std::string_view> machines;
-  for (const pb::MemberEntry& member : config.members()) {
-    const ServerId id = id_of(member.server());
-    const auto working = parts_.participants.find(id);
-    const bool is_here = present.contains(id) && working != parts_.participants.end();
-    // Another absent server counts even if it is being removed too, or each of two removals would excuse the other.
-    if (id == server || (is_here && leaving_.contains(id))) continue;
-    const std::string& machine = (is_here ? working->second.server() : member.server()).machine();
-    machines.insert(machine);
-    if (is_here) machines_here.insert(machine);
-  }
-  const bool awaits_second_machine = is_any_promised && machines_here.size() == 1 && machines.size() > 1;
-
-  std::vector<std::string> reasons;
-  if (awaits_second_machine) reasons.emplace_back("only one machine is here, so no second copies can be made");
-  if (!unreadable.empty()) {
-    reasons.push_back(fmt::format("the servers that are here lack some slices of {}", name_steps(config, unreadable)));
-  }
-  if (!without_room.empty()) {
-    reasons.push_back(fmt::format("there is no room for more copies of {}", name_steps(config, without_room)));
-  }
-  return {reasons.empty() ? Dependence::Kind::free : Dependence::Kind::needed, fmt::to_string(fmt::join(reasons, "; ")),
-          false, unreadable.empty() && !without_room.empty() && !awaits_second_machine};
-}
-
 std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
-  const pb::ClusterConfig& config = parts_.replicator.config();
-  std::map<RunStep, WantedStep> wanted;
-  std::map<RunId, Step> oldest_recent;
-  for (const pb::Run& run : config.runs()) oldest_recent[run.id()] = oldest_recent_step(config, run.id());
-  const Step first_in_use = inputs().recovery_step.value_or(Step{UINT64_MAX});
-  const auto want = [&](const pb::Run& run, Step step, const Hold& hold, uint32_t copies) {
-    const pb::Commit* commit = parts_.metadata.history(run.id()).find(step);
-    const pb::Run* first_of = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : &run;
-    if (!commit && !(first_of && first_of->has_initial() && first_of->first_step() == step.value)) return;
-    const pb::Tally& tally = commit ? commit->tally() : first_of->initial();
-    // Nothing brings back the first step of a run that has failed to start, so the status must not wait for it.
-    const bool is_given_up = !commit && run.state() == pb::Run::FAILED;
-    const Rank rank = is_given_up ? Rank::served : rank_of(hold);
-    const WantedStep fresh{copies, tally.count(), from_wire(tally).state, rank, true};
-    WantedStep& entry = wanted.try_emplace({run.id(), step}, fresh).first->second;
-    entry.copies = std::max(entry.copies, copies);
-    entry.rank = std::min(entry.rank, rank);
-    entry.is_promised |= is_promised(config, parts_.metadata.history(run.id()), run, hold);
-    entry.needs_checked_copies |= is_checkpoint(hold) && !hold.complete();
-    entry.is_awaited |= entry.needs_checked_copies || awaits_confirmation(hold) || hold.reason() == Hold::BRANCH ||
-                        hold.reason() == Hold::RESTORING;
-    // The epoch's plans count on every copy of the step from which it starts, and of those that it is recomputing.
-    const bool is_in_use = run.id() == parts_.replicator.opening_run() && (step == start_ || step >= first_in_use);
-    const bool is_irreplaceable = step.value == run.first_step() && run.model().empty();  // No store would drop it.
-    entry.may_drop_spares = step < oldest_recent.at(run.id()) && !is_in_use && !is_irreplaceable && entry.copies > 1;
-    if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
-  };
-
-  // A brief pin is charged to a token when a visitor stays on its step. Others would expire before they are copied.
-  uint64_t visited = 0;
-  std::map<std::string, uint64_t> visited_by;
-  const auto is_visited = [&](const Hold& hold) {
-    return !hold.charged_to().empty() &&
-           ++visited_by[hold.charged_to()] <= kMaxVisitedStepsToRepair / kBriefPinsPerTokensShare &&
-           ++visited <= kMaxVisitedStepsToRepair;
-  };
-  for (const Hold& hold : config.retention().holds()) {
-    const pb::Run* run = find_run(config, hold.run());
-    if (!run) continue;
-    const History& history = parts_.metadata.history(run->id());
-    if (hold.reason() == Hold::RECENT) {
-      const bool at_rest = run->has_suspended_at() || !stepping_;
-      if (at_rest && !hold.has_expires_ms()) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
-    } else if (is_brief(hold) && leaving_.empty() && !is_visited(hold)) {
-      if (!hold.charged_to().empty()) want(*run, {hold.first()}, hold, 1);
-    } else if (hold.reason() == Hold::TRUSTED && hold.copies() == 0) {
-      // Nobody repairs a checkpoint that a revocation holds, but what there is of it must not go with a server.
-      if (!leaving_.empty())
-        want(*run, {hold.first()}, hold_on_step(Hold::UNPINNED, run->id(), {}, 0), copies_of(*run));
-    } else if (hold.copies() > 0) {
-      const Step end = hold.stride() > 0 ? history.end() : Step{hold.first() + 1};
-      for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());
-    }
-  }
-  for (const pb::Run& replay : config.runs()) {
-    const pb::Run* holder = find_run(config, replay.replay().restores());
-    if (!holder) continue;
-    for (const uint64_t number : replay.replay().lost_steps()) {
-      const Step step{number};
-      want(*holder, step, hold_on_step(Hold::RESTORING, holder->id(), step, 0), copies_of(*holder));
-      const auto result = wanted.find({replay.id(), step_in_replay(replay, step)});
-      const bool is_checked = has_recomputed(config, parts_.metadata.histories(), replay, step);
-      if (is_checked && result != wanted.end()) result->second.branches.push_back({holder->id(), step});
-    }
-  }
-  return wanted;
+  return steps_to_repair(inputs(), {parts_.replicator.opening_run(), start_, stepping_, !leaving_.empty()});
 }
 
 Duration StorageManager::rest() const {
@@ -398,7 +266,11 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
 void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, const std::set<ServerId>& present) {
   for (auto& [server, leaving] : leaving_) {
     const bool can_be_judged = std::exchange(leaving.unrepaired, std::nullopt) && parts_.ledger.knows_all();
-    leaving.verdict = can_be_judged ? judge(server, summary, present) : Dependence{};
+    leaving.verdict = {};
+    if (!can_be_judged) continue;
+    const InventoryFindings found{parts_.replicator.config(), parts_.participants, present,
+                                  ids_of(leaving_),           wanted_steps(),      summary};
+    leaving.verdict = judge_dependence(server, leaving.state.presence, found);
   }
   pb::Retention retention = parts_.replicator.config().retention();
   if (retention.losses().are_certain() && !std::ranges::includes(*unreadable_, summary.unreadable)) {

@@ -11,7 +11,7 @@
 #include "cluster/repair/inventory_ledger.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/repair/repair_plan.h"
-#include "cluster/retention/retention_policy.h"
+#include "cluster/retention/inputs.h"
 #include "cluster/retention/retention_window.h"
 
 namespace driftwell {
@@ -57,7 +57,6 @@ class StorageManager {
   };
 
   Unrepaired unrepaired_steps(bool with_recent) const;
-  Dependence judge(ServerId server, const RepairPlan& plan, const std::set<ServerId>& present) const;
   std::map<RunStep, WantedStep> wanted_steps() const;
   void note_servers();
   void take_inventory();

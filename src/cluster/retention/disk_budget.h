@@ -8,7 +8,7 @@
 
 #include <functional>
 
-#include "cluster/retention/retention_policy.h"
+#include "cluster/retention/inputs.h"
 
 namespace driftwell {
 

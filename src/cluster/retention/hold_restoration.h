@@ -4,7 +4,7 @@
 // kept steps, so if there is room for more now, those that are gone are held again and recomputed.
 #pragma once
 
-#include "cluster/retention/retention_policy.h"
+#include "cluster/retention/inputs.h"
 #include "proto/cluster.pb.h"
 
 namespace driftwell {

@@ -5,6 +5,7 @@
 
 #include "cluster/catalog/run_list.h"
 #include "cluster/retention/floor.h"
+#include "cluster/retention/retention_policy.h"
 #include "cluster/retention/storage_params.h"
 #include "cluster/retention/submission.h"
 

@@ -3,8 +3,10 @@
 
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/upgrade.h"
+#include "cluster/retention/admission.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/floor.h"
+#include "cluster/retention/pins.h"
 #include "cluster/retention/retention_policy.h"
 #include "cluster/retention/storage_params.h"
 

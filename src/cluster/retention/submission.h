@@ -2,7 +2,7 @@
 // These are pure functions.
 #pragma once
 
-#include "cluster/retention/retention_policy.h"
+#include "cluster/retention/inputs.h"
 
 namespace driftwell {
 

@@ -7,7 +7,6 @@
 #include "cluster/catalog/standing.h"
 #include "cluster/catalog/turns.h"
 #include "cluster/retention/disk_planner.h"
-#include "cluster/retention/retention_policy.h"
 #include "store/wire.h"
 
 namespace driftwell {

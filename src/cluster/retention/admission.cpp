@@ -1,0 +1,92 @@
+#include "cluster/retention/admission.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/retention/disk_budget.h"
+#include "cluster/retention/storage_params.h"
+
+namespace driftwell {
+namespace {
+
+using Hold = pb::Hold;
+
+// Pins are never taken back. But they must not keep a run out for ever, so its room is closed to their renewal.
+std::string refuse_for_pins(pb::Retention& retention, const RetentionInputs& inputs, double needed, double pinned) {
+  uint64_t last_expiry = inputs.clock_ms;
+  for (const Hold& hold : retention.holds()) {
+    if (is_clients_pin(hold)) last_expiry = std::max(last_expiry, hold.expires_ms() + hold.notice_ms());
+  }
+  pb::Retention::Reservation& reservation = *retention.mutable_for_refused_run();
+  reservation.set_bytes(std::max(reservation.bytes(), static_cast<uint64_t>(needed)));
+  reservation.set_expires_ms(last_expiry + milliseconds_in(kTimeToSubmitAgain));
+  return fmt::format(
+      "the run needs {:.0f} MB of disk space, and does not fit beside the {:.0f} MB that researchers have pinned; the "
+      "pins that are in its way can no longer be renewed, and end within {} min; submit it again then, or delete the "
+      "pinned run",
+      std::ceil(needed / 1e6), std::ceil(pinned / 1e6),
+      std::chrono::ceil<std::chrono::minutes>(std::chrono::milliseconds(last_expiry - inputs.clock_ms)).count());
+}
+
+}  // namespace
+
+std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles) {
+  if (inputs.disks.usable_bytes == 0) return "";  // No disk has been reported yet.
+  const auto& runs = inputs.config.runs();
+  // A submission names the run that it `replaces` if its sender will delete the runs which that one replaced.
+  pb::Retention then = retention;
+  for (const pb::Run& old : runs) {
+    const bool is_superseded = is_recoverable(old) && old.replaced_by() == run.replaces();
+    if (!is_superseded || std::ranges::count(runs, old.id(), &pb::Run::parent) > 0) continue;
+    erase_holds(then, [&](const Hold& hold) { return hold.run() == old.id(); });
+  }
+  const RoomForRun room = room_for_run(then, inputs, run, particles);
+  if (room.needed > room.left) {
+    const auto replaced = std::ranges::find_if(runs, [&](const pb::Run& old) {
+      return is_recoverable(old) && old.model().empty() && std::ranges::count(then.holds(), old.id(), &Hold::run) > 0;
+    });
+    return fmt::format(
+        "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "
+        "--disk, or delete a run{}",
+        std::ceil(room.needed / 1e6), std::floor(std::max(room.left, 0.0) / 1e6),
+        replaced == runs.end() ? ""
+                               : fmt::format(". `driftwell delete {}` frees what is left of the replaced run {}",
+                                             run_id_text(replaced->id()), replaced->name()));
+  }
+  const double pinned = DiskBudget(retention, inputs).taken(Rank::pinned);
+  const double spare = room.left - room.needed - room.kept - pinned;
+  if (pinned > 0 && spare < 0) return refuse_for_pins(retention, inputs, room.needed + room.kept, pinned);
+
+  // The uploads whose clients have been silent for longest go first.
+  while (room_for_run(retention, inputs, run, particles).uploads > std::max(spare, 0.0)) {
+    const auto silent_since = [&](const Hold& hold) {
+      return is_upload(hold) && hold.run() != run.id() ? hold.expires_ms() : UINT64_MAX;
+    };
+    retention.mutable_holds()->erase(std::ranges::min_element(retention.holds(), {}, silent_since));
+  }
+  return "";
+}
+
+std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement) {
+  pb::Run run = announcement.expected_settings();
+  run.set_id(announcement.expect_run());
+  if (holds_of(retention, run.id(), Hold::UPLOAD).empty()) {
+    // A new hold would pass the slices that are left for the whole step.
+    if (announcement.renews_upload()) {
+      return "the pool has deleted this upload, since it had stalled or another run needed its room; submit again";
+    }
+    if (std::string why = admit_run(retention, inputs, run, announcement.particles()); !why.empty()) return why;
+    auto surplus = std::ranges::count_if(retention.holds(), is_upload) + 1 - kMaxUploads;
+    erase_holds(retention, [&](const Hold& hold) { return is_upload(hold) && surplus-- > 0; });
+    Hold& hold = *retention.add_holds();
+    hold.set_reason(Hold::UPLOAD);
+    hold.set_run(run.id());
+    hold.set_particles(announcement.particles());
+  }
+  holds_of(retention, run.id(), Hold::UPLOAD).front()->set_expires_ms(expiry_after(kLongestSilenceOfAnUpload, inputs));
+  return "";
+}
+
+}  // namespace driftwell

@@ -1,0 +1,14 @@
+// Decides whether the disks can take a new run, or its upload.
+#pragma once
+
+#include "cluster/retention/inputs.h"
+
+namespace driftwell {
+
+// Returns why the disks cannot take this run to its end, or nothing. It ends other uploads if the run needs their room.
+// If only pins are in the way, it keeps them from being renewed, so even a refusal may change `retention`.
+std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles);
+// Has the servers keep the first step of a run that is being uploaded. Returns why they will not, or nothing.
+std::string expect_upload(pb::Retention& retention, const RetentionInputs& inputs, const pb::Command& announcement);
+
+}  // namespace driftwell
