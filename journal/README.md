@@ -80,6 +80,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Starting a large pool](starting-a-large-pool.md): few servers stand at once, and late answers make them patient.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Deleting etcd](deleting-etcd.md): it decided nothing, and no existing engine fits.
+- [Six layers in `src/cluster`](layers-of-the-cluster.md): the build enforces their order, and the leader only joins its parts.
 - [Disposable etcd](disposable-etcd.md) (replaced): councils were thrown away, never repaired.
 - [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
 - [Rows and doors](routes.md): light traffic takes warm links, so peers are bounded and no step meets a stranger.
