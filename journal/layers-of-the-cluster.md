@@ -2,7 +2,7 @@
 
 **The problem.** Half of the commits to `src/` since 951aeee touched the leader, and its fixes often caused new bugs. `Leader` had 84
 methods in five files, and each could change all of its fields. Moving the files into six folders named the subjects, but
-29 files still included a later folder. The consensus reached the catalog, the disk policy and the session, so it could
+about 30 files still included a later folder. The consensus reached the catalog, the disk policy and the session, so it could
 not be read or linked alone.
 
 **How the order is enforced.** Each folder is a library, and its test program links all of it and nothing later. That
@@ -29,8 +29,8 @@ in its constructor what else it reads or changes. One shared structure would hav
 | Lines, with the header | Before | After |
 |---|---|---|
 | `Leader` | 2,060 | 370 |
-| `Member` | 1,070 | 740 |
-| The longest other source file | 800 | 610 |
+| `Member` | 1,080 | 740 |
+| The longest other source file | 810 | 610 |
 | `src/cluster` without tests | 20,810 in 165 files | 22,500 in 238 |
 
 **What failed.** We meant the lines to go down, and they rose by 8%. Almost nothing was written twice, so nothing could be deleted,
