@@ -17,7 +17,6 @@ using namespace std::chrono_literals;
 // more servers there are, so the timeout grows by Timing::suspicion for each so many servers.
 constexpr size_t kServersPerTimeoutUnit = 300;
 constexpr size_t kServersForFullTimeout = 450;  // It stops at 2.25 s, so that a recovery takes less than 5 s.
-constexpr int kMaxTimeoutUnits = 16;
 // One false alarm in this time is tolerated. Each further one makes the timeout grow, and it takes as long to shrink
 // back. So there are two in this time on a noisy network. Each costs about 1.5 s, which makes 0.7% of the time.
 constexpr Duration kFalseAlarmEvery = 420s;
@@ -103,8 +102,6 @@ constexpr int kAppealTimeouts = 10;
 
 // ---- Coming back ----
 
-// In suspicion timeouts: how long a server waits for a piece of the commits that it lacks, before it asks again.
-constexpr int kBacklogPieceTimeouts = 6;
 // From its second strike on, a party rests for 2^strikes times Timing::suspicion, up to this many.
 constexpr int kLongestRestUnits = 32;
 // Each new try may hold up the whole pool. So the rest is longer by its own length for each so many servers that the
@@ -119,9 +116,5 @@ constexpr Duration kLongestProbation = 10min;
 
 static_assert(kReportDelayAfter < kWatchedSilence, "the leader should have all the evidence when an epoch must end");
 static_assert(kTroubleRemembered < kProbationTimeouts);
-
-inline Duration times(double factor, Duration duration) {
-  return std::chrono::duration_cast<Duration>(factor * duration);
-}
 
 }  // namespace driftwell::health

@@ -5,9 +5,14 @@
 
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/catalog/turns.h"
 #include "cluster/repair/holdings.h"
 #include "cluster/repair/lost_steps.h"
+#include "cluster/repair/replay_requests.h"
+#include "cluster/repair/replay_review.h"
 #include "cluster/retention/disk_budget.h"
+#include "cluster/retention/pins.h"
+#include "cluster/retention/retention_policy.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
