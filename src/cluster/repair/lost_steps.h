@@ -26,12 +26,12 @@ std::set<RunStep> unreadable_lasting_steps(const RetentionInputs& inputs);
 // Begins replays for those steps, and fails the branches that can never start.
 LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, const LossSurvey& survey);
 
-// Whether a branch, or the run itself, cannot go on without the step.
-bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step);
-
 // Takes the steps of which an inventory has found `copies` off Retention.kept_again, so that a later loss is called
 // one.
 void note_steps_that_are_back(const Amend& amend, const pb::ClusterConfig& config,
                               const std::map<RunStep, size_t>& copies);
+
+// The pool as it will be if it waits: absent servers have returned, and the lost steps that it can restore are back.
+RetentionInputs after_waiting(const RetentionInputs& inputs);
 
 }  // namespace driftwell

@@ -5,6 +5,8 @@
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/catalog/turns.h"
+#include "cluster/repair/replay_review.h"
 
 namespace driftwell {
 namespace {
