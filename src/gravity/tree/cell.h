@@ -46,9 +46,9 @@ struct WideLeaf : Leaf {
   std::array<Lanes<int64_t>, 3> position;
 };
 
-struct Cell {
+// The first cache line has all that the walk needs to judge a cell, and the second the rest of its multipole.
+struct alignas(64) Cell {
   GridVector centre{};  // A point of the grid at its centre of mass, if it has any mass. Must come first.
-  Float3 remainder{};   // From there to the centre of mass itself, in grid steps. Zero unless it `keeps_remainder`.
   float mass = 0;
   float radius = 0;      // Reaches every particle.
   float spread = 0;      // The size that sets the error of its expansion: about the rms radius.
@@ -57,9 +57,6 @@ struct Cell {
     const Cell* children = nullptr;
     const Leaf* leaf;
   };
-  std::array<float, 6> quadrupole{};  // (3 <x_i x_j> - <r^2> delta_ij) / 2 as xx, xy, xz, yy, yz, zz.
-  float variance = 0;                 // <r^2>. Both are means, weighted by mass.
-  float heaviest = 0;                 // Of its particles.
 
   uint16_t count = 0;  // Within a bucket only.
   uint8_t finest = 0;  // The range of its particles' softening classes. A leaf has only one.
@@ -67,6 +64,11 @@ struct Cell {
   bool is_leaf = false;
   bool is_upper = false;         // Larger than a bucket.
   bool keeps_remainder = false;  // The same in all cells of a tree: see Rules::keeps_remainders.
+
+  float heaviest = 0;  // Of its particles.
+  float variance = 0;  // <r^2>. Like the quadrupole it is a mean, weighted by mass.
+  Float3 remainder{};  // From `centre` to the centre of mass itself, in grid steps. Zero unless it `keeps_remainder`.
+  std::array<float, 6> quadrupole{};  // (3 <x_i x_j> - <r^2> delta_ij) / 2 as xx, xy, xz, yy, yz, zz.
 
   bool by_name = false;  // These say whom to ask for what lies below, and how: see RemoteCells.
   ServerId owner = 0;

@@ -96,7 +96,7 @@ struct Products {
 struct Receivers {
   int first_lane;
   Floats3 offset;
-  Floats3 lost;  // See Sources::from_centre_of_mass.
+  Losses lost;
   Floats kernel_size;
   float scale;
 };
@@ -141,7 +141,8 @@ class NewtonianM2L {
   };
 
   HWY_NOINLINE void aim(std::span<const int32_t> batch) {
-    const Floats3 offset = receivers_.offset, lost = receivers_.lost;
+    const Floats3 offset = receivers_.offset;
+    const Losses lost = receivers_.lost;
     const int first_lane = receivers_.first_lane;
     const bool precise = rules_.precise;
     Ray* ray = rays_.data();

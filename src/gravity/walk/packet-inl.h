@@ -21,13 +21,10 @@ class Packet {
         scale_(std::max(target.radius, kMinScale)),
         lane_limit_(target.count > kLanes * kLanes ? kLanes * kLanes : kLanes) {
     gather(walk, target, 0);
-    const bool has_losses = rules_.keeps_remainders && target.radius >= kWideRadius;
     for (int lane = 0; lane < kLanes; ++lane) {
       const Cell& cell = *cell_[lane < count_ ? lane : 0];
       const Float3 offset = separation(target.centre, cell.centre);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) offset_[axis][lane] = offset[axis];
-      for (int axis = 0; has_losses && axis < 3; ++axis)
-        lost_[axis][lane] = lost_steps(target.centre[axis], cell.centre[axis]) * kGridStep;
       radius_[lane] = cell.radius;
       mass_[lane] = cell.mass;
       heaviest_[lane] = cell.heaviest;
@@ -139,13 +136,21 @@ class Packet {
 
   // Adds the accepted sources to the lanes' expansions.
   HWY_NOINLINE void expand(const Sources& sources, DeferredList& deferred_list) {
+    const bool far_is_exact = rules_.keeps_remainders;
+    const bool near_is_exact = rules_.keeps_remainders && sources.near_list.size > 0;
+    if (far_is_exact || near_is_exact) find_losses();
+    if (far_is_exact) sources.find_remainders(sources.far_list, target_.centre);
+    if (near_is_exact) sources.find_remainders(sources.near_list, target_.centre);
     for (int lane = 0; lane < count_; lane += kWidth) {
-      const Receivers receivers{lane, load(offset_, lane), load(lost_, lane), load(&widest_[lane]), scale_};
       Terms terms;
       DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = load(&deferred_list.terms[k][lane]);
-      if (sources.far_list.size > 0) NewtonianM2L(rules_, receivers, sources).add(sources.far_list, terms);
-      if (sources.near_list.size > 0) add_softened_m2l(rules_, receivers, sources, sources.near_list, terms);
-      if (sources.near_list.size > 0) set_inner_pulls(receivers, sources);
+      if (sources.far_list.size > 0)
+        NewtonianM2L(rules_, receivers_at(lane, far_is_exact), sources).add(sources.far_list, terms);
+      if (sources.near_list.size > 0) {
+        const Receivers receivers = receivers_at(lane, near_is_exact);
+        add_softened_m2l(rules_, receivers, sources, sources.near_list, terms);
+        set_inner_pulls(receivers, sources);
+      }
       if (!rules_.keeps_remainders) set_stiffness(lane, terms, deferred_list);
       // A zero's sign would tell whether other lanes had sources.
       DW_UNROLL for (int k = 0; k < kTerms; ++k) store(terms[k] + all(0), &deferred_list.terms[k][lane]);
@@ -159,6 +164,17 @@ class Packet {
   // A lane of one softening class opens a source of several, whatever their sizes, once it is this small for the
   // distance.
   static constexpr float kAngleToUnmix = 0.25F;
+
+  void find_losses() {
+    for (int lane = 0; target_.radius >= kWideRadius && lane < count_; ++lane) {
+      for (int axis = 0; axis < 3; ++axis)
+        lost_[axis][lane] = lost_steps(target_.centre[axis], cell_[lane]->centre[axis]) * kGridStep;
+    }
+  }
+
+  HWY_INLINE Receivers receivers_at(int lane, bool is_exact) const {
+    return {lane, load(offset_, lane), is_exact ? Losses(load(lost_, lane)) : Losses(), load(&widest_[lane]), scale_};
+  }
 
   // From the acceleration at each lane: the inherited part, and a rough sum over the inherited sources.
   HWY_INLINE void set_tolerance(int lane, Floats3 acceleration, const Sources& sources, int count) {

@@ -23,12 +23,7 @@ class LeafTarget {
         target_(target),
         leaf_(*target.leaf),
         tolerance_(tolerance),
-        error_factor_(1 / rough_two_fifths_power(kOctupoleShare * tolerance)) {
-    for (int axis = 0; rules.keeps_remainders && target.radius >= kWideRadius && axis < 3; ++axis) {
-      const Lanes<int64_t> position = exact_positions(target, axis);
-      for (int i = 0; i < kLanes; ++i) lost_[axis][i] = lost_steps(target.centre[axis], position[i]) * kGridStep;
-    }
-  }
+        error_factor_(1 / rough_two_fifths_power(kOctupoleShare * tolerance)) {}
 
   // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
@@ -65,6 +60,18 @@ class LeafTarget {
       sources.lanes[i] = std::bit_cast<int32_t>(cell.mass);
     }
     sort(queue, begin, end);
+  }
+
+  // Once all sources are judged: finds what their multipoles need to act from their exact centres.
+  HWY_INLINE void find_remainders(const Sources& sources) {
+    far_is_exact_ = rules_.keeps_remainders;
+    near_is_exact_ = rules_.keeps_remainders && sources.near_list.size > 0;
+    if (far_is_exact_) sources.find_remainders(sources.far_list, target_.centre);
+    if (near_is_exact_) sources.find_remainders(sources.near_list, target_.centre);
+    for (int axis = 0; (far_is_exact_ || near_is_exact_) && target_.radius >= kWideRadius && axis < 3; ++axis) {
+      const Lanes<int64_t> position = exact_positions(target_, axis);
+      for (int i = 0; i < kLanes; ++i) lost_[axis][i] = lost_steps(target_.centre[axis], position[i]) * kGridStep;
+    }
   }
 
   // Sets aside the leaves that need the slow kernel, and the leaf itself. Returns false if some leaf is hollow.
@@ -244,7 +251,8 @@ class LeafTarget {
 
   // With e = d / |d|^2, v = Q e and s = e.v:   psi = m (1 + s) / |d|,   a = m (2 v - (1 + 5 s) d) / |d|^3.
   HWY_NOINLINE void add_far_cells(const Sources& sources, int lane, Pull& total) const {
-    const Floats3 offset = load(leaf_.offset, lane), lost = load(lost_, lane);
+    const Floats3 offset = load(leaf_.offset, lane);
+    const Losses lost = far_is_exact_ ? Losses(load(lost_, lane)) : Losses();
     Pull pull = total;
     Floats3 across{all(0), all(0), all(0)};
     const bool precise = rules_.precise;
@@ -265,7 +273,8 @@ class LeafTarget {
   }
 
   HWY_NOINLINE void add_near_cells(const Sources& sources, int lane, Pull& total) const {
-    const Floats3 offset = load(leaf_.offset, lane), lost = load(lost_, lane);
+    const Floats3 offset = load(leaf_.offset, lane);
+    const Losses lost = near_is_exact_ ? Losses(load(lost_, lane)) : Losses();
     Pull pull = total;
     for (const int32_t i : std::span<const int32_t>(sources.near_list)) {
       const Cell& cell = *sources.cell[i];
@@ -324,6 +333,7 @@ class LeafTarget {
   float tolerance_;
   float error_factor_;
   std::array<Lanes<float>, 3> lost_{};  // See Sources::from_centre_of_mass.
+  bool far_is_exact_ = false, near_is_exact_ = false;
   bool met_itself_ = false;
   bool fast_self_ = false;
 };

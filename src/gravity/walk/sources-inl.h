@@ -6,6 +6,7 @@
 #define DRIFTWELL_GRAVITY_SOURCES_INL_H
 #endif
 
+#include <optional>
 #include <span>
 
 #include "gravity/lanes-inl.h"
@@ -13,6 +14,8 @@
 
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
+
+using Losses = std::optional<Floats3>;  // See Sources::from_centre_of_mass.
 
 struct List {
   int32_t* items;
@@ -33,8 +36,7 @@ class Sources {
   List passed_list{};  // Left to the next stage: a packet's lanes, or a leaf's particles.
   List open_list{};    // To be replaced by their children.
 
-  Sources(const Rules& rules, SourceColumns& columns)
-      : columns_(columns), compact_(rules.compact), keeps_remainders_(rules.keeps_remainders) {
+  Sources(const Rules& rules, SourceColumns& columns) : columns_(columns), compact_(rules.compact) {
     point_at_columns();
   }
 
@@ -48,38 +50,38 @@ class Sources {
 
   HWY_INLINE void locate(int begin, int end, const GridVector origin) const {
     const Cell* const* cells = cell;
-    std::array<float, 4>*out = steps, *rest = remainder;
-    if (!compact_) [[unlikely]] {
-      for (int i = begin; i < end; ++i) {
-        for (int axis = 0; axis < 3; ++axis) {
-          const int64_t centre = cells[i]->centre[axis];
-          out[i][axis] = steps_between(origin[axis], centre);
-          rest[i][axis] = keeps_remainders_ ? lost_steps(origin[axis], centre) + cells[i]->remainder[axis] : 0;
-        }
+    std::array<float, 4>* out = steps;
+#if HWY_TARGET <= HWY_AVX2
+    if (compact_) [[likely]] {
+      for (int i = begin; i < end; ++i) hn::StoreU(narrowed(exact_steps(origin, *cells[i])), kQuad, out[i].data());
+      return;
+    }
+#endif
+    for (int i = begin; i < end; ++i) {
+      for (int axis = 0; axis < 3; ++axis) out[i][axis] = steps_between(origin[axis], cells[i]->centre[axis]);
+    }
+  }
+
+  // Only a source that acts as a multipole needs its remainder.
+  HWY_INLINE void find_remainders(std::span<const int32_t> list, const GridVector origin) const {
+    const Cell* const* cells = cell;
+    std::array<float, 4>* out = remainder;
+#if HWY_TARGET <= HWY_AVX2
+    if (compact_) [[likely]] {
+      const std::array<float, 4>* rounded = steps;
+      for (const int32_t i : list) {
+        const auto exact = exact_steps(origin, *cells[i]);
+        const auto lost = narrowed(exact - hn::PromoteTo(kWideQuad, hn::LoadU(kQuad, rounded[i].data())));
+        static_assert(offsetof(Cell, quadrupole) ==
+                      offsetof(Cell, remainder) + sizeof(Float3));  // It fills the fourth.
+        hn::StoreU(lost + hn::LoadU(kQuad, cells[i]->remainder.data()), kQuad, out[i].data());
       }
       return;
     }
-    // The same floats, three at once: an integer below 2^51, added to the bits of this double, adds to its value.
-    using Words = uint64_t __attribute__((vector_size(32)));
-    using Doubles = double __attribute__((vector_size(32)));
-    using Quad = float __attribute__((vector_size(16)));
-    constexpr double kCarrier = 0x1.8p52;
-    constexpr auto kBits = std::bit_cast<uint64_t>(kCarrier);
-    const Words shift{kBits - origin[0], kBits - origin[1], kBits - origin[2], kBits}, three{~0UL, ~0UL, ~0UL, 0};
-    const bool keeps_remainders = keeps_remainders_;
-    for (int i = begin; i < end; ++i) {
-      Words centre;
-      std::memcpy(&centre, cells[i], sizeof centre);
-      const Doubles exact = reinterpret_cast<Doubles>((centre & three) + shift) - kCarrier;
-      const Quad rounded = __builtin_convertvector(exact, Quad);
-      Quad lacking{};
-      if (keeps_remainders) {
-        static_assert(offsetof(Cell, mass) == offsetof(Cell, remainder) + sizeof(Float3));  // It fills the fourth.
-        std::memcpy(&lacking, reinterpret_cast<const char*>(cells[i]) + offsetof(Cell, remainder), sizeof lacking);
-        lacking += __builtin_convertvector(exact - __builtin_convertvector(rounded, Doubles), Quad);
-      }
-      std::memcpy(&out[i], &rounded, sizeof rounded);
-      std::memcpy(&rest[i], &lacking, sizeof lacking);
+#endif
+    for (const int32_t i : list) {
+      for (int axis = 0; axis < 3; ++axis)
+        out[i][axis] = lost_steps(origin[axis], cells[i]->centre[axis]) + cells[i]->remainder[axis];
     }
   }
 
@@ -92,9 +94,11 @@ class Sources {
 
   // From the centre of mass of source i to targets at these offsets, which lack `lost` through rounding. The small
   // parts come last, so the result is as precise as a float can be however far both are from the target's centre.
-  HWY_INLINE Floats3 from_centre_of_mass(int i, const Floats3& offset, const Floats3& lost) const {
+  // That needs `find_remainders` first. Without `lost`, this is the plain separation.
+  HWY_INLINE Floats3 from_centre_of_mass(int i, const Floats3& offset, const Losses& lost) const {
     Floats3 d = separation(i, offset, kGridStep);
-    DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += fma(all(remainder[i][axis]), -kGridStep, lost[axis]);
+    if (!lost) return d;
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += fma(all(remainder[i][axis]), -kGridStep, (*lost)[axis]);
     return d;
   }
 
@@ -111,7 +115,7 @@ class Sources {
         missing.push_back(cells[i]);
         continue;
       }
-      DW_UNROLL for (int line = 0; line < 3; ++line)
+      DW_UNROLL for (int line = 0; line < 4; ++line)
           __builtin_prefetch(reinterpret_cast<const char*>(children) + 64 * line);
       cells[end] = children;
       cells[end + 1] = children + 1;
@@ -123,6 +127,24 @@ class Sources {
   }
 
  private:
+#if HWY_TARGET <= HWY_AVX2
+  static constexpr hn::FixedTag<float, 4> kQuad{};
+  static constexpr hn::FixedTag<double, 4> kWideQuad{};
+  using WideQuad = hn::Vec<decltype(kWideQuad)>;
+
+  // Three axes at once: an integer below 2^51, added to the bits of this double, adds to its value.
+  static HWY_INLINE WideQuad exact_steps(const GridVector& origin, const Cell& source) {
+    using Words = uint64_t __attribute__((vector_size(32)));
+    constexpr double kCarrier = 0x1.8p52;
+    constexpr auto kBits = std::bit_cast<uint64_t>(kCarrier);
+    const Words shift{kBits - origin[0], kBits - origin[1], kBits - origin[2], kBits}, three{~0UL, ~0UL, ~0UL, 0};
+    Words centre;
+    std::memcpy(&centre, &source, sizeof centre);
+    return {reinterpret_cast<__m256d>((centre & three) + shift) - kCarrier};
+  }
+  static HWY_INLINE hn::Vec<decltype(kQuad)> narrowed(WideQuad values) { return hn::DemoteTo(kQuad, values); }
+#endif
+
   HWY_NOINLINE void grow(size_t size) {
     columns_.cell.resize(size);
     columns_.steps.resize(size);
@@ -148,7 +170,6 @@ class Sources {
 
   SourceColumns& columns_;
   bool compact_;
-  bool keeps_remainders_;
 };
 
 // Appends the places at which a mask has any bit.

@@ -199,12 +199,13 @@ class Walker {
 
   // Takes the first `end` sources of the queue down to those that act on the leaf. Returns the new end.
   // Gives up once that is over `most`.
-  HWY_INLINE int choose_sources(const LeafTarget& leaf, const Cell& target, int end, int most = INT_MAX) {
+  HWY_INLINE int choose_sources(LeafTarget& leaf, const Cell& target, int end, int most = INT_MAX) {
     for (int begin = 0; begin < end && end <= most;) {
       walk_.rules.mixed ? leaf.judge<true>(sources_, begin, end) : leaf.judge<false>(sources_, begin, end);
       begin = end;
       end = open(target, end);
     }
+    leaf.find_remainders(sources_);
     return end;
   }
 
