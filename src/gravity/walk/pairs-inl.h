@@ -34,20 +34,24 @@ class FastKernel {
   }
 
   // Adds to `pull` in units of kInverseRootCubedUnit. `offset` is from the centre of the source. A leaf that acts on
-  // itself gives the first of its lanes in `own_lane`.
+  // itself gives the first of its lanes in `own_lane`. Returns a close lower bound of the squared distance to
+  // the nearest other particle.
   template <bool kSelf>
-  HWY_INLINE void add(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
+  HWY_INLINE Floats add(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
     const Leaf& leaf = *source.leaf;
     // Whether a group needs the spline is hard to predict, so that is found for all before the first branch.
-    Floats square[kLanes];
+    Floats square[kLanes], nearest;
     bool is_inside[kLanes / kTogether];
     DW_UNROLL for (int first = 0; first < kLanes; first += kTogether) {
       Floats least;
       DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
         const Floats3 d = from_particle(leaf, j, offset);
         square[j] = fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plummer_square_)));
+        // A particle has no mass for itself, so any distance will do that spares the spline.
+        if (kSelf) square[j] = hn::IfThenElse(mask_of(1U << j >> own_lane), all(kBeyondTheGrid), square[j]);
         least = j == first ? square[j] : hn::Min(least, square[j]);
       }
+      nearest = first == 0 ? least : hn::Min(nearest, least);
       is_inside[first / kTogether] = !hn::AllFalse(kFloats, least < spline_square_);
     }
     // The separations are quicker to work out again than to keep, and this stops the compiler from keeping them.
@@ -63,10 +67,12 @@ class FastKernel {
         }
       }
     }
+    return fma(plummer_square_, -1.00001F, nearest);
   }
 
  private:
-  static constexpr int kTogether = 4;  // Sources that share one test for the spline.
+  static constexpr float kBeyondTheGrid = 0x1p54F;  // A squared distance.
+  static constexpr int kTogether = 4;               // Sources that share one test for the spline.
 
   static HWY_INLINE Floats3 from_particle(const Leaf& leaf, int j, const Floats3& offset) {
     return {offset[0] - all(leaf.offset[0][j]), offset[1] - all(leaf.offset[1][j]), offset[2] - all(leaf.offset[2][j])};
@@ -95,6 +101,12 @@ class FastKernel {
   Floats slope_;
   std::array<Floats, 5> fit_;
 };
+
+// No pair is blurred whose squared distance is over this, however that was rounded.
+inline float clear_of_blur(const Cell& target, const Cell& source) {
+  const float blur = 1.01F * kBlur * (target.radius + source.radius);
+  return blur * blur;
+}
 
 // Whether some pair is too close for float offsets of this size. `offset` is from the centre of the source.
 HWY_NOINLINE inline bool has_blurred_pair(const Cell& target, const Cell& source, const Float3& offset) {

@@ -74,9 +74,12 @@ class LeafTarget {
     }
   }
 
-  // Sets aside the leaves that need the slow kernel, and the leaf itself. Returns false if some leaf is hollow.
-  HWY_INLINE void pick_pairs(Sources& sources, std::vector<const Cell*>& missing) {
-    int kept = 0;
+  // Deals the passed leaves to the kernels, and notes those that are hollow. Hardly any has a blurred pair, so unless
+  // `kWary` this assumes that none but the leaf itself does, and `finish` finds out.
+  template <bool kWary = false>
+  HWY_INLINE void pick_pairs(Sources& queue, std::vector<const Cell*>& missing) {
+    Sources sources = queue;
+    sources.open_list.size = sources.fast_list.size = 0;
     for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
       const Cell& cell = *sources.cell[i];
       if (cell.leaf == nullptr) [[unlikely]] {
@@ -87,18 +90,30 @@ class LeafTarget {
           __builtin_prefetch(reinterpret_cast<const char*>(cell.leaf) + 64 * line);
       const bool itself = cell.leaf == &leaf_;
       met_itself_ |= itself;
-      if (rules_.precise || is_blurred(cell, sources.passed_list.size)) [[unlikely]] {
+      if (rules_.precise || ((kWary || itself) && is_blurred(cell, sources.passed_list.size))) [[unlikely]] {
         sources.open_list.items[sources.open_list.size++] = i;
       } else {
         fast_self_ |= itself;
-        sources.passed_list.items[kept] = i;
-        kept += !itself;
+        sources.fast_list.items[sources.fast_list.size] = i;
+        sources.fast_list.size += !itself;
       }
     }
-    sources.passed_list.size = kept;
+    queue.open_list = sources.open_list;
+    queue.fast_list = sources.fast_list;
   }
 
-  HWY_NOINLINE void finish(const Sources& sources, const Expansion& expansion, LeafForces& result) const {
+  HWY_INLINE void finish(Sources& sources, const Expansion& expansion, LeafForces& result) {
+    if (add_all(sources, expansion, result)) [[likely]]
+      return;
+    const int exact_leaves = sources.open_list.size;
+    std::vector<const Cell*> none;
+    pick_pairs<true>(sources, none);
+    if (sources.open_list.size > exact_leaves) add_all(sources, expansion, result);
+  }
+
+  // Returns whether all the pairs that got the fast kernel were clear of the blur.
+  HWY_NOINLINE bool add_all(const Sources& sources, const Expansion& expansion, LeafForces& result) const {
+    bool is_clear = true;
     // A leaf that never met itself as particles has itself in a multipole, where each particle adds to its own
     // potential.
     const float own_depth = met_itself_ ? 0 : (rules_.plummer ? 1 : kSplineDepth) / rules_.kernel_size[target_.widest];
@@ -107,7 +122,8 @@ class LeafTarget {
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
       add_far_cells(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
-      rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
+      is_clear &=
+          rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
       if (rules_.keeps_remainders) {
         add_exact_leaves(sources, lane, pull);
       } else {
@@ -119,6 +135,7 @@ class LeafTarget {
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) store(terms[1 + axis] - pull.outward[axis], &result[axis][lane]);
       store(all(0) - fma(terms[0], expansion.scale, pull.psi), &result[3][lane]);
     }
+    return is_clear;
   }
 
   // Sets the accelerations from the sources alone. A float holds only the sum of a few pulls, and the total is a
@@ -175,9 +192,10 @@ class LeafTarget {
 
   // The same for the leaves that get the fast kernel.
   float inner_pulls_of_fast_pairs(const Sources& sources) const {
-    const Floats own = inner_pulls_of(rules_, target_, all(0), all(rules_.kernel_size[target_.widest]));
-    const bool is_inside = fast_self_ && target_.radius < rules_.kernel_size[target_.widest];
-    return inner_pulls(sources, sources.passed_list) + (is_inside ? hn::GetLane(own) : 0);
+    const float size = rules_.kernel_size[target_.widest];
+    const bool is_inside = fast_self_ && target_.radius < size;
+    return inner_pulls(sources, sources.fast_list) +
+           (is_inside ? hn::GetLane(inner_pulls_of(rules_, target_, all(0), all(size))) : 0);
   }
 
   // For rules without remainders: the error in each acceleration that may come from the rounded places of the sources.
@@ -199,7 +217,7 @@ class LeafTarget {
       };
       add(sources.far_list);
       add(sources.near_list);
-      if (target_.radius >= kWideRadius) add(sources.passed_list);
+      if (target_.radius >= kWideRadius) add(sources.fast_list);
       store(sum, &errors[lane]);
     }
     return errors;
@@ -307,24 +325,28 @@ class LeafTarget {
     }
   }
 
+  // Returns whether they were all clear of the blur.
   template <bool kMixed>
-  HWY_NOINLINE void add_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
+  HWY_NOINLINE bool add_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
     Pull pull{all(0), {all(0), all(0), all(0)}};
+    Floats room = all(0);
     const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
-    for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
+    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
       const Cell& cell = *sources.cell[i];
       const Floats3 from_source = sources.separation(i, offset, kGridStep);
-      if (kMixed && cell.widest > target_.widest) {
-        FastKernel(rules_, rules_.kernel_size[cell.widest]).add<false>(cell, from_source, 0, pull);
-      } else {
-        own.add<false>(cell, from_source, 0, pull);
-      }
+      const Floats nearest =
+          kMixed && cell.widest > target_.widest
+              ? FastKernel(rules_, rules_.kernel_size[cell.widest]).add<false>(cell, from_source, 0, pull)
+              : own.add<false>(cell, from_source, 0, pull);
+      room = hn::Min(room, nearest - all(clear_of_blur(target_, cell)));
     }
-    if (fast_self_) own.add<true>(target_, offset, lane, pull);
+    if (fast_self_)
+      room = hn::Min(room, own.add<true>(target_, offset, lane, pull) - all(clear_of_blur(target_, target_)));
     total.psi = fma(pull.psi, kInverseRootCubedUnit, total.psi);
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
       total.outward[axis] = fma(pull.outward[axis], kInverseRootCubedUnit, total.outward[axis]);
     }
+    return hn::AllFalse(kFloats, room < all(0));
   }
 
   const Rules& rules_;

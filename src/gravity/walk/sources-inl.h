@@ -34,7 +34,8 @@ class Sources {
   List far_list{};     // Accepted outside the softening.
   List near_list{};    // Accepted inside it.
   List passed_list{};  // Left to the next stage: a packet's lanes, or a leaf's particles.
-  List open_list{};    // To be replaced by their children.
+  List open_list{};    // To be replaced by their children. Then, the passed leaves that need the exact kernel,
+  List fast_list{};    // and those that do not, but for the target itself.
 
   Sources(const Rules& rules, SourceColumns& columns) : columns_(columns), compact_(rules.compact) {
     point_at_columns();
@@ -166,6 +167,7 @@ class Sources {
     near_list.items = columns_.lists[1].data();
     passed_list.items = columns_.lists[2].data();
     open_list.items = columns_.lists[3].data();
+    fast_list.items = columns_.lists[4].data();
   }
 
   SourceColumns& columns_;

@@ -51,6 +51,17 @@ float typical_field(const Cell& leaf, const LeafForces& forces) {
   return static_cast<float>(leaf.count / sum);
 }
 
+// Whether each acceleration has a component above `least`, so that the typical field is above it too.
+HWY_INLINE bool all_exceed(const Cell& leaf, const LeafForces& forces, float least) {
+  uint32_t weak = 0;
+  for (int lane = 0; lane < leaf.count; lane += kWidth) {
+    Floats greatest = all(0);
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) greatest = hn::Max(greatest, hn::Abs(load(&forces[axis][lane])));
+    weak |= bits_of(hn::Not(greatest > all(least)));
+  }
+  return weak == 0;
+}
+
 // The mean of the relative changes of the accelerations.
 double mean_change(const Cell& leaf, const LeafForces& before, const LeafForces& after) {
   LeafForces difference;
@@ -171,7 +182,8 @@ class Walker {
       for (float& error : errors.misplacement) error += parent_state.misplacement + unseen;
     }
     double cost = kLeafCost + end_leaf(target, end);
-    const bool pulls_cancel = pulls > walk_.rules.most_cancellation * typical_field(target, forces);
+    const bool pulls_cancel = !all_exceed(target, forces, 1.01F * pulls / walk_.rules.most_cancellation) &&
+                              pulls > walk_.rules.most_cancellation * typical_field(target, forces);
     const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
     if (pulls_cancel) [[unlikely]] {
       Job job = job_for(target, parent_state);
@@ -212,7 +224,7 @@ class Walker {
   // Frees the list of exact pairs for the next target. Returns the cost of the leaf's sources.
   double end_leaf(const Cell& target, int end) {
     return kTestCost * end + kFarM2PCost * sources_.far_list.size + kNearM2PCost * sources_.near_list.size +
-           cost_of_pairs(walk_.rules, target) * sources_.passed_list.size +
+           cost_of_pairs(walk_.rules, target) * sources_.fast_list.size +
            kExactPairsCost * std::exchange(sources_.open_list.size, 0);
   }
 
