@@ -31,6 +31,9 @@ struct VersionConstants {
   float most_cancellation = INFINITY;
   bool may_sum_directly = false;
   bool keeps_remainders = false;
+  bool guards_only_where_needed = false;
+  int most_refusing = 0;
+  float margin_for_the_rest = 1;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -71,6 +74,17 @@ constexpr VersionConstants kVersions[] = {
      .most_cancellation = 12,
      .may_sum_directly = true,
      .keeps_remainders = true},
+    // Version 10: see journal/pairs-for-single-particles.md.
+    {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
+     .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
+     .opening_ratio_for_leaves = 1.2F,
+     .min_share_for_small_runs = 0.15,
+     .most_cancellation = 12,
+     .may_sum_directly = true,
+     .keeps_remainders = true,
+     .guards_only_where_needed = true,
+     .most_refusing = 11,
+     .margin_for_the_rest = 1.2F},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -84,6 +98,9 @@ constexpr double kFinestAccuracy = 1e-6;  // Floats give no more.
 // With very few, single orbits matter.
 constexpr double kSmallRun = 200'000;
 constexpr uint64_t kFewBodies = 256;
+
+// From this many grid steps, half a step changes a pull by less than the fast pair force is off.
+constexpr float kFarFromRounding = 0x1p14F;
 
 // A force that symmetry makes zero never settles, and one server would fetch the whole run for it. So a leaf's own walk
 // may meet only so many cells. Like those of any walk, they grow as 1 / sqrt(accuracy) for a finer accuracy.
@@ -126,6 +143,11 @@ Rules::Rules(const Physics& physics)
   most_cells = static_cast<int>(kMostCells * std::sqrt(std::max(fineness, 1.F)));
   may_sum_directly = constants.may_sum_directly;
   keeps_remainders = constants.keeps_remainders;
+  keeps_far_remainders =
+      keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
+  blurs_itself = !constants.guards_only_where_needed;
+  most_refusing = constants.most_refusing;
+  margin_for_the_rest = constants.margin_for_the_rest;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;

@@ -84,8 +84,17 @@ struct Rules {
   // Whether a multipole acts from its centre of mass itself, and not from a point to which that was rounded. Pulls
   // that cancel inside the softening then give a leaf its own walk too.
   bool keeps_remainders;
-  float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
-  float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
+  // Whether that holds outside the softening too. The rounding there is far below an ordinary tolerance.
+  bool keeps_far_remainders;
+  // Whether a particle's distance from itself counts as a blurred pair. That only costs time, but old bits depend on
+  // it.
+  bool blurs_itself;
+  // If no more of a leaf's particles than this refuse another leaf, only they get its pairs, and the rest its
+  // multipole.
+  int most_refusing;
+  float margin_for_the_rest;  // They must be this much further than usual, as a ratio of squared distances.
+  float core;                 // In kernel sizes: nearer than this, the softened field is no rougher than here.
+  float clearance;            // In kernel sizes: from here on, the difference between two softenings does not matter.
 
   const Criteria& criteria_for(const Cell& target) const { return target.is_upper ? upper : lower; }
 

@@ -136,7 +136,7 @@ class Packet {
 
   // Adds the accepted sources to the lanes' expansions.
   HWY_NOINLINE void expand(const Sources& sources, DeferredList& deferred_list) {
-    const bool far_is_exact = rules_.keeps_remainders;
+    const bool far_is_exact = needs_far_remainders(rules_);
     const bool near_is_exact = rules_.keeps_remainders && sources.near_list.size > 0;
     if (far_is_exact || near_is_exact) find_losses();
     if (far_is_exact) sources.find_remainders(sources.far_list, target_.centre);

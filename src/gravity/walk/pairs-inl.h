@@ -28,14 +28,14 @@ class FastKernel {
   HWY_INLINE FastKernel(const Rules& rules, float size)
       : plummer_square_(all(rules.plummer ? size * size : 0)),
         spline_square_(all(rules.plummer ? 0 : size * size * 1.001F)),  // With room for the rounding of s.
-        slope_(all(-1 / (size * size))) {
+        slope_(all(-1 / (size * size))),
+        is_plummer_(rules.plummer) {
     constexpr std::array<float, 5> kFit{0.46684995F, 0.75201285F, -3.1597538F, 3.302342F, -1.1550126F};
     DW_UNROLL for (int i = 0; i < 5; ++i) fit_[i] = all(kFit[i] * size * size);
   }
 
   // Adds to `pull` in units of kInverseRootCubedUnit. `offset` is from the centre of the source. A leaf that acts on
-  // itself gives the first of its lanes in `own_lane`. Returns a close lower bound of the squared distance to
-  // the nearest other particle.
+  // itself gives the first of its lanes in `own_lane`. Returns the least square of a distance: see `is_within`.
   template <bool kSelf>
   HWY_INLINE Floats add(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
     const Leaf& leaf = *source.leaf;
@@ -46,7 +46,7 @@ class FastKernel {
       Floats least;
       DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
         const Floats3 d = from_particle(leaf, j, offset);
-        square[j] = fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plummer_square_)));
+        square[j] = square_of(d);
         // A particle has no mass for itself, so any distance will do that spares the spline.
         if (kSelf) square[j] = hn::IfThenElse(mask_of(1U << j >> own_lane), all(kBeyondTheGrid), square[j]);
         least = j == first ? square[j] : hn::Min(least, square[j]);
@@ -67,12 +67,34 @@ class FastKernel {
         }
       }
     }
-    return fma(plummer_square_, -1.00001F, nearest);
+    return nearest;
+  }
+
+  // The same for one target, with the source's particles from `lane` on in the lanes. Squared distances below `close`
+  // are sure to lower `nearest`.
+  HWY_INLINE void add_to_one(const Leaf& source, int lane, const Floats3& offset, Floats close, Floats& nearest,
+                             Pull& pull) const {
+    Floats3 d;
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] = offset[axis] - load(&source.offset[axis][lane]);
+    const Floats square = square_of(d), mass = load(&source.mass[lane]);
+    if (hn::AllFalse(kFloats, is_within(square, hn::Max(close, spline_square_))))
+      return add_pair(mass, d, square, square, pull);
+    nearest = hn::Min(nearest, square);
+    is_plummer_ ? add_pair(mass, d, square, square, pull) : add_softened_pair(mass, d, square, pull);
+  }
+
+  // Whether a square from this kernel, which includes Plummer's length, may stand for a true one below `limit`.
+  HWY_INLINE Mask is_within(Floats square, Floats limit) const {
+    return square < fma(plummer_square_, 1.00001F, limit);
   }
 
  private:
   static constexpr float kBeyondTheGrid = 0x1p54F;  // A squared distance.
   static constexpr int kTogether = 4;               // Sources that share one test for the spline.
+
+  HWY_INLINE Floats square_of(const Floats3& d) const {
+    return fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plummer_square_)));
+  }
 
   static HWY_INLINE Floats3 from_particle(const Leaf& leaf, int j, const Floats3& offset) {
     return {offset[0] - all(leaf.offset[0][j]), offset[1] - all(leaf.offset[1][j]), offset[2] - all(leaf.offset[2][j])};
@@ -100,16 +122,18 @@ class FastKernel {
   Floats spline_square_;
   Floats slope_;
   std::array<Floats, 5> fit_;
+  bool is_plummer_;
 };
 
 // No pair is blurred whose squared distance is over this, however that was rounded.
-inline float clear_of_blur(const Cell& target, const Cell& source) {
-  const float blur = 1.01F * kBlur * (target.radius + source.radius);
+inline float clear_of_blur(float radii) {
+  const float blur = 1.01F * kBlur * radii;
   return blur * blur;
 }
 
 // Whether some pair is too close for float offsets of this size. `offset` is from the centre of the source.
-HWY_NOINLINE inline bool has_blurred_pair(const Cell& target, const Cell& source, const Float3& offset) {
+HWY_NOINLINE inline bool has_blurred_pair(const Rules& rules, const Cell& target, const Cell& source,
+                                          const Float3& offset) {
   const float blur = kBlur * (target.radius + source.radius);
   Floats least = all(INFINITY);
   for (int lane = 0; lane < kLanes; lane += kWidth) {
@@ -118,7 +142,8 @@ HWY_NOINLINE inline bool has_blurred_pair(const Cell& target, const Cell& source
       Floats3 d;
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] =
           position[axis] + all(offset[axis] - source.leaf->offset[axis][j]);
-      least = hn::Min(least, dot(d, d));
+      const uint32_t same = source.leaf == target.leaf && !rules.blurs_itself ? 1U << j | ~0U << target.count : 0;
+      least = hn::Min(least, hn::IfThenElse(mask_of(same >> lane), all(INFINITY), dot(d, d)));
     }
   }
   return !hn::AllFalse(kFloats, least < all(blur * blur));

@@ -217,7 +217,6 @@ class Walker {
       begin = end;
       end = open(target, end);
     }
-    leaf.find_remainders(sources_);
     return end;
   }
 
