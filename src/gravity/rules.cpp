@@ -16,10 +16,15 @@ struct ReferenceCriteria {
   float graininess;
   float octupole_share;
   float cancellation = 0;
+  float ordinary_pulls = 0;
 
   Criteria scaled(double accuracy_ratio, double crowding, double angle_factor) const {
-    return {static_cast<float>(tolerance * accuracy_ratio * crowding), static_cast<float>(angle * angle_factor),
-            graininess, octupole_share, cancellation};
+    return {static_cast<float>(tolerance * accuracy_ratio * crowding),
+            static_cast<float>(angle * angle_factor),
+            graininess,
+            octupole_share,
+            cancellation,
+            ordinary_pulls};
   }
 };
 
@@ -32,8 +37,7 @@ struct VersionConstants {
   bool may_sum_directly = false;
   bool keeps_remainders = false;
   bool guards_only_where_needed = false;
-  int most_refusing = 0;
-  float margin_for_the_rest = 1;
+  bool factors_out_masses = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -83,8 +87,7 @@ constexpr VersionConstants kVersions[] = {
      .may_sum_directly = true,
      .keeps_remainders = true,
      .guards_only_where_needed = true,
-     .most_refusing = 11,
-     .margin_for_the_rest = 1.2F},
+     .factors_out_masses = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -145,9 +148,8 @@ Rules::Rules(const Physics& physics)
   keeps_remainders = constants.keeps_remainders;
   keeps_far_remainders =
       keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
+  factors_out_masses = constants.factors_out_masses;
   blurs_itself = !constants.guards_only_where_needed;
-  most_refusing = constants.most_refusing;
-  margin_for_the_rest = constants.margin_for_the_rest;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;

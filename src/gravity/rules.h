@@ -49,6 +49,7 @@ struct Criteria {
   // Where pulls cancel, the errors of many sources add up beside a small field, so this times the sum of the pulls over
   // the field is added to that divisor.
   float cancellation;
+  float ordinary_pulls;  // Pulls of up to this many times the field do not cancel, and are left out of that sum.
 };
 
 struct Rules {
@@ -89,12 +90,9 @@ struct Rules {
   // Whether a particle's distance from itself counts as a blurred pair. That only costs time, but old bits depend on
   // it.
   bool blurs_itself;
-  // If no more of a leaf's particles than this refuse another leaf, only they get its pairs, and the rest its
-  // multipole.
-  int most_refusing;
-  float margin_for_the_rest;  // They must be this much further than usual, as a ratio of squared distances.
-  float core;                 // In kernel sizes: nearer than this, the softened field is no rougher than here.
-  float clearance;            // In kernel sizes: from here on, the difference between two softenings does not matter.
+  bool factors_out_masses;  // Whether the pairs of a leaf of equal masses are summed first, and weighted once.
+  float core;               // In kernel sizes: nearer than this, the softened field is no rougher than here.
+  float clearance;          // In kernel sizes: from here on, the difference between two softenings does not matter.
 
   const Criteria& criteria_for(const Cell& target) const { return target.is_upper ? upper : lower; }
 

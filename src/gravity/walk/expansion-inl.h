@@ -147,6 +147,7 @@ class NewtonianM2L {
     const bool precise = rules_.precise;
     Ray* ray = rays_.data();
     for (const int32_t i : batch) {
+      __builtin_prefetch(&sources_.cell[i]->quadrupole);
       const Floats3 d = sources_.from_centre_of_mass(i, offset, lost);
       const Floats w = hn::IfThenElseZero(mask_of(sources_.far[i] >> first_lane), inverse_root(dot(d, d), precise));
       ray->direction = scaled(d, w);

@@ -198,7 +198,9 @@ class Packet {
     }
     const Floats field = fma(pulls, -kShareOfPulls, length_of(acceleration)) + all(0x1p-126F);
     const Floats own_field = (load(&mass_[lane]) - heaviest) / fma(radius, radius, softening);
-    const Floats divisor = fma(pulls, -criteria_.cancellation, fma(own_field, criteria_.graininess, field));
+    const Floats cancelling = hn::Min(fma(field, criteria_.ordinary_pulls, pulls), all(0));
+    const Floats divisor = fma(criteria_.ordinary_pulls > 0 ? cancelling : pulls, -criteria_.cancellation,
+                               fma(own_field, criteria_.graininess, field));
     const Floats tolerance = field * (field / divisor) * all(criteria_.tolerance);
     const Mask kernel_is_wide = field * size * size > all(rules_.wide_kernel_mass);
     store(hn::IfThenElse(kernel_is_wide, tolerance * all(kToleranceInWideKernel), tolerance), &tolerance_[lane]);

@@ -1,6 +1,5 @@
 // The last stage of the walk, with a leaf's particles in the lanes. A source acts on them as a multipole (M2P) if all
-// accept it, and else is opened, down to its particles (P2P). If only some refuse a leaf, only they get its pairs. The
-// leaf's local expansion gives the rest (L2P).
+// accept it, and else is opened, down to its particles (P2P). The leaf's local expansion gives the rest (L2P).
 #if defined(DRIFTWELL_GRAVITY_PARTICLES_INL_H) == defined(HWY_TARGET_TOGGLE)
 #ifdef DRIFTWELL_GRAVITY_PARTICLES_INL_H
 #undef DRIFTWELL_GRAVITY_PARTICLES_INL_H
@@ -9,7 +8,7 @@
 #endif
 
 #include "gravity/walk/expansion-inl.h"
-#include "gravity/walk/single_pairs-inl.h"
+#include "gravity/walk/pairs-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
@@ -28,7 +27,6 @@ class LeafTarget {
 
   // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
-  // Leaves in `far` the particles that need the source's pairs.
   template <bool kMixed>
   HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
     const Sources sources = queue;
@@ -36,18 +34,15 @@ class LeafTarget {
     const float least_mass = kMinMassForCore * target_.heaviest, error_factor = error_factor_;
     const float own_size = rules_.kernel_size[target_.widest], core = rules_.core * rules_.core;
     const float newtonian = rules_.plummer ? INFINITY : 1;
-    const Floats margin = all(rules_.margin_for_the_rest);
-    const uint32_t particles = (1U << target_.count) - 1;
     Floats3 offset[kLanes / kWidth];
     DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) offset[part] = load(leaf_.offset, part * kWidth);
 
     for (int i = begin; i < end; ++i) {
       const Cell& cell = *sources.cell[i];
-      Floats nearest = all(0), square[kLanes / kWidth];
+      Floats nearest = all(0);
       DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
         const Floats3 d = sources.separation(i, offset[part], kGridStep);
-        square[part] = dot(d, d);
-        nearest = part == 0 ? square[part] : hn::Min(nearest, square[part]);
+        nearest = part == 0 ? dot(d, d) : hn::Min(nearest, dot(d, d));
       }
       const float size = kMixed ? std::max(own_size, rules_.kernel_size[cell.widest]) : own_size;
       const Floats by_angle = fma(all(cell.radius), inverse_angle, blur);
@@ -59,11 +54,7 @@ class LeafTarget {
         const float clear = size * rules_.clearance + cell.radius;
         refuses = hn::Or(refuses, nearest < all(clear * clear));
       }
-      uint32_t refusing = 0;
-      DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) refusing |= bits_of(square[part] <= needed * margin)
-                                                                               << part * kWidth;
-      sources.far[i] = static_cast<int32_t>(((refusing & particles) | kRefused) &
-                                            -static_cast<uint32_t>(!hn::AllFalse(kFloats, refuses)));
+      sources.far[i] = static_cast<int32_t>(bits_of(refuses));
       sources.near[i] = static_cast<int32_t>(bits_of(nearest < all(size * size * newtonian)));
       sources.small[i] = cell.is_leaf;
       sources.lanes[i] = std::bit_cast<int32_t>(cell.mass);
@@ -89,9 +80,6 @@ class LeafTarget {
   HWY_INLINE void pick_pairs(Sources& queue, std::vector<const Cell*>& missing) {
     Sources sources = queue;
     sources.open_list.size = sources.fast_list.size = 0;
-    if (kWary) sources.far_list.size -= sources.single_list.size;
-    sources.single_list.size = 0;
-    const int most_bits = rules_.most_refusing > 0 ? rules_.most_refusing + 1 : 0;  // With kRefused.
     for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
       const Cell& cell = *sources.cell[i];
       if (cell.leaf == nullptr) [[unlikely]] {
@@ -106,17 +94,12 @@ class LeafTarget {
         sources.open_list.items[sources.open_list.size++] = i;
       } else {
         fast_self_ |= itself;
-        const bool is_single = !itself & (sources.near[i] == 0) & (__builtin_popcount(sources.far[i]) <= most_bits);
-        append_if(sources.fast_list, i, !itself & !is_single);
-        append_if(sources.single_list, i, is_single);
-        append_if(sources.far_list, i, is_single);
+        sources.fast_list.items[sources.fast_list.size] = i;
+        sources.fast_list.size += !itself;
       }
     }
     queue.open_list = sources.open_list;
     queue.fast_list = sources.fast_list;
-    queue.single_list = sources.single_list;
-    queue.far_list = sources.far_list;
-    find_remainders(queue);
   }
 
   HWY_INLINE void finish(Sources& sources, const Expansion& expansion, LeafForces& result) {
@@ -130,8 +113,7 @@ class LeafTarget {
 
   // Returns whether all the pairs that got the fast kernel were clear of the blur.
   HWY_NOINLINE bool add_all(const Sources& sources, const Expansion& expansion, LeafForces& result) const {
-    SinglePairs singles(rules_, target_);
-    bool is_clear = sources.single_list.size == 0 || singles.add(sources);
+    bool is_clear = true;
     // A leaf that never met itself as particles has itself in a multipole, where each particle adds to its own
     // potential.
     const float own_depth = met_itself_ ? 0 : (rules_.plummer ? 1 : kSplineDepth) / rules_.kernel_size[target_.widest];
@@ -142,7 +124,6 @@ class LeafTarget {
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
       is_clear &=
           rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
-      if (sources.single_list.size > 0) add_fast_pull(singles.total(lane), pull);
       if (rules_.keeps_remainders) {
         add_exact_leaves(sources, lane, pull);
       } else {
@@ -243,7 +224,6 @@ class LeafTarget {
   }
 
  private:
-  static constexpr uint32_t kRefused = 1 << kLanes;      // In `Sources::far`, beside the particles.
   static constexpr float kGreatestStiffness = 32.F / 3;  // The gradient of a kernel's force, for unit mass and size.
 
   static List part_of(const List& list, int first) {
@@ -275,11 +255,6 @@ class LeafTarget {
     list.size += append(places, chosen, list.items + list.size);
   }
 
-  static HWY_INLINE void append_if(List& list, int32_t place, bool is_chosen) {
-    list.items[list.size] = place;
-    list.size += is_chosen;
-  }
-
   // The softening hides the rounding of the offsets, unless the field is very weak beside the greatest pull of the
   // source, as in a tiny clump. There are `peers` such sources, whose errors may add up.
   HWY_INLINE bool is_blurred(const Cell& source, int peers) const {
@@ -302,8 +277,7 @@ class LeafTarget {
     for (const int32_t i : std::span<const int32_t>(sources.far_list)) {
       const Cell& cell = *sources.cell[i];
       const Floats3 d = sources.from_centre_of_mass(i, offset, lost);
-      const Floats w = hn::IfThenZeroElse(mask_of(sources.far[i] >> lane), inverse_root(dot(d, d), precise));
-      const Floats w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
+      const Floats w = inverse_root(dot(d, d), precise), w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
       const Floats3 e = scaled(d, w2), v = quadrupole_times(cell, e);
       const Floats s = dot(e, v), along = fma(s, 5.F, 1.F) * m3;
       pull.psi += fma(m1, s, m1);

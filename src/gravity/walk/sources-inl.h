@@ -36,7 +36,6 @@ class Sources {
   List passed_list{};  // Left to the next stage: a packet's lanes, or a leaf's particles.
   List open_list{};    // To be replaced by their children. Then, the passed leaves that need the exact kernel,
   List fast_list{};    // and those that do not, but for the target itself.
-  List single_list{};  // Those of which only some particles get the pairs. They are on the far list too.
 
   Sources(const Rules& rules, SourceColumns& columns) : columns_(columns), compact_(rules.compact) {
     point_at_columns();
@@ -169,7 +168,6 @@ class Sources {
     passed_list.items = columns_.lists[2].data();
     open_list.items = columns_.lists[3].data();
     fast_list.items = columns_.lists[4].data();
-    single_list.items = columns_.lists[5].data();
   }
 
   SourceColumns& columns_;

@@ -217,6 +217,7 @@ class Walker {
       begin = end;
       end = open(target, end);
     }
+    leaf.find_remainders(sources_);
     return end;
   }
 

@@ -65,7 +65,7 @@ struct SourceColumns {
   std::vector<int32_t> far;                     // Which accept it, outside the softening,
   std::vector<int32_t> near;                    // or inside.
   std::vector<int32_t> small;                   // Which would rather open it than be opened.
-  std::array<std::vector<int32_t>, 6> lists;    // Of places in these columns.
+  std::array<std::vector<int32_t>, 5> lists;    // Of places in these columns.
 };
 
 // What a packet leaves for its lanes.
