@@ -37,7 +37,6 @@ struct VersionConstants {
   bool may_sum_directly = false;
   bool keeps_remainders = false;
   bool guards_only_where_needed = false;
-  bool factors_out_masses = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -86,8 +85,7 @@ constexpr VersionConstants kVersions[] = {
      .most_cancellation = 12,
      .may_sum_directly = true,
      .keeps_remainders = true,
-     .guards_only_where_needed = true,
-     .factors_out_masses = true},
+     .guards_only_where_needed = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -148,7 +146,6 @@ Rules::Rules(const Physics& physics)
   keeps_remainders = constants.keeps_remainders;
   keeps_far_remainders =
       keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
-  factors_out_masses = constants.factors_out_masses;
   blurs_itself = !constants.guards_only_where_needed;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.

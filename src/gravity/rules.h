@@ -90,7 +90,6 @@ struct Rules {
   // Whether a particle's distance from itself counts as a blurred pair. That only costs time, but old bits depend on
   // it.
   bool blurs_itself;
-  bool factors_out_masses;  // Whether the pairs of a leaf of equal masses are summed first, and weighted once.
   float core;               // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;          // In kernel sizes: from here on, the difference between two softenings does not matter.
 

@@ -28,9 +28,7 @@ class FastKernel {
   HWY_INLINE FastKernel(const Rules& rules, float size)
       : plummer_square_(all(rules.plummer ? size * size : 0)),
         spline_square_(all(rules.plummer ? 0 : size * size * 1.001F)),  // With room for the rounding of s.
-        slope_(all(-1 / (size * size))),
-        sparse_radius_(rules.plummer ? -1 : kSparseRadius * size),
-        factors_out_masses_(rules.factors_out_masses) {
+        slope_(all(-1 / (size * size))) {
     constexpr std::array<float, 5> kFit{0.46684995F, 0.75201285F, -3.1597538F, 3.302342F, -1.1550126F};
     DW_UNROLL for (int i = 0; i < 5; ++i) fit_[i] = all(kFit[i] * size * size);
   }
@@ -39,74 +37,17 @@ class FastKernel {
   // itself gives the first of its lanes in `own_lane`. Returns the least square of a distance: see `is_within`.
   template <bool kSelf>
   HWY_INLINE Floats add(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
-    if (kSelf) return add_leaf<Masses::of_others>(source, offset, own_lane, pull);
-    if (!factors_out_masses_ || !has_equal_masses(*source.leaf))
-      return add_leaf<Masses::of_all>(source, offset, 0, pull);
-    Pull unit{all(0), {all(0), all(0), all(0)}};
-    const Floats nearest = add_leaf<Masses::one>(source, offset, 0, unit), mass = all(source.leaf->mass[0]);
-    pull.psi = fma(unit.psi, mass, pull.psi);
-    DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] =
-        fma(unit.outward[axis], mass, pull.outward[axis]);
-    return nearest;
-  }
-
-  // Whether a square from this kernel, which includes Plummer's length, may stand for a true one below `limit`.
-  HWY_INLINE Mask is_within(Floats square, Floats limit) const {
-    return square < fma(plummer_square_, 1.00001F, limit);
-  }
-
- private:
-  enum class Masses : uint8_t { of_all, of_others, one };
-  static constexpr float kBeyondTheGrid = 0x1p54F;  // A squared distance.
-  static constexpr int kTogether = 4;               // Sources that share one test for the spline.
-  static constexpr float kSparseRadius = 8;  // In a leaf of this many kernel sizes, a pair is seldom inside the spline.
-
-  static HWY_INLINE bool has_equal_masses(const Leaf& leaf) {
-    Mask equal = load(leaf.mass.data()) == all(leaf.mass[0]);
-    DW_UNROLL for (int lane = kWidth; lane < kLanes; lane += kWidth) equal =
-        hn::And(equal, load(&leaf.mass[lane]) == all(leaf.mass[0]));
-    return hn::AllTrue(kFloats, equal);
-  }
-
-  // Where the spline is unlikely to be needed, it is quicker to try without, and to start again if that was wrong.
-  template <Masses kMasses>
-  HWY_INLINE Floats add_leaf(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
-    if (source.radius > sparse_radius_ ||
-        (kMasses != Masses::of_others &&
-         hn::AllFalse(kFloats, dot(offset, offset) < fma(spline_square_, 2.F, source.radius * source.radius)))) {
-      Pull tried = pull;
-      const Floats nearest = add_without_spline<kMasses>(*source.leaf, offset, own_lane, tried);
-      if (hn::AllFalse(kFloats, nearest < spline_square_)) [[likely]] {
-        pull = tried;
-        return nearest;
-      }
-      std::atomic_signal_fence(std::memory_order_seq_cst);
-    }
-    return add_with_spline<kMasses>(*source.leaf, offset, own_lane, pull);
-  }
-
-  template <Masses kMasses>
-  HWY_INLINE Floats add_without_spline(const Leaf& leaf, const Floats3& offset, int own_lane, Pull& pull) const {
-    Floats nearest = all(INFINITY);
-#pragma GCC unroll 4
-    for (int j = 0; j < kLanes; ++j) {
-      const Floats3 d = from_particle(leaf, j, offset);
-      const Floats square = square_of<kMasses>(d, j, own_lane);
-      nearest = hn::Min(nearest, square);
-      add_pair(mass_of<kMasses>(leaf, j, own_lane), d, square, square, pull);
-    }
-    return nearest;
-  }
-
-  template <Masses kMasses>
-  HWY_INLINE Floats add_with_spline(const Leaf& leaf, const Floats3& offset, int own_lane, Pull& pull) const {
+    const Leaf& leaf = *source.leaf;
     // Whether a group needs the spline is hard to predict, so that is found for all before the first branch.
     Floats square[kLanes], nearest;
     bool is_inside[kLanes / kTogether];
     DW_UNROLL for (int first = 0; first < kLanes; first += kTogether) {
       Floats least;
       DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
-        square[j] = square_of<kMasses>(from_particle(leaf, j, offset), j, own_lane);
+        const Floats3 d = from_particle(leaf, j, offset);
+        square[j] = square_of(d);
+        // A particle has no mass for itself, so any distance will do that spares the spline.
+        if (kSelf) square[j] = hn::IfThenElse(mask_of(1U << j >> own_lane), all(kBeyondTheGrid), square[j]);
         least = j == first ? square[j] : hn::Min(least, square[j]);
       }
       nearest = first == 0 ? least : hn::Min(nearest, least);
@@ -117,33 +58,37 @@ class FastKernel {
     DW_UNROLL for (int first = 0; first < kLanes; first += kTogether) {
       if (is_inside[first / kTogether]) {
         DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
-          add_softened_pair(mass_of<kMasses>(leaf, j, own_lane), from_particle(leaf, j, offset), square[j], pull);
+          add_softened_pair(mass_of<kSelf>(leaf, j, own_lane), from_particle(leaf, j, offset), square[j], pull);
         }
       } else {
         DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
-          add_pair(mass_of<kMasses>(leaf, j, own_lane), from_particle(leaf, j, offset), square[j], square[j], pull);
+          add_pair(mass_of<kSelf>(leaf, j, own_lane), from_particle(leaf, j, offset), square[j], square[j], pull);
         }
       }
     }
     return nearest;
   }
 
-  // A particle has no mass for itself, so any distance will do that spares the spline.
-  template <Masses kMasses>
-  HWY_INLINE Floats square_of(const Floats3& d, int j, int own_lane) const {
-    const Floats square = fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plummer_square_)));
-    return kMasses == Masses::of_others ? hn::IfThenElse(mask_of(1U << j >> own_lane), all(kBeyondTheGrid), square)
-                                        : square;
+  // Whether a square from this kernel, which includes Plummer's length, may stand for a true one below `limit`.
+  HWY_INLINE Mask is_within(Floats square, Floats limit) const {
+    return square < fma(plummer_square_, 1.00001F, limit);
+  }
+
+ private:
+  static constexpr float kBeyondTheGrid = 0x1p54F;  // A squared distance.
+  static constexpr int kTogether = 4;               // Sources that share one test for the spline.
+
+  HWY_INLINE Floats square_of(const Floats3& d) const {
+    return fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plummer_square_)));
   }
 
   static HWY_INLINE Floats3 from_particle(const Leaf& leaf, int j, const Floats3& offset) {
     return {offset[0] - all(leaf.offset[0][j]), offset[1] - all(leaf.offset[1][j]), offset[2] - all(leaf.offset[2][j])};
   }
 
-  template <Masses kMasses>
+  template <bool kSelf>
   static HWY_INLINE Floats mass_of(const Leaf& leaf, int j, int own_lane) {
-    const Floats mass = all(kMasses == Masses::one ? 1 : leaf.mass[j]);
-    return kMasses == Masses::of_others ? hn::IfThenZeroElse(mask_of(1U << j >> own_lane), mass) : mass;
+    return kSelf ? hn::IfThenZeroElse(mask_of(1U << j >> own_lane), all(leaf.mass[j])) : all(leaf.mass[j]);
   }
 
   static HWY_INLINE void add_pair(Floats mass, const Floats3& d, Floats for_force, Floats for_potential, Pull& pull) {
@@ -163,8 +108,6 @@ class FastKernel {
   Floats spline_square_;
   Floats slope_;
   std::array<Floats, 5> fit_;
-  float sparse_radius_;
-  bool factors_out_masses_;
 };
 
 // No pair is blurred whose squared distance is over this, however that was rounded.

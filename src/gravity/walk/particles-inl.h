@@ -346,15 +346,11 @@ class LeafTarget {
       const Floats blur = all(clear_of_blur(2 * target_.radius));
       is_close = hn::Or(is_close, own.is_within(own.add<true>(target_, offset, lane, pull), blur));
     }
-    add_fast_pull(pull, total);
-    return hn::AllFalse(kFloats, is_close);
-  }
-
-  static HWY_INLINE void add_fast_pull(const Pull& pull, Pull& total) {
     total.psi = fma(pull.psi, kInverseRootCubedUnit, total.psi);
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
       total.outward[axis] = fma(pull.outward[axis], kInverseRootCubedUnit, total.outward[axis]);
     }
+    return hn::AllFalse(kFloats, is_close);
   }
 
   const Rules& rules_;
