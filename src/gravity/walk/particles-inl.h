@@ -75,31 +75,32 @@ class LeafTarget {
   }
 
   // Deals the passed leaves to the kernels, and notes those that are hollow. Hardly any has a blurred pair, so unless
-  // `kWary` this assumes that none but the leaf itself does, and `finish` finds out.
+  // `kWary` this assumes that none does but a leaf that `blurs_itself`, and `finish` finds out.
   template <bool kWary = false>
-  HWY_INLINE void pick_pairs(Sources& queue, std::vector<const Cell*>& missing) {
-    Sources sources = queue;
-    sources.open_list.size = sources.fast_list.size = 0;
+  HWY_INLINE void pick_pairs(Sources& sources, std::vector<const Cell*>& missing) {
+    const Cell* const* cells = sources.cell;
+    const Leaf* own = &leaf_;
+    const bool checks_all = kWary || rules_.precise;
+    List fast{sources.fast_list.items, 0};
+    sources.open_list.size = 0;
     for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
-      const Cell& cell = *sources.cell[i];
-      if (cell.leaf == nullptr) [[unlikely]] {
-        missing.push_back(&cell);
+      const Leaf* leaf = cells[i]->leaf;
+      if (leaf == nullptr) [[unlikely]] {
+        missing.push_back(cells[i]);
         continue;
       }
       DW_UNROLL for (int line = 0; line < 4; ++line)
-          __builtin_prefetch(reinterpret_cast<const char*>(cell.leaf) + 64 * line);
-      const bool itself = cell.leaf == &leaf_;
-      met_itself_ |= itself;
-      if (rules_.precise || ((kWary || itself) && is_blurred(cell, sources.passed_list.size))) [[unlikely]] {
-        sources.open_list.items[sources.open_list.size++] = i;
-      } else {
-        fast_self_ |= itself;
-        sources.fast_list.items[sources.fast_list.size] = i;
-        sources.fast_list.size += !itself;
+          __builtin_prefetch(reinterpret_cast<const char*>(leaf) + 64 * line);
+      if (checks_all || leaf == own) [[unlikely]] {
+        const bool is_exact = rules_.precise || is_blurred(*cells[i], sources.passed_list.size, kWary);
+        if (is_exact) sources.open_list.items[sources.open_list.size++] = i;
+        met_itself_ |= leaf == own;
+        if (leaf == own) fast_self_ = !is_exact;
+        if (is_exact || leaf == own) continue;
       }
+      fast.items[fast.size++] = i;
     }
-    queue.open_list = sources.open_list;
-    queue.fast_list = sources.fast_list;
+    sources.fast_list = fast;
   }
 
   HWY_INLINE void finish(Sources& sources, const Expansion& expansion, LeafForces& result) {
@@ -257,7 +258,8 @@ class LeafTarget {
 
   // The softening hides the rounding of the offsets, unless the field is very weak beside the greatest pull of the
   // source, as in a tiny clump. There are `peers` such sources, whose errors may add up.
-  HWY_INLINE bool is_blurred(const Cell& source, int peers) const {
+  HWY_INLINE bool is_blurred(const Cell& source, int peers, bool is_wary) const {
+    if (!is_wary && !rules_.blurs_itself) return false;
     const float radii = target_.radius + source.radius;
     const float size = rules_.kernel_size[std::max(target_.widest, source.widest)];
     const bool may_show = kBlur * radii > size ||

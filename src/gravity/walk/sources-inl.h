@@ -54,7 +54,7 @@ class Sources {
     std::array<float, 4>* out = steps;
 #if HWY_TARGET <= HWY_AVX2
     if (compact_) [[likely]] {
-      for (int i = begin; i < end; ++i) hn::StoreU(narrowed(exact_steps(origin, *cells[i])), kQuad, out[i].data());
+      for (int i = begin; i < end; ++i) hn::StoreU(rounded_steps(origin, *cells[i]), kQuad, out[i].data());
       return;
     }
 #endif
@@ -144,6 +144,15 @@ class Sources {
     return {reinterpret_cast<__m256d>((centre & three) + shift) - kCarrier};
   }
   static HWY_INLINE hn::Vec<decltype(kQuad)> narrowed(WideQuad values) { return hn::DemoteTo(kQuad, values); }
+
+  static HWY_INLINE hn::Vec<decltype(kQuad)> rounded_steps(const GridVector& origin, const Cell& source) {
+#if HWY_TARGET <= HWY_AVX3
+    const __m256i centre = _mm256_load_si256(reinterpret_cast<const __m256i*>(&source));
+    return {_mm256_cvtepi64_ps(_mm256_sub_epi64(centre, _mm256_setr_epi64x(origin[0], origin[1], origin[2], 0)))};
+#else
+    return narrowed(exact_steps(origin, source));
+#endif
+  }
 #endif
 
   HWY_NOINLINE void grow(size_t size) {

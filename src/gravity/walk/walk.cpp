@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "gravity/simd.h"
+#include "world/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "gravity/walk/walk.cpp"
@@ -153,6 +154,8 @@ class Walker {
       if (target.is_upper) {
         result_.spawned.push_back(job_for(packet.cell(lane), share));
       } else {
+        if (lane + 1 < packet.count() && packet.cell(lane + 1).is_leaf)
+          prefetch(std::span(packet.cell(lane + 1).leaf, 1));
         visit(packet.cell(lane), share, depth + 1);
       }
     }
