@@ -204,6 +204,24 @@ TEST(Accuracy, HoldsForTightBinariesInAWideCluster) {
   expect_accurate(plain_physics(), particles);
 }
 
+// Few leaves have a blurred pair here, and the fast kernel must notice each one, within a leaf or between two.
+TEST(Accuracy, HoldsForEveryOneOfAFewTightBinaries) {
+  constexpr size_t kBinaries = 300;
+  for (const Kernel kernel : {Kernel::spline, Kernel::plummer}) {
+    Particles particles = World(12).halo(30'000, 0.5, 1e9).particles;
+    for (size_t i = 0; i < kBinaries; ++i) {
+      Particle companion = particles.get(i);
+      companion.id += 1;
+      companion.type = 1 + i % 2;
+      for (int64_t& x : companion.position) x += int64_t{3000} << i % 15;
+      particles.push_back(companion);
+    }
+    Physics physics = menagerie_physics();
+    physics.kernel = kernel;
+    EXPECT_LE(errors_of(physics, particles, kBinaries).quantile(1), physics.accuracy);
+  }
+}
+
 TEST(Accuracy, HoldsForAStarAmongDust) {
   const Particles particles = World(7).halo(30'000, 1e-9, 20, 10).add({0, 0, 0}, 1).particles;
   expect_accurate(plain_physics(), particles);

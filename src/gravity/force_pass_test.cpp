@@ -154,13 +154,13 @@ TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWhereFloatsGiveOut) {
   }
 }
 
-// In version 9 cells carry their remainders from server to server. In version 8 the same particles are in doubt.
+// From version 9 cells carry their remainders from server to server. In version 8 the same particles are in doubt.
 TEST(ForcePass, GivesTheSameBitsAndDoubtsAndPassesAuditsInTinyClumps) {
   for (const double softening : {kSoftening, 0x1p40}) {
     const double wide = softening / kSoftening;
     const Particles particles =
         World(11).halo(5000, 1, 1e-3).halo(1000, 1, 1e-2, 1e5 * wide).halo(300, 1e-9, 0.1 * wide).particles;
-    for (const uint32_t version : {8, 9}) {
+    for (const uint32_t version : {8, 9, 10}) {
       const Physics physics{.softening = {0, softening}, .version = version};
       const std::vector<Force> expected = compute_forces(physics, particles);
       std::set<std::set<uint64_t>> doubts;
@@ -180,7 +180,7 @@ TEST(ForcePass, GivesTheSameBitsAndDoubtsAndPassesAuditsInTinyClumps) {
         doubts.insert(ids);
       }
       ASSERT_EQ(doubts.size(), 1U);
-      EXPECT_EQ(doubts.begin()->empty(), version == 9);
+      EXPECT_EQ(doubts.begin()->empty(), version >= 9);
     }
   }
 }
@@ -219,7 +219,8 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {6, 0x60ceedf4c957811aU},
                                                            {7, 0x70e8a8ff59129223U},
                                                            {8, 0xfdf9f130d45e1af4U},
-                                                           {9, 0x2c34655a480c5444U}}));
+                                                           {9, 0x2c34655a480c5444U},
+                                                           {10, 0x8307e076562f6885U}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {

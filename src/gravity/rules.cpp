@@ -77,9 +77,14 @@ constexpr VersionConstants kVersions[] = {
      .most_cancellation = 12,
      .may_sum_directly = true,
      .keeps_remainders = true},
-    // Version 10: see journal/pairs-for-single-particles.md.
+    // Version 10: see journal/guards-only-where-needed.md.
     {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
-     .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
+     .lower = {.tolerance = 1.2e-3,
+               .angle = 0.9,
+               .graininess = 40,
+               .octupole_share = 0.25F,
+               .cancellation = 2,
+               .ordinary_pulls = 1.5F},
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15,
      .most_cancellation = 12,

@@ -20,7 +20,7 @@ def check_first_step(workload, accuracy, version, folder):
     assert (is_accurate and not warns) if version >= 9 else (is_accurate or warns)
 
 
-@pytest.mark.parametrize("version", [8, 9])
+@pytest.mark.parametrize("version", [8, 9, 10])
 @pytest.mark.parametrize("radius, mass, accuracy", [(1e-5, 1e-12, 1e-3), (1e-5, 0, 1e-3), (1e-7, 1e-12, 1e-5)])
 def test_a_cluster_at_the_barycentre_of_a_binary(radius, mass, accuracy, version, tmp_path):
     rng = np.random.default_rng(1)
@@ -30,7 +30,7 @@ def test_a_cluster_at_the_barycentre_of_a_binary(radius, mass, accuracy, version
     check_first_step(Workload(cluster + Snapshot.of([x, -x], 0, 0.01, 5), 0.05, 1e-5), accuracy, version, tmp_path)
 
 
-@pytest.mark.parametrize("version", [8, 9])
+@pytest.mark.parametrize("version", [8, 9, 10])
 @pytest.mark.parametrize("radius, mass, softening, dt", [(1e-9, 1e-7, 0.05, 1e-6), (1, 1e-6, 1000, 1e-3), (1, 1e-6, 100, 1e-6)])
 def test_a_cold_ball_with_a_short_step(radius, mass, softening, dt, version, tmp_path):
     rng = np.random.default_rng(1)
