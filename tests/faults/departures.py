@@ -46,6 +46,7 @@ class Churn:
                          for number, name in enumerate(self.names)}
         self.labs, self.links = Consortium(out, self.names), Links(list(self.machines.values()))
         self.rounds, self.stopping = rounds, threading.Event()
+        self.may_lack_majority = False
         self.exchanges, self.pinned, self.broken, self.checked = [], set(), [], collections.Counter()
 
     def require(self, promise, holds, what):
@@ -93,6 +94,7 @@ class Churn:
         if not server.alive() or (name in leavers and name != leader and fault != "kill"):
             return
         note(fault, name, "which leads" * (name == leader))
+        self.may_lack_majority |= 2 * len({name, *leavers}) > SERVERS
         # A leaver that stays away counts as down, and then hands nothing over.
         absence_s = 0.3 if name in leavers else self.random.uniform(1, 6)
         if fault == "kill":
@@ -112,7 +114,8 @@ class Churn:
         began = time.time()
         done = driftwell(command, name, "--pool", self.labs.pool, check=False, timeout_s=DEPARTURE_S)
         note(command, name, f"gave {done.returncode} after {time.time() - began:.0f} s:", done.stderr[-300:].strip())
-        self.require("P22, P70 a departure succeeds", done.returncode == 0, name)
+        is_truly_refused = self.may_lack_majority and "would lack a majority" in done.stderr
+        self.require("P22, P70 a departure succeeds", done.returncode == 0 or is_truly_refused, name)
         return done.returncode == 0
 
     def snapshot_files(self, names):
@@ -133,6 +136,7 @@ class Churn:
         leavers = self.random.choice([[leader, others[0]], [leader, *others], others])
         commands = ["remove", *self.random.choices(["remove", "leave"], k=len(leavers) - 1)]
         self.random.shuffle(commands)
+        self.may_lack_majority = False
         note("ordered", *zip(commands, leavers), "under", leader)
         with concurrent.futures.ThreadPoolExecutor() as threads:
             results = threads.map(self.send_away, commands, leavers)
