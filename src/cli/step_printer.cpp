@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "cluster/catalog/accuracy_marks.h"
+#include "cluster/catalog/standing.h"
 #include "query/alerts.h"
 #include "query/records.h"
 
@@ -20,8 +21,8 @@ double length(const Values& vector) {
   return vector.size() == 3 ? std::hypot(vector[0], vector[1], vector[2]) : 0;
 }
 
-std::string json_line(const pb::Commit& commit, double time, double wall_s) {
-  Json line = commit_json(commit, time);
+std::string json_line(const pb::Commit& commit, const pb::Standing& standing, double time, double wall_s) {
+  Json line = marked(commit_json(commit, time), standing);
   line["wall_s"] = std::round(wall_s * 1e6) / 1e6;
   return line.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
@@ -33,18 +34,20 @@ std::string clock_time(double seconds) {
 
 }  // namespace
 
-void StepPrinter::print(const pb::Commit& commit) {
+void StepPrinter::print(const pb::Commit& commit, const pb::Standing& standing) {
   const double wall_s = std::chrono::duration<double>(Clock::now() - options_.started).count();
   recent_wall_s_.push_back(wall_s);
   if (recent_wall_s_.size() > kStepsInRate + 1) recent_wall_s_.pop_front();
 
   clear_progress();
   if (options_.json) {
-    fmt::print("{}\n", json_line(commit, time_of(commit), wall_s));
+    fmt::print("{}\n", json_line(commit, standing, time_of(commit), wall_s));
     std::fflush(stdout);
   } else {
     print_text(commit);
   }
+  if (standing.kind() != last_standing_ && !is_sound(standing)) spdlog::warn("{}", standing.why());
+  last_standing_ = standing.kind();
   warn_if_coarse(commit);
   if (has_inexact_forces(commit) && !std::exchange(warned_of_grid_, true)) {
     spdlog::warn("at step {}, {}", commit.step(), kInexactForcesWarning);

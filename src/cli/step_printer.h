@@ -32,8 +32,8 @@ class StepPrinter {
   StepPrinter& operator=(const StepPrinter&) = delete;
 
   // Call once for each step, in order. Also warns, seldom, when the step or the grid is too coarse for the
-  // accelerations.
-  void print(const pb::Commit& commit);
+  // accelerations, and when the steps cease to be sound.
+  void print(const pb::Commit& commit, const pb::Standing& standing = {});
   // Call before writing anything else to the terminal. The next step draws the line again.
   void clear_progress();
 
@@ -46,6 +46,7 @@ class StepPrinter {
   Options options_;
   std::optional<double> warned_at_dt_;
   std::deque<double> recent_wall_s_;
+  pb::Standing::Kind last_standing_ = pb::Standing::SOUND;
   bool warned_of_grid_ = false;
   bool progress_shown_ = false;
 };

@@ -186,3 +186,13 @@ def test_a_server_that_computes_wrongly_during_the_recheck_condemns_no_true_run(
         add_faulty_server(labs)
         assert "is sound" in labs.operate("recheck").stdout
         assert "standing" not in get_json(labs, "/v1/status?current=1")
+
+
+def test_run_marks_its_lines_for_as_long_as_the_doubt_lasts(start_pool):
+    pool = start_pool("--ic", "plummer:n=2000", "--dt", 0.001, "--servers", 4, "--labs", 4)
+    pool.wait_for_step(5)
+    assert not any("standing" in line for line in pool.lines)
+    driftwell("revoke", "server", pool.servers[3].name, "--pool", pool.dir, "--check-for", "0s")
+    wait_until(lambda: pool.lines[-1].get("standing") == "unconfirmed", "a marked line", 60)
+    driftwell("recheck", "--pool", pool.dir)
+    wait_until(lambda: "standing" not in pool.lines[-1], "a line with no mark")

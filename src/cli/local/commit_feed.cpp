@@ -88,6 +88,9 @@ bool CommitFeed::absorb(size_t server, const pb::HistoryPage& page) {
   for (const pb::Commit& commit : page.commits()) {
     if (Step{commit.step()} < next_) continue;
     *pending_.add_commits() = commit;
+    if (page.standings().contains(commit.step())) {
+      (*pending_.mutable_standings())[commit.step()] = page.standings().at(commit.step());
+    }
     next_ = Step{commit.step() + 1};
   }
   if (next_ > before) last_commit_ = last_answer_;
@@ -109,6 +112,7 @@ pb::HistoryPage CommitFeed::next(std::chrono::milliseconds timeout) {
   changed_.wait_for(lock, timeout, [&] { return !pending_.commits().empty(); });
   pb::HistoryPage page = pending_;
   pending_.clear_commits();
+  pending_.clear_standings();
   return page;
 }
 

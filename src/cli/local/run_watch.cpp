@@ -60,7 +60,8 @@ void RunWatch::report_commits(const pb::HistoryPage& page) {
     }
     newest_ = Step{commit.step()};
     log_.append(page.run(), commit);
-    printer_.print(commit);
+    const auto mark = page.standings().find(commit.step());
+    printer_.print(commit, mark == page.standings().end() ? pb::Standing() : mark->second);
     progressed_ = Clock::now();
   }
 }

@@ -328,7 +328,12 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request,
   if (format == "json") return history_as_json(view, commits);
   pb::HistoryPage page;
   *page.mutable_run() = run;
-  for (const pb::Commit* commit : commits) *page.add_commits() = *commit;
+  const Doubts doubts = doubts_of(*view.config, run);
+  for (const pb::Commit* commit : commits) {
+    *page.add_commits() = *commit;
+    pb::Standing standing = standing_of(doubts, {commit->step()}, {commit->step()});
+    if (!is_sound(standing)) (*page.mutable_standings())[commit->step()] = std::move(standing);
+  }
   page.set_waiting(why_waiting(view));
   page.set_pool_has_work(pool_has_work(view));
   page.set_snapshots_pending(snapshots_pending(view));
