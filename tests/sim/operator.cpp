@@ -336,6 +336,7 @@ void Operator::leave_note() {
 void Operator::revoke_stranger(Task on_done) {
   pb::Command command;
   *command.mutable_note() = revocation_of("a lab without servers", world_.timeline);
+  world_.timeline.count("operator", "(operator) revokes a lab");
   ask(command, std::move(on_done));
 }
 

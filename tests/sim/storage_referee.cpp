@@ -248,7 +248,8 @@ bool StorageReferee::is_excused(const Owed& owed) {
 bool StorageReferee::is_yet_to_come_back(const Owed& owed, size_t copies) {
   if (owed.why != std::string_view("kept")) return false;
   if (copies >= 2) thinned_out_.erase({owed.run->id(), owed.step});
-  return thinned_out_.contains({owed.run->id(), owed.step});
+  return world_.timeline.counts().contains("(operator) revokes a lab") &&
+         thinned_out_.contains({owed.run->id(), owed.step});
 }
 
 void StorageReferee::check_confirmed_pins(Autopsy& disks) {
