@@ -97,6 +97,9 @@ BUGS = {
     ],
     "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_", "false")],
     "one-machine-is-enough": [("cluster/repair/storage_manager.cpp", "machines_here.size() == 1", "false")],
+    "handover-holds-for-ever": [
+        ("cluster/leader_departures.cpp", "leader_epoch.winding_down = true;  // If the departure", "//"),
+    ],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
@@ -250,6 +253,7 @@ FLAGS = {
     "latest-from-one-server": "--staged latest-across-a-cut",
     "candidate-fetches-no-commits": "--staged leader-dies-as-a-removal-ends",
     "one-machine-is-enough": "--staged removal-with-one-machine-here",
+    "handover-holds-for-ever": "--staged removal-of-a-draining-leader",
     "inherited-removal-ignored": "--staged leader-dies-as-a-removal-ends",
     "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
     "barrier-without-a-majority": "--staged replaced-leader",

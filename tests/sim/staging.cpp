@@ -335,6 +335,24 @@ class Stage : Actors {
     advance(run_, 2 * kStepsInFlight);
   }
 
+  // A drain becomes a removal while the leader lets the last steps settle. It must then wait for more, here for
+  // digests, and the run must go on meanwhile.
+  void remove_leader_during_its_drain() {
+    advance(run_, 12);
+    Host& leaver = leader();
+    pb::Command drain;
+    drain.set_drain(leaver.name());
+    await("begin to hand the lead over", [&] {
+      admin.ask(drain);
+      return world.timeline.run(60s, [&] { return world.timeline.counts().contains("leader began to hand over"); });
+    });
+    world.are_digests_being_fetched = true;
+    admin.remove(leaver);
+    leaver.command(signed_by_operator(removal_of(leaver), world.timeline), [](const pb::Reply&) {});
+    advance(run_, 2 * kStepsInFlight);
+    world.are_digests_being_fetched = false;
+  }
+
   // The order for a slow removal is repeated far more often than the leader has places for commands.
   void repeat_slow_removal() {
     advance(run_, 12);
@@ -1396,6 +1414,7 @@ const std::map<std::string, Situation>& situations() {
        {&Stage::refuse_drains_during_removals, [](Scenario& scenario) { scenario.members = 4; }}},
       {"leader-dies-during-a-departure", {&Stage::crash_leader_during_a_departure}},
       {"removed-leader-at-rest", {&Stage::remove_leader_at_rest, scramble_recent_steps}},
+      {"removal-of-a-draining-leader", {&Stage::remove_leader_during_its_drain}},
       {"drained-leader", {&Stage::drain_leader_that_misses_the_election}},
       {"removed-while-left-out", {&Stage::remove_server_that_is_left_out, scramble_recent_steps}},
       {"removed-leader", {&Stage::remove_leader, scramble_recent_steps}},
