@@ -406,3 +406,23 @@ The same review read these, and found them justified.
 - 6740bd02 lets five checks for "no alert" pass over the mark of a coarse time step. They accept that one alert more, and no other.
 - a963e563 compares the physics versions at one `--dt`, since an older version now brings an older default. It requires the same equalities.
 - The hardest steps of a collapse, one branch, the first models' bits and the simulator's runs now name their time step or the old defaults. Their assertions are unchanged.
+
+## Deleting etcd, departures, the consensus, doubt and status codes
+
+An independent review read the changes to existing tests, referees and checkers in this work, from eb82e7a to 0bc204ff. It made two of them strict again.
+
+| Change | Verdict |
+|---|---|
+| The planted bug `handover-holds-for-ever` was deleted (0c279150) | **Not justified, and restored.** The line that it removes is still in the source, and is needed when a leader's drain becomes a removal. The new situation `removal-of-a-draining-leader` passes seeds 1 to 10, and catches the bug with seed 1 |
+| The referee lets a thinned step be missing when it is listed as kept again (0cba4c4f) | **Too wide, and narrowed.** Only a revocation may list such a step again, but the excuse needed none. It now applies only once a revocation has been ordered |
+| The limit for progress grows with the steps that are recomputed (897f5692) | Justified. 76 steps of 2 s cannot fit into 150 s. The limit grows only by work that was done, for no more steps than the run has, so a stall or a loop still fails |
+| `--disk` fell from 300 to 220 MB in one test, and from 200 to 150 MB in another (982ae5df) | Justified. Without etcd's 80 MB, the store has the same room as before in both, and the bound on the whole folder is tighter |
+| The tests, faults, attacks and drills of etcd were deleted (982ae5df) | Justified. They concerned nothing else. The `voters` faults strike whole servers in their place, and two have the old bound on gaps |
+| Checks of `follows_whole_orders` and forgeries of `allowed_ms` went (afb7c955) | Justified. Both fields are gone, and 0.5.0 no longer read the second. The other edits follow the new list of those who wait for a replay |
+| The expected failures with seeds 97432, 89650 and 83685 were deleted | Justified, since every seed now plays out differently. Staged situations replace the first two. The third has only unit tests |
+| The expected failure about a release that a proxy holds up was deleted (ec81bd39) | Justified, but its successor asks less: the step is answered, and the pin does end. The old test contradicted the one that requires the same requests to end a pin. P60 states the limit |
+| Three more expected failures became tests that must pass, and a passing lack of room expects a 503 (ec81bd39) | As strict or stricter. Six of the new system tests were run on 0.5.0, and each failed at its assertion. The 413 is still tested |
+| Four assertions of no alert ignore the mark of a coarse step | Justified. They leave out that one sentence, which has tests of its own |
+| A removed server may stop in place of refusing a revoked token (06eb0732) | Justified. It must exit with 0, a 200 still fails, and the wait is now asserted too |
+| An uploaded export gets the G of its own units (d74025f8) | It accepts nothing more |
+| The referee counts a suspension that the leader missed (1aab448b) | Justified by reading; the seed's trace was not examined. The old rule already started again at each change of run, and this adds only changes that really happened |
