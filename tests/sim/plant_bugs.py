@@ -46,7 +46,7 @@ BUGS = {
         ("cluster/consensus/quorum.cpp", "return sound + majority > members.size();", "return sound + majority > 0;"),
     ],
     "promise-not-synced": [
-        ("cluster/member.cpp", "metadata_.save([this, reply = std::move(reply), answers = std::move(answers)] {",
+        ("cluster/consensus/voter.cpp", "metadata_.save([this, reply = std::move(reply), answers = std::move(answers)] {",
          "reply(answers); metadata_.save([this, reply = [](const pb::Answers&) {}, answers] {"),
     ],
     "no-joint-majority": [
@@ -76,10 +76,10 @@ BUGS = {
          "commit.epoch() > known->epoch()"),
     ],
     "forced-removal-waits": [
-        ("cluster/leader_departures.cpp", "!may_have_newest || departures_.is_forced(server)", "!may_have_newest"),
+        ("cluster/driver/dismissals.cpp", "!may_have_newest || departures_.is_forced(server)", "!may_have_newest"),
     ],
     "removals-crowd-out-commands": [
-        ("cluster/leader_commands.cpp", "return is_departure(entry.second.command()) == is_departure(command);", "return true;"),
+        ("cluster/driver/pending_commands.cpp", "return is_departure(entry.second.command()) == is_departure(command);", "return true;"),
     ],
     "removed-leader-gets-slices": [
         ("cluster/repair/departures.cpp", "!member.has_departure()) continue;", "!before) continue;"),
@@ -90,15 +90,15 @@ BUGS = {
     ],
     "fork-goes-on": [("cluster/consensus/quorum.cpp", "if (!status.forgotten_member().empty() &&", "if (false &&")],
     "missing-commits-without-an-alert": [
-        ("cluster/leader_worker_set.cpp", "if (!has_changes_missing_from(config(), node_status))", "if (true)"),
+        ("cluster/driver/joins.cpp", "if (!has_changes_missing_from(lead_.config(), node_status))", "if (true)"),
     ],
     "inherited-removal-ignored": [
         ("cluster/repair/departures.cpp", "if (!order) continue;", "if (!order || is_struck) continue;"),
     ],
-    "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_", "false")],
-    "one-machine-is-enough": [("cluster/repair/storage_manager.cpp", "machines_here.size() == 1", "false")],
+    "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_.is_given()", "false")],
+    "one-machine-is-enough": [("cluster/repair/dependence.cpp", "machines_here.size() == 1", "false")],
     "handover-holds-for-ever": [
-        ("cluster/leader_departures.cpp", "leader_epoch.winding_down = true;  // If the departure", "//"),
+        ("cluster/driver/dismissals.cpp", "leader_epoch.winding_down = true;  // If the departure", "//"),
     ],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
@@ -112,15 +112,15 @@ BUGS = {
          "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, metadata_.history().end()); publish(); }"),
     ],
     "pins-ignored": [
-        ("cluster/retention/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
+        ("cluster/catalog/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
          "if (hold.reason() == pb::Hold::PIN) continue; Retention::OfRun& run = retention.runs[hold.run()];"),
     ],
     "kept-steps-not-repaired": [
-        ("cluster/repair/storage_manager.cpp", "} else if (hold.copies() > 0) {",
+        ("cluster/repair/repair_goals.cpp", "} else if (hold.copies() > 0) {",
          "} else if (hold.copies() > 0 && hold.reason() != Hold::KEPT) {"),
     ],
     "pins-not-repaired": [
-        ("cluster/repair/storage_manager.cpp", "if (is_brief(hold) && leaving_", "if (rank_of(hold) >= Rank::pinned && leaving_"),
+        ("cluster/repair/repair_goals.cpp", "if (is_brief(hold) && !epoch", "if (rank_of(hold) >= Rank::pinned && !epoch"),
     ],
     "pin-confirmed-before-its-copies": [
         ("cluster/repair/storage_manager.cpp", "    if (!plan.complete.contains(step)) continue;",
@@ -128,8 +128,8 @@ BUGS = {
          "    if (!plan.complete.contains(step)) continue;"),
     ],
     "suspended-run-not-repaired": [
-        ("cluster/repair/storage_manager.cpp", "at_rest = run->has_suspended_at() || !stepping_;",
-         "at_rest = !run->has_suspended_at() && !stepping_;"),
+        ("cluster/repair/repair_goals.cpp", "at_rest = run->has_suspended_at() || !epoch.is_stepping;",
+         "at_rest = !run->has_suspended_at() && !epoch.is_stepping;"),
     ],
     "third-copy-ignored": [("cluster/repair/repair_plan.cpp", "machines = std::min<size_t>(wanted.copies,",
                             "machines = std::min<size_t>(2,"),
@@ -147,13 +147,13 @@ BUGS = {
         ("cluster/repair/lost_steps.cpp", "if (!loss.steps.empty()) report.alerts", "if (loss.steps.size() + 1 == 0) report.alerts"),
     ],
     "lost-steps-not-restored": [("cluster/repair/lost_steps.cpp", "has_waited || is_certain(loss, step)", "has_waited && step + 1 == step")],
-    "restored-steps-not-stored": [("cluster/repair/storage_manager.cpp", "if (is_checked && result", "if (!is_checked && is_checked && result")],
-    "restoring-never-ends": [("cluster/repair/replay_list.cpp", "found->second < 2)", "found->second < 200)")],
+    "restored-steps-not-stored": [("cluster/repair/repair_goals.cpp", "if (is_checked && result", "if (!is_checked && is_checked && result")],
+    "restoring-never-ends": [("cluster/repair/replay_review.cpp", "found->second < 2)", "found->second < 200)")],
     "absent-servers-called-empty": [("cluster/repair/storage_manager.cpp", "return !trusted.contains(id);", "return id == 0;")],
     "left-out-servers-list-nothing": [("cluster/member.cpp", "if (own.lists_holdings()) list_holdings", "if (willing) list_holdings")],
     "every-lost-step-called-kept": [("cluster/repair/lost_steps.cpp", "return kind.second;", "return kKindsOfStep[0].second;")],
     "replay-waits-for-a-lost-source": [
-        ("cluster/repair/replay_list.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
+        ("cluster/repair/replay_review.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
     ],
     "slices-dropped-under-a-replay": [("cluster/repair/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
     "alerts-never-end": [
@@ -213,7 +213,7 @@ BUGS = {
     "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],
     "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
     "barrier-without-a-majority": [
-        ("cluster/leader_commands.cpp", "leader_epoch_->replicator->when_committed(answer);", "answer();"),
+        ("cluster/consensus/read_barriers.cpp", "replicator.when_committed(answer);", "answer();"),
     ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [

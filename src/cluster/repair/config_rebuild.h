@@ -7,7 +7,7 @@
 #pragma once
 
 #include "cluster/consensus/signatures.h"
-#include "cluster/retention/retention_policy.h"
+#include "cluster/retention/inputs.h"
 #include "proto/cluster.pb.h"
 
 namespace driftwell {
@@ -19,16 +19,5 @@ bool needs_rebuilding(const pb::ClusterConfig& config, Signatures& signatures);
 // `config` is `inputs.config`. Returns some sentences for the operator, or nothing.
 std::string rebuild_config(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Floor& floor,
                            Signatures& signatures);
-
-// Only a hostile leader bars half of the pool. Such bars are ignored, or the pool could not even remove that leader.
-bool are_bars_ignored(const pb::ClusterConfig& config);
-
-// Takes the members that are leaving off the list. If that would leave half of the pool barred, some bars become failed
-// audits, for which the run waits, so that no true bar is ever ignored.
-void drop_leaving_members(pb::ClusterConfig& config);
-// A removal is no pardon. The bar of a removed server is kept in a note, whose key is this and the server's name.
-constexpr const char* kBarNote = "barred/";
-// For a member that has just been enrolled.
-void restore_bar(pb::ClusterConfig& config, pb::MemberEntry& member);
 
 }  // namespace driftwell
