@@ -145,6 +145,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Tests that were changed](changed-tests.md): each change that made a test accept more, and an independent review's verdict on it.
 - [Repeating the audit](repeating-the-audit.md): an independent review tried every known loss of data and wrong number again, and each test against the old program.
 - [Checking the promises again](checking-the-promises-again.md): every campaign of a second independent check, and what each one broke.
+- [Checking departures and doubt](checking-departures-and-doubt.md): every run of an independent check of the pool without etcd, and the one mark that it found missing.
 
 ## Bugs
 
