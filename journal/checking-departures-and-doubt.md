@@ -32,7 +32,7 @@ The guides now promise more.
 | a8168950 | `departures.py --seed 5003 --rounds 3` | **Failed** by its own rule, as two of 8 departures were refused. Both refusals were true; see below. All else held: 3,692 requests, 29 held steps and 40 snapshots |
 | a8168950, with the fix | `full_campaign.py one voters cut_off_voters kill_leader pause_worker return_on_old_disk return_on_empty_disk black_out_with_old_lab --seed 5004 --particles 6000` | Passed: 10 faults and 3,338 requests. The five bounded gaps were 1.24 s at most, and the leader's death cost 0.22 s |
 | a8168950 | The simulator's seeds 500001 to 500600, with the stricter referee | All passed. None showed the known issues of seeds 73703 and 68947, so their tests have no new seed |
-| a8168950 | `room-again`, `revoked-during-a-replay` and `removal-of-a-draining-leader`, seeds 1 to 10 | The last passed. The first two were cut off after 50 s, with no result |
+| a8168950 | `room-again`, `revoked-during-a-replay` and `removal-of-a-draining-leader`, seeds 1 to 10 | The last passed. The first two were cut off after 50 s, with no result. All three passed after the merge with 9cca7d53 |
 
 These trials each ran once at 7317f49e, and passed.
 
