@@ -87,11 +87,10 @@ struct Rules {
   bool keeps_remainders;
   // Whether that holds outside the softening too. The rounding there is far below an ordinary tolerance.
   bool keeps_far_remainders;
-  // Whether a particle's distance from itself counts as a blurred pair. That only costs time, but old bits depend on
-  // it.
+  // Whether a particle's distance from itself counts as a blurred pair. Older versions' bits depend on that.
   bool blurs_itself;
-  float core;               // In kernel sizes: nearer than this, the softened field is no rougher than here.
-  float clearance;          // In kernel sizes: from here on, the difference between two softenings does not matter.
+  float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
+  float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 
   const Criteria& criteria_for(const Cell& target) const { return target.is_upper ? upper : lower; }
 
