@@ -34,20 +34,23 @@ class FastKernel {
   }
 
   // Adds to `pull` in units of kInverseRootCubedUnit. `offset` is from the centre of the source. A leaf that acts on
-  // itself gives the first of its lanes in `own_lane`.
+  // itself gives the first of its lanes in `own_lane`. Returns the least square of a distance: see `is_within`.
   template <bool kSelf>
-  HWY_INLINE void add(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
+  HWY_INLINE Floats add(const Cell& source, const Floats3& offset, int own_lane, Pull& pull) const {
     const Leaf& leaf = *source.leaf;
     // Whether a group needs the spline is hard to predict, so that is found for all before the first branch.
-    Floats square[kLanes];
+    Floats square[kLanes], nearest;
     bool is_inside[kLanes / kTogether];
     DW_UNROLL for (int first = 0; first < kLanes; first += kTogether) {
       Floats least;
       DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
         const Floats3 d = from_particle(leaf, j, offset);
-        square[j] = fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plummer_square_)));
+        square[j] = square_of(d);
+        // A particle has no mass for itself, so any distance will do that spares the spline.
+        if (kSelf) square[j] = hn::IfThenElse(mask_of(1U << j >> own_lane), all(kBeyondTheGrid), square[j]);
         least = j == first ? square[j] : hn::Min(least, square[j]);
       }
+      nearest = first == 0 ? least : hn::Min(nearest, least);
       is_inside[first / kTogether] = !hn::AllFalse(kFloats, least < spline_square_);
     }
     // The separations are quicker to work out again than to keep, and this stops the compiler from keeping them.
@@ -63,10 +66,21 @@ class FastKernel {
         }
       }
     }
+    return nearest;
+  }
+
+  // Whether a square from this kernel, which includes Plummer's length, may stand for a true one below `limit`.
+  HWY_INLINE Mask is_within(Floats square, Floats limit) const {
+    return square < fma(plummer_square_, 1.00001F, limit);
   }
 
  private:
-  static constexpr int kTogether = 4;  // Sources that share one test for the spline.
+  static constexpr float kBeyondTheGrid = 0x1p54F;  // A squared distance.
+  static constexpr int kTogether = 4;               // Sources that share one test for the spline.
+
+  HWY_INLINE Floats square_of(const Floats3& d) const {
+    return fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plummer_square_)));
+  }
 
   static HWY_INLINE Floats3 from_particle(const Leaf& leaf, int j, const Floats3& offset) {
     return {offset[0] - all(leaf.offset[0][j]), offset[1] - all(leaf.offset[1][j]), offset[2] - all(leaf.offset[2][j])};
@@ -96,8 +110,15 @@ class FastKernel {
   std::array<Floats, 5> fit_;
 };
 
+// No pair is blurred whose squared distance is over this, however that was rounded.
+inline float clear_of_blur(float radii) {
+  const float blur = 1.01F * kBlur * radii;
+  return blur * blur;
+}
+
 // Whether some pair is too close for float offsets of this size. `offset` is from the centre of the source.
-HWY_NOINLINE inline bool has_blurred_pair(const Cell& target, const Cell& source, const Float3& offset) {
+HWY_NOINLINE inline bool has_blurred_pair(const Rules& rules, const Cell& target, const Cell& source,
+                                          const Float3& offset) {
   const float blur = kBlur * (target.radius + source.radius);
   Floats least = all(INFINITY);
   for (int lane = 0; lane < kLanes; lane += kWidth) {
@@ -106,7 +127,8 @@ HWY_NOINLINE inline bool has_blurred_pair(const Cell& target, const Cell& source
       Floats3 d;
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] =
           position[axis] + all(offset[axis] - source.leaf->offset[axis][j]);
-      least = hn::Min(least, dot(d, d));
+      const uint32_t same = source.leaf == target.leaf && !rules.blurs_itself ? 1U << j | ~0U << target.count : 0;
+      least = hn::Min(least, hn::IfThenElse(mask_of(same >> lane), all(INFINITY), dot(d, d)));
     }
   }
   return !hn::AllFalse(kFloats, least < all(blur * blur));

@@ -23,12 +23,7 @@ class LeafTarget {
         target_(target),
         leaf_(*target.leaf),
         tolerance_(tolerance),
-        error_factor_(1 / rough_two_fifths_power(kOctupoleShare * tolerance)) {
-    for (int axis = 0; rules.keeps_remainders && target.radius >= kWideRadius && axis < 3; ++axis) {
-      const Lanes<int64_t> position = exact_positions(target, axis);
-      for (int i = 0; i < kLanes; ++i) lost_[axis][i] = lost_steps(target.centre[axis], position[i]) * kGridStep;
-    }
-  }
+        error_factor_(1 / rough_two_fifths_power(kOctupoleShare * tolerance)) {}
 
   // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
@@ -67,31 +62,59 @@ class LeafTarget {
     sort(queue, begin, end);
   }
 
-  // Sets aside the leaves that need the slow kernel, and the leaf itself. Returns false if some leaf is hollow.
+  // Once all sources are judged: finds what their multipoles need to act from their exact centres.
+  HWY_INLINE void find_remainders(const Sources& sources) {
+    far_is_exact_ = needs_far_remainders(rules_);
+    near_is_exact_ = rules_.keeps_remainders && sources.near_list.size > 0;
+    if (far_is_exact_) sources.find_remainders(sources.far_list, target_.centre);
+    if (near_is_exact_) sources.find_remainders(sources.near_list, target_.centre);
+    for (int axis = 0; (far_is_exact_ || near_is_exact_) && target_.radius >= kWideRadius && axis < 3; ++axis) {
+      const Lanes<int64_t> position = exact_positions(target_, axis);
+      for (int i = 0; i < kLanes; ++i) lost_[axis][i] = lost_steps(target_.centre[axis], position[i]) * kGridStep;
+    }
+  }
+
+  // Deals the passed leaves to the kernels, and notes those that are hollow. Hardly any has a blurred pair, so unless
+  // `kWary` this assumes that none does but a leaf that `blurs_itself`, and `finish` finds out.
+  template <bool kWary = false>
   HWY_INLINE void pick_pairs(Sources& sources, std::vector<const Cell*>& missing) {
-    int kept = 0;
+    const Cell* const* cells = sources.cell;
+    const Leaf* own = &leaf_;
+    const bool checks_all = kWary || rules_.precise;
+    List fast{sources.fast_list.items, 0};
+    sources.open_list.size = 0;
     for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
-      const Cell& cell = *sources.cell[i];
-      if (cell.leaf == nullptr) [[unlikely]] {
-        missing.push_back(&cell);
+      const Leaf* leaf = cells[i]->leaf;
+      if (leaf == nullptr) [[unlikely]] {
+        missing.push_back(cells[i]);
         continue;
       }
       DW_UNROLL for (int line = 0; line < 4; ++line)
-          __builtin_prefetch(reinterpret_cast<const char*>(cell.leaf) + 64 * line);
-      const bool itself = cell.leaf == &leaf_;
-      met_itself_ |= itself;
-      if (rules_.precise || is_blurred(cell, sources.passed_list.size)) [[unlikely]] {
-        sources.open_list.items[sources.open_list.size++] = i;
-      } else {
-        fast_self_ |= itself;
-        sources.passed_list.items[kept] = i;
-        kept += !itself;
+          __builtin_prefetch(reinterpret_cast<const char*>(leaf) + 64 * line);
+      if (checks_all || leaf == own) [[unlikely]] {
+        const bool is_exact = rules_.precise || is_blurred(*cells[i], sources.passed_list.size, kWary);
+        if (is_exact) sources.open_list.items[sources.open_list.size++] = i;
+        met_itself_ |= leaf == own;
+        if (leaf == own) fast_self_ = !is_exact;
+        if (is_exact || leaf == own) continue;
       }
+      fast.items[fast.size++] = i;
     }
-    sources.passed_list.size = kept;
+    sources.fast_list = fast;
   }
 
-  HWY_NOINLINE void finish(const Sources& sources, const Expansion& expansion, LeafForces& result) const {
+  HWY_INLINE void finish(Sources& sources, const Expansion& expansion, LeafForces& result) {
+    if (add_all(sources, expansion, result)) [[likely]]
+      return;
+    const int exact_leaves = sources.open_list.size;
+    std::vector<const Cell*> none;
+    pick_pairs<true>(sources, none);
+    if (sources.open_list.size > exact_leaves) add_all(sources, expansion, result);
+  }
+
+  // Returns whether all the pairs that got the fast kernel were clear of the blur.
+  HWY_NOINLINE bool add_all(const Sources& sources, const Expansion& expansion, LeafForces& result) const {
+    bool is_clear = true;
     // A leaf that never met itself as particles has itself in a multipole, where each particle adds to its own
     // potential.
     const float own_depth = met_itself_ ? 0 : (rules_.plummer ? 1 : kSplineDepth) / rules_.kernel_size[target_.widest];
@@ -100,7 +123,8 @@ class LeafTarget {
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
       add_far_cells(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
-      rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
+      is_clear &=
+          rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
       if (rules_.keeps_remainders) {
         add_exact_leaves(sources, lane, pull);
       } else {
@@ -112,6 +136,7 @@ class LeafTarget {
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) store(terms[1 + axis] - pull.outward[axis], &result[axis][lane]);
       store(all(0) - fma(terms[0], expansion.scale, pull.psi), &result[3][lane]);
     }
+    return is_clear;
   }
 
   // Sets the accelerations from the sources alone. A float holds only the sum of a few pulls, and the total is a
@@ -168,9 +193,10 @@ class LeafTarget {
 
   // The same for the leaves that get the fast kernel.
   float inner_pulls_of_fast_pairs(const Sources& sources) const {
-    const Floats own = inner_pulls_of(rules_, target_, all(0), all(rules_.kernel_size[target_.widest]));
-    const bool is_inside = fast_self_ && target_.radius < rules_.kernel_size[target_.widest];
-    return inner_pulls(sources, sources.passed_list) + (is_inside ? hn::GetLane(own) : 0);
+    const float size = rules_.kernel_size[target_.widest];
+    const bool is_inside = fast_self_ && target_.radius < size;
+    return inner_pulls(sources, sources.fast_list) +
+           (is_inside ? hn::GetLane(inner_pulls_of(rules_, target_, all(0), all(size))) : 0);
   }
 
   // For rules without remainders: the error in each acceleration that may come from the rounded places of the sources.
@@ -192,7 +218,7 @@ class LeafTarget {
       };
       add(sources.far_list);
       add(sources.near_list);
-      if (target_.radius >= kWideRadius) add(sources.passed_list);
+      if (target_.radius >= kWideRadius) add(sources.fast_list);
       store(sum, &errors[lane]);
     }
     return errors;
@@ -232,19 +258,21 @@ class LeafTarget {
 
   // The softening hides the rounding of the offsets, unless the field is very weak beside the greatest pull of the
   // source, as in a tiny clump. There are `peers` such sources, whose errors may add up.
-  HWY_INLINE bool is_blurred(const Cell& source, int peers) const {
+  HWY_INLINE bool is_blurred(const Cell& source, int peers, bool is_wary) const {
+    if (!is_wary && !rules_.blurs_itself) return false;
     const float radii = target_.radius + source.radius;
     const float size = rules_.kernel_size[std::max(target_.widest, source.widest)];
     const bool may_show = kBlur * radii > size ||
                           (rules_.keeps_remainders && radii >= kWideRadius &&
                            source.mass * static_cast<float>(peers) * kGreatestStiffness * (0x1p-24F * radii / size) >
                                tolerance_ * size * size);
-    return may_show && has_blurred_pair(target_, source, separation(source.centre, target_.centre));
+    return may_show && has_blurred_pair(rules_, target_, source, separation(source.centre, target_.centre));
   }
 
   // With e = d / |d|^2, v = Q e and s = e.v:   psi = m (1 + s) / |d|,   a = m (2 v - (1 + 5 s) d) / |d|^3.
   HWY_NOINLINE void add_far_cells(const Sources& sources, int lane, Pull& total) const {
-    const Floats3 offset = load(leaf_.offset, lane), lost = load(lost_, lane);
+    const Floats3 offset = load(leaf_.offset, lane);
+    const Losses lost = far_is_exact_ ? Losses(load(lost_, lane)) : Losses();
     Pull pull = total;
     Floats3 across{all(0), all(0), all(0)};
     const bool precise = rules_.precise;
@@ -265,7 +293,8 @@ class LeafTarget {
   }
 
   HWY_NOINLINE void add_near_cells(const Sources& sources, int lane, Pull& total) const {
-    const Floats3 offset = load(leaf_.offset, lane), lost = load(lost_, lane);
+    const Floats3 offset = load(leaf_.offset, lane);
+    const Losses lost = near_is_exact_ ? Losses(load(lost_, lane)) : Losses();
     Pull pull = total;
     for (const int32_t i : std::span<const int32_t>(sources.near_list)) {
       const Cell& cell = *sources.cell[i];
@@ -298,24 +327,32 @@ class LeafTarget {
     }
   }
 
+  // Returns whether they were all clear of the blur.
   template <bool kMixed>
-  HWY_NOINLINE void add_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
+  HWY_NOINLINE bool add_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
     Pull pull{all(0), {all(0), all(0), all(0)}};
+    Mask is_close = mask_of(0);
     const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
-    for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
+    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
       const Cell& cell = *sources.cell[i];
       const Floats3 from_source = sources.separation(i, offset, kGridStep);
+      const Floats blur = all(clear_of_blur(target_.radius + cell.radius));
       if (kMixed && cell.widest > target_.widest) {
-        FastKernel(rules_, rules_.kernel_size[cell.widest]).add<false>(cell, from_source, 0, pull);
+        const FastKernel wider(rules_, rules_.kernel_size[cell.widest]);
+        is_close = hn::Or(is_close, wider.is_within(wider.add<false>(cell, from_source, 0, pull), blur));
       } else {
-        own.add<false>(cell, from_source, 0, pull);
+        is_close = hn::Or(is_close, own.is_within(own.add<false>(cell, from_source, 0, pull), blur));
       }
     }
-    if (fast_self_) own.add<true>(target_, offset, lane, pull);
+    if (fast_self_) {
+      const Floats blur = all(clear_of_blur(2 * target_.radius));
+      is_close = hn::Or(is_close, own.is_within(own.add<true>(target_, offset, lane, pull), blur));
+    }
     total.psi = fma(pull.psi, kInverseRootCubedUnit, total.psi);
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
       total.outward[axis] = fma(pull.outward[axis], kInverseRootCubedUnit, total.outward[axis]);
     }
+    return hn::AllFalse(kFloats, is_close);
   }
 
   const Rules& rules_;
@@ -324,6 +361,7 @@ class LeafTarget {
   float tolerance_;
   float error_factor_;
   std::array<Lanes<float>, 3> lost_{};  // See Sources::from_centre_of_mass.
+  bool far_is_exact_ = false, near_is_exact_ = false;
   bool met_itself_ = false;
   bool fast_self_ = false;
 };
