@@ -80,10 +80,11 @@ lists of 20 IDs. Each row is one run, with 450 queries before the kill and 75 af
 | eb82e7a, earlier and perhaps on four cores | 0.004, 0.02, 2.7 | 1.3, 12, 19 | 0 |
 | All of the above, with the replays charged to small work | 0.005, 0.02, 2.8 | 7.0, 17, 21 | 6 |
 | **The same, with a bucket for standing in** | 0.008, 0.21, 7.6 | **0.011, 0.13, 0.99** | 0 |
+| **That again** | 0.005, 0.02, 3.0 | **0.007, 0.14, 0.79** | 0 |
 
 **The faster code gained nothing by itself.** We had blamed the replay's speed and its thread's priority, but the limit was the queries' share of the CPU. The survivors computed all the time, so
 a second or two of replays took 20 s to earn. Those replays now have savings of 4 s, which a healthy pool does not use. So a failure may cost the run that much once.
-The last run was slower before its kill. The machine was busier then, but we did not show that to be the cause.
+One run was slower before its kill. The machine was busier then, but we did not show that to be the cause.
 
 ## What comes next
 
