@@ -1,7 +1,7 @@
 # Guards only where they are needed
 
-The step had slowed since 488c0e0, through guards for rare inputs that every input paid for. Physics version 10 wins most of that back.
-A step of the merger takes about 0.81 of eb82e7a's. The target was 0.72, so it is missed.
+The step had slowed since 488c0e0, through guards for rare inputs that every input paid for. Physics version 10 wins about two thirds of that back.
+A step of the merger takes about 0.85 of eb82e7a's. The target was 0.72, so it is missed.
 
 Unless a figure says otherwise, it is CPU time for one step of `merger` with 2M particles and AVX-512, on a very busy AMD EPYC (Zen 5).
 The programs that are compared [ran at once on one core](faster-with-the-same-bits.md#measuring-on-a-busy-machine), and `perf` divided the time among
@@ -31,6 +31,15 @@ We suspected the guards for tiny clumps. They were over half of it, but the larg
 | No remainders outside the softening, where half a grid step changes a pull by under 1e-4 | Version 10 | About 12 ms |
 | Within the buckets, only what the pulls exceed 1.5 times the field by shrinks the tolerance, and it counts twice | Version 10 | 10% of the interactions |
 
+Together they give these steps of `evolve --threads 1`, over eb82e7a's. Each run had a new seed, and timed two or three steps. The physics was optimised as in a release, and the command line around it was not.
+A small program that only steps gave 0.81 for the first row, with both instruction sets.
+
+| `merger` | AVX-512 | AVX2 |
+|---|---|---|
+| 2M particles | 0.85, 0.78, 0.85 | 0.85, 0.85, 0.86 |
+| The same with a softening of 6 pc | 0.69 | 0.79 |
+| 32M particles | 0.88 | 0.90 |
+
 ## What it does to the errors
 
 Only the last change moves them. Where nothing cancels they are a little below version 5's, and so about a fifth above version 9's. The thick shell,
@@ -42,7 +51,8 @@ for which version 6 was made, keeps its 99th percentile. These are for all parti
 | Thin shell, 250,000 | 1.9, 7, 12 | 1.7, 6, 10 | 1.7, 7, 10 |
 | Cold sphere, 2M, step 90, softening 0.05 | 8.4, 35, 58 | 6.9, 29, 47 | 7.9, 34, 56 |
 
-The two constants were chosen on these inputs and the merger. Using the new rule above the buckets too saved nothing, and with a threshold of 2 took the thick shell's 99% from 35 to 40.
+The two constants were chosen on these inputs, two smaller cold spheres and the merger. The accuracy tests, with their zoom region and their awkward inputs, had no part in that and passed unchanged.
+Using the new rule above the buckets too saved nothing, and with a threshold of 2 took the thick shell's 99% from 35 to 40.
 
 ## What lost
 
