@@ -27,6 +27,7 @@ class LogReplicator {
     std::function<std::vector<ServerId>()> slow_to_sync;
     Task committed;
     std::function<int64_t()> date;  // For Append.date.
+    std::function<int64_t()> median_date;
     std::function<bool(ServerId)>
         is_removal_done;  // Whether this member, which is departing, is to be taken off the list.
   };
