@@ -49,6 +49,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Balancing
 
 - [The balancer in four stages](four-stage-balancer.md): which of the old passes mattered, and why slices are lent.
+- [Noisy machines](balancing-noisy-machines.md): loans follow wandering speeds, the cuts stand still, and only servers that lack CPU time rest.
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
 - [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap and are followed in strides.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
