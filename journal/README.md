@@ -50,6 +50,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Balancing
 
 - [The balancer in four stages](four-stage-balancer.md): which of the old passes mattered, and why slices are lent.
+- [Noisy machines](balancing-noisy-machines.md): quick loans won in the model and lost in the simulator, so they were not adopted.
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
 - [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap and are followed in strides.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
@@ -98,6 +99,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [Steps stored for reading](stored-for-reading.md): a sorted base in blocks replaces the store's own copy, and what that costs in disk.
 - [Making a served step cheap](cheap-served-steps.md): the owner indexes it from memory, the backup keeps its log, and `latest` has its room reserved.
+- [Answering from the log](answering-from-the-log.md): a faster replay, particles that are followed through a checked log, and no waiting for late servers.
 - [The query engine](query-engine.md): on the event loop, with a register for `latest`, and holders that help each other.
 - [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
