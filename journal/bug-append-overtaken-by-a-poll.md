@@ -10,3 +10,5 @@
 **What was tried.** Nothing. It was found after the last change to the code. A fix would accept an append whose configuration equals the one that the server has.
 
 **The test.** `tests/known_issues/test_append_overtaken_by_a_poll.py`, which is expected to fail.
+
+Since etcd was deleted, seed 73703 has another history and passes. The bug is not fixed, and its test needs a staged situation.

@@ -426,3 +426,11 @@ An independent review read the changes to existing tests, referees and checkers 
 | A removed server may stop in place of refusing a revoked token (06eb0732) | Justified. It must exit with 0, a 200 still fails, and the wait is now asserted too |
 | An uploaded export gets the G of its own units (d74025f8) | It accepts nothing more |
 | The referee counts a suspension that the leader missed (1aab448b) | Justified by reading; the seed's trace was not examined. The old rule already started again at each change of run, and this adds only changes that really happened |
+
+## Departures under faults, and reading from the log
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| f304e10 | `tests/faults/departures.py` accepts that a departure is refused | Justified. It does so only if the leavers and the failed server are more than half of the pool, and the refusal names the majority |
+| edbe821 | The test of a backup's wait before a rebuild became one for wide queries and one for small ones | Justified, since that wait is gone. A small query must now end within 0.3 s, where 1.5 s were allowed. It should have been a commit of its own |
+| e8975df | The test of damaged logs no longer demands 150 refusals in 200 | Justified. It now demands a refusal whenever a payload is damaged, and the right particles otherwise |

@@ -29,6 +29,9 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | e808f7b | Ended after two minutes | Repeating one test had shown that [it depended on the order in which servers join](changed-tests.md#an-alert-whose-names-came-in-another-order) |
 | 7a213f1 | Ended at about 60% of the system tests, with one failure | A fix for a storm of epochs was incomplete. [The rest is fixed](bug-full-server-keeps-its-slices.md) |
 | 5da7b11 | Passed | It has the code of version 0.5.0 |
+| 93f89d5 | Ended during the build | Two classes were both called `Survey`. One was renamed |
+| 804b2e0 | Ended after four system tests had failed | Three gave an export a `--G` that contradicts its units, which is now refused. One raced with the exit of a removed server, and was [replaced](changed-tests.md) |
+| 8b58317 | Ended after two seeds and two system tests had failed | In seed 122 the referee had missed a suspension. Two cases of one test relied on a default time step that now pauses the run. Seed 10 of `spoiled-tail` met [a known issue](bug-one-step-a-turn.md), which is **not fixed** |
 
 ## The reviewers' scripts that no longer stage their case
 
