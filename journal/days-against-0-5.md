@@ -1,0 +1,21 @@
+# Working days against version 0.5.0
+
+Small losses from one day to the next once added up to 30% unseen, so every comparison here is against eb82e7a.
+The two programs run alternately on one quiet machine of 32 cores, and each pair has a new seed:
+
+    bench/working_day.py local --program PROGRAM --bare-program OLD --wander --servers 24 --particles 1e6 \
+        --seconds 90 --warm-up-steps 12 --evolve-seconds 8 --seed SEED
+
+Such a day has only about 35 steps, so one step is 3%. It shows a direction, and does not replace a whole day on real machines.
+
+## 3db0124: the fixes, and no etcd
+
+| Seed | Steps an hour, old and new | Longest gap, s | Small queries at the 99th percentile, s | Bytes written a particle-step |
+|---|---|---|---|---|
+| 9311 | 1,200 and 1,520 | 7.2 and 3.9 | 10.2 and 1.1 | 23.1 and 17.6 |
+| 9312 | 1,120 and 1,280 | 7.8 and 4.7 | 3.1 and 1.4 | 20.4 and 18.9 |
+| 9313 | 1,440 and 1,520 | 7.6 and 5.7 | 3.7 and 1.6 | 19.6 and 21.0 |
+
+Every run passed the checks of N, of the first digests and of about 55 answers. With seed 9312, one of the new program's 1,693 queries timed out. With 9313, it opened an epoch without a fault during the warm-up. Neither was traced.
+
+We had expected the fixes to cost a little. They cost nothing that shows, but the gain is not proven: the same old `evolve` took from 0.71 to 0.96 s a step in these six runs.
