@@ -26,7 +26,7 @@ Every answer and digest agreed with `evolve`: particles bit for bit, and reducti
 So they counted as down, as [the guide](../docs/storage.md#servers-that-leave) says, and the pool wrote their snapshots again. We have not shown why they were slow.
 All else held: 3,921 requests, 31 held steps, and 45 whole and true snapshots. One of nine departures was refused for lack of a majority. The campaign was not changed or run again.
 
-`full_campaign.py --extra several`, with the nine faults of seed 5002 and `--seed 7104`, reached its end. The check of its record had not ended when this was written.
+`full_campaign.py --extra several`, with the nine faults of seed 5002 and `--seed 7104`, passed with 20,650 requests.
 
 ## Forces
 
