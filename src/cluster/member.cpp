@@ -68,7 +68,7 @@ Member::Member(Environment environment, NodeOptions options)
                                  if (session_) session_->stored();
                                },
                                [this](const std::exception_ptr& failure) { store_worker_failed(failure); }}),
-      local_domain_(context_.self, context_.store),
+      local_domain_(context_.self, context_.store, context_.options.self.memory_bytes()),
       polls_(context_, metadata_, std::bind_front(&Member::answer, this)),
       finder_(context_, metadata_, [this] { return join_request(); }) {
   context_.suspicion_timeout =
@@ -637,6 +637,9 @@ void Member::answer(const pb::Poll::Question& question, const Polls::Asking& ask
   own.set_willing(willing);
   if (!willing && leader() != 0) *own.mutable_leader() = promise_.leader;
   if (willing) list_slices(context_.store, question, own);
+  if (willing && question.kind() == pb::Poll::PREPARE) {
+    for (const auto& kept : kept_forecasts_.distributions) *own.add_forecasts() = to_wire(kept.first);
+  }
   if (question.kind() == pb::Poll::INVENTORY) {
     own.set_lacks_digests(context_.options.lacks_digests());
     own.set_lists_holdings(is_known_peer(question.origin().server()));
@@ -740,9 +743,9 @@ void Member::promise(const pb::Poll::Question& question) {
                              [this](const std::exception_ptr& failure) { disk_failed(failure); },
                              [this] { refused(); }};
   metadata_.promise({question.epoch()});
-  session_ = std::make_unique<Session>(
-      Session::Parts{context_, metadata_, backlog_, store_worker_, local_domain_, auditor_, step_pace_},
-      Epoch{question.epoch()}, leader, std::move(handlers));
+  session_ = std::make_unique<Session>(Session::Parts{context_, metadata_, backlog_, store_worker_, local_domain_,
+                                                      kept_forecasts_, auditor_, step_pace_},
+                                       Epoch{question.epoch()}, leader, std::move(handlers));
   promise_ = {.leader = question.origin()};
   context_.set_suspicion_timeout_ms(question.suspicion_timeout_ms());
 }

@@ -30,6 +30,7 @@ class Session {
     CommitBacklog& backlog;
     StoreWorker& store_worker;
     LocalDomain& local_domain;
+    KeptForecasts& kept_forecasts;
     Auditor& auditor;
     const StepPace& step_pace;
   };

@@ -14,6 +14,7 @@ class Worker final : private RunHost {
   struct Parts {
     EpochContext& epoch_context;
     LocalDomain& local_domain;
+    KeptForecasts& kept_forecasts;
     StoreWorker& store_worker;
     Auditor& auditor;
     // Takes a report to this server's own place in the relay tree.
