@@ -160,7 +160,6 @@ void LocalDomain::fit_hot_slices(uint64_t arrivals) {
   const auto needed = static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
                                             reserved * balance::kMemoryBytesArrived);
   hot_.set_room(memory_bytes_ == 0 ? UINT64_MAX : memory_bytes_ - std::min(memory_bytes_, needed));
-  if (getenv("WARM_NO_HOT")) hot_.set_room(0);  // TEMP
 }
 
 void LocalDomain::stand_by(const Assignment& assignment, Step committed) {

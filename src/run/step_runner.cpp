@@ -112,11 +112,11 @@ Job StepRunner::open_epoch(const pb::StepPlan::Start& start) {
         context_.own_targets = std::move(output.targets);
         if (output.takeovers.hot > 0) context_.host.event("epoch opened from hot slices");
         if (output.takeovers.cold > 0) context_.host.event("epoch opened from the disk");
-        spdlog::info("TEMP opened hot={} cold={} busy={:.3f} cpu={:.3f}", output.takeovers.hot, output.takeovers.cold,
-                     context_.meter.busy_s(), context_.meter.cpu_s());
         if (output.preview) context_.host.report(loads_of(output));
         end_step(std::move(output));
-        if (getenv("WARM_NO_IDLE")) replicator_.send_all();  // TEMP
+        // The pool shows nothing until this step is stored. Waiting for idle time gained nothing
+        // (journal/hot-slices.md).
+        replicator_.send_all();
       });
 }
 
@@ -136,7 +136,6 @@ void StepRunner::mark_committed(Step step, bool run_goes_on) {
 
 // Every worker of the epoch's first step decides the same here.
 void StepRunner::adopt_kept_forecast(const Assignment& first) {
-  if (getenv("WARM_NO_FORECAST")) return;  // TEMP
   if (!std::ranges::includes(forecasters_, first.layout->workers)) return;
   if (!start_distribution_ || !first.previous_layout) throw DataError("a plan counts on a forecast that is not here");
   context_.distribution =
@@ -296,8 +295,6 @@ void StepRunner::finish_task() {
   StepOutput output = task_->take_output();
   if (output.takeovers.hot > 0) context_.host.event("hot slices taken over");
   if (output.takeovers.cold > 0) context_.host.event("slices taken over from the disk");
-  if (output.takeovers.hot + output.takeovers.cold > 0)
-    spdlog::info("TEMP loan hot={} cold={}", output.takeovers.hot, output.takeovers.cold);
   kept_forecasts_.keep(version(step_), context_.distribution);
   kept_forecasts_.peers_targets = context_.peers_targets;
   std::optional<pb::Report> loads = output.loads.empty() ? std::nullopt : std::optional(loads_of(output));
