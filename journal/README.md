@@ -106,6 +106,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
+- [Independent trials of inputs, satellites and time steps](trials-of-inputs-and-satellites.md), and how `bound` parts systems that pass each other.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
 - [The Python package](python-package.md): a thin client, with its care spent on failures.
 
@@ -150,6 +151,7 @@ Entries from the first release use some words that have since changed. [Plain na
 Each entry says who found the bug, how it showed, its cause, its fix and its test. The README's [known issues](../README.md#known-issues) lists those that are still open, in whole or in part.
 
 - [What the fixes cost together](cost-of-the-fixes.md), and [every run of the full tests](runs-of-the-tests.md) on the way.
+- [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
 - [The unfinished redesign](the-unfinished-redesign.md): what was taken from it, and what was left.
 
 - [`--particles-per-file` replaced files that were not named](bug-split-output-replaced-other-files.md)
