@@ -25,6 +25,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The force method](force-method.md): a fast multipole method with 16 targets in the SIMD lanes.
 - [When to accept a cell](force-accuracy.md): five changes that made the criterion hold for awkward input.
 - [Physics versions](physics-versions.md): a margin of a tenth in a cold collapse at no cost, and old runs that keep their bits.
+- [Guards only where they are needed](guards-only-where-needed.md): why the step had slowed, what physics version 10 wins back, and three pair kernels that lost.
 - [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
 - [Remote cells](remote-cells.md): pulls that describe their targets beat pushed supersets.
@@ -49,6 +50,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Balancing
 
 - [The balancer in four stages](four-stage-balancer.md): which of the old passes mattered, and why slices are lent.
+- [Noisy machines](balancing-noisy-machines.md): quick loans won in the model and lost in the simulator, so they were not adopted.
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
 - [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap and are followed in strides.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
@@ -98,6 +100,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [Steps stored for reading](stored-for-reading.md): a sorted base in blocks replaces the store's own copy, and what that costs in disk.
 - [Making a served step cheap](cheap-served-steps.md): the owner indexes it from memory, the backup keeps its log, and `latest` has its room reserved.
+- [Answering from the log](answering-from-the-log.md): a faster replay, particles that are followed through a checked log, and no waiting for late servers.
 - [The query engine](query-engine.md): on the event loop, with a register for `latest`, and holders that help each other.
 - [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
@@ -146,6 +149,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Tests that were changed](changed-tests.md): each change that made a test accept more, and an independent review's verdict on it.
 - [Repeating the audit](repeating-the-audit.md): an independent review tried every known loss of data and wrong number again, and each test against the old program.
 - [Checking the promises again](checking-the-promises-again.md): every campaign of a second independent check, and what each one broke.
+- [Checking departures and doubt](checking-departures-and-doubt.md): every run of an independent check of the pool without etcd, and the one mark that it found missing.
 
 ## Bugs
 

@@ -49,6 +49,7 @@ struct Criteria {
   // Where pulls cancel, the errors of many sources add up beside a small field, so this times the sum of the pulls over
   // the field is added to that divisor.
   float cancellation;
+  float ordinary_pulls;  // Pulls of up to this many times the field do not cancel, and are left out of that sum.
 };
 
 struct Rules {
@@ -84,6 +85,10 @@ struct Rules {
   // Whether a multipole acts from its centre of mass itself, and not from a point to which that was rounded. Pulls
   // that cancel inside the softening then give a leaf its own walk too.
   bool keeps_remainders;
+  // Whether that holds outside the softening too. The rounding there is far below an ordinary tolerance.
+  bool keeps_far_remainders;
+  // Whether a particle's distance from itself counts as a blurred pair. Older versions' bits depend on that.
+  bool blurs_itself;
   float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 

@@ -97,6 +97,9 @@ BUGS = {
     ],
     "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_.is_given()", "false")],
     "one-machine-is-enough": [("cluster/repair/dependence.cpp", "machines_here.size() == 1", "false")],
+    "handover-holds-for-ever": [
+        ("cluster/driver/dismissals.cpp", "leader_epoch.winding_down = true;  // If the departure", "//"),
+    ],
     "repeated-migration-batch": [
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
@@ -204,7 +207,7 @@ BUGS = {
         ("query/engine/scan.cpp", "scanned != expected_particles_", "scanned + 1 == 0"),
     ],
     "latest-from-one-server": [
-        ("query/engine/latest.cpp", "if (is_majority(", "if (votes.servers_size() > 0 || is_majority("),
+        ("query/engine/latest.cpp", "return is_majority(", "return votes.servers_size() > 0 || is_majority("),
     ],
     "refusal-from-an-old-view": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.size())")],
     "gone-from-an-old-view": [("query/run_routes.cpp", " && first.status != 410)", ")")],
@@ -250,6 +253,7 @@ FLAGS = {
     "latest-from-one-server": "--staged latest-across-a-cut",
     "candidate-fetches-no-commits": "--staged leader-dies-as-a-removal-ends",
     "one-machine-is-enough": "--staged removal-with-one-machine-here",
+    "handover-holds-for-ever": "--staged removal-of-a-draining-leader",
     "inherited-removal-ignored": "--staged leader-dies-as-a-removal-ends",
     "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
     "barrier-without-a-majority": "--staged replaced-leader",

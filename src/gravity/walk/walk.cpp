@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "gravity/simd.h"
+#include "world/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "gravity/walk/walk.cpp"
@@ -49,6 +50,17 @@ float typical_field(const Cell& leaf, const LeafForces& forces) {
   double sum = 0;
   for (int i = 0; i < leaf.count; ++i) sum += 1 / length_at(forces, i);
   return static_cast<float>(leaf.count / sum);
+}
+
+// Whether each acceleration has a component above `least`, so that the typical field is above it too.
+HWY_INLINE bool all_exceed(const Cell& leaf, const LeafForces& forces, float least) {
+  uint32_t weak = 0;
+  for (int lane = 0; lane < leaf.count; lane += kWidth) {
+    Floats greatest = all(0);
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) greatest = hn::Max(greatest, hn::Abs(load(&forces[axis][lane])));
+    weak |= bits_of(hn::Not(greatest > all(least)));
+  }
+  return weak == 0;
 }
 
 // The mean of the relative changes of the accelerations.
@@ -142,6 +154,8 @@ class Walker {
       if (target.is_upper) {
         result_.spawned.push_back(job_for(packet.cell(lane), share));
       } else {
+        if (lane + 1 < packet.count() && packet.cell(lane + 1).is_leaf)
+          prefetch(std::span(packet.cell(lane + 1).leaf, 1));
         visit(packet.cell(lane), share, depth + 1);
       }
     }
@@ -171,7 +185,8 @@ class Walker {
       for (float& error : errors.misplacement) error += parent_state.misplacement + unseen;
     }
     double cost = kLeafCost + end_leaf(target, end);
-    const bool pulls_cancel = pulls > walk_.rules.most_cancellation * typical_field(target, forces);
+    const bool pulls_cancel = !all_exceed(target, forces, 1.01F * pulls / walk_.rules.most_cancellation) &&
+                              pulls > walk_.rules.most_cancellation * typical_field(target, forces);
     const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
     if (pulls_cancel) [[unlikely]] {
       Job job = job_for(target, parent_state);
@@ -199,19 +214,20 @@ class Walker {
 
   // Takes the first `end` sources of the queue down to those that act on the leaf. Returns the new end.
   // Gives up once that is over `most`.
-  HWY_INLINE int choose_sources(const LeafTarget& leaf, const Cell& target, int end, int most = INT_MAX) {
+  HWY_INLINE int choose_sources(LeafTarget& leaf, const Cell& target, int end, int most = INT_MAX) {
     for (int begin = 0; begin < end && end <= most;) {
       walk_.rules.mixed ? leaf.judge<true>(sources_, begin, end) : leaf.judge<false>(sources_, begin, end);
       begin = end;
       end = open(target, end);
     }
+    leaf.find_remainders(sources_);
     return end;
   }
 
   // Frees the list of exact pairs for the next target. Returns the cost of the leaf's sources.
   double end_leaf(const Cell& target, int end) {
     return kTestCost * end + kFarM2PCost * sources_.far_list.size + kNearM2PCost * sources_.near_list.size +
-           cost_of_pairs(walk_.rules, target) * sources_.passed_list.size +
+           cost_of_pairs(walk_.rules, target) * sources_.fast_list.size +
            kExactPairsCost * std::exchange(sources_.open_list.size, 0);
   }
 

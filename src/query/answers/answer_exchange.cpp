@@ -4,8 +4,8 @@
 #include <cctype>
 
 #include "cluster/consensus/revocations.h"
-#include "query/holder/id_index.h"
 #include "query/params.h"
+#include "store/id_table.h"
 #include "store/wire.h"
 
 namespace driftwell {

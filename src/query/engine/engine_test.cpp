@@ -136,21 +136,41 @@ TEST(QueryEngine, AHolderThatNoLongerHasASlicePassesItOnAtOnce) {
   EXPECT_LT(pool.now() - before, query_params::kSmallPatience);
 }
 
-TEST(QueryEngine, ABackupRebuildsASliceOnlyIfItsOwnerIsVeryLate) {
+// Of a step that the owners have open, and of which the backups have only a log.
+Duration time_to_scan(const pb::QueryTask& task, Duration owners_job_time) {
   TestEngines pool(3, 60'000);
   pool.step();
   pool.show(0, 3);
-  const auto time_to_scan = [&](Duration owners_job_time) {
-    pool.hosts[1].executor.job_time = owners_job_time;
-    const Instant before = pool.now();
-    EXPECT_TRUE(pool.scan(0, 1, pick_task()));
-    const Duration time = pool.now() - before;
-    pool.run(5s);
-    return time;
-  };
-  time_to_scan({});
-  EXPECT_GE(time_to_scan(400ms), 400ms);
-  EXPECT_LT(time_to_scan(10s), 1500ms);
+  EXPECT_TRUE(pool.scan(0, 1, task));
+  pool.hosts[1].executor.job_time = owners_job_time;
+  const Instant before = pool.now();
+  EXPECT_TRUE(pool.scan(0, 1, task));
+  return pool.now() - before;
+}
+
+TEST(QueryEngine, ABackupRebuildsASliceForAWideQueryOnlyIfItsOwnerIsVeryLate) {
+  EXPECT_GE(time_to_scan(sums_task(), 1500ms), 1500ms);
+  EXPECT_LT(time_to_scan(sums_task(), 10s), 2200ms);
+}
+
+TEST(QueryEngine, ABackupRebuildsASliceForASmallQueryAsSoonAsItIsAsked) {
+  EXPECT_GE(time_to_scan(pick_task(), 150ms), 150ms);
+  EXPECT_LT(time_to_scan(pick_task(), 10s), 300ms);
+}
+
+TEST(QueryEngine, ABackupThatStandsInDoesNotQueueBehindIndexing) {
+  TestEngines pool(3, 60'000);
+  pool.step();
+  pool.show(0, 3);
+  ASSERT_TRUE(pool.scan(0, 1, pick_task()));
+  pool.cut_off({1});
+  TestEngines::Host& backup = pool.hosts[2];
+  backup.executor.job_time = 10s;
+  backup.engine.scheduler().submit({.work_class = WorkClass::indexing, .run = [] { return 0; }});
+  backup.executor.job_time = 1ms;
+  const Instant before = pool.now();
+  EXPECT_TRUE(pool.scan(0, 1, pick_task()));
+  EXPECT_LT(pool.now() - before, 1s);
 }
 
 TEST(QueryEngine, BackupsAnswerForADeadOwnerInEveryStepWithoutWriting) {
@@ -219,6 +239,43 @@ TEST(QueryEngine, NeverServesADamagedBlock) {
   EXPECT_GT(pool.hosts[1].store.losses(), 0U);
 }
 
+TEST(QueryEngine, EitherHolderFollowsIdsThroughItsLogAndNeverThroughDamage) {
+  TestEngines pool(3, kLargeRun);
+  pb::QueryTask task = pick_task();
+  for (size_t i = 0; i < 30; ++i) task.mutable_selection()->add_ids(pool.sample.particles(1).id[3600 * i]);
+  std::map<uint64_t, Tally> expected;
+  for (uint64_t step = 1; step <= 5; ++step) {
+    pool.step();
+    for (SliceId slice = 0; slice < 3; ++slice) {
+      const Particles& all = pool.sample.particles(slice);
+      for (const uint64_t id : task.selection().ids()) {
+        const size_t place = std::find(all.id.data(), all.id.data() + all.size(), id) - all.id.data();
+        if (place < all.size()) expected[step] += tally(all, place, place + 1);
+      }
+    }
+  }
+  pool.show(0, 3);
+  const auto check_every_step = [&] {
+    for (const auto& [step, right] : expected) {
+      const pb::PartialResult result = pool.scan(0, step, task).value();
+      Tally found;
+      for (const auto& part : result.picked()) found += tally(unpack(part.particles()));
+      EXPECT_EQ(found, right) << step;
+    }
+  };
+  check_every_step();
+  pool.cut_off({1});
+  check_every_step();
+  pool.cut_off({});
+  pool.run(10s);
+  // A slice that had been rebuilt would be in memory, and its holder would not notice these.
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    pool.hosts[1].disk.corrupt(seed);
+    check_every_step();
+  }
+  EXPECT_GT(pool.hosts[1].store.losses(), 0U);
+}
+
 TEST(QueryEngine, StopsWorkThatIsCancelled) {
   TestEngines pool(3, 60'000);
   const StepMaps maps = pool.locate(0, 0).value();
@@ -231,6 +288,29 @@ TEST(QueryEngine, StopsWorkThatIsCancelled) {
   }
   pool.run(10s);
   EXPECT_EQ(pool.hosts[1].disk.bytes_written(), written) << "it went on to index its slice";
+}
+
+TEST(QueryEngine, AMapDoesNotWaitForALateServerButComesToIncludeIt) {
+  TestEngines pool(7, kParticles);
+  pool.cut_off({3});
+  const Instant before = pool.now();
+  EXPECT_EQ(pool.locate(5, 0).value().front()->slices(3).holders_size(), 1);
+  EXPECT_LT(pool.now() - before, 300ms);
+  pool.cut_off({});
+  pool.run(2s);
+  const StepMapPtr map = pool.locate(5, 0).value().front();
+  EXPECT_EQ(map->slices(3).holders_size(), 2);
+  EXPECT_FALSE(map->provisional());
+}
+
+TEST(Latest, WaitsOnlyForAMajority) {
+  for (const size_t servers : {5, 100}) {
+    TestEngines pool(servers, kParticles);
+    pool.cut_off({2, servers - 1});
+    const Instant before = pool.now();
+    EXPECT_EQ(pool.latest(1), 0);
+    EXPECT_LT(pool.now() - before, 100ms);
+  }
 }
 
 TEST(Latest, DoesNotGoBackOnAServerThatLags) {
