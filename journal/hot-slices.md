@@ -52,6 +52,9 @@ No step can commit before the copies are stored, so they can be put off only unt
 
 A kept forecast is used only once, so that a bad one cannot spoil epoch after epoch.
 
+**Our first kept forecast could stop the pool,** in four of 1,000 simulated seeds, after the first 250 had passed. An epoch can open without an empty slice.
+The forecast took that slice for a dissolved one, so the workers waited for migrants from its old owner, who was gone.
+
 ## What still reads the disk
 
 - A slice that was dissolved in a step that the new epoch undoes. Slices are split and merged every 48 steps, which is when the benchmark kills. Its runs with hot slices took 75 slices from memory and 16 from the disk, and we think that this is why.

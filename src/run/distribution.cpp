@@ -37,7 +37,8 @@ std::map<ServerId, std::set<ServerId>> successors(const Plan& before, const Plan
   std::map<ServerId, std::set<ServerId>> result;
   for (const SlicePlan& slice : before.slices) {
     const auto new_owner = new_owners.find(slice.id);
-    result[slice.owner].insert(new_owner == new_owners.end() ? slice.owner : new_owner->second);
+    // An epoch can open without an empty slice. Nobody drifts that one, and its old owner may be gone.
+    if (new_owner != new_owners.end()) result[slice.owner].insert(new_owner->second);
   }
   return result;
 }

@@ -302,6 +302,21 @@ TEST(StepRunner, OpensAnEpochWithoutMemoryForHotSlicesOrEveryonesForecast) {
   EXPECT_THAT(pool.rounds, testing::ElementsAre(Round{{4}, 0}, Round{{4}, 1}, Round{{5}}));
 }
 
+TEST(Distribution, AwaitsNobodyForAnEmptySliceThatAnEpochOpensWithout) {
+  const Plan before = plan_for(random_particles(300, 1), {1, 2, 3}, 3);
+  std::vector<pb::DomainState> states(3);
+  for (uint32_t i = 0; i < 3; ++i) {
+    states[i].set_server(i + 1);
+    states[i].add_counts(i == 2 ? 0 : 150);
+    states[i].add_reach(0);
+  }
+  const Distribution kept(std::make_shared<Layout>(std::make_shared<Plan>(before), 1, std::set<ServerId>()), states);
+  const auto opening = std::make_shared<Plan>(before);
+  opening->slices.pop_back();
+  const std::optional<Forecast> forecast = kept.reopened(opening).for_next_step(Layout(opening, 1, {}), 1);
+  EXPECT_THAT(forecast, testing::Optional(testing::Field(&Forecast::senders, testing::ElementsAre(2U))));
+}
+
 // A takeover within an epoch rests on this.
 TEST(StepRunner, WritesTheSameRecordsWhoeverOwnsTheSlicesAndWhateverIsForeseen) {
   const Particles particles = random_particles(200, 3);
