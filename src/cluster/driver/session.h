@@ -31,7 +31,6 @@ class Session {
     CommitBacklog& backlog;
     StoreWorker& store_worker;
     LocalDomain& local_domain;
-    KeptForecasts& kept_forecasts;
     Auditor& auditor;
     OwnSpeed& own_speed;
     const StepPace& step_pace;
