@@ -103,6 +103,26 @@ def test_a_slow_neighbour_belongs_to_a_system_only_if_it_cannot_escape(serve):
     assert dict(zip(cases, masses)) == pytest.approx({name: mass for name, (_, mass) in cases.items()}, rel=0.04)
 
 
+def test_a_dense_intruder_does_not_hide_its_host(serve):
+    rng = np.random.default_rng(3)
+
+    def intruder(mass, radius, x, speed):
+        made = blob(rng, int(6000 * mass), mass, radius, [x, 0, 0])
+        made.velocity += [0, speed, 0]
+        return made
+
+    cases = {"heavy": intruder(0.6, 0.4, 0.3, 1500),
+             "light": intruder(0.1, 0.1, 0.1, 1500),
+             "two": intruder(0.3, 0.2, 0, 1500) + intruder(0.2, 0.1, 0.2, -1500)}
+    worlds = [blob(rng, 6000, 1, 1) + intruders for intruders in cases.values()]
+    pool = serve(sum(worlds[1:], worlds[0]))
+    ends = np.cumsum([0, *map(len, worlds)])
+    for count in 3000, 30_000:
+        masses = [float(arrays(pool, "bound", id_range=[first + 1, last], count=count)["mass"])
+                  for first, last in zip(ends, ends[1:])]
+        assert dict(zip(cases, masses)) == pytest.approx(dict.fromkeys(cases, 1), rel=0.06), count
+
+
 def test_a_sample_is_held_by_the_whole_selection(serve):
     pool = serve(blob(np.random.default_rng(1), 20_000))
     whole, tenth = (arrays(pool, "bound", members="true", **sample) for sample in ({}, dict(sample=0.1)))

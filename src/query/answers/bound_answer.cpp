@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <unordered_set>
 
 #include "dynamics/unbinding.h"
 #include "query/answers/answers.h"
@@ -31,6 +32,10 @@ constexpr double kLowestEstimate = 0.8;
 // many of the farthest may be bound only by chance.
 constexpr double kCubeMargin = 2;
 constexpr size_t kStrays = 2;
+// The search behind other systems is repeated at most so often. What it finds is not measured again, so it must have
+// enough particles in the sample to give its mass to 5%.
+constexpr int kMaxSearchesBehind = 3;
+constexpr size_t kFewestBehind = 400;
 
 // What is bound in one sample.
 struct System {
@@ -42,14 +47,26 @@ struct System {
   bool is_from_zoom = false;
 };
 
+double mass_of(const Particles& particles) {
+  return std::accumulate(particles.mass.begin(), particles.mass.end(), 0.0);
+}
+
+Particles without_members(const Particles& sample, const System& system) {
+  const std::unordered_set<uint64_t> members(system.members.id.begin(), system.members.id.end());
+  Particles rest;
+  for (size_t i = 0; i < sample.size(); ++i) {
+    if (!members.contains(sample.id[i])) rest.push_back(sample.get(i));
+  }
+  return rest;
+}
+
 System unbind(StepReader& reader, const Particles& sample, const std::optional<Vector>& anchor) {
   Unbinding unbinding(reader.physics(), sample, anchor);
   for (int round = 0; round < kMaxRounds && !unbinding.finished(); ++round) {
     reader.compute(kItemsInForce * unbinding.remaining().size(), [&] { unbinding.run_round(); });
   }
   const Particles& members = unbinding.remaining();
-  return {members, std::accumulate(members.mass.begin(), members.mass.end(), 0.0), unbinding.centre(),
-          unbinding.velocity(), sample.size()};
+  return {members, mass_of(members), unbinding.centre(), unbinding.velocity(), sample.size()};
 }
 
 // For each particle, the half-width of the cube about the centre that just holds it. They are sorted.
@@ -112,7 +129,7 @@ class BoundSearch {
       if (system.mass >= kLowestEstimate * estimate.mass) ++measured;
       if (system.mass > best.mass) best = std::move(system);
     }
-    return best;
+    return heaviest_behind(std::move(best));
   }
 
  private:
@@ -128,6 +145,22 @@ class BoundSearch {
                       [&] { anchor = pinpoint(grid(), samples[i], peaks[i], survey.softening); });
       found.emplace_back(unbind(reader_, samples[i], anchor)).is_from_zoom = true;
     }
+  }
+
+  // A dense system that flies through a heavier one has both the deepest potential and the only peak of density. The
+  // heavier one shows only in what the other leaves over.
+  System heaviest_behind(System best) const {
+    if (best.members.empty()) return best;
+    Particles rest = without_members(sample_.particles, best);
+    for (int search = 0; search < kMaxSearchesBehind && mass_of(rest) > best.mass; ++search) {
+      System system = unbind(reader_, rest, std::nullopt);
+      if (system.members.empty()) break;
+      rest = without_members(rest, system);
+      system.sample_count = sample_.particles.size();
+      const bool is_precise = sample_.is_whole || system.members.size() >= std::min<size_t>(kFewestBehind, count_ / 4);
+      if (is_precise && system.mass > best.mass) best = std::move(system);
+    }
+    return best;
   }
 
   // Whether the point is nearer than half of the system's particles are. Several peaks may lead to one system.
