@@ -1,7 +1,7 @@
 # Checking answers from logs, and physics version 10
 
 This repeats [the independent check](checking-departures-and-doubt.md) on the release build of 3f26a607, with new seeds. Each run was made once, on an overloaded machine.
-No confirmed data was lost. **`bound` gave two wrong answers, the forces missed their limits in shells, and one campaign failed.** None of these is fixed, or has a test in `tests/known_issues`.
+No confirmed data was lost. **`bound` gave two wrong answers, the forces missed their limits in shells, and one campaign failed.** `bound` has since been fixed, and the shells are a known issue.
 
 The earlier list has all five guarantees. It lacked three promises: an answer from a log equals an export, version 10 meets the reference accuracy, and `bound` gives the most massive system.
 
@@ -52,3 +52,6 @@ A Plummer sphere of mass 10 and scale 3, in 60,000 particles, was overlapped by 
 | 6 | 1.5 | 1 | 1,800 | **6** |
 
 We guess that the heavy halo then has no peak of density of its own. Searching again among the particles that the first system leaves over might find it.
+
+**The fix.** That guess was right, and the fault was wide: an intruder of 3% of its host's mass could hide it. While the leftover particles outweigh the best system, `bound` now unbinds them too, up to three times.
+Such a system's mass comes from the sample of the whole selection. `test_a_dense_intruder_does_not_hide_its_host` gave 0.60, 0.10 and 0.32 for a host of mass 1 before the fix, and passes now.
