@@ -32,6 +32,7 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | 93f89d5 | Ended during the build | Two classes were both called `Survey`. One was renamed |
 | 804b2e0 | Ended after four system tests had failed | Three gave an export a `--G` that contradicts its units, which is now refused. One raced with the exit of a removed server, and was [replaced](changed-tests.md) |
 | 8b58317 | Ended after two seeds and two system tests had failed | In seed 122 the referee had missed a suspension. Two cases of one test relied on a default time step that now pauses the run. Seed 10 of `spoiled-tail` met [a known issue](bug-one-step-a-turn.md), which is **not fixed** |
+| 3f26a60 | Passed | |
 
 ## The reviewers' scripts that no longer stage their case
 
