@@ -55,3 +55,6 @@ We guess that the heavy halo then has no peak of density of its own. Searching a
 
 **The fix.** That guess was right, and the fault was wide: an intruder of 3% of its host's mass could hide it. While the leftover particles outweigh the best system, `bound` now unbinds them too, up to three times.
 Such a system's mass comes from the sample of the whole selection. `test_a_dense_intruder_does_not_hide_its_host` gave 0.60, 0.10 and 0.32 for a host of mass 1 before the fix, and passes now.
+
+Eighteen further cases then all gave the right halo, but a slow, dense intruder made one host 25% too light. It drags the frame in the first rounds, and particles that have gone never return.
+So a system with an intruder near its centre is now unbound again without it, and that host has its full mass. This costs every `bound` one more unbinding of the leftovers, which has not been timed.

@@ -113,6 +113,7 @@ def test_a_dense_intruder_does_not_hide_its_host(serve):
 
     cases = {"heavy": intruder(0.6, 0.4, 0.3, 1500),
              "light": intruder(0.1, 0.1, 0.1, 1500),
+             **{f"slow at {x}": intruder(0.1, 0.1, x, 500) for x in (0.17, 0.3, 0.5, 0.8)},
              "two": intruder(0.3, 0.2, 0, 1500) + intruder(0.2, 0.1, 0.2, -1500)}
     worlds = [blob(rng, 6000, 1, 1) + intruders for intruders in cases.values()]
     pool = serve(sum(worlds[1:], worlds[0]))

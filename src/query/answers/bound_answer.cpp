@@ -129,7 +129,7 @@ class BoundSearch {
       if (system.mass >= kLowestEstimate * estimate.mass) ++measured;
       if (system.mass > best.mass) best = std::move(system);
     }
-    return heaviest_behind(std::move(best));
+    return undisturbed(heaviest_behind(std::move(best)));
   }
 
  private:
@@ -157,10 +157,25 @@ class BoundSearch {
       if (system.members.empty()) break;
       rest = without_members(rest, system);
       system.sample_count = sample_.particles.size();
-      const bool is_precise = sample_.is_whole || system.members.size() >= std::min<size_t>(kFewestBehind, count_ / 4);
-      if (is_precise && system.mass > best.mass) best = std::move(system);
+      if (is_precise(system) && system.mass > best.mass) best = std::move(system);
     }
     return best;
+  }
+
+  // An intruder also drags the frame in the first rounds, and the particles that go then never return. So a system that
+  // has one near its centre is unbound again without it.
+  System undisturbed(System best) const {
+    if (best.members.empty()) return best;
+    const System intruder = unbind(reader_, without_members(sample_.particles, best), std::nullopt);
+    if (intruder.members.empty() || !is_near_centre(best, intruder.centre)) return best;
+    System again = unbind(reader_, without_members(sample_.particles, intruder), std::nullopt);
+    again.sample_count = sample_.particles.size();
+    return is_precise(again) && again.mass > best.mass ? again : best;
+  }
+
+  // Of a system that was found in the sample of the whole selection.
+  bool is_precise(const System& system) const {
+    return sample_.is_whole || system.members.size() >= std::min<size_t>(kFewestBehind, count_ / 4);
   }
 
   // Whether the point is nearer than half of the system's particles are. Several peaks may lead to one system.
