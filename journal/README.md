@@ -72,6 +72,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking a peer's slices](checking-copies.md): a member could replace stored steps, and a leader could add false slices to them.
 - [When a server may be removed](removing-a-server.md): one rule in place of a remembered step number.
 - [A departure is part of the member's entry](committed-departures.md): the order is committed, and each leader makes its own findings.
+- [An absent server delays nothing](absent-servers.md): uploads avoid it, snapshots have a copy in another lab, and an export goes on elsewhere.
 - [A server hands its snapshots over before it goes](handing-snapshots-over.md): files are copied to an heir, and no step is computed again.
 - [Copies of kept steps](copies-of-kept-steps.md): repair that went two steps at a time lost half of them.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.

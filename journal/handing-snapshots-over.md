@@ -28,7 +28,7 @@ Excusing a file whenever any server is silent would never mend one among 600 ser
 
 ## What is left
 
-A server that crashes still takes its files out of reach. The same parts can end that: each server gets an heir in another lab at all times, and `sole_files` asks for a copy in another lab.
+Every file now has [a second copy from the start](absent-servers.md), so a departure seldom has anything left to copy.
 
 An heir checks the bytes against the giver's receipt, and does not open the file, since HDF5 is not safe on a stranger's bytes. So a false file with a matching receipt outlasts its writer's departure.
 

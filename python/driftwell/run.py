@@ -151,7 +151,7 @@ class Run(Step):
     def snapshots(self):
         """The files of whole scheduled snapshots, each a dict of `name`, `bytes` and `url`."""
         listing = self._get("snapshots")
-        if listing["silent_servers"]:
+        if listing["silent_servers"] and (listing["missing_steps"] or listing["incomplete_files"]):
             warnings.warn(f"{listing['silent_servers']} servers did not answer, so snapshots may be missing", stacklevel=2)
         return listing["files"]
 

@@ -1,13 +1,9 @@
 // What the command line reads from a live pool. All throw HttpError and ConnectionError.
 #pragma once
 
-#include <functional>
-#include <optional>
-
 #include "base/ids.h"
 #include "platform/http/http_client.h"
 #include "proto/query.pb.h"
-#include "world/particles.h"
 
 namespace driftwell {
 
@@ -21,11 +17,5 @@ pb::HistoryPage fetch_history(const HttpClient& client, const std::string& run, 
 // Repeats the request for a while if it is refused for now (429 and 503). Returns a 2xx response.
 HttpResponse request_patiently(const HttpClient& client, const std::string& method, const std::string& target,
                                ByteView body = {}, const BodySink& sink = nullptr);
-
-// Passes a whole step on, slice by slice; the newest if `step` is empty. Returns only if the slices add up to the
-// commit's tally, and throws DataError if not.
-void download_step(const HttpClient& client, const std::string& run, std::optional<Step> step,
-                   const std::function<void(const pb::StepHeader&)>& on_header,
-                   const std::function<void(Particles)>& on_slice);
 
 }  // namespace driftwell

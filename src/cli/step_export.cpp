@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "api/client.h"
+#include "api/step_download.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/scratch_folder.h"
 #include "cluster/catalog/replays.h"

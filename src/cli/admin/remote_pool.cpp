@@ -24,7 +24,8 @@ constexpr auto kTimeout = 30s;
 constexpr auto kPause = 200ms;
 constexpr auto kWaitWorthTelling = 3s;
 constexpr auto kLongestSilence = 15s;  // A server gives up on the leader sooner.
-constexpr auto kLongestConnect = 2s;   // Enough for one lost packet. A seed that is gone costs every command this.
+constexpr auto kLongestConnect = 2s;   // Enough for one lost packet.
+constexpr auto kHeadStart = 300ms;     // Of each seed over the next. One that is dark costs every command this.
 
 std::string from_environment(const char* name) {
   const char* const value = std::getenv(name);
@@ -109,15 +110,10 @@ HttpClientConfig RemotePool::config_for(const std::string& url) const {
   return key_ ? signing_config(url, *key_) : HttpClientConfig{.url = url, .token = token_};
 }
 
-// Plain HTTP would let anyone on the way read the particles and forge the answer. On loopback, a lab could use it to
-// send requests to other programs on the operator's machine.
 void RemotePool::check_member_url(const std::string& url) const {
   key();
   const ServerUrl named = ServerUrl::parse(url);
-  const auto is_as_plain = [&](const ServerUrl& given) {
-    return !given.secure && given.address.loopback() == named.address.loopback();
-  };
-  if (!named.secure && std::none_of(given_.begin(), given_.end(), is_as_plain)) {
+  if (std::ranges::none_of(given_, [&](const ServerUrl& given) { return given.may_lead_to(named); })) {
     throw InputError("its URL {} does not use https", named.text());
   }
 }
@@ -174,6 +170,21 @@ void RemotePool::turn_from(const std::set<std::string>& names, const std::vector
   if (urls_.empty()) urls_.push_back(last);
 }
 
+HttpClient RemotePool::impatient_client(const std::string& url) const {
+  HttpClientConfig server = config_for(url);
+  server.timeout = kLongestSilence;
+  server.connect_timeout = kLongestConnect;
+  return HttpClient(server);
+}
+
+HttpResponse RemotePool::get_from_any(const std::string& target) {
+  std::vector<HttpClient> clients;
+  for (const std::string& url : urls_) clients.push_back(impatient_client(url));
+  HttpClient::FirstAnswer first = HttpClient::get_from_any(clients, target, kHeadStart);
+  std::rotate(urls_.begin(), urls_.begin() + static_cast<ptrdiff_t>(first.index), urls_.end());
+  return std::move(first.response);
+}
+
 HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body) {
   const auto began = std::chrono::steady_clock::now();
   std::string reason;  // The last that a server gave. It says more than the silence of another.
@@ -184,10 +195,8 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
   while (true) {
     std::string trouble;
     try {
-      HttpClientConfig server = config_for(urls_.front());
-      server.timeout = kLongestSilence;
-      server.connect_timeout = kLongestConnect;
-      return expect_success(HttpClient(server).request(method, target, body));
+      if (method == "GET" && !std::exchange(has_chosen_server_, true)) return expect_success(get_from_any(target));
+      return expect_success(impatient_client(urls_.front()).request(method, target, body));
     } catch (const HttpError& error) {
       if (error.status < 500 && error.status != 429 && error.status != 401) throw InputError("{}", error.what());
       reason = error.what();

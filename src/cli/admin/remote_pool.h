@@ -1,7 +1,7 @@
 // A live pool, as an operator's commands reach it over HTTP.
 //
 // With an operator's key, every request is signed and no secret is sent. With only a token, the pool can be read but
-// not changed, and the token goes to no URL but the one that the user gave.
+// not changed, and this class sends the token to no URL but the one that the user gave.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -74,8 +74,12 @@ class RemotePool {
  private:
   HttpClientConfig config_for(const std::string& url) const;
   void check_member_url(const std::string& url) const;
+  HttpClient impatient_client(const std::string& url) const;
+  // Later requests go to the server that has answered this one.
+  HttpResponse get_from_any(const std::string& target);
 
   std::vector<std::string> urls_;
+  bool has_chosen_server_ = false;
   std::vector<ServerUrl> given_;  // What the user or the pool's folder named, as opposed to a member.
   std::optional<PoolFolder> folder_;
   std::optional<pb::OperatorKey> key_;

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "api/client.h"
+#include "api/step_download.h"
 #include "balance/params.h"
 #include "cli/admin/branch.h"
 #include "cluster/catalog/replays.h"

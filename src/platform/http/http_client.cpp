@@ -7,6 +7,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
 #include <cstdlib>
+#include <deque>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -71,10 +72,15 @@ class Transfer {
     set(CURLOPT_PREREQDATA, this);
   }
 
-  void add_header(const std::string& line) { headers_.reset(curl_slist_append(headers_.release(), line.c_str())); }
+  CURL* handle() const { return handle_.get(); }
 
-  HttpResponse perform(const std::string& method, const std::string& url, ByteView body) {
-    set(CURLOPT_URL, url.c_str());
+  void prepare(const std::string& method, const ServerUrl& server, const std::string& target, ByteView body) {
+    if (config_.sign) {
+      add_header("Authorization: " + config_.sign(method, target, body));
+    } else if (!config_.token.empty()) {
+      add_header("Authorization: Bearer " + config_.token);
+    }
+    set(CURLOPT_URL, (server.text() + target).c_str());
     set(CURLOPT_CUSTOMREQUEST, method.c_str());
     if (method == "HEAD") {
       set(CURLOPT_NOBODY, 1L);
@@ -84,8 +90,9 @@ class Transfer {
       add_header("Content-Type:");  // libcurl would call the body a form.
     }
     set(CURLOPT_HTTPHEADER, headers_.get());
+  }
 
-    const CURLcode result = curl_easy_perform(handle_.get());
+  HttpResponse finish(CURLcode result) {
     if (sink_error_) std::rethrow_exception(sink_error_);
     if (result == CURLE_SSL_CACERT_BADFILE) throw InputError("DRIFTWELL_CA must name a file that holds a certificate");
     if (result != CURLE_OK) throw ConnectionError("no whole answer from {}: {}", config_.url, explain(result));
@@ -93,6 +100,8 @@ class Transfer {
   }
 
  private:
+  void add_header(const std::string& line) { headers_.reset(curl_slist_append(headers_.release(), line.c_str())); }
+
   template <class Value>
   void set(CURLoption option, Value value) {
     curl_easy_setopt(handle_.get(), option, value);
@@ -248,6 +257,12 @@ HttpClient HttpClient::with_sign_of_life(std::chrono::milliseconds silence) cons
   return copy;
 }
 
+HttpClient HttpClient::at(const std::string& url) const {
+  HttpClientConfig config = config_;
+  config.url = url;
+  return HttpClient(config);
+}
+
 HttpClient HttpClient::ignoring_revocations() const {
   HttpClient copy = *this;
   copy.config_.heeds_revocations = false;
@@ -257,12 +272,42 @@ HttpClient HttpClient::ignoring_revocations() const {
 HttpResponse HttpClient::request(const std::string& method, const std::string& target, ByteView body,
                                  const BodySink& sink) const {
   Transfer transfer(config_, server_.address, sink);
-  if (config_.sign) {
-    transfer.add_header("Authorization: " + config_.sign(method, target, body));
-  } else if (!config_.token.empty()) {
-    transfer.add_header("Authorization: Bearer " + config_.token);
+  transfer.prepare(method, server_, target, body);
+  return transfer.finish(curl_easy_perform(transfer.handle()));
+}
+
+HttpClient::FirstAnswer HttpClient::get_from_any(std::span<const HttpClient> clients, const std::string& target,
+                                                 std::chrono::milliseconds head_start) {
+  DW_CHECK(!clients.empty());
+  constexpr int kPollMs = 20;
+  const BodySink no_sink;
+  curl_easy_cleanup(new_handle());  // That starts libcurl.
+  const std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> all(curl_multi_init(), curl_multi_cleanup);
+  std::deque<Transfer> transfers;  // Each leaves `all` when it is destroyed.
+  SteadyClock::time_point next_start;
+  for (size_t failures = 0;;) {
+    if (transfers.size() < clients.size() && SteadyClock::now() >= next_start) {
+      const HttpClient& client = clients[transfers.size()];
+      transfers.emplace_back(client.config_, client.server_.address, no_sink)
+          .prepare("GET", client.server_, target, {});
+      curl_multi_add_handle(all.get(), transfers.back().handle());
+      next_start = SteadyClock::now() + head_start;
+    }
+    int ignored = 0;
+    curl_multi_perform(all.get(), &ignored);
+    const CURLMsg* const ended = curl_multi_info_read(all.get(), &ignored);
+    if (ended == nullptr) {
+      curl_multi_poll(all.get(), nullptr, 0, kPollMs, nullptr);
+      continue;
+    }
+    const size_t index = std::ranges::find(transfers, ended->easy_handle, &Transfer::handle) - transfers.begin();
+    try {
+      return {index, transfers[index].finish(ended->data.result)};
+    } catch (const ConnectionError&) {
+      if (++failures == clients.size()) throw;
+      next_start = {};
+    }
   }
-  return transfer.perform(method, server_.text() + target, body);
 }
 
 HttpResponse expect_success(HttpResponse response) {

@@ -7,6 +7,7 @@
 
 #include <chrono>
 #include <optional>
+#include <span>
 #include <string>
 
 #include "env/http.h"
@@ -27,6 +28,11 @@ struct ServerUrl {
   // Throws InputError unless `text` has the form http://host:port or https://host:port. The port may be left out.
   static ServerUrl parse(const std::string& text);
   std::string text() const { return (secure ? "https://" : "http://") + address.text(); }
+  // Whether a user who gave this URL may be sent on to one that a member has named. Plain HTTP would let anyone on the
+  // way read the request and forge the answer. On loopback, a lab could use it to reach the user's other programs.
+  bool may_lead_to(const ServerUrl& named) const {
+    return named.secure || (!secure && address.loopback() == named.address.loopback());
+  }
 };
 
 struct HttpClientConfig {
@@ -50,6 +56,8 @@ class HttpClient {
   HttpClient with_timeout(std::chrono::milliseconds timeout) const;
   HttpClient with_sign_of_life(std::chrono::milliseconds silence) const;
   HttpClient ignoring_revocations() const;
+  // The same credentials and settings, for another server.
+  HttpClient at(const std::string& url) const;
   const std::string& url() const { return config_.url; }
 
   // `target` is a path with its query string. Returns any status, with header names in lower case. With a `sink`, the
@@ -59,6 +67,15 @@ class HttpClient {
   HttpResponse get(const std::string& target, const BodySink& sink = nullptr) const {
     return request("GET", target, {}, sink);
   }
+
+  struct FirstAnswer {
+    size_t index = 0;
+    HttpResponse response;
+  };
+  // Asks one server after another, `head_start` apart, without giving up on the earlier ones. Returns as soon as one
+  // has answered, with any status. Throws only if none does.
+  static FirstAnswer get_from_any(std::span<const HttpClient> clients, const std::string& target,
+                                  std::chrono::milliseconds head_start);
 
  private:
   HttpClientConfig config_;

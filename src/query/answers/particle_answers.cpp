@@ -319,6 +319,31 @@ void send_frame(const BodySink& sink, ByteView frame) {
   sink(frame);
 }
 
+// A download is sent in sections of whole slices. Each ends with a bookmark, from which any server can go on.
+struct Section {
+  pb::Share slices;
+  uint64_t particles = 0;
+  uint64_t bookmark = 0;  // A hash of the step's version, and of all slices up to here.
+};
+
+std::vector<Section> sections_after(uint64_t bookmark, const pb::StepMap& map) {
+  constexpr uint64_t kParticlesInASection = 500'000;  // Or one slice more. The client holds a section in memory.
+  std::vector<Section> sections(1);
+  uint64_t hash = checksum(map.version().SerializeAsString());
+  for (const pb::StepMap::Slice& slice : map.slices()) {
+    if (slice.count() == 0) continue;
+    if (sections.back().particles >= kParticlesInASection) sections.emplace_back();
+    Section& section = sections.back();
+    section.slices.add_parts()->set_slice(slice.id());
+    section.particles += slice.count();
+    section.bookmark = hash = checksum(fmt::format("{} {} {}", hash, slice.id(), slice.count()));
+  }
+  if (bookmark == 0) return sections;
+  const auto last_sent = std::ranges::find(sections, bookmark, &Section::bookmark);
+  if (last_sent == sections.end()) throw HttpError(409, "the step is now stored in other slices; give bookmark=0");
+  return {last_sent + 1, sections.end()};
+}
+
 }  // namespace
 
 Answerer ask_particles(Parameters& parameters) {
@@ -348,27 +373,36 @@ Answerer ask_particles(Parameters& parameters) {
 }
 
 // A whole step would not fit on one server's disk, so this alone is sent while it is fetched. It proves itself whole.
-Answerer ask_download(Parameters&) {
-  return [](StepReader& reader, Room& room) {
+Answerer ask_download(Parameters& parameters) {
+  return [bookmark = parameters.whole("bookmark", 0, UINT64_MAX)](StepReader& reader, Room& room) {
     reader.asker().reserve_answer(kStreamBytes);
     const Admission::Ticket transfer = room.admit_transfer(reader.asker(), 0);
     const Admission::Ticket place = room.admit_bulk(reader);
-    pb::Pick pick;
-    pick.set_max_per_part(reader.share_of_first_scan({}, query_params::kParticlesInLaterScan));
     pb::StepHeader header;
     *header.mutable_run() = reader.run();
     *header.mutable_commit() = reader.commit();
     if (!is_sound(reader.standing())) *header.mutable_standing() = reader.standing();
     for (const uint64_t count : reader.count_types()) header.add_type_counts(count);
-    return HttpResponse{.content_type = "application/octet-stream",
-                        .stream = [reader, header, pick, transfer](const BodySink& sink) {
-                          send_frame(sink, header.SerializeAsString());
-                          const auto send_batch = [&](std::span<const Bytes> batch) {
-                            for (const Bytes& packed : batch) send_frame(sink, packed);
-                          };
-                          StepReader(reader).pick(
-                              {}, pick, [](uint64_t) {}, send_batch);
-                        }};
+    const std::vector<Section> sections = sections_after(bookmark.value_or(0), reader.map());
+    const auto send_all = [reader, header, sections, bookmark, transfer](const BodySink& sink) {
+      send_frame(sink, header.SerializeAsString());
+      const auto send_batch = [&](std::span<const Bytes> batch) {
+        for (const Bytes& packed : batch) send_frame(sink, packed);
+      };
+      StepReader section_reader = reader;
+      const pb::Version version = section_reader.map().version();
+      for (const Section& section : sections) {
+        section_reader.restrict_to(version, section.slices);
+        pb::Pick pick;
+        pick.set_max_per_part(section_reader.share_of_first_scan({}, query_params::kParticlesInLaterScan));
+        section_reader.pick(
+            {}, pick, [](uint64_t) {}, send_batch);
+        ByteWriter end;
+        end.put(section.bookmark);
+        if (bookmark) send_frame(sink, end.take());
+      }
+    };
+    return HttpResponse{.content_type = "application/octet-stream", .stream = send_all};
   };
 }
 

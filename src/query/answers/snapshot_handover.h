@@ -1,6 +1,7 @@
-// A server that departs first has its files of scheduled snapshots copied to one that stays, which becomes its *heir*.
-// A file never changes, so a copy with its receipt is as good as the original, and no step is computed again.
-// The cluster configuration lists the heirs, because the receipts name only the servers that wrote the files.
+// Each file of a scheduled snapshot is copied to a server in another lab, which becomes the *heir* of its giver. A
+// server that departs also waits until those of its files that have no other copy have reached an heir. A file never
+// changes, so a copy with its receipt is as good as the original, and no step is computed again. The cluster
+// configuration lists the heirs, because the receipts name only the servers that wrote the files.
 #pragma once
 
 #include <functional>
@@ -13,14 +14,18 @@ namespace driftwell {
 // Each pair is a server and one of its heirs.
 using Heirs = std::set<std::pair<ServerId, ServerId>>;
 Heirs heirs_in(const pb::ClusterConfig& config);
-// These servers, and all whose files may have come to one of them.
-std::set<ServerId> with_their_givers(std::set<ServerId> servers, const Heirs& heirs);
+// These servers, and all whose files may be on none but them. Files pass on only from an heir that has gone.
+std::set<ServerId> with_their_givers(const std::set<ServerId>& servers, const Heirs& heirs,
+                                     const std::set<ServerId>& members);
 
 // The members that are being drained or removed, or have been drained and are not back.
 std::set<ServerId> departing_members(const pb::ClusterConfig& config);
 // Of the files that are listed for one step, the giver's sound ones of which no server that stays has a sound copy.
 std::vector<ListedFile> sole_files(std::span<const ListedFile> files, ServerId giver,
                                    const std::set<ServerId>& departing);
+// Of the files that are listed for one step, one copy of each that is in only one lab, if they make a whole snapshot.
+// In a pool of one lab, machines stand for labs.
+std::vector<ListedFile> files_in_one_lab(std::span<const ListedFile> files, const pb::ClusterConfig& config);
 
 // The heir's part. Fetches a file of that run from `file.server()` into `draft`. Throws Error unless it arrives whole.
 void fetch_snapshot_file(EngineClient& engine, RunId run, const ListedFile& file, const std::filesystem::path& draft);
@@ -40,6 +45,11 @@ class SnapshotHandover {
   std::optional<std::string> outcome(ServerId server) const;
   // Has one batch of files copied for each departing server. It blocks, and only one thread may call it.
   void advance();
+  // Has a second copy made of these files of that run, as far as one batch for each heir goes. Returns whether it is
+  // worth calling again with the rest. For the same thread.
+  bool add_copies(RunId run, std::span<const ListedFile> files);
+  // The servers whose files may have their other copy on one that has not been silent for long. For the same thread.
+  std::set<ServerId> partners_of_absent(const std::set<ServerId>& silent);
 
  private:
   struct Progress {
@@ -53,13 +63,17 @@ class SnapshotHandover {
 
   void take_inventory(Givers givers);
   void copy_batch(ServerId giver, Progress& progress);
-  void note_heir(ServerId giver, ServerId heir);
+  // Returns the heirs that have failed.
+  std::vector<ServerId> order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches);
+  void note_heirs(const Heirs& added);
   void finish(Progress& progress, std::string failure);
 
   const PoolAccess pool_;
   const std::function<SnapshotListing(const PoolView&)> list_;
   mutable std::mutex mutex_;
   Givers givers_;
+  std::map<ServerId, Instant> failed_at_;  // Of the heirs that have lately taken no second copies.
+  std::map<ServerId, Instant> silent_since_;
 };
 
 }  // namespace driftwell

@@ -26,8 +26,12 @@ TEST(SnapshotHandover, OnlyASoundCopyOfTheSameWritingOnAServerThatStaysCounts) {
 
 TEST(SnapshotHandover, FilesMayHavePassedThroughSeveralHeirs) {
   const Heirs heirs{{1, 2}, {2, 3}, {3, 2}, {4, 5}};
-  EXPECT_EQ(with_their_givers({3}, heirs), (std::set<ServerId>{1, 2, 3}));
-  EXPECT_EQ(with_their_givers({4}, heirs), std::set<ServerId>{4});
+  EXPECT_EQ(with_their_givers({3}, heirs, {3, 4, 5}), (std::set<ServerId>{1, 2, 3}));
+  EXPECT_EQ(with_their_givers({4}, heirs, {3, 4, 5}), std::set<ServerId>{4});
+}
+
+TEST(SnapshotHandover, AnHeirThatIsStillAMemberAnswersForItsOwnGivers) {
+  EXPECT_EQ(with_their_givers({3}, {{1, 2}, {2, 3}, {3, 1}}, {1, 2, 3}), (std::set<ServerId>{2, 3}));
 }
 
 }  // namespace

@@ -370,7 +370,11 @@ void Snapshots::write_due(const PoolView& view, const pb::Run& run) {
   try {
     write_step({run.id(), due}, false, failures_in_a_row_);
     lacks_room_ = false;
-    if (!is_known_to_be_spoiled({run.id(), due})) {
+    // Another member may have had some files replaced. A server that does not answer is no reason to write them again.
+    const PoolView now = pool_.watch.view()->for_run(run.id());
+    Listing written = ask_for_files(now, Audience::working, due);
+    if (now.run().id() == 0 || !written.silent.empty() || !whole_files(now, due, written.files[due]).empty()) {
+      if (handover_.add_copies(run.id(), files_in_one_lab(written.files[due], *now.config))) next_look_ = {};
       spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
     } else if (++failures_in_a_row_ < kRounds) {
       throw Error("the files of step {} do not add up to its commit", due.value);
@@ -396,12 +400,14 @@ void Snapshots::look_for_losses(const PoolView& view) {
   const Instant began = pool_.watch.now();
   next_look_ = began + kLookEvery;
   members_at_last_look_ = members_of(view);
+  bool has_more_to_copy = false;
   std::erase_if(mending_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
   for (const pb::Run& run : view.config->runs()) {
     if (snapshot_period(run) == 0) continue;
     const PoolView of_run = view.for_run(run.id());
     const Listing listing = ask_for_files(of_run, Audience::everyone, std::nullopt);
     std::set<Step> lost;
+    std::vector<ListedFile> to_copy;
     for (const auto& [step, files] : listing.files) {
       if (!was_scheduled(view, run, step)) continue;
       const std::map<std::string, ListedFile> whole = whole_files(of_run, step, files);
@@ -409,7 +415,12 @@ void Snapshots::look_for_losses(const PoolView& view) {
       if (std::ranges::any_of(files, [&whole](const ListedFile& file) { return is_replaced(file, whole); })) {
         ask_for_files(of_run, Audience::everyone, step, Purpose::tidy);
       }
+      if (whole.empty() || listing.taken_away.contains(step)) continue;
+      std::ranges::move(files_in_one_lab(files, *view.config), std::back_inserter(to_copy));
     }
+    const std::set<ServerId> waiting = handover_.partners_of_absent(listing.silent);
+    std::erase_if(to_copy, [&](const ListedFile& file) { return waiting.contains(file.server()); });
+    has_more_to_copy |= handover_.add_copies(run.id(), to_copy);
     // A small snapshot may have had all of its files on the servers that have gone.
     if (listing.silent.empty() && !is_note_false(view, run)) {
       Step step = first_due_from(run, std::max(start_of_period(run), end_of_skipped(*view.config, run).value));
@@ -421,6 +432,7 @@ void Snapshots::look_for_losses(const PoolView& view) {
   }
   const Instant ended = pool_.watch.now();
   next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
+  if (has_more_to_copy) next_look_ = ended + kAfterFailure;
   report_losses(view);
 }
 
@@ -583,18 +595,9 @@ void Snapshots::write_step(const StepKey& step, bool is_mending, int& failures_i
   throw Error("some files of step {} could not be written", step.step.value);
 }
 
-// Another member may have had some of the files replaced. A server that does not answer is no reason to write them
-// again.
-bool Snapshots::is_known_to_be_spoiled(const StepKey& step) {
-  const PoolView view = pool_.watch.view()->for_run(step.run);
-  if (view.run().id() == 0) return false;
-  Listing listing = ask_for_files(view, Audience::working, step.step);
-  return listing.silent.empty() && whole_files(view, step.step, listing.files[step.step]).empty();
-}
-
 void Snapshots::take_task(const net::TreeTask& request, const net::Responder& responder) {
   tasks_.remove_if([](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
-  const auto work = [this, task = parse<pb::SnapshotTask>(*request.question), responder] {
+  const auto work = [this, task = parse<pb::SnapshotTask>(*request.question + request.task), responder] {
     try {
       if (task.list() && task.tidies()) remove_replaced_files(task.version().run(), {task.version().step()});
       pb::SnapshotFiles files;
@@ -746,11 +749,10 @@ DiskQuota::Reservation Snapshots::reserve_room(const fs::path& folder, uint64_t 
   return quota_ != nullptr ? quota_->reserve(DiskQuota::Use::snapshot, bytes) : nullptr;
 }
 
-// Any member may ask for this. So it takes only files of servers that depart, and replaces no sound file.
+// Any member may ask for this. So it takes only files of servers whose heir it is, and replaces no sound file.
 void Snapshots::inherit(RunId run, const ListedFile& file) {
   const auto is_heir = [&](const PoolView& view) {
-    return departing_members(*view.config).contains(file.server()) &&
-           heirs_in(*view.config).contains({file.server(), view.self});
+    return heirs_in(*view.config).contains({file.server(), view.self});
   };
   const PoolView view = pool_.watch.wait(kListingTime, is_heir)->for_run(run);
   if (!is_heir(view) || view.run().id() != run || !is_snapshot_name(file.name())) {
@@ -806,7 +808,7 @@ Snapshots::Listing Snapshots::ask_for_files(const PoolView& view, Audience audie
   Listing listing;
   listing.silent.insert(result.failed.begin(), result.failed.end());
   listing.silent.insert(result.unasked.begin(), result.unasked.end());
-  listing.excused = with_their_givers(listing.silent, heirs_in(*view.config));
+  listing.excused = with_their_givers(listing.silent, heirs_in(*view.config), members_of(view));
   // Of two copies of a file, clients are sent to the later one.
   const std::set<ServerId> departing = departing_members(*view.config);
   std::stable_partition(listed.mutable_files()->begin(), listed.mutable_files()->end(),
@@ -822,10 +824,29 @@ Snapshots::Listing Snapshots::ask_for_files(const PoolView& view, Audience audie
   return listing;
 }
 
+// The servers that are left out of the work are probably down, so they are waited for only if something is lacking.
+Snapshots::Listing Snapshots::list_for_client(const PoolView& view) {
+  std::set<ServerId> left_out = members_of(view);
+  std::erase_if(left_out, [&](ServerId server) { return is_working(view, server); });
+  Listing listing = ask_for_files(view, Audience::working, std::nullopt);
+  if (left_out.empty()) return listing;
+  std::set<Step> whole;
+  bool lacks_a_file = false;
+  for (const auto& [step, files] : listing.files) {
+    if (!whole_files(view, step, files).empty()) whole.insert(step);
+    lacks_a_file |= !whole.contains(step) && was_scheduled(view, writer_of(view, step), step);
+  }
+  if (lacks_a_file || !missing_steps(view, whole).empty()) {
+    return ask_for_files(view, Audience::everyone, std::nullopt, Purpose::look);
+  }
+  listing.silent.merge(left_out);
+  return listing;
+}
+
 HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& request) {
   Parameters(request).finish();
   const bool has_run = view.selected != 0;
-  const Listing listing = has_run ? ask_for_files(view, Audience::everyone, std::nullopt) : Listing();
+  const Listing listing = has_run ? list_for_client(view) : Listing();
   Json whole_list = Json::array(), incomplete_list = Json::array();
   std::set<Step> whole_steps;
   for (const auto& [step, files] : listing.files) {

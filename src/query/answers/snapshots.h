@@ -1,5 +1,5 @@
 // Scheduled snapshots: multi-file GADGET HDF5, written while the run goes on. The leader says when, and each server
-// writes the slices that it serves as one file in its own folder, so no particle need cross the network.
+// writes the slices that it serves as one file in its own folder. A server in another lab then copies that file.
 // The leader also looks for snapshots that have lost a file, and has them written again.
 #pragma once
 
@@ -72,7 +72,7 @@ class Snapshots {
 
   Listing ask_for_files(const PoolView& view, Audience audience, std::optional<Step> only_step,
                         Purpose purpose = Purpose::answer);
-  bool is_known_to_be_spoiled(const StepKey& step);
+  Listing list_for_client(const PoolView& view);
   void take_task(const net::TreeTask& request, const net::Responder& responder);
   pb::SnapshotFiles list_files(const pb::SnapshotTask& task);
   void remove_replaced_files(RunId run, Step step);

@@ -1,0 +1,141 @@
+#include "api/step_download.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "cluster/catalog/runs.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+constexpr std::chrono::seconds kSignOfLife(5);
+constexpr size_t kMaxVainAttempts = 8;
+
+// Calls `on_frame` for each whole frame at the start of `pending`, and removes those.
+void take_frames(Bytes& pending, const std::function<void(ByteView)>& on_frame) {
+  ByteView rest = pending;
+  while (rest.size() >= sizeof(uint64_t)) {
+    const auto size = ByteReader(rest).get<uint64_t>();
+    if (size > rest.size() - sizeof size) break;
+    on_frame(rest.substr(sizeof size, size));
+    rest.remove_prefix(sizeof size + size);
+  }
+  pending.erase(0, pending.size() - rest.size());
+}
+
+// That server, and then the others that it knows to be present. Their order is random, as a whole lab may fail.
+std::vector<HttpClient> servers_to_ask(const HttpClient& first) {
+  std::vector<HttpClient> servers{first};
+  const auto status = nlohmann::json::parse(first.get("/v1/status").body, nullptr, /*allow_exceptions=*/false);
+  if (!status.contains("servers")) return servers;
+  for (const auto& server : status.at("servers")) {
+    const std::string url = server.value("url", ""), state = server.value("state", "");
+    if (url == first.url() || (state != "working" && state != "idle")) continue;
+    try {
+      if (ServerUrl::parse(first.url()).may_lead_to(ServerUrl::parse(url))) servers.push_back(first.at(url));
+    } catch (const InputError& error) {
+      spdlog::debug("passing over a server: {}", error.what());
+    }
+  }
+  std::shuffle(servers.begin() + 1, servers.end(), std::random_device());
+  return servers;
+}
+
+// Particles are passed on only once the bookmark after them has come, so none is ever passed on twice.
+class Download {
+ public:
+  Download(std::string run, std::optional<Step> step, const std::function<void(const pb::StepHeader&)>& on_header,
+           const std::function<void(Particles)>& on_particles)
+      : run_(std::move(run)), step_(step), on_header_(on_header), on_particles_(on_particles) {}
+
+  uint64_t particles() const { return received_.count; }
+
+  void finish_through(const HttpClient& server) {
+    try {
+      fetch_rest(server);
+    } catch (const HttpError& error) {
+      if (error.status != 409 || bookmark_ == 0) throw;
+      spdlog::info("the download begins again: {}", error.what());
+      bookmark_ = 0;
+      received_ = {};
+      fetch_rest(server);
+    }
+  }
+
+ private:
+  void fetch_rest(const HttpClient& server) {
+    Bytes pending;
+    std::vector<Bytes> since_bookmark;
+    bool has_header = false;
+    const auto on_frame = [&](ByteView frame) {
+      if (!std::exchange(has_header, true)) return take_header(parse<pb::StepHeader>(frame));
+      if (frame.size() != sizeof bookmark_) return void(since_bookmark.emplace_back(frame));
+      for (const Bytes& packed : std::exchange(since_bookmark, {})) {
+        Particles particles = unpack(packed);
+        received_ += tally(particles);
+        on_particles_(std::move(particles));
+      }
+      bookmark_ = ByteReader(frame).get<uint64_t>();
+    };
+    const std::string target = fmt::format("{}/steps/{}/download?bookmark={}", run_path(run_),
+                                           step_ ? std::to_string(step_->value) : "newest", bookmark_);
+    request_patiently(server, "GET", target, {}, [&](ByteView bytes) {
+      pending += bytes;
+      take_frames(pending, on_frame);
+    });
+    if (!pending.empty() || expected_ != received_)
+      throw DataError("the download does not add up to the committed step");
+  }
+
+  void take_header(const pb::StepHeader& header) {
+    const Tally whole = from_wire(header.commit().tally());
+    if (bookmark_ != 0 && whole != expected_) throw HttpError(409, "that name now means another run");
+    if (bookmark_ != 0) return;
+    if (!step_) run_ = run_id_text(header.run().id());
+    step_ = Step{header.commit().step()};
+    expected_ = whole;
+    on_header_(header);
+  }
+
+  std::string run_;
+  std::optional<Step> step_;
+  const std::function<void(const pb::StepHeader&)>& on_header_;
+  const std::function<void(Particles)>& on_particles_;
+  std::optional<Tally> expected_;
+  Tally received_;
+  uint64_t bookmark_ = 0;
+};
+
+}  // namespace
+
+void download_step(const HttpClient& client, const std::string& run, std::optional<Step> step,
+                   const std::function<void(const pb::StepHeader&)>& on_header,
+                   const std::function<void(Particles)>& on_particles) {
+  const std::vector<HttpClient> servers = servers_to_ask(client.with_sign_of_life(kSignOfLife));
+  Download download(run, step, on_header, on_particles);
+  uint64_t most_particles = 0;
+  size_t vain_attempts = 0;
+  const auto may_go_on = [&](const Error& error) {
+    if (download.particles() > most_particles) vain_attempts = 0;
+    most_particles = std::max(most_particles, download.particles());
+    if (++vain_attempts >= std::min(servers.size(), kMaxVainAttempts)) return false;
+    spdlog::info("going on through another server after {} particles: {}", download.particles(), error.what());
+    return true;
+  };
+  for (size_t attempt = 0;; ++attempt) {
+    try {
+      return download.finish_through(servers[attempt % servers.size()]);
+    } catch (const ConnectionError& error) {
+      if (!may_go_on(error)) throw;
+    } catch (const HttpError& error) {
+      // The first server's refusal is the pool's answer. A later one may have been cut off by the same fault.
+      if (attempt == 0 || error.status != 503 || !may_go_on(error)) throw;
+    }
+  }
+}
+
+}  // namespace driftwell
