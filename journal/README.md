@@ -262,7 +262,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A revoked majority went on as a pool of its own](bug-revoked-majority-goes-on.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [A revoked server came back under a new name with its old references](bug-references-under-a-new-name.md)
-- [A revoked server can enrol again under another name while its invitation is valid (open)](bug-revoked-server-returns-by-its-invitation.md)
+- [A revoked server could enrol again under another name](bug-revoked-server-returns-by-its-invitation.md)
 - [A revoked server got tokens again under a new name](bug-revoked-server-renames-itself.md)
 - [A rightful member exited on the word of a server that was out of date](bug-outdated-refusal-ends-a-server.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)

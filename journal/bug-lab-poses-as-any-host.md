@@ -12,10 +12,13 @@ lies outside them does not start, and says why.
 OpenSSL does not apply the constraints to a common name without a dot, so a lab could still pose as `localhost` or `node1` with a certificate that lists no hosts. The command line and the Python package now refuse
 such a certificate, as browsers do.
 
-**What is left.** An invitation without `--hosts` is as before, and so are all that exist already. No default can mend that. The documented commands invite a lab without
-naming its hosts, and its servers must then be accepted on whichever host they run. That may be a machine which another lab uses too. So the certificate that a client must accept from an honest lab is the very one
-that it should refuse from an impostor. Nor can an invitation exclude the hosts that other labs use already, since labs do share machines, as in every pool that `driftwell run` starts. Only a compulsory flag would help, and it would break those commands and leave the old invitations as they are. `curl` still goes by a common name, so give it full domain names.
+Since 0.6, `invite` without `--hosts` asks a seed for the members, and excludes the hosts of other labs. The seeds come first, since the certificate has room for about 50. Labs may share a machine, so a server on an excluded host
+still joins. It leaves that host out of its certificate, and warns. `127.0.0.1` and `localhost` are never excluded.
 
-**Test.** `tests/cluster/test_hosts_of_labs.py`, whose case about a common name fails on 0.2.0. The case that is left is in `tests/known_issues/test_posing_as_a_host.py`.
+**What is left.** Such an invitation is valid for hosts that join later, which includes all hosts if the labs are invited before the first start. At that time nobody has said which lab will run which host, and a
+standard TLS client knows only what the pool's key has signed. We weighed two more cures. A compulsory `--hosts` breaks the documented commands. A list of each host's lab beside the pool's certificate
+would protect only our own clients, and would refuse a machine that has changed hands. `curl` still goes by a common name, so give it full domain names.
+
+**Test.** `test_hosts_of_labs.py` and `test_posing_as_a_host.py` in `tests/cluster`. The case that is left is in `tests/known_issues/test_posing_as_a_later_host.py`.
 
 **Cost.** A new flag.

@@ -89,6 +89,8 @@ def _is_revoked(certificate, host, port, revocations):
     host = host.strip("[]").lower()
     places = host, f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
     deadlines = [int(text) for text in values("issuer", "description") if text.strip().isdigit()]
+    # An invitation that was written before the revocation has ended with it.
+    deadlines += [int(text) // 10**6 + 1 for text in values("issuer", "dnQualifier") if text.strip().isdigit()]
 
     def is_about_this_host(line):
         words = line.lower().split()

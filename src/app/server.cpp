@@ -46,20 +46,13 @@ constexpr uint64_t kPacketShareOfMemory = 4;
 constexpr uint64_t kQueryShareOfLimit = 8, kQueryShareOfMachine = 4;  // One part in so many of the memory.
 constexpr uint64_t kMaxQueryMemoryBytes = 1 << 30;
 
-std::vector<std::string> certified_hosts(const ServerConfig& config) {
-  std::set<std::string> hosts = {config.address.host};
-  const size_t start = config.url.find("//") + 2;
-  hosts.insert(Address::parse(config.url.substr(start, config.url.find('/', start) - start)).host);
-  // Where the others know it by a loopback address, users can only know it by where it listens.
-  for (const Address& listener : config.http) {
-    if (!config.address.loopback() || listener.loopback()) continue;
-    hosts.insert(listener.wildcard() ? host_name() : listener.host);
-  }
-  return {hosts.begin(), hosts.end()};
-}
-
 Credentials open_credentials(const ServerConfig& config) {
-  return {config.credentials_dir, config.invitation, config.name, certified_hosts(config), config.certificate_lifetime};
+  std::vector<std::string> hosts = config.hosts();
+  for (const std::string& host : reserved_among(hosts, config.invitation_in_force())) {
+    spdlog::warn("{}", describe_reserved_host(host));
+    std::erase(hosts, host);
+  }
+  return {config.credentials_dir, config.invitation, config.name, hosts, config.certificate_lifetime};
 }
 
 uint64_t usable_memory_bytes(const ServerConfig& config) {
@@ -389,6 +382,22 @@ class Server {
 };
 
 }  // namespace
+
+std::string describe_reserved_host(const std::string& host) {
+  return fmt::format("another lab uses {}, so HTTPS clients will refuse this server there: ask for an invitation with --hosts", host);
+}
+
+std::vector<std::string> ServerConfig::hosts() const {
+  std::set<std::string> found = {address.host};
+  const size_t start = url.find("//") + 2;
+  found.insert(Address::parse(url.substr(start, url.find('/', start) - start)).host);
+  // Where the others know it by a loopback address, users can only know it by where it listens.
+  for (const Address& listener : http) {
+    if (!address.loopback() || listener.loopback()) continue;
+    found.insert(listener.wildcard() ? host_name() : listener.host);
+  }
+  return {found.begin(), found.end()};
+}
 
 pb::Invitation ServerConfig::invitation_in_force() const {
   if (invitation) return *invitation;

@@ -38,8 +38,13 @@ struct ServerConfig {
   // The one that was given, or else the one kept from an earlier start. Throws InputError if there is neither.
   pb::Invitation invitation_in_force() const;
   uint64_t pool() const;
+  // Those for which its certificate should be valid.
+  std::vector<std::string> hosts() const;
   bool https(const Address& listener) const { return tls && !listener.loopback(); }
 };
+
+// The warning for a server whose invitation reserves its host for another lab.
+std::string describe_reserved_host(const std::string& host);
 
 // The file that names the process of a running server.
 inline std::filesystem::path pid_file(const std::filesystem::path& server_dir) { return server_dir / "pid"; }

@@ -117,7 +117,7 @@ void issue_token(RemotePool& pool, const Options& options) {
 //
 // Revoked servers that are a majority could go on as a pool of their own, so they are told before anything can fail.
 pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRecord::Kind kind, const Options& options,
-                           const std::vector<Member>& servers, const std::vector<Member>& revoked = {}) {
+                           const std::vector<Member>& servers, const std::vector<Member>& revoked = {}, const std::string& lab_of_server = "") {
   pb::AccessRecord record;
   record.set_kind(kind);
   record.set_name(options.name);
@@ -125,7 +125,14 @@ pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRec
   if (options.force && !options.undo && kind != pb::AccessRecord::TOKEN) {
     for (const Member& server : servers) record.add_other_members(server_id(server.name()));
   }
-  if (const auto earlier = editor.access().find(kind, options.name)) record.set_token_sha256(earlier->token_sha256());
+  const pb::AccessRecord earlier = editor.access().find(kind, options.name).value_or(pb::AccessRecord());
+  record.set_token_sha256(earlier.token_sha256());
+  if (kind == pb::AccessRecord::SERVER && !options.undo) {
+    record.set_lab(lab_of_server.empty() ? earlier.lab() : lab_of_server);
+    // A repeated revocation leaves alone the invitations that the lab has got since the first.
+    const uint64_t first = earlier.ends_invitations_before();
+    record.set_ends_invitations_before(first != 0 ? first : microseconds_since_1970(std::chrono::system_clock::now()));
+  }
   pb::Command::Note note = editor.sign(record);
   const std::vector<std::string> reached = editor.deliver(note, servers);
   if (revoked.size() >= servers.size()) editor.deliver_to_revoked(note, revoked);
@@ -201,6 +208,12 @@ std::set<std::string> hosts_of(const Member& server, const std::vector<Member>& 
   return hosts;
 }
 
+// Empty if the pool does not remember such a server.
+std::string lab_of(const pb::ClusterConfig& config, const std::string& server) {
+  if (const pb::MemberEntry* member = find_member(config, server_id(server))) return member->server().lab();
+  return find_former_member(config, server).value_or(Member()).lab();
+}
+
 // Revoked servers can never vote again, so they are also taken out of the membership.
 void revoke_servers(RemotePool& pool, const Options& options) {
   const auto kind = options.kind == "lab" ? pb::AccessRecord::LAB : pb::AccessRecord::SERVER;
@@ -247,7 +260,8 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   } catch (const Error& error) {
     spdlog::debug("the runs could not be checked yet: {}", error.what());
   }
-  const pb::Command::Note note = announce(pool, editor, kind, options, others, revoked);
+  std::string lab = revoked.empty() ? "" : revoked.front().lab();
+  const pb::Command::Note note = announce(pool, editor, kind, options, others, revoked, lab);
   // The first list may have come from a hostile server, and the lab may have enrolled more servers since.
   const pb::ClusterConfig config = pool.config();
   if (kind == pb::AccessRecord::SERVER && revoked.empty()) {
@@ -257,6 +271,11 @@ void revoke_servers(RemotePool& pool, const Options& options) {
       spdlog::warn("clients cannot be told where {} was, so they must stop using its URL", options.name);
     }
   }
+  if (const std::string enrolled = lab_of(config, options.name); kind == pb::AccessRecord::SERVER && !enrolled.empty() && enrolled != lab) {
+    lab = enrolled;
+    editor.catch_up();
+    announce(pool, editor, kind, options, others, {}, lab);
+  }
   size_t removed = 0;
   for (const pb::MemberEntry& member : config.members()) {
     if (!is_named(member.server())) continue;
@@ -265,6 +284,9 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   }
   editor.deliver_to_revoked(note, revoked);  // An honest server exits only if it has the signed record.
   fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, removed);
+  if (kind == pb::AccessRecord::SERVER && !lab.empty()) {
+    fmt::print("The lab {} needs a new invitation to enrol more servers. Ask it whether its other members are its own.\n", lab);
+  }
   check_aftermath(pool, check_for);
 }
 

@@ -118,6 +118,9 @@ std::string check_invitation(const ServerConfig& config) {
                                               config.name, {}, now + config.certificate_lifetime);
   const Identity identity = verify_chain(invitation.pool_certificate(), trial);
   if (now > identity.join_by && !Credentials::exist(config.credentials_dir)) throw Error("it has expired");
+  if (const std::vector<std::string> reserved = reserved_among(config.hosts(), invitation); !reserved.empty()) {
+    throw Concern("{}", describe_reserved_host(reserved.front()));
+  }
   return fmt::format("for {} of the lab {}", identity.name, identity.lab);
 }
 
@@ -142,7 +145,9 @@ void examine(const ServerConfig& config) {
   fit &= report("disk", [&] { return check_disk(config); });
   if (!report("invitation", [&] { return check_invitation(config); })) throw CLI::RuntimeError(EXIT_FAILURE);
   const pb::Invitation invitation = config.invitation_in_force();
-  for (const Seed& seed : invitation.seeds()) {
+  std::vector<Seed> seeds = config.seeds;
+  seeds.insert(seeds.end(), invitation.seeds().begin(), invitation.seeds().end());
+  for (const Seed& seed : seeds) {
     if (seed.name() != config.name) report("seed", [&] { return check_reachable(Address::parse(seed.address())); });
   }
   if (!fit) throw CLI::RuntimeError(EXIT_FAILURE);

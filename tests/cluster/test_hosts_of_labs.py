@@ -47,6 +47,8 @@ def test_servers_work_on_their_labs_hosts_and_say_why_not_elsewhere(labs):
     labs.advance()
     refused = driftwell("server", *labs.flags("d", labs.invite("d", "--hosts", labs.host("a"))), check=False)
     assert refused.returncode == 2 and "not among the hosts" in refused.stderr
+    examined = driftwell("doctor", *labs.flags("d", labs.folder / "d.invitation"), check=False)
+    assert examined.returncode == 1 and "not among the hosts" in examined.stdout
 
 
 @pytest.mark.parametrize("hosts", ["10.0.0.0/33", "a;b", "west.example/8"])

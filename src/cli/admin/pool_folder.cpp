@@ -119,11 +119,11 @@ void PoolFolder::note_revoked_hosts(const std::string& server, const std::string
 }
 
 pb::Invitation PoolFolder::invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
-                                  uint32_t max_servers, const std::vector<std::string>& hosts) const {
+                                  uint32_t max_servers, const std::vector<std::string>& hosts, const std::vector<std::string>& reserved_hosts) const {
   const pb::Invitation common = pattern();
   more_seeds.insert(more_seeds.end(), common.seeds().begin(), common.seeds().end());
   for (Seed& seed : more_seeds) seed.clear_url();
-  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds, max_servers, hosts);
+  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds, max_servers, hosts, reserved_hosts);
   *invitation.mutable_founding_notes() = common.founding_notes();
   return invitation;
 }

@@ -574,6 +574,7 @@ std::string check_enrolment(const Config& config, const pb::Server& server, cons
     rules.check_not_removed(config, server, enrolment);
     require(has_key_of(config, server) || !signatures.had_expired(enrolment.lab_certificate(), {}), "{}",
             kInvitationExpired);
+    require(has_key_of(config, server) || !signatures.was_ended(enrolment.lab_certificate()), "{}", kInvitationEnded);
   });
 }
 

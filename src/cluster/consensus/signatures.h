@@ -36,13 +36,15 @@ class Signatures {
   // Whether the pool was founded by a version that kept no signatures in the configuration.
   virtual bool has_unsigned_past() const = 0;
 
-  // These three are about this server.
+  // These four are about this server.
 
   // Has its lab sign its description. `last_removal` is the serial number of the removal that the enrolment follows.
   virtual pb::Enrolment sign_enrolment(const pb::Server& self, int64_t last_removal) = 0;
   // Whether, by its clock, the invitation with this certificate had expired so long ago. Throws as `read_enrolment`
   // does.
   virtual bool had_expired(const std::string& /*lab_certificate*/, Duration /*ago*/) { return false; }
+  // Whether it knows of a revocation that has ended that invitation. Throws likewise.
+  virtual bool was_ended(const std::string& /*lab_certificate*/) { return false; }
   // The signed records that it knows and `config` lacks.
   virtual std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig& config) const = 0;
 };

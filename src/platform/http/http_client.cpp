@@ -148,8 +148,9 @@ class Transfer {
       std::string lab;
       std::time_t date = 0;
       std::istringstream(line) >> kind >> host >> lab >> date;
+      const bool was_invited_before = shown.invited_us != 0 && std::cmp_less(shown.invited_us / 1'000'000, date);
       return kind == "host" && (boost::iequals(host, server_.host) || boost::iequals(host, server_.text())) &&
-             lab == shown.lab && std::chrono::system_clock::to_time_t(shown.join_by) <= date;
+             lab == shown.lab && (was_invited_before || std::chrono::system_clock::to_time_t(shown.join_by) <= date);
     };
     return revoked_.contains("lab " + shown.lab) || revoked_.contains("server " + shown.name) ||
            std::ranges::any_of(revoked_, is_about_this_host);

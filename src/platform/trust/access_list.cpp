@@ -195,6 +195,14 @@ bool AccessList::is_revoked(pb::AccessRecord::Kind kind, const std::string& name
   return entry != entries_.end() ? entry->second.record.revoked() : unsigned_revocations_.contains(key);
 }
 
+bool AccessList::has_ended_invitation(const std::string& lab, uint64_t invited_us) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(entries_, [&](const auto& entry) {
+    const pb::AccessRecord& record = entry.second.record;
+    return record.revoked() && invited_us < record.ends_invitations_before() && record.lab() == lab;
+  });
+}
+
 std::vector<std::string> AccessList::alerts() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> texts;

@@ -73,6 +73,8 @@ class AccessList {
   // Whether a revocation names this very secret. No later record can bring it back.
   bool is_revoked_token(std::string_view secret) const;
   bool is_revoked(pb::AccessRecord::Kind kind, const std::string& name) const;
+  // Whether a server of that lab has been revoked since the lab got this invitation.
+  bool has_ended_invitation(const std::string& lab, uint64_t invited_us) const;
   // The texts of the operator's alerts that are in force.
   std::vector<std::string> alerts() const;
   // Sorted.

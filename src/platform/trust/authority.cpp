@@ -52,7 +52,7 @@ std::filesystem::path Authority::certificate_file() const { return folder_ / kCe
 Signer Authority::signer() const { return {read_file(certificate_file()), read_file(folder_ / kKeyFile)}; }
 
 pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds,
-                                 uint32_t max_servers, const std::vector<std::string>& hosts) const {
+                                 uint32_t max_servers, const std::vector<std::string>& hosts, const std::vector<std::string>& reserved_hosts) const {
   check_name(lab);
   const Signer pool = signer();
   pb::Invitation invitation;
@@ -61,8 +61,24 @@ pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds li
   invitation.set_pool_certificate(pool.certificate);
   invitation.set_lab_key(make_key());
   invitation.set_lab_certificate(make_lab_certificate(pool, invitation.lab_key(), lab,
-                                                      std::chrono::system_clock::now() + lifetime, max_servers, hosts));
+                                                      std::chrono::system_clock::now() + lifetime, max_servers, hosts, reserved_hosts));
   return invitation;
+}
+
+std::vector<std::string> reserved_among(const std::vector<std::string>& hosts, const pb::Invitation& invitation) {
+  const Signer lab{invitation.lab_certificate(), invitation.lab_key()};
+  const WallTime soon = std::chrono::system_clock::now() + std::chrono::hours(1);
+  std::vector<std::string> reserved;
+  for (const std::string& host : hosts) {
+    try {
+      verify_chain(invitation.pool_certificate(), make_server_chain(lab, lab.key, "trial", {host}, soon));
+    } catch (const ReservedHostError&) {
+      reserved.push_back(host);
+    } catch (const DataError& error) {
+      throw InputError("the invitation cannot be used: {}", error.what());
+    }
+  }
+  return reserved;
 }
 
 void write_invitation(const std::filesystem::path& file, const pb::Invitation& invitation) {

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <memory>
 #include <optional>
@@ -84,16 +85,16 @@ Owned<EVP_PKEY, EVP_PKEY_free> decode_public_key(Bytes point) {
 
 uint64_t hash_number(ByteView text) { return ByteReader(sha256(text)).get<uint64_t>(); }
 
-Serial serial_of(const char* kind, const std::string& name) {
+// RFC 5280 forbids an issuer to repeat one.
+Serial random_serial() {
   Serial serial(ASN1_INTEGER_new());
-  ASN1_INTEGER_set_uint64(serial.get(), hash_number(fmt::format("{}/{}", kind, name)));
+  ASN1_INTEGER_set_uint64(serial.get(), ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>() | 1);
   return serial;
 }
 
 Time to_asn1(WallTime time) { return Time(ASN1_TIME_set(nullptr, system_clock::to_time_t(time))); }
 
 struct Request {
-  Serial serial;
   std::vector<std::pair<int, std::string>> subject;
   std::vector<std::pair<int, std::string>> extensions;
   std::optional<WallTime> expires;
@@ -105,7 +106,7 @@ std::string issue(const Signer& signer, const std::string& key, const Request& r
   const Certificate above = signer.certificate.empty() ? nullptr : read_certificate(reader(signer.certificate).get());
   X509* const issuer = above ? above.get() : made.get();
   X509_set_version(made.get(), X509_VERSION_3);
-  X509_set_serialNumber(made.get(), request.serial.get());
+  X509_set_serialNumber(made.get(), random_serial().get());
   X509_set1_notBefore(made.get(), to_asn1(WallTime{}).get());
   if (request.expires) {
     X509_set1_notAfter(made.get(), to_asn1(*request.expires).get());
@@ -155,16 +156,33 @@ std::optional<std::string> masked_range(const std::string& host) {
   return fmt::format("{}/{}", address, ::inet_ntop(family, bytes.data(), mask.data(), mask.size()));
 }
 
-// The name constraints of RFC 5280, which every TLS client applies. A kind of name that they do not mention is free.
-std::string name_constraints(const std::vector<std::string>& hosts) {
-  std::string text = fmt::format("critical,permitted;DNS:{},permitted;IP:0.0.0.0/255.255.255.255", kAnyServerHost);
+// As OpenSSL takes it in a name constraint. Nothing if it is no host.
+std::optional<std::string> constrained_name(const std::string& host) {
+  if (const std::optional<std::string> range = masked_range(host)) return "IP:" + *range;
   const auto fits_a_name = [](unsigned char c) { return std::isalnum(c) || c == '.' || c == '-' || c == '_'; };
+  if (host.empty() || !std::ranges::all_of(host, fits_a_name)) return std::nullopt;
+  return "DNS:" + host;
+}
+
+// The name constraints of RFC 5280, which every TLS client applies. A kind of name that they do not mention is free.
+std::string permitting_only(const std::vector<std::string>& hosts) {
+  std::string text = fmt::format(",permitted;DNS:{},permitted;IP:0.0.0.0/255.255.255.255", kAnyServerHost);
   for (const std::string& host : hosts) {
-    const std::optional<std::string> range = masked_range(host);
-    if (!range && (host.empty() || !std::ranges::all_of(host, fits_a_name))) {
-      throw InputError("'{}' is neither a domain, an address, nor a range such as 10.1.0.0/16", host);
-    }
-    text += range ? ",permitted;IP:" + *range : ",permitted;DNS:" + host;
+    const std::optional<std::string> name = constrained_name(host);
+    if (!name) throw InputError("'{}' is neither a domain, an address, nor a range such as 10.1.0.0/16", host);
+    text += ",permitted;" + *name;
+  }
+  return text;
+}
+
+// Members have named these hosts, so those that would spoil the certificate are left out.
+std::string excluding(const std::vector<std::string>& hosts) {
+  constexpr size_t kMaxBytes = 2000;  // The cluster configuration takes a certificate of at most 4 KiB.
+  std::string text;
+  for (const std::string& host : hosts) {
+    const std::optional<std::string> name = constrained_name(host);
+    if (!name || host.find('/') != std::string::npos || boost::iends_with(kAnyServerHost, host)) continue;
+    if (text.size() + name->size() <= kMaxBytes) text += ",excluded;" + *name;
   }
   return text;
 }
@@ -213,6 +231,10 @@ WallTime deadline_of(X509* lab) {
   return from_seconds(join_by);
 }
 
+uint64_t date_of_invitation(X509* lab) {
+  return std::strtoull(subject_field(lab, NID_dnQualifier).c_str(), nullptr, 10);
+}
+
 // The lab is read from the certificate that the pool signed, so no lab can speak for another.
 Identity identify(X509* server, X509* lab) {
   std::tm expires{};
@@ -222,7 +244,8 @@ Identity identify(X509* server, X509* lab) {
           .fingerprint = fingerprint(server),
           .join_by = deadline_of(lab),
           .expires = from_seconds(::timegm(&expires)),
-          .max_servers_of_lab = max_servers_of(lab)};
+          .max_servers_of_lab = max_servers_of(lab),
+ .invited_us = date_of_invitation(lab)};
 }
 
 }  // namespace
@@ -304,21 +327,21 @@ std::string make_pool_certificate(const std::string& key) {
   const std::string name = "Driftwell pool " + to_hex(random_bytes(4));
   return issue(
       {.key = key}, key,
-      {.serial = serial_of("pool", name),
-       .subject = {{NID_commonName, name}, {NID_description, kSignedConfigMark}},
+      {.subject = {{NID_commonName, name}, {NID_description, kSignedConfigMark}},
        .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:1"}, {NID_key_usage, "critical,keyCertSign"}}});
 }
 
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
-                                 uint32_t max_servers, const std::vector<std::string>& hosts) {
+                                 uint32_t max_servers, const std::vector<std::string>& hosts, const std::vector<std::string>& reserved_hosts) {
   Request request{
-      .serial = serial_of("lab", lab),
       .subject = {{NID_organizationName, lab},
                   {NID_commonName, "invitation " + to_hex(random_bytes(4))},
                   {NID_description, std::to_string(system_clock::to_time_t(join_by))},
-                  {NID_title, std::to_string(max_servers)}},
+                  {NID_title, std::to_string(max_servers)},
+ {NID_dnQualifier, std::to_string(microseconds_since_1970(system_clock::now()))}},
       .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}}};
-  if (!hosts.empty()) request.extensions.emplace_back(NID_name_constraints, name_constraints(hosts));
+  const std::string constraints = hosts.empty() ? excluding(reserved_hosts) : permitting_only(hosts);
+  if (!constraints.empty()) request.extensions.emplace_back(NID_name_constraints, "critical" + constraints);
   return issue(pool, key, request);
 }
 
@@ -329,8 +352,7 @@ std::string make_server_chain(const Signer& lab, const std::string& key, const s
   const std::string lab_name =
       subject_field(read_certificate(reader(lab.certificate).get()).get(), NID_organizationName);
   return issue(lab, key,
-               {.serial = serial_of("server", name),
-                .subject = {{NID_organizationName, lab_name}, {NID_commonName, name}},
+               {.subject = {{NID_organizationName, lab_name}, {NID_commonName, name}},
                 .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                {NID_key_usage, "critical,digitalSignature"},
                                {NID_ext_key_usage, "serverAuth,clientAuth"},
@@ -355,7 +377,7 @@ LabIdentity verify_lab_certificate(ByteView pool_public_key, const std::string& 
   std::string name = subject_field(lab.get(), NID_organizationName);  // The pool's own certificate has none.
   if (!is_signed || name.empty()) throw DataError("the pool's key has not signed a lab's certificate");
   return {std::move(name), encode_public_key(X509_get0_pubkey(lab.get())), max_servers_of(lab.get()),
-          deadline_of(lab.get())};
+          deadline_of(lab.get()), date_of_invitation(lab.get())};
 }
 
 int overlook_harmless_dates(int is_valid, X509_STORE_CTX* check) {
@@ -381,6 +403,9 @@ Identity verify_chain(const std::string& pool_certificate, const std::string& ch
   if (X509_verify_cert(check.get()) != 1) {
     if (X509_STORE_CTX_get_error(check.get()) == X509_V_ERR_PERMITTED_VIOLATION) {
       throw DataError("the server's address or URL is not among the hosts for which its lab was invited");
+    }
+    if (X509_STORE_CTX_get_error(check.get()) == X509_V_ERR_EXCLUDED_VIOLATION) {
+      throw ReservedHostError("the server's address or URL has a host of another lab");
     }
     throw DataError("the certificate is not valid in this pool: {}",
                     X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/errors.h"
 
 namespace driftwell {
 
@@ -45,9 +46,11 @@ struct Signer {
 std::string make_pool_certificate(const std::string& key);
 // Lets `key` sign for one lab's servers. It outlasts `join_by`, which only limits when they may enrol. If there are
 // `hosts`, its certificates are valid for no others. Each is a domain with all below it, or an address or a range.
+// Otherwise they are valid for all but `reserved_hosts`, of which only the first few dozen fit.
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
                                  uint32_t max_servers = kAnyNumberOfServers,
-                                 const std::vector<std::string>& hosts = {});
+                                 const std::vector<std::string>& hosts = {},
+ const std::vector<std::string>& reserved_hosts = {});
 // Followed by the lab's, as TLS presents them. `hosts` are names or numbers.
 std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
                               const std::vector<std::string>& hosts, WallTime expires);
@@ -61,6 +64,7 @@ struct LabIdentity {
   Bytes public_key;
   uint32_t max_servers = kAnyNumberOfServers;
   WallTime join_by = WallTime::max();
+  uint64_t invited_us = 0;  // Since 1970. Versions before 0.6 did not note it.
 };
 // Throws DataError unless the pool's key has signed this as a lab's certificate. Its dates play no part.
 LabIdentity verify_lab_certificate(ByteView pool_public_key, const std::string& certificate);
@@ -73,11 +77,15 @@ struct Identity {
   WallTime join_by = WallTime::max();
   WallTime expires = WallTime::max();
   uint32_t max_servers_of_lab = kAnyNumberOfServers;
+  uint64_t invited_us = 0;
   Bytes references;  // The pb::References of its greeting, which nobody has checked yet.
 };
 // For OpenSSL's check of a chain. The only date that counts is the expiry of a server's own certificate. Older versions
 // gave the pool's and the labs' certificates dates too, by a clock that may have been wrong.
 int overlook_harmless_dates(int is_valid, X509_STORE_CTX* check);
+struct ReservedHostError : DataError {
+  using DataError::DataError;
+};
 // `chain` starts with the server's certificate. Throws DataError unless it leads, through a lab's, to the pool's.
 Identity verify_chain(const std::string& pool_certificate, const std::string& chain);
 // The same for a chain that OpenSSL has verified, which ends with the pool's certificate.

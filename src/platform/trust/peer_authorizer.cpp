@@ -43,7 +43,7 @@ bool PeerAuthorizer::is_referred(const Identity& peer, bool current) const {
   });
 }
 
-// `member` is the enrolled server with the same ID, if any. Once its invitation has expired, a lab can neither add a
+// `member` is the enrolled server with the same ID, if any. Once its invitation has expired or ended, a lab can neither add a
 // server nor give one a new key.
 std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* member, const pb::ClusterConfig& config,
                                       bool current) const {
@@ -61,6 +61,9 @@ std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* me
   const bool known = (member && member->credential() == peer.fingerprint) || is_vouched_for || may_be_missing;
   if (!known && std::chrono::system_clock::now() - clock_error_.load() > peer.join_by && !is_referred(peer, current)) {
     return std::string(current ? kInvitationExpired : kUnknownForNow);
+  }
+  if (!known && access_.has_ended_invitation(peer.lab, peer.invited_us) && !is_referred(peer, current)) {
+    return std::string(current ? kInvitationEnded : kUnknownForNow);
   }
   if (current && exceeds_quota(peer, config)) {
     return fmt::format("the lab {} already has the {} servers that its invitation allows", peer.lab,
@@ -110,12 +113,13 @@ std::string PeerAuthorizer::admit(const pb::Server& server, const pb::ClusterCon
   const std::lock_guard lock(mutex_);
   const ServerId id = server_id(server.name());
   // With no link to go by, a false claim gains nothing: every member holds it against the certificate later.
-  Identity identity{.name = server.name(), .lab = server.lab(), .fingerprint = server.credential()};
+  Identity identity{.name = server.name(), .lab = server.lab(), .fingerprint = server.credential(), .invited_us = UINT64_MAX};
   if (const auto proven = proven_.find(id); proven != proven_.end()) {
     if (proven->second.name != server.name() || proven->second.lab != server.lab()) {
       return fmt::format("its certificate is for {} of the lab {}", proven->second.name, proven->second.lab);
     }
     identity.join_by = proven->second.join_by;
+    identity.invited_us = proven->second.invited_us;
     identity.max_servers_of_lab = proven->second.max_servers_of_lab;
   }
   const auto member =

@@ -114,4 +114,9 @@ bool PoolSignatures::had_expired(const std::string& lab_certificate, Duration ag
   return read_lab(lab_certificate).join_by < system_clock::now() - clock_error_ - ago;
 }
 
+bool PoolSignatures::was_ended(const std::string& lab_certificate) {
+  const LabIdentity lab = read_lab(lab_certificate);
+  return access_.has_ended_invitation(lab.name, lab.invited_us);
+}
+
 }  // namespace driftwell

@@ -25,6 +25,7 @@ class PoolSignatures final : public Signatures {
 
   pb::Enrolment sign_enrolment(const pb::Server& self, int64_t last_removal) override;
   bool had_expired(const std::string& lab_certificate, Duration ago) override;
+  bool was_ended(const std::string& lab_certificate) override;
   std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig& config) const override {
     return access_.missing_from(config);
   }

@@ -1,4 +1,4 @@
-"""If an invitation lists no hosts, the pool's certificate vouches for whatever that lab names."""
+"""An invitation that lists no hosts is not valid for those that other labs use already."""
 
 import socket
 import ssl
