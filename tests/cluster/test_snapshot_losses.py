@@ -1,5 +1,6 @@
 """A scheduled snapshot that has lost a file is not taken for whole, and is written again."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -20,10 +21,10 @@ def whole_steps(listing):
 
 
 def digest_of_files(files, step, folder):
-    """It fails if two files have one name, as those of two writings would."""
+    """It fails if two different files have one name, as those of two writings would."""
     folder.mkdir()
     for file in files:
-        assert not (folder / file.name).exists()
+        assert not (folder / file.name).exists() or (folder / file.name).read_bytes() == file.read_bytes()
         shutil.copy(file, folder)
     return evolve_digests(folder / f"snapshot_{step:06}.0.hdf5", 0)[0]
 
@@ -92,13 +93,19 @@ def test_snapshots_are_whole_again_after_a_server_is_removed(reference, tmp_path
         labs.operate("submit", "--ic", IC, "--steps", 20, "--snapshot-every", 10)
         wait_for_step(labs, 20)
         wait_until(lambda: whole_steps(get_json(labs, "/v1/snapshots")) == {0, 10, 20}, "the snapshots")
-        assert list(labs.servers["d"].dir.glob("snapshots/*/*.hdf5"))
+        wait_until(lambda: not get_json(labs, "/v1/snapshots")["pending"], "their copies")
+        assert (lost := list(labs.servers["d"].dir.glob("snapshots/*/*.hdf5")))
         labs.servers.pop("d").kill()
+        for copy in [copy for file in lost for copy in tmp_path.glob(f"[abc]/snapshots/*/*{file.stem}.*")]:
+            copy.unlink()
         labs.operate("remove", "d")
 
         def are_whole():
             listing = get_json(labs, "/v1/snapshots")
-            is_tidy = len(listing["files"]) == len(list(tmp_path.glob("[abc]/snapshots/*/snapshot_*.hdf5")))
+            is_tidy = False
+            with contextlib.suppress(FileNotFoundError):
+                stored = {file.read_bytes() for file in tmp_path.glob("[abc]/snapshots/*/snapshot_*.hdf5")}
+                is_tidy = len(listing["files"]) == len(stored)
             return whole_steps(listing) == {0, 10, 20} and is_tidy and not status_of(labs)["alerts"] and listing
 
         for file in wait_until(are_whole, "the snapshots to be written again")["files"]:
@@ -156,8 +163,8 @@ def test_a_server_that_is_down_excuses_no_file_that_it_never_had(loss, tmp_path)
         labs.operate("submit", "--ic", IC, "--steps", 0, "--snapshot-every", 10)
         wait_for_step(labs, 0)
         wait_until(lambda: whole_steps(listing := get_json(labs, "/v1/snapshots")) and not listing["pending"], "the snapshot")
-        lost = next(tmp_path.glob("*/snapshots/*/snapshot_000000.0.hdf5"))
-        lost.write_bytes(b"torn") if loss == "damage" else shutil.rmtree(lost.parent)
+        for lost in list(tmp_path.glob("*/snapshots/*/snapshot_000000.0.hdf5")):
+            lost.write_bytes(b"torn") if loss == "damage" else shutil.rmtree(lost.parent)
         wait_until(lambda: whole_steps(get_json(labs, "/v1/snapshots")), "the snapshot to be written again")
 
 
