@@ -9,6 +9,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
 # A step must give the same bits on every CPU, so the compiler may not fuse arithmetic on its own.
 add_compile_options(-ffp-contract=off -fno-math-errno)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL aarch64)
+  add_compile_options(-march=armv8-a+crypto)  # Highway needs it for NEON.
+endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
@@ -62,6 +65,8 @@ target_link_libraries(gravity_test PRIVATE pass_faults)
 
 add_executable(leapfrog_bench EXCLUDE_FROM_ALL bench/leapfrog_bench.cpp)
 target_link_libraries(leapfrog_bench PRIVATE driftwell_dynamics)
+add_executable(known_answers EXCLUDE_FROM_ALL bench/known_answers.cpp)
+target_link_libraries(known_answers PRIVATE driftwell_dynamics)
 add_executable(force_bench EXCLUDE_FROM_ALL bench/force_bench.cpp)
 target_link_libraries(force_bench PRIVATE driftwell_cli)
 add_executable(store_bench EXCLUDE_FROM_ALL bench/store_bench.cpp)

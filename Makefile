@@ -41,11 +41,12 @@ sanitize-address sanitize-thread: sanitize-%:
 	cmake --build build/$* --parallel $(JOBS)
 	@tools/test.sh build/$* $(JOBS) $(if $(filter thread,$*),races,unit)
 
-# dist/driftwell/, and a tarball and a .deb of it that need nothing but a bare Debian 12.
+# dist/driftwell/, and a tarball and a .deb of it that need no library of the system, and the Python wheel.
 dist: all
 	@tools/install-packages.sh dist
 	tools/bundle.sh
 	tools/deb.sh
+	tools/wheel.sh
 
 clean:
 	rm -rf build dist

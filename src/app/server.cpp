@@ -384,7 +384,8 @@ class Server {
 }  // namespace
 
 std::string describe_reserved_host(const std::string& host) {
-  return fmt::format("another lab uses {}, so HTTPS clients will refuse this server there: ask for an invitation with --hosts", host);
+  return fmt::format(
+      "another lab uses {}, so HTTPS clients will refuse this server there: ask for an invitation with --hosts", host);
 }
 
 std::vector<std::string> ServerConfig::hosts() const {

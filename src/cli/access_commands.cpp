@@ -117,7 +117,8 @@ void issue_token(RemotePool& pool, const Options& options) {
 //
 // Revoked servers that are a majority could go on as a pool of their own, so they are told before anything can fail.
 pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRecord::Kind kind, const Options& options,
-                           const std::vector<Member>& servers, const std::vector<Member>& revoked = {}, const std::string& lab_of_server = "") {
+                           const std::vector<Member>& servers, const std::vector<Member>& revoked = {},
+                           const std::string& lab_of_server = "") {
   pb::AccessRecord record;
   record.set_kind(kind);
   record.set_name(options.name);
@@ -271,7 +272,8 @@ void revoke_servers(RemotePool& pool, const Options& options) {
       spdlog::warn("clients cannot be told where {} was, so they must stop using its URL", options.name);
     }
   }
-  if (const std::string enrolled = lab_of(config, options.name); kind == pb::AccessRecord::SERVER && !enrolled.empty() && enrolled != lab) {
+  if (const std::string enrolled = lab_of(config, options.name);
+      kind == pb::AccessRecord::SERVER && !enrolled.empty() && enrolled != lab) {
     lab = enrolled;
     editor.catch_up();
     announce(pool, editor, kind, options, others, {}, lab);
@@ -285,7 +287,9 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   editor.deliver_to_revoked(note, revoked);  // An honest server exits only if it has the signed record.
   fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, removed);
   if (kind == pb::AccessRecord::SERVER && !lab.empty()) {
-    fmt::print("The lab {} needs a new invitation to enrol more servers. Ask it whether its other members are its own.\n", lab);
+    fmt::print(
+        "The lab {} needs a new invitation to enrol more servers. Ask it whether its other members are its own.\n",
+        lab);
   }
   check_aftermath(pool, check_for);
 }

@@ -8,6 +8,8 @@
 #include "cli/commands.h"
 #include "cli/scratch_folder.h"
 #include "cli/server_options.h"
+#include "gravity/simd.h"
+#include "platform/machine.h"
 #include "platform/posix_disk.h"
 
 namespace driftwell {
@@ -86,6 +88,17 @@ std::string check_clock() {
   return "synchronised";
 }
 
+std::string check_cpu(const ServerConfig& config) {
+  if (lacks_fast_arithmetic()) {
+    throw Concern(
+        "it lacks AVX2 or FMA, so it computes about {} times slower and gets little or no work; in a virtual machine, "
+        "pass the host's CPU through",
+        kSlowdownWithoutFastArithmetic);
+  }
+  const uint64_t memory_bytes = config.memory_bytes > 0 ? config.memory_bytes : available_memory_bytes();
+  return fmt::format("{} threads and {:.1f} GB of memory", config.threads, static_cast<double>(memory_bytes) / 1e9);
+}
+
 std::string check_disk(const ServerConfig& config) {
   if (config.invitation || Credentials::exist(config.credentials_dir)) refuse_foreign_folder(config.dir, config.pool());
   fs::create_directories(config.dir);
@@ -142,6 +155,7 @@ bool report(const char* subject, const std::function<std::string()>& check) {
 void examine(const ServerConfig& config) {
   bool fit = report("ports", [&] { return check_ports(config); });
   fit &= report("clock", check_clock);
+  fit &= report("cpu", [&] { return check_cpu(config); });
   fit &= report("disk", [&] { return check_disk(config); });
   if (!report("invitation", [&] { return check_invitation(config); })) throw CLI::RuntimeError(EXIT_FAILURE);
   const pb::Invitation invitation = config.invitation_in_force();
@@ -158,7 +172,7 @@ void examine(const ServerConfig& config) {
 void add_doctor_command(CLI::App& app) {
   const auto options = std::make_shared<ServerOptions>();
   CLI::App& command =
-      *app.add_subcommand("doctor", "Check this machine's ports, clock and disk, given a server's flags");
+      *app.add_subcommand("doctor", "Check this machine's ports, clock, CPU and disk, given a server's flags");
   options->add_to(command);
   command.callback([options] { examine(options->resolve()); });
 }

@@ -44,7 +44,8 @@ pb::AccessReport ask_for_members(const PoolFolder& folder) try {
   using namespace std::chrono_literals;
   ::setenv("DRIFTWELL_CA", folder.authority().certificate_file().c_str(), 1);
   std::vector<HttpClient> seeds;
-  for (const std::string& url : folder.urls()) seeds.push_back(HttpClient(signing_config(url, folder.key())).with_timeout(2s));
+  for (const std::string& url : folder.urls())
+    seeds.push_back(HttpClient(signing_config(url, folder.key())).with_timeout(2s));
   if (seeds.empty()) return {};
   return from_json<pb::AccessReport>(expect_success(HttpClient::get_from_any(seeds, kAccessPath, 300ms).response).body);
 } catch (const Error& error) {
@@ -80,13 +81,15 @@ void invite(const Options& options) {
   const auto out = options.out.empty() ? std::filesystem::path(options.lab + ".invitation") : options.out;
   const PoolFolder folder(options.pool);
   const auto reserved = options.hosts.empty() ? hosts_of_other_labs(folder, options.lab) : std::vector<std::string>();
-  write_invitation(destination_for(out), folder.invite(options.lab, lifetime, options.parsed_seeds(), options.max_servers, options.hosts, reserved));
+  write_invitation(destination_for(out), folder.invite(options.lab, lifetime, options.parsed_seeds(),
+                                                       options.max_servers, options.hosts, reserved));
   fmt::print(
       "Wrote {0}, which is secret. Until {1:%F %R} UTC, any machine of {2} can join with:\n"
       "  driftwell server --dir DIR --invitation {0}\n"
       "The pool's very first server adds --found.\n",
       out.string(), fmt::gmtime(std::chrono::system_clock::now() + lifetime), options.lab);
-  if (options.hosts.empty()) fmt::print("Without --hosts, this lab can pose as hosts that the pool does not use yet.\n");
+  if (options.hosts.empty())
+    fmt::print("Without --hosts, this lab can pose as hosts that the pool does not use yet.\n");
 }
 
 }  // namespace
@@ -116,7 +119,8 @@ void add_invite_command(CLI::App& app) {
   // Off by default, since the operator may not know a lab's addresses. Turn it on whenever they are known, so that the
   // lab cannot pose as another's host. The gain was not measured. See journal/bug-lab-poses-as-any-host.md.
   command
-      .add_option("--hosts", options->hosts, "The domains, addresses or ranges that its servers may use (default: any that no other lab uses)")
+      .add_option("--hosts", options->hosts,
+                  "The domains, addresses or ranges that its servers may use (default: any that no other lab uses)")
       ->delimiter(',');
   command.add_option("--seed", options->seeds, "[NAME=]HOST[:PORT] of a member to ask, besides the pool's seeds");
   command.callback([options] { invite(*options); });

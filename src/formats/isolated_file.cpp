@@ -11,6 +11,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/own_program.h"
+
 namespace driftwell {
 namespace {
 
@@ -166,7 +168,7 @@ int start_child(int socket, pid_t& process) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, socket, kChildSocket);
-  const int error = ::posix_spawn(&process, "/proc/self/exe", &actions, nullptr, arguments.data(), environment.data());
+  const int error = ::posix_spawn(&process, own_program(), &actions, nullptr, arguments.data(), environment.data());
   ::posix_spawn_file_actions_destroy(&actions);
   return error;
 }

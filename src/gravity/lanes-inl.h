@@ -13,6 +13,7 @@
 
 #include <cmath>
 
+#include "gravity/software_fma.h"
 #include "gravity/tree/cell.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -45,7 +46,7 @@ HWY_INLINE Floats fma(Floats a, Floats b, Floats c) {
 #else
   float x[kWidth], y[kWidth], z[kWidth];
   store(a, x), store(b, y), store(c, z);
-  for (int i = 0; i < kWidth; ++i) z[i] = std::fma(x[i], y[i], z[i]);
+  for (int i = 0; i < kWidth; ++i) z[i] = fma_in_software(x[i], y[i], z[i]);
   return load(z);
 #endif
 }

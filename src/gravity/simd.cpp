@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/errors.h"
+#include "world/vectorized.h"
 
 namespace driftwell {
 
@@ -22,6 +23,11 @@ void limit_simd_from_environment() {
   // bits. It has no measured gain. See journal/packing-and-loops.md.
   const char* name = std::getenv("DRIFTWELL_SIMD");
   if (name != nullptr && *name != '\0') std::call_once(once, limit_simd, name);
+}
+
+bool lacks_fast_arithmetic() {
+  limit_simd_from_environment();
+  return HWY_ARCH_X86 != 0 && chosen_simd_target() > HWY_AVX2;  // Better targets have lower numbers.
 }
 
 }  // namespace driftwell

@@ -15,4 +15,9 @@ void limit_simd(std::string_view name);
 // Does that once, if DRIFTWELL_SIMD is set.
 void limit_simd_from_environment();
 
+// Whether the force pass runs without vectors and a fused multiply-add, and how many times as long it then takes
+// (journal/running-on-older-systems.md).
+bool lacks_fast_arithmetic();
+constexpr int kSlowdownWithoutFastArithmetic = 30;
+
 }  // namespace driftwell

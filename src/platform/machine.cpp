@@ -9,10 +9,10 @@
 
 #include <algorithm>
 #include <csignal>
-#include <filesystem>
 #include <fstream>
 #include <memory>
 
+#include "platform/control_groups.h"
 #include "platform/trust/certificates.h"
 
 namespace driftwell {
@@ -46,30 +46,13 @@ std::string machine_identity() {
 
 unsigned available_cores() {
   cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  const int allowed = ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  return static_cast<unsigned>(std::min<uint64_t>(allowed, read_group_limits().cores));
 }
 
 uint64_t physical_memory_bytes() { return static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize(); }
 
-uint64_t available_memory_bytes() {
-  uint64_t least = physical_memory_bytes();
-  const auto heed = [&](const std::filesystem::path& root, std::filesystem::path group, const char* file) {
-    for (bool is_root = false; !is_root; group = group.parent_path()) {
-      is_root = !group.has_relative_path();
-      uint64_t limit = 0;  // Stays so for "max".
-      std::ifstream(root / group.relative_path() / file) >> limit;
-      if (limit > 0) least = std::min(least, limit);
-    }
-  };
-  // Each line is "number:controllers:path", with no controllers in version 2.
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string number, controllers, path;
-       std::getline(groups, number, ':') && std::getline(groups, controllers, ':') && std::getline(groups, path);) {
-    if (controllers.empty()) heed("/sys/fs/cgroup", path, "memory.max");
-    if (controllers == "memory") heed("/sys/fs/cgroup/memory", path, "memory.limit_in_bytes");
-  }
-  return least;
-}
+uint64_t available_memory_bytes() { return std::min(physical_memory_bytes(), read_group_limits().memory_bytes); }
 
 void set_thread_niceness(int niceness) {
   ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + niceness);

@@ -10,7 +10,7 @@ namespace driftwell {
 // containers have their own host names and cloned disks share their machine ID. So it changes when the machine reboots.
 std::string machine_identity();
 
-// The cores that this process may use.
+// The cores that this process may use, or fewer if its control group has less CPU time.
 unsigned available_cores();
 
 uint64_t physical_memory_bytes();

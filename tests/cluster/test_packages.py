@@ -6,6 +6,7 @@ import shutil
 import signal
 import string
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -39,6 +40,23 @@ def test_both_packages_run_a_pool_with_nothing_on_the_path(unpacked, tmp_path, r
         printed = output_of(program, "run", "--ic", IC, "--steps", 2, "--threads", 1, "--json",
                             "--dir", tmp_path / f"run{number}", env={"PATH": "/nowhere"})
         assert [line["digest"] for line in json_lines(printed)] == reference(IC, 2)
+
+
+def test_the_tarball_needs_no_library_of_the_system(unpacked, tmp_path, reference):
+    """It runs in a root that has nothing else. Reading a file and starting servers both start the program again."""
+    shutil.copytree(unpacked / "driftwell", tmp_path / "driftwell")
+    program = "chroot . /driftwell/bin/driftwell"
+    script = f"""PATH=$PATH:/usr/sbin; mkdir proc dev tmp && mount --rbind /proc proc && mount --rbind /dev dev &&
+        {program} evolve --ic {IC} --steps 1 --threads 1 --out 1.hdf5 >&2 &&
+        {program} run --ic 1.hdf5 --steps 1 --threads 1 --dir run --json"""
+    printed = output_of("unshare", "--map-root-user", "--mount", "sh", "-c", script, cwd=tmp_path)
+    assert [line["digest"] for line in json_lines(printed)] == reference(IC, 2)[1:]
+
+
+def test_the_wheel_holds_the_whole_python_package(tmp_path):
+    wheel = output_of(TOOLS / "wheel.sh", tmp_path).strip()
+    found = output_of(sys.executable, "-c", "import driftwell; print(driftwell.__file__)", env={"PYTHONPATH": wheel})
+    assert found.startswith(wheel)
 
 
 def test_the_services_command_line_works_without_root(unpacked, tmp_path, reference):

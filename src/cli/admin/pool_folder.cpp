@@ -119,7 +119,8 @@ void PoolFolder::note_revoked_hosts(const std::string& server, const std::string
 }
 
 pb::Invitation PoolFolder::invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
-                                  uint32_t max_servers, const std::vector<std::string>& hosts, const std::vector<std::string>& reserved_hosts) const {
+                                  uint32_t max_servers, const std::vector<std::string>& hosts,
+                                  const std::vector<std::string>& reserved_hosts) const {
   const pb::Invitation common = pattern();
   more_seeds.insert(more_seeds.end(), common.seeds().begin(), common.seeds().end());
   for (Seed& seed : more_seeds) seed.clear_url();

@@ -40,7 +40,8 @@ class PoolFolder {
 
   // `more_seeds` come before the pool's own.
   pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
-                        uint32_t max_servers, const std::vector<std::string>& hosts, const std::vector<std::string>& reserved_hosts) const;
+                        uint32_t max_servers, const std::vector<std::string>& hosts,
+                        const std::vector<std::string>& reserved_hosts) const;
 
  private:
   // What all invitations have in common.

@@ -1,5 +1,7 @@
 #include "cli/local/local_pool.h"
 
+#include "base/own_program.h"
+
 namespace driftwell {
 namespace {
 
@@ -16,7 +18,7 @@ std::vector<std::string> command_for(const RunFolder& folder, const pb::Server& 
                                                                {"--invitation", folder.invitation(member.lab())},
                                                                {"--credentials", folder.credentials() / member.name()},
                                                                {"--snapshot-dir", folder.snapshots()}};
-  std::vector<std::string> command{std::filesystem::read_symlink("/proc/self/exe"), "server"};
+  std::vector<std::string> command{std::filesystem::canonical(own_program()), "server"};
   for (const auto& [flag, value] : flags) command.insert(command.end(), {flag, value});
   return command;
 }

@@ -52,9 +52,10 @@ pid_t spawn(const std::vector<std::string>& command, const std::filesystem::path
 // The folder that a process serves, if it is a `driftwell server`.
 std::string served_dir(const std::filesystem::path& process) {
   std::ifstream file(process / "cmdline");
-  std::array<std::string, 4> words;
+  std::array<std::string, 9> words;
   for (std::string& word : words) std::getline(file, word, '\0');
-  return words[1] == "server" && words[2] == "--dir" ? words[3] : "";
+  const size_t first = words[1] == "--argv0" ? 6 : 1;  // After the words that packaging/launcher.c adds.
+  return words[first] == "server" && words[first + 1] == "--dir" ? words[first + 2] : "";
 }
 
 // A group that the server does not lead is its caller's, and is left alone.

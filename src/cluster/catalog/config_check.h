@@ -34,7 +34,8 @@ int64_t last_removal_of(const pb::ClusterConfig& config, const std::string& name
 
 // The one refusal that depends on the clock of whoever gives it.
 constexpr std::string_view kInvitationExpired = "its invitation has expired";
-constexpr std::string_view kInvitationEnded = "its invitation ended when a server of its lab was revoked: ask for a new one";
+constexpr std::string_view kInvitationEnded =
+    "its invitation ended when a server of its lab was revoked: ask for a new one";
 
 // Whether `enrol` may be called. The enrolment has its certificate with it.
 std::string check_enrolment(const pb::ClusterConfig& config, const pb::Server& server, const pb::Enrolment& enrolment,

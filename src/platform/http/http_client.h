@@ -83,8 +83,8 @@ class HttpClient {
 };
 
 // The file of a pool's revocations, given that of its certificate. Each line is "lab NAME", "server NAME", or
-// "host HOST LAB DATE server NAME". The last kind refuses, at that host, the lab's invitations that were written before that
-// second since 1970. The host may have a port.
+// "host HOST LAB DATE server NAME". The last kind refuses, at that host, the lab's invitations that were written before
+// that second since 1970. The host may have a port.
 inline std::string revocations_beside(const std::string& certificate_file) { return certificate_file + ".revoked"; }
 
 // Returns a 2xx response. Throws HttpError, with the server's message, for any other.

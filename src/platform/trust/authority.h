@@ -37,7 +37,8 @@ class Authority {
   // Lets up to `max_servers` join as members of `lab` until `lifetime` has passed. They stay members after that.
   // `hosts` are as for `make_lab_certificate`.
   pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds,
-                        uint32_t max_servers = kAnyNumberOfServers, const std::vector<std::string>& hosts = {}, const std::vector<std::string>& reserved_hosts = {}) const;
+                        uint32_t max_servers = kAnyNumberOfServers, const std::vector<std::string>& hosts = {},
+                        const std::vector<std::string>& reserved_hosts = {}) const;
 
  private:
   std::filesystem::path folder_;

@@ -245,7 +245,7 @@ Identity identify(X509* server, X509* lab) {
           .join_by = deadline_of(lab),
           .expires = from_seconds(::timegm(&expires)),
           .max_servers_of_lab = max_servers_of(lab),
- .invited_us = date_of_invitation(lab)};
+          .invited_us = date_of_invitation(lab)};
 }
 
 }  // namespace
@@ -332,13 +332,14 @@ std::string make_pool_certificate(const std::string& key) {
 }
 
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
-                                 uint32_t max_servers, const std::vector<std::string>& hosts, const std::vector<std::string>& reserved_hosts) {
+                                 uint32_t max_servers, const std::vector<std::string>& hosts,
+                                 const std::vector<std::string>& reserved_hosts) {
   Request request{
       .subject = {{NID_organizationName, lab},
                   {NID_commonName, "invitation " + to_hex(random_bytes(4))},
                   {NID_description, std::to_string(system_clock::to_time_t(join_by))},
                   {NID_title, std::to_string(max_servers)},
- {NID_dnQualifier, std::to_string(microseconds_since_1970(system_clock::now()))}},
+                  {NID_dnQualifier, std::to_string(microseconds_since_1970(system_clock::now()))}},
       .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}}};
   const std::string constraints = hosts.empty() ? excluding(reserved_hosts) : permitting_only(hosts);
   if (!constraints.empty()) request.extensions.emplace_back(NID_name_constraints, "critical" + constraints);

@@ -48,9 +48,8 @@ std::string make_pool_certificate(const std::string& key);
 // `hosts`, its certificates are valid for no others. Each is a domain with all below it, or an address or a range.
 // Otherwise they are valid for all but `reserved_hosts`, of which only the first few dozen fit.
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
-                                 uint32_t max_servers = kAnyNumberOfServers,
-                                 const std::vector<std::string>& hosts = {},
- const std::vector<std::string>& reserved_hosts = {});
+                                 uint32_t max_servers = kAnyNumberOfServers, const std::vector<std::string>& hosts = {},
+                                 const std::vector<std::string>& reserved_hosts = {});
 // Followed by the lab's, as TLS presents them. `hosts` are names or numbers.
 std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
                               const std::vector<std::string>& hosts, WallTime expires);

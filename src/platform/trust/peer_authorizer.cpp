@@ -43,8 +43,8 @@ bool PeerAuthorizer::is_referred(const Identity& peer, bool current) const {
   });
 }
 
-// `member` is the enrolled server with the same ID, if any. Once its invitation has expired or ended, a lab can neither add a
-// server nor give one a new key.
+// `member` is the enrolled server with the same ID, if any. Once its invitation has expired or ended, a lab can neither
+// add a server nor give one a new key.
 std::string PeerAuthorizer::objection(const Identity& peer, const pb::Server* member, const pb::ClusterConfig& config,
                                       bool current) const {
   if (access_.is_revoked(pb::AccessRecord::SERVER, peer.name)) return fmt::format("{} has been revoked", peer.name);
@@ -113,7 +113,8 @@ std::string PeerAuthorizer::admit(const pb::Server& server, const pb::ClusterCon
   const std::lock_guard lock(mutex_);
   const ServerId id = server_id(server.name());
   // With no link to go by, a false claim gains nothing: every member holds it against the certificate later.
-  Identity identity{.name = server.name(), .lab = server.lab(), .fingerprint = server.credential(), .invited_us = UINT64_MAX};
+  Identity identity{
+      .name = server.name(), .lab = server.lab(), .fingerprint = server.credential(), .invited_us = UINT64_MAX};
   if (const auto proven = proven_.find(id); proven != proven_.end()) {
     if (proven->second.name != server.name() || proven->second.lab != server.lab()) {
       return fmt::format("its certificate is for {} of the lab {}", proven->second.name, proven->second.lab);
