@@ -15,6 +15,16 @@ over from a parameter file. Asking only for a redshift misses the commonest snap
 Tipsy has no such fields. Its convention is a unit box whose mass is `Omega0`, at a time from 0 to 1, and only that is recognised.
 The thresholds come from geometry, and were tried on synthetic boxes only.
 
-**What it misses.** A halo cut from a snapshot at redshift 0 with no switch, whose numbers are physical anyway, and a Tipsy box in other units.
+**A halo cut out at redshift 0.** We first let it pass, believing that its numbers are physical. Its coordinates are, but its velocities lack the Hubble flow.
+That is a tenth of the circular speed at the virial radius, all of it inward, so the result is wrong. Its header can equal that of an isolated run at time 1, so there are three more signs:
+
+- The redshift is a rounding error, such as 2e-16. A comoving run computes its redshift, and an isolated one writes 0.
+- A fit of v = −kx about the centre of mass gives a quarter to five times the Hubble rate, at three standard errors. The error is about 10 H/√N, so this takes about 1,000 particles.
+  It serves for a halo cut from Tipsy's unit box too.
+- The particles touch opposite faces of the box and leave its middle empty. Such a halo would be evolved in pieces.
+
+With that header and none of the signs, the file is accepted, and a line says what was assumed. Refusing it would stop isolated runs that release 0.5.0 allowed.
+
+**What it misses.** A Tipsy box in other units, and a cutout whose header has no cosmology left.
 
 **Test.** `tests/cli/test_doubtful_inputs.py`. It fails with release 0.5.0.

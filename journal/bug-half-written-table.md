@@ -12,16 +12,21 @@ Refusing every zero would stop each cold start, so the rule (`formats/zero_rows.
 
 - A type whose velocities or masses are all zeros: a cold start, or tracers.
 - One last row, such as a black hole at rest at the origin, and a type of under 16 particles.
-- Massless particles, at rest or not, after only one or two bodies of their own type. The first rule refused this common set-up, which one of our own tests uses.
+- Massless particles, at rest or not, after only one or two bodies of their own type. The first rule refused this common set-up, which one of our own tests uses. See below for when it is refused.
 - Zeros that are scattered through the table, if chance would put that many at its end once in a million times or more.
 - An export whose digest is right.
 
 The check sees batches and not formats, so it covers them all. It is made at the end of each file of a split snapshot.
 
-**What it misses.** A writer that stopped one row short, or exactly between two types in a block of velocities or masses.
+**Only one or two masses written.** This looks like tracers round a body, and the system then flies apart. The motions tell the two apart. The dynamical mass, r v²/G from medians,
+is about that of the body for true tracers, and a third of N such masses for a half-written sphere. So the file is refused if that mass is over four times the written one and under four times
+that of the filled table, and either it is over 1/16 of the latter, or the written rows are no heavier than ordinary particles of another type. A satellite's stream moves fast because of its host,
+so the first sign is not used where other types or an external potential can explain the speeds.
+
+**What no rule can decide** is accepted with a line that says how it was read: a cold start with one mass, a writer that stopped one row short, and one that stopped exactly between two types.
 
 **What stays open.** We expected the first test of this bug to pass now, and it did not. It deletes `Masses` before it declares the table again, and HDF5
 gives the new table the old one's bytes. So its unwritten rows were never zeros, but the old masses of 0.25. That file equals, byte for byte, a whole one
-with two masses, which is an ordinary input. `tests/known_issues/test_half_written_table.py` keeps the case.
+with two masses, which is an ordinary input. We compared such a pair, in HDF5's earliest and latest file formats, and no byte differs. So no reader can detect it. `tests/known_issues/test_half_written_table.py` keeps the case.
 
 **Test.** `tests/cli/test_doubtful_inputs.py`. It fails with release 0.5.0.

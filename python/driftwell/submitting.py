@@ -1,6 +1,7 @@
 """Submitting a run from NumPy arrays. The `driftwell` program checks the particles and signs the requests."""
 
 import json
+import logging
 import os
 import shutil
 import subprocess
@@ -17,6 +18,7 @@ from .servers import decoded
 
 TYPES = 6
 BAD_INPUT = 2  # The program's exit status.
+INPUT_NAME = "particles.hdf5"
 
 
 def submit(coordinates, velocities, masses, ids=None, types=1, time=0.0, pool=None, scratch=None, **settings):
@@ -42,7 +44,7 @@ def submit(coordinates, velocities, masses, ids=None, types=1, time=0.0, pool=No
     coordinates, velocities, masses, time = map(settings.pop, ("coordinates", "velocities", "masses", "time"))
     columns = _columns(coordinates, velocities, masses, ids, types)
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        ic = Path(folder, "particles.hdf5")
+        ic = Path(folder, INPUT_NAME)
         _write_gadget(ic, columns, time)
         added = _run_program("submit", "--pool", pool, "--ic", ic, "--scratch", folder, *_flags(settings))
     urls = [server["url"] for server in _run_program("status", "--from", pool)["servers"]]
@@ -113,4 +115,7 @@ def _run_program(*arguments):
     if done.returncode != 0:
         complaint = done.stderr.strip().rpartition("\n")[2].removeprefix("driftwell: ")
         raise (BadRequest if done.returncode == BAD_INPUT else DriftwellError)(complaint)
+    for line in done.stderr.splitlines():
+        if remark := line.partition(f"{INPUT_NAME}: ")[2]:
+            logging.getLogger("driftwell").warning(remark)
     return json.loads(done.stdout)

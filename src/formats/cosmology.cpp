@@ -10,7 +10,8 @@ namespace driftwell {
 namespace {
 
 constexpr double kScaleFactorTolerance = 0.01;  // Some headers are written with three digits.
-constexpr double kLeastRedshift = 2e-3;         // Below this, such a scale factor cannot be told from 1.
+constexpr double kRounding = 2e-7;              // Of a scale factor near 1, in single precision.
+constexpr double kLeastRedshift = 2e-3;         // Below this, a scale factor of three digits cannot be told from 1.
 constexpr double kKpcInMpc = 1000;              // Some headers give the box in Mpc, beside coordinates in kpc.
 constexpr double kSideTolerance = 0.15;         // A lattice of 8 points a side spans 7/8 of its box.
 // Uniform matter has 48% of its mass outside the sphere that fits the box, and a halo cut off at that sphere has none.
@@ -20,6 +21,13 @@ constexpr size_t kCellsASide = 4, kHeaviestCells = 8;
 constexpr double kMostShareInHeaviestCells = 2.0 / 3;
 // The mass of a cosmological Tipsy file is Omega0. InputExtent has it within a factor of two.
 constexpr double kLeastTipsyMass = 0.05, kMostTipsyMass = 2;
+constexpr double kHubblePerSecond = 2.27e-18;  // 70 km/s/Mpc.
+constexpr double kTipsyHubble = 2.894;         // The root of 8 pi / 3, since G and the critical density are 1.
+constexpr double kUsualOmegaMatter = 0.3;
+// A halo that keeps its size shrinks at the Hubble rate in comoving coordinates. Infall adds to that, and a wide region
+// takes part in the expansion.
+constexpr double kLeastShareOfHubbleRate = 0.25, kMostShareOfHubbleRate = 5;
+constexpr double kLeastStandardErrors = 3;
 
 // Whether the mass is spread all over a cube with this side, wherever that cube lies.
 bool fills_cube(double side, const InputExtent& extent, std::span<const Survey::Specimen> specimens) {
@@ -45,18 +53,77 @@ bool fills_cube(double side, const InputExtent& extent, std::span<const Survey::
   return in_corners > kLeastShareInCorners * total && in_heaviest < kMostShareInHeaviestCells * total;
 }
 
+// Whether the particles touch two opposite faces of the box from 0 to `side`, and leave its middle empty.
+bool wraps_round_box(double side, const InputExtent& extent, std::span<const Survey::Specimen> specimens) {
+  constexpr double kNearFace = 0.01, kNearMiddle = 0.1;
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto is_in_middle = [&](const Survey::Specimen& specimen) {
+      return std::abs(specimen.position[axis] / side - 0.5) < kNearMiddle;
+    };
+    if (std::abs(extent.low[axis] / side) < kNearFace && std::abs(extent.high[axis] / side - 1) < kNearFace &&
+        std::ranges::none_of(specimens, is_in_middle)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Fits v = -rate x about the centre of mass, and tells whether that rate is near `hubble_rate` and more than noise.
+bool lacks_hubble_flow(double hubble_rate, std::span<const Survey::Specimen> specimens) {
+  double mass = 0;
+  Vector moment{}, momentum{};
+  for (const Survey::Specimen& specimen : specimens) {
+    mass += specimen.mass;
+    for (int axis = 0; axis < 3; ++axis) {
+      moment[axis] += specimen.mass * specimen.position[axis];
+      momentum[axis] += specimen.mass * specimen.velocity[axis];
+    }
+  }
+  double inertia = 0, inflow = 0, variance = 0;
+  for (const Survey::Specimen& specimen : specimens) {
+    double term = 0;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double x = specimen.position[axis] - moment[axis] / mass;
+      inertia += specimen.mass * x * x;
+      term -= specimen.mass * x * (specimen.velocity[axis] - momentum[axis] / mass);
+    }
+    inflow += term;
+    variance += term * term;
+  }
+  const double share = inflow / inertia / hubble_rate;
+  return inflow > kLeastStandardErrors * std::sqrt(variance) && share > kLeastShareOfHubbleRate &&
+         share < kMostShareOfHubbleRate;
+}
+
+double hubble_rate(const SnapshotHeader& header, const Units& units) {
+  const double today = header.cosmology.is_tipsy ? kTipsyHubble : kHubblePerSecond * units.time_s();
+  return today * std::sqrt(kUsualOmegaMatter / std::pow(header.time, 3) + 1 - kUsualOmegaMatter);
+}
+
 }  // namespace
 
-std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const InputExtent& extent,
-                                             std::span<const Survey::Specimen> specimens) {
+bool may_be_cut_from_a_box(const SnapshotHeader& header, const InputExtent& extent) {
+  const Cosmology& cosmology = header.cosmology;
+  if (header.provenance || cosmology.is_comoving == false) return false;
+  if (cosmology.is_tipsy) {
+    return header.time > 0 && header.time < 1 + kScaleFactorTolerance && extent.total_mass < kLeastTipsyMass &&
+           std::ranges::min(extent.low) >= -0.5 && std::ranges::max(extent.high) <= 0.5;
+  }
+  return std::abs(header.time - 1) < kLeastRedshift && std::abs(cosmology.redshift.value_or(0)) <= kLeastRedshift &&
+         (cosmology.omega_matter > 0 || (cosmology.redshift && header.box_size > 0));
+}
+
+std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units,
+                                             const InputExtent& extent, std::span<const Survey::Specimen> specimens) {
   const Cosmology& cosmology = header.cosmology;
   if (header.provenance || cosmology.is_comoving == false) return std::nullopt;
   // No scale factor is 0, so at that time the switch may be left over too.
   if (cosmology.is_comoving && header.time > 0) return "its header says that the run was comoving";
 
+  // An isolated run writes a redshift of exactly 0. A comoving one computes it, and often ends at 2e-16.
   const double redshift = cosmology.redshift.value_or(0);
-  const bool has_redshift = std::abs(redshift) > kLeastRedshift;
-  const double tolerance = std::min(kScaleFactorTolerance, has_redshift ? std::abs(redshift) / 2 : 1);
+  const bool has_redshift = std::isfinite(redshift) && 1 + 2 * redshift != 1;
+  const double tolerance = std::clamp(has_redshift ? std::abs(redshift) / 2 : 1, kRounding, kScaleFactorTolerance);
   const bool time_is_scale_factor = cosmology.redshift && std::abs(header.time * (1 + redshift) - 1) < tolerance;
   if (has_redshift && time_is_scale_factor) {
     return fmt::format("its time is the scale factor at its redshift of {:g}", redshift);
@@ -68,6 +135,13 @@ std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const
   if (cosmology.is_tipsy && header.time > 0 && header.time < 1 + kScaleFactorTolerance &&
       extent.total_mass > kLeastTipsyMass && extent.total_mass < kMostTipsyMass && fills_cube(1, extent, specimens)) {
     return "its particles fill Tipsy's unit box at about the critical density";
+  }
+  if (!may_be_cut_from_a_box(header, extent)) return std::nullopt;
+  if (wraps_round_box(header.box_size, extent, specimens)) {
+    return fmt::format("it was cut across the edge of its periodic box of {:g}", header.box_size);
+  }
+  if (lacks_hubble_flow(hubble_rate(header, units), specimens)) {
+    return "its time is a scale factor, and its velocities lack the Hubble flow";
   }
   return std::nullopt;
 }

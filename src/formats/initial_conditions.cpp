@@ -173,15 +173,18 @@ struct Inspection {
   Survey survey;
   uint64_t fingerprint = 0;
   bool unedited_export = false;
+  std::vector<std::string> notes;
 };
 
-Inspection inspect(const SnapshotReader& reader, const std::string& ic, const PhysicsChoices& choices) {
+Inspection inspect(const SnapshotReader& reader, const std::string& ic, const PhysicsChoices& choices,
+                   const Physics& physics) {
   const std::optional<Provenance>& provenance = reader.header().provenance;
   Inspection found;
   DuplicateFinder duplicates;
   Tally restored;
-  ZeroRowFinder zero_rows;
+  ZeroRowFinder zero_rows(reader.header().counts, physics);
   std::optional<std::string> unwritten;
+  TypeSet remarked{};
   const auto add = [&](const Batch& batch) {
     found.survey.add(batch);
     found.fingerprint += fingerprint(batch);
@@ -191,14 +194,37 @@ Inspection inspect(const SnapshotReader& reader, const std::string& ic, const Ph
   };
   reader.read(add, [&](const std::filesystem::path& file) {
     if (const auto rows = zero_rows.find(); rows && !unwritten) unwritten = fmt::format("{}: {}", file.string(), *rows);
+    for (int type = 0; type < kTypes; ++type) {
+      const std::optional<std::string> remark = zero_rows.remark(type);
+      if (!remark || std::exchange(remarked[type], true)) continue;
+      found.notes.push_back(
+          fmt::format("{}: {}; if that is not meant, the table was only half written", file.string(), *remark));
+    }
   });
   if (const auto id = duplicates.find()) throw InputError("{}: duplicate particle ID {}: IDs must be unique", ic, *id);
   found.unedited_export = provenance && restored.state == provenance->digest;
-  if (unwritten && !found.unedited_export && !choices.accept_zero_rows) {
+  if (found.unedited_export || choices.accept_zero_rows) {
+    found.notes.clear();
+  } else if (unwritten) {
     throw InputError("{}, as in a table that was only half written; pass --accept-zero-rows if they are meant",
                      *unwritten);
   }
   return found;
+}
+
+void require_isolated(const std::string& ic, const SnapshotHeader& header, const InputExtent& extent, Survey& survey,
+                      InitialConditions& initial) {
+  if (const auto sign = sign_of_cosmology(header, initial.units, extent, survey.specimens())) {
+    throw InputError(
+        "{}: it is a cosmological snapshot ({}), and Driftwell has no expansion and no periodic box; pass "
+        "--cosmological-as-isolated to take its comoving coordinates and velocities as physical ones",
+        ic, *sign);
+  }
+  if (!may_be_cut_from_a_box(header, extent)) return;
+  initial.notes.push_back(fmt::format(
+      "{} has the header of a cosmological snapshot, but its particles do not show that it is one, so it is "
+      "taken as isolated; if it was cut from a box, add the Hubble flow to its velocities first",
+      ic));
 }
 
 // The smallest softening that is finer than the grid, if two particles with such softenings share a point of the grid
@@ -282,15 +308,10 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
                                  initial.physics.G, initial.notes);
   }
 
-  Inspection found = inspect(reader, ic, choices);
+  Inspection found = inspect(reader, ic, choices, initial.physics);
+  initial.notes.insert(initial.notes.end(), found.notes.begin(), found.notes.end());
   InputExtent extent = found.survey.extent();
-  if (const auto sign = sign_of_cosmology(header, extent, found.survey.specimens());
-      sign && !choices.cosmological_as_isolated) {
-    throw InputError(
-        "{}: it is a cosmological snapshot ({}), and Driftwell has no expansion and no periodic box; pass "
-        "--cosmological-as-isolated to take its comoving coordinates and velocities as physical ones",
-        ic, *sign);
-  }
+  if (!choices.cosmological_as_isolated) require_isolated(ic, header, extent, found.survey, initial);
   initial.box_size = box_size_of_input(extent, header.box_size, found.survey.specimens());
   const bool restore = found.unedited_export && keep_grid(*exported, choices, initial.physics);
   if (!restore) initial.physics.grid = choose_grid_for_file(reader, extent, initial.physics);

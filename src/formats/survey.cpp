@@ -58,7 +58,8 @@ void Survey::add(const Batch& batch) {
       if (extent_.lightest_mass == 0 || mass < extent_.lightest_mass) extent_.lightest_mass = mass;
     }
     const uint64_t lot = checksum({reinterpret_cast<const char*>(&batch.id[i]), sizeof(uint64_t)});
-    const Specimen specimen{lot, batch.id[i], position, batch.mass[i]};
+    const Vector velocity{batch.velocity[3 * i], batch.velocity[3 * i + 1], batch.velocity[3 * i + 2]};
+    const Specimen specimen{lot, batch.id[i], position, batch.mass[i], velocity};
     if (specimen.mass > heaviest_.mass || (specimen.mass == heaviest_.mass && has_lower_lot(specimen, heaviest_)))
       heaviest_ = specimen;
     if (lot <= highest_lot_) specimens_.push_back(specimen);

@@ -16,6 +16,7 @@ class Survey {
     uint64_t id;
     Vector position;
     double mass;
+    Vector velocity;
   };
   static constexpr size_t kSpecimens = 1 << 16;
 

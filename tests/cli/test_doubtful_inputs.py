@@ -79,6 +79,33 @@ def test_a_codes_own_switch_decides(group, switch, rng, evolve, refused, tmp_pat
     evolve(write(universe(rng), 0), 0, *PHYSICS)
 
 
+def halo(rng, centre=BOX / 2):
+    """Its mean density within 200 kpc/h is about 200 times the critical one."""
+    whole = blob(rng, 6000, 200, 60, centre)
+    return whole[np.linalg.norm(whole.position - centre, axis=1) < 200]
+
+
+@pytest.mark.parametrize("write", WRITERS[:2])
+def test_a_halo_cut_from_a_box_at_redshift_zero(write, rng, evolve, refused, tmp_path):
+    def written(snapshot, redshift=0.0):
+        return write_with_cosmology(write, tmp_path / "in", snapshot, 1 / (1 + redshift), redshift)
+
+    physical, comoving, wrapped = halo(rng), halo(rng), halo(rng, np.array([20, 500, 900]))
+    comoving.velocity += [300, 0, -100] - 0.1 * (comoving.position - BOX / 2)
+    wrapped.position %= BOX
+    assert "lack the Hubble flow" in refused(written(comoving), *PHYSICS)
+    assert "across the edge" in refused(written(wrapped), *PHYSICS)
+    assert "scale factor at its redshift" in refused(written(galaxy(rng), 2.0 ** -52), *PHYSICS)
+    assert "add the Hubble flow" in evolve(written(physical), 0, *PHYSICS).stderr
+
+
+def test_a_halo_cut_from_tipsys_unit_box(rng, refused, tmp_path):
+    cut = halo(rng)
+    position = (cut.position - BOX / 2) / 50_000
+    snapshot = Snapshot.of(position + 0.2, cut.velocity / 1728 - 2.894 * position, 1e-8)
+    assert "lack the Hubble flow" in refused(write_tipsy(tmp_path / "in", snapshot, time=1), *PHYSICS)
+
+
 def test_tipsys_unit_box(rng, evolve, refused, tmp_path):
     cube = Snapshot.of(rng.uniform(-0.5, 0.5, (1000, 3)), 0, 0.3 / 1000)
     assert "cosmological" in refused(write_tipsy(tmp_path / "in", cube, time=0.02), *PHYSICS)
@@ -95,6 +122,29 @@ def test_a_half_written_table_needs_a_flag(write, field, table, written, rng, ev
     path = write(tmp_path / "in", snapshot)
     assert f"{table} of the last {400 - written} of 400" in refused(path, *PHYSICS)
     evolve(evolve(path, 0, *PHYSICS, "--accept-zero-rows").path, 0)
+
+
+@pytest.mark.parametrize("write", WRITERS)
+@pytest.mark.parametrize("written", [1, 2])
+def test_masses_of_which_only_the_first_rows_were_written(write, written, rng, refused, tmp_path):
+    for snapshot, flags in ((blob(rng, 3000), []), (blob(rng, 3000) + blob(rng, 500, 5, 2, type=4), []),
+                            (blob(rng, 3000, 1, 1, 50), ["--external", "nfw:mass=80,scale=16"])):
+        snapshot.mass[written:3000] = 0
+        assert f"Masses of the last {3000 - written} of" in refused(write(tmp_path / "in", snapshot), *PHYSICS, *flags)
+
+
+def test_tracers_after_a_body_are_accepted_and_named(rng, evolve, tmp_path):
+    def tracers(type):
+        cloud = blob(rng, 400)
+        return Snapshot.of(cloud.position, cloud.velocity, 0, type)
+
+    satellite = Snapshot.of([[20, 0, 0]], [0, 300, 0], 0.25, 4)
+    for snapshot, flags in ((Snapshot.of([[0, 0, 0]], 0, 100) + tracers(1), []), (blob(rng, 400) + tracers(4), []),
+                            (Snapshot.of([[0, 0, 0]], 0, 100) + satellite + tracers(4), []),
+                            (satellite + tracers(4), ["--external", "plummer:mass=100,scale=10"])):
+        path = write_hdf5(tmp_path / "in", snapshot)
+        assert "400 of its" in evolve(path, 0, *PHYSICS, *flags).stderr
+    assert "tracers" not in evolve(path, 0, *PHYSICS, "--accept-zero-rows").stderr
 
 
 def test_half_written_masses_in_one_block_of_an_earlier_file(rng, refused, tmp_path):
