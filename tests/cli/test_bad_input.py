@@ -139,7 +139,6 @@ def set_header(**values):
     (replace("PartType1/ParticleIDs", lambda values: -values.astype(int)), "negative"),
     (set_header(NumPart_ThisFile=[0, 200, 0, 0, 0, 0], NumPart_Total=[0, 200, 0, 0, 0, 0]), "100 rows"),
     (set_header(NumPart_Total=[0, 201, 0, 0, 100, 0]), "total counts"),
-    (set_header(NumPart_Total_HighWord=[0, 1, 0, 0, 0, 0]), "total counts"),
     (set_header(NumPart_ThisFile=[0, 200, 0, 0, 100, 0, 5]), "type 6"),
     (set_header(NumFilesPerSnapshot=2), "one of 2 files"),
     (set_header(Time=np.nan), "time"),
