@@ -23,6 +23,7 @@ driftwell_module(dynamics USES gravity)
 driftwell_module(balance USES world)
 # No input or output above this line.
 driftwell_module(formats USES dynamics hdf5::hdf5 PkgConfig::tomlplusplus)
+target_link_libraries(driftwell_formats PRIVATE PkgConfig::lzf)
 driftwell_module(env USES Boost::headers base nlohmann_json::nlohmann_json)
 driftwell_module(store USES env dynamics driftwell_proto)
 driftwell_module(net USES env driftwell_proto)

@@ -472,6 +472,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [Units and masses were changed in silence](bug-units-changed-in-silence.md)
 - [A cosmological snapshot was evolved as an isolated system](bug-cosmological-input.md)
+- [Whole files of other codes were refused](bug-files-of-other-codes.md)
 - [yt and GADGET-4 misread some of our files](bug-other-tools-misread-our-files.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
 - [The whole pool hung while it recomputed a lost newest step](bug-recomputation-hangs-on-tight-disks.md)

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
+#include <cctype>
 #include <filesystem>
 #include <map>
 
@@ -16,14 +18,14 @@ constexpr std::string_view kExtension = ".toml";
 using Entries = std::map<std::string, std::string>;
 
 // These characters have a meaning in a model's text.
-bool is_plain(std::string_view text) { return text.find_first_of(",=.\n") == std::string_view::npos; }
+bool is_plain(std::string_view text) { return text.find_first_of(",=\n") == std::string_view::npos; }
 
 void add_entry(Entries& entries, const std::string& prefix, std::string_view key, const toml::node& value) {
   std::optional<std::string> text;
   if (const auto* whole = value.as_integer()) text = std::to_string(whole->get());
   if (const auto* number = value.as_floating_point()) text = fmt::format("{}", number->get());
   if (const auto* word = value.as_string(); word && is_plain(word->get())) text = word->get();
-  if (!text || !is_plain(key)) {
+  if (!text || !is_plain(key) || key.find('.') != std::string_view::npos) {
     throw InputError("line {}: {} must be a parameter with a number or a single word as its value",
                      value.source().begin.line, key);
   }
@@ -58,7 +60,9 @@ Entries read_entries(const std::string& path) try {
 }  // namespace
 
 std::optional<std::string> read_encounter_file(const std::string& ic) {
-  const size_t extension = ic.rfind(kExtension);
+  std::string lower = ic;
+  std::ranges::transform(ic, lower.begin(), [](unsigned char c) { return static_cast<char>(std::tolower(c)); });
+  const size_t extension = lower.rfind(kExtension);
   if (extension == std::string::npos) return std::nullopt;
   const std::string path = ic.substr(0, extension + kExtension.size());
   const std::string changes = ic.substr(path.size());

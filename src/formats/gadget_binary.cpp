@@ -1,5 +1,8 @@
 // GADGET's formats 1 and 2 (section 6 of the GADGET-2 user guide): Fortran records, each between two copies of its
-// length, in either byte order. Format 2 puts a record with a label before each.
+// length, in either byte order. Format 2 puts a record with a label before each. GADGET-4 has the same records,
+// and a header of its own.
+#include <span>
+
 #include "formats/binary_file.h"
 #include "formats/snapshot_file.h"
 
@@ -7,19 +10,38 @@ namespace driftwell {
 namespace {
 
 constexpr uint32_t kMarkerBytes = 4;
+constexpr uint64_t kMarkerPeriod = uint64_t{1} << 32;
 constexpr uint32_t kHeaderBytes = 256;
 constexpr uint32_t kLabelRecordBytes = 8;
 constexpr uint32_t kLabelLetters = 4;
 
 // Offsets in the header.
-constexpr uint64_t kCounts = 0, kMassTable = 24, kTime = 72, kTotals = 96, kFiles = 124, kTotalsHighWord = 168;
+constexpr uint64_t kCounts = 0, kMassTable = 24, kTime = 72, kTotals = 96, kFiles = 124;
 constexpr uint64_t kRedshift = 80, kBoxSize = 128, kOmegaMatter = 136, kHubble = 152;
+
+// GADGET-4's header has a count, a total and a mass for each type, of 8 bytes each. These offsets are from their end.
+namespace gadget4 {
+constexpr uint64_t kTime = 0, kRedshift = 8, kBoxSize = 16, kFiles = 24, kEnd = 48;
+constexpr uint64_t kBytesOfType = 24, kMaxTypes = 64;
+
+bool is_header_length(uint64_t bytes) {
+  return bytes > kEnd && bytes <= kEnd + kMaxTypes * kBytesOfType && (bytes - kEnd) % kBytesOfType == 0;
+}
+}  // namespace gadget4
+
+// Fortran compilers cut a longer record into pieces, and begin the first with this marker.
+constexpr auto kContinuedRecordMarker = static_cast<uint32_t>(-2'147'483'639);
 
 class GadgetBinary : public SnapshotFile {
  public:
   GadgetBinary(BinaryFile file, bool labelled) : file_(std::move(file)), labelled_(labelled) {
     seek_block("HEAD");
-    read_header(take_record("header", kHeaderBytes));
+    if (const auto length = file_.get<uint32_t>(cursor_); gadget4::is_header_length(length)) {
+      read_gadget4_header(take_record("header", length), (length - gadget4::kEnd) / gadget4::kBytesOfType);
+    } else {
+      read_header(take_record("header", kHeaderBytes));
+    }
+    if (header_.files == 0) header_.files = 1;  // Old writers leave it unset.
     uint64_t count = 0, with_own_mass = 0;
     for (int type = 0; type < kTypes; ++type) {
       first_of_type_[type] = std::exchange(count, count + header_.counts[type]);
@@ -27,10 +49,11 @@ class GadgetBinary : public SnapshotFile {
       if (header_.mass_table[type] == 0) with_own_mass += header_.counts[type];
     }
     if (count == 0) return;
-    positions_ = take_block("POS ", "position", 3 * count);
-    velocities_ = take_block("VEL ", "velocity", 3 * count);
-    ids_ = take_block("ID  ", "ID", count);
-    if (with_own_mass > 0) masses_ = take_block("MASS", "mass", with_own_mass);
+    std::vector<Wanted> wanted{{"POS ", "position", 3 * count, &positions_},
+                               {"VEL ", "velocity", 3 * count, &velocities_},
+                               {"ID  ", "ID", count, &ids_}};
+    if (with_own_mass > 0) wanted.push_back({"MASS", "mass", with_own_mass, &masses_});
+    take_blocks(wanted, false);
   }
 
   void read(uint64_t first, Batch& batch) override {
@@ -53,6 +76,24 @@ class GadgetBinary : public SnapshotFile {
     uint64_t width = 0;  // Of each value: 4 or 8 bytes.
   };
 
+  struct Wanted {
+    std::string_view label;
+    const char* name;
+    uint64_t values;
+    Block* block;
+  };
+
+  // Whether the file ends there, or a whole record starts there.
+  bool is_between_records(uint64_t offset) {
+    if (offset + kMarkerBytes > file_.size()) return offset == file_.size();
+    const auto marker = file_.get<uint32_t>(offset);
+    if (labelled_) return marker == kLabelRecordBytes;
+    for (uint64_t end = offset + kMarkerBytes + marker; end + kMarkerBytes <= file_.size(); end += kMarkerPeriod) {
+      if (file_.get<uint32_t>(end) == marker) return true;
+    }
+    return false;
+  }
+
   // Steps over the record at the cursor, and returns where its contents start. Lengths wrap at 4 GiB.
   uint64_t take_record(const char* name, uint64_t length) {
     const uint64_t contents = cursor_ + kMarkerBytes;
@@ -70,38 +111,78 @@ class GadgetBinary : public SnapshotFile {
     for (cursor_ = 0; cursor_ < file_.size();) {
       if (file_.read(take_record("label", kLabelRecordBytes), kLabelLetters) == label) return;
       uint64_t length = file_.get<uint32_t>(cursor_);
-      while (file_.get<uint32_t>(cursor_ + kMarkerBytes + length) != static_cast<uint32_t>(length)) {
-        length += uint64_t{1} << 32;
-      }
+      const auto ends_there = [&, marker = length] {
+        const uint64_t end = cursor_ + kMarkerBytes + length;
+        return file_.get<uint32_t>(end) == marker && (marker != 0 || is_between_records(end + kMarkerBytes));
+      };
+      while (!ends_there()) length += kMarkerPeriod;
       take_record("labelled", length);
     }
     throw DataError("the block '{}' is missing", label);
   }
 
-  Block take_block(std::string_view label, const char* name, uint64_t values) {
-    seek_block(label);
-    const auto marker = file_.get<uint32_t>(cursor_);
-    for (const uint64_t width : {4, 8}) {
-      if (marker == static_cast<uint32_t>(values * width)) return {take_record(name, values * width), width};
+  // With a multiple of 2^30 values, a block has the same marker for both widths, and a value can look like that marker.
+  // So the greater width then counts only if all that follows fits it too.
+  void take_blocks(std::span<const Wanted> wanted, bool is_trial) {
+    if (wanted.empty()) {
+      if (is_trial && !is_between_records(cursor_)) throw DataError("the last block does not end there");
+      return;
     }
-    throw DataError("the {} block has {} bytes, which does not fit the {} values that the header counts", name, marker,
-                    values);
+    const Wanted& next = wanted.front();
+    seek_block(next.label);
+    const uint64_t start = cursor_;
+    const auto marker = file_.get<uint32_t>(start);
+    const auto fits = [&](uint64_t width) { return marker == static_cast<uint32_t>(next.values * width); };
+    const auto take = [&](uint64_t width, bool as_trial) {
+      cursor_ = start;
+      *next.block = {take_record(next.name, next.values * width), width};
+      if (labelled_) take_blocks({}, as_trial);
+      take_blocks(wanted.subspan(1), as_trial);
+    };
+    if (marker == kContinuedRecordMarker) {
+      throw DataError("the {} block is cut into Fortran's subrecords of 2 GiB: write the snapshot in more files",
+                      next.name);
+    }
+    if (!fits(4) && !fits(8)) {
+      throw DataError("the {} block has {} bytes, which does not fit the {} values that the header counts", next.name,
+                      marker, next.values);
+    }
+    if (!fits(4) || !fits(8)) return take(fits(4) ? 4 : 8, is_trial);
+    try {
+      take(8, true);
+    } catch (const DataError&) {
+      take(4, is_trial);
+    }
   }
 
-  void read_header(uint64_t at) {
-    TypeCounts totals{};
-    // Old files leave this field 0, and may have anything where the high words of the totals now are.
-    header_.files = file_.get<int32_t>(at + kFiles);
-    if (header_.files == 0) header_.files = 1;
-    for (uint64_t type = 0; type < kTypes; ++type) {
-      const auto count = file_.get<int32_t>(at + kCounts + 4 * type);
-      if (count < 0) throw DataError("the header's count of type {} is negative", type);
+  void read_gadget4_header(uint64_t at, uint64_t types) {
+    TypeCounts& totals = header_.totals.emplace();
+    for (uint64_t type = 0; type < types; ++type) {
+      const auto count = file_.get<uint64_t>(at + 8 * type);
+      if (type >= kTypes && count > 0) throw unknown_type(type);
+      if (type >= kTypes) continue;
+      if (count > file_.size())
+        throw DataError("it is truncated: its header counts {} particles of type {}", count, type);
       header_.counts[type] = count;
+      totals[type] = file_.get<uint64_t>(at + 8 * (types + type));
+      header_.mass_table[type] = file_.get<double>(at + 8 * (2 * types + type));
+    }
+    at += types * gadget4::kBytesOfType;
+    header_.time = file_.get<double>(at + gadget4::kTime);
+    header_.cosmology.redshift = file_.get<double>(at + gadget4::kRedshift);
+    header_.box_size = file_.get<double>(at + gadget4::kBoxSize);
+    header_.files = file_.get<int32_t>(at + gadget4::kFiles);
+  }
+
+  // The totals' high words are not read. Many writers have another field there, or leave those bytes unset.
+  void read_header(uint64_t at) {
+    TypeCounts& totals = header_.totals.emplace();
+    header_.files = file_.get<int32_t>(at + kFiles);
+    for (uint64_t type = 0; type < kTypes; ++type) {
+      header_.counts[type] = file_.get<uint32_t>(at + kCounts + 4 * type);
       header_.mass_table[type] = file_.get<double>(at + kMassTable + 8 * type);
       totals[type] = file_.get<uint32_t>(at + kTotals + 4 * type);
-      if (header_.files > 1) totals[type] |= uint64_t{file_.get<uint32_t>(at + kTotalsHighWord + 4 * type)} << 32;
     }
-    if (totals != TypeCounts{}) header_.totals = totals;
     header_.time = file_.get<double>(at + kTime);
     header_.box_size = file_.get<double>(at + kBoxSize);
     header_.hubble = file_.get<double>(at + kHubble);
@@ -131,7 +212,10 @@ std::unique_ptr<SnapshotFile> open_gadget_binary(const std::filesystem::path& pa
     file.set_swapped(swapped);
     const auto marker = file.get<uint32_t>(0);
     const bool labelled = marker == kLabelRecordBytes && file.read(kMarkerBytes, kLabelLetters) == "HEAD";
-    if (labelled || marker == kHeaderBytes) return std::make_unique<GadgetBinary>(std::move(file), labelled);
+    const bool is_gadget4 = gadget4::is_header_length(marker) && file.size() >= marker + 2 * kMarkerBytes &&
+                            file.get<uint32_t>(kMarkerBytes + marker) == marker;
+    if (labelled || marker == kHeaderBytes || is_gadget4)
+      return std::make_unique<GadgetBinary>(std::move(file), labelled);
   }
   return nullptr;
 }

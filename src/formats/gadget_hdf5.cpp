@@ -1,9 +1,10 @@
-// GADGET's HDF5 layout, as GADGET-2 to 4, AREPO, GIZMO and SWIFT write it.
+// GADGET's HDF5 layout, as GADGET-2 to 4, AREPO, GIZMO, SWIFT and PKDGRAV3 write it.
 #include <algorithm>
 #include <cmath>
 #include <regex>
 
 #include "formats/isolated_file.h"
+#include "formats/type_reader.h"
 
 namespace driftwell {
 namespace {
@@ -14,10 +15,19 @@ TypeCounts read_counts(const hdf5::Handle& header, const std::string& name) {
   TypeCounts counts{};
   for (size_t type = 0; type < values.size(); ++type) {
     if (values[type] < 0) throw DataError("Header/{} is negative for type {}", name, type);
-    if (type >= kTypes && values[type] > 0) throw DataError("it has particles of type {}; only 0 to 5 are known", type);
+    if (type >= kTypes && values[type] > 0) throw unknown_type(type);
     if (type < kTypes) counts[type] = values[type];
   }
   return counts;
+}
+
+// A total of 2^31 or more is negative if it was stored as a signed word.
+TypeCounts read_totals(const hdf5::Handle& header) {
+  std::vector<int64_t> values = hdf5::read_attribute<int64_t>(header, "NumPart_Total");
+  values.resize(kTypes);
+  TypeCounts totals{};
+  std::ranges::transform(values, totals.begin(), [](int64_t total) { return total < 0 ? total & UINT32_MAX : total; });
+  return totals;
 }
 
 // The first of these attributes that any of the usual groups has.
@@ -39,10 +49,13 @@ std::optional<double> read_hint(const hdf5::Handle& file, std::initializer_list<
   return std::nullopt;
 }
 
-// The names are GADGET's, GIZMO's and SWIFT's, in that order. SWIFT gives a unit of time in place of a velocity.
+// The names are GADGET's, GIZMO's, SWIFT's and PKDGRAV's, in that order. SWIFT gives a unit of time in place of a
+// velocity.
 void read_units(const hdf5::Handle& file, SnapshotHeader& header) {
-  const auto length = read_number(file, {"UnitLength_in_cm", "UnitLength_In_CGS", "Unit length in cgs (U_L)"});
-  const auto mass = read_number(file, {"UnitMass_in_g", "UnitMass_In_CGS", "Unit mass in cgs (U_M)"});
+  auto length = read_number(file, {"UnitLength_in_cm", "UnitLength_In_CGS", "Unit length in cgs (U_L)"});
+  auto mass = read_number(file, {"UnitMass_in_g", "UnitMass_In_CGS", "Unit mass in cgs (U_M)"});
+  if (const auto kpc = read_hint(file, {"KpcUnit"}); !length && kpc > 0) length = *kpc * Units().length_cm;
+  if (const auto suns = read_hint(file, {"MsolUnit"}); !mass && suns > 0) mass = *suns / 1e10 * Units().mass_g;
   const auto velocity = read_number(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"});
   const auto time = read_number(file, {"UnitTime_in_s", "Unit time in cgs (U_t)"});
   // GADGET's units are in terms of h. GIZMO has divided its own by h already, and SWIFT's are free of it.
@@ -65,65 +78,32 @@ Cosmology read_cosmology(const hdf5::Handle& file) {
           .omega_matter = read_hint(file, {"Omega0", "Omega_Matter", "Omega_m"}).value_or(0)};
 }
 
-// Particles that the header does not count would otherwise be dropped without a word.
-void require_no_particles(const hdf5::Handle& file, const std::string& name) {
-  const hdf5::Handle group = hdf5::open_child(file, name);
-  for (const char* field : {"Coordinates", "Velocities", "ParticleIDs"}) {
-    const size_t rows = hdf5::has_child(group, field) ? hdf5::Table(group, field).rows() : 0;
-    if (rows > 0) throw DataError("{}/{} has {} rows, but the header counts 0 particles", name, field, rows);
-  }
-}
-
 class GadgetHdf5 : public SnapshotFile {
  public:
   explicit GadgetHdf5(const std::filesystem::path& path) : file_(hdf5::open_file(path, false)) {
     read_header();
     std::vector<std::string> uncounted = hdf5::child_names(file_);
-    std::erase_if(uncounted,
-                  [](const std::string& name) { return !std::regex_match(name, std::regex("PartType[0-9]+")); });
+    static const std::regex kGroupName("PartType[0-9]+");
+    std::erase_if(uncounted, [](const std::string& name) { return !std::regex_match(name, kGroupName); });
     for (int type = 0; type < kTypes; ++type) {
       if (header_.counts[type] == 0) continue;
       const std::string name = fmt::format("PartType{}", type);
       open_type(type, name);
       std::erase(uncounted, name);
     }
-    for (const std::string& name : uncounted) require_no_particles(file_, name);
+    for (const std::string& name : uncounted) require_no_particles(hdf5::open_child(file_, name), name);
   }
 
-  void read(uint64_t first, Batch& batch) override {
-    const Tables& tables = *tables_[batch.type];
-    tables.coordinates.read<double>(first, batch.position);
-    tables.velocities.read<double>(first, batch.velocity);
-    read_ids(tables.ids, first, batch.id);
-    if (tables.masses) {
-      tables.masses->read<double>(first, batch.mass);
-    } else {
-      std::fill(batch.mass.begin(), batch.mass.end(), header_.mass_table[batch.type]);
-    }
-    batch.residual.resize(tables.residuals ? kResidualColumns * batch.size() : 0);
-    if (tables.residuals) tables.residuals->read<int64_t>(first, batch.residual);
-  }
+  void read(uint64_t first, Batch& batch) override { types_[batch.type]->read(first, batch); }
 
  private:
-  struct Tables {
-    hdf5::Table coordinates;
-    hdf5::Table velocities;
-    hdf5::Table ids;
-    std::optional<hdf5::Table> masses;
-    std::optional<hdf5::Table> residuals;
-  };
-
   void read_header() {
     if (!hdf5::has_child(file_, "Header")) throw DataError("it has no Header group, so it is not a GADGET snapshot");
     const hdf5::Handle header = hdf5::open_child(file_, "Header");
     const auto has = [&](const char* name) { return !hdf5::read_attribute<double>(header, name).empty(); };
     if (!has("NumPart_ThisFile")) throw DataError("Header/NumPart_ThisFile is missing");
     header_.counts = read_counts(header, "NumPart_ThisFile");
-    if (has("NumPart_Total")) {
-      TypeCounts& totals = header_.totals.emplace(read_counts(header, "NumPart_Total"));
-      const TypeCounts high = read_counts(header, "NumPart_Total_HighWord");
-      for (int type = 0; type < kTypes; ++type) totals[type] |= high[type] << 32;
-    }
+    if (has("NumPart_Total")) header_.totals = read_totals(header);
     if (has("NumFilesPerSnapshot")) header_.files = hdf5::read_attribute<int64_t>(header, "NumFilesPerSnapshot")[0];
     if (has("Time")) header_.time = hdf5::read_attribute<double>(header, "Time")[0];
     std::vector<double> masses = hdf5::read_attribute<double>(header, "MassTable");
@@ -133,6 +113,10 @@ class GadgetHdf5 : public SnapshotFile {
     header_.box_size = read_hint(file_, {"BoxSize"}).value_or(0);
     header_.cosmology = read_cosmology(file_);
     header_.provenance = read_provenance(file_);
+    if (header_.provenance && header_.totals) {  // Other writers may leave anything in the high words.
+      const TypeCounts high = read_counts(header, "NumPart_Total_HighWord");
+      for (int type = 0; type < kTypes; ++type) (*header_.totals)[type] |= high[type] << 32;
+    }
     header_.has_doubt = has_doubt(file_);
     if (header_.provenance && header_.units && !header_.units->agree_with(header_.provenance->physics.G) &&
         has_units_from_before_they_were_checked(file_)) {
@@ -145,45 +129,11 @@ class GadgetHdf5 : public SnapshotFile {
     if (!hdf5::has_child(file_, name)) {
       throw DataError("the header counts {} particles of type {}, but {} is missing", count, type, name);
     }
-    const hdf5::Handle group = hdf5::open_child(file_, name);
-    const auto table = [&](const char* field, size_t columns) {
-      if (!hdf5::has_child(group, field)) throw DataError("{}/{} is missing", name, field);
-      hdf5::Table opened(group, field);
-      if (opened.rows() != count) {
-        throw DataError("{}/{} has {} rows, but the header counts {} particles", name, field, opened.rows(), count);
-      }
-      if (opened.columns() != columns) {
-        throw DataError("{}/{} has {} columns instead of {}", name, field, opened.columns(), columns);
-      }
-      if (!opened.is_stored_whole()) throw DataError("{}/{} is incomplete: values were never written", name, field);
-      return opened;
-    };
-    Tables& tables =
-        tables_[type].emplace(Tables{table("Coordinates", 3), table("Velocities", 3), table("ParticleIDs", 1)});
-    if (!tables.ids.holds_integers()) throw DataError("{}/ParticleIDs does not hold integers", name);
-    if (hdf5::has_child(group, "Masses")) {
-      tables.masses = table("Masses", 1);
-    } else if (header_.mass_table[type] == 0) {
-      throw DataError("{}/Masses is missing, and Header/MassTable gives no mass for that type", name);
-    }
-    // Residuals that no longer fit are the mark of an edit, and the digest will show it.
-    if (header_.provenance && hdf5::has_child(group, kResidualsDataset)) {
-      hdf5::Table residuals(group, kResidualsDataset);
-      if (residuals.rows() == count && residuals.columns() == kResidualColumns) tables.residuals = std::move(residuals);
-    }
-  }
-
-  static void read_ids(const hdf5::Table& table, uint64_t first, std::vector<uint64_t>& ids) {
-    if (!table.is_signed()) return table.read<uint64_t>(first, ids);
-    std::vector<int64_t> signed_ids(ids.size());
-    table.read<int64_t>(first, signed_ids);
-    const int64_t least = *std::min_element(signed_ids.begin(), signed_ids.end());
-    if (least < 0) throw DataError("the particle ID {} is negative", least);
-    std::copy(signed_ids.begin(), signed_ids.end(), ids.begin());
+    types_[type].emplace(hdf5::open_child(file_, name), name, type, header_);
   }
 
   hdf5::Handle file_;
-  std::array<std::optional<Tables>, kTypes> tables_;
+  std::array<std::optional<TypeReader>, kTypes> types_;
 };
 
 // In a process that `open_isolated` has started, this runs in place of `main`. So every program that can read a

@@ -1,7 +1,13 @@
 #include "formats/hdf5.h"
 
+#include <lzf.h>
+
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <cerrno>
+#include <climits>
+#include <map>
 #include <mutex>
 
 namespace driftwell::hdf5 {
@@ -73,6 +79,47 @@ template <class T>
 void write_values(const Handle& object, const std::string& name, const Handle& space, const T* values) {
   const Handle attribute(H5Acreate2(object.id(), name.c_str(), native_type<T>(), space.id(), H5P_DEFAULT, H5P_DEFAULT));
   checked(H5Awrite(attribute.id(), native_type<T>(), values));
+}
+
+// A filter for reading only. h5py's third parameter is the size of a chunk, which early versions left out.
+size_t decompress_lzf(unsigned /*flags*/, size_t parameter_count, const unsigned* parameters, size_t bytes,
+                      size_t* capacity, void** buffer) {
+  const size_t expected = parameter_count >= 3 ? parameters[2] : 0;
+  for (size_t room = std::max({expected, bytes, size_t{1}}); room <= UINT_MAX; room *= 2) {
+    void* plain = H5allocate_memory(room, false);
+    if (plain == nullptr) break;
+    const size_t size = lzf_decompress(*buffer, static_cast<unsigned>(bytes), plain, static_cast<unsigned>(room));
+    const bool needs_room = size == 0 && errno == E2BIG;
+    if (size > 0) {
+      std::swap(plain, *buffer);
+      *capacity = room;
+    }
+    H5free_memory(plain);
+    if (!needs_room) return size;
+  }
+  return 0;
+}
+
+// The library's own complaint about a missing filter names only the folder in which it has looked.
+void require_filters(const Handle& layout, const std::string& table) {
+  constexpr H5Z_filter_t kLzf = 32000;
+  static const std::map<H5Z_filter_t, std::string> kNames{{307, "bzip2"},        {32001, "Blosc"}, {32004, "LZ4"},
+                                                          {32008, "Bitshuffle"}, {32013, "ZFP"},   {32015, "Zstandard"},
+                                                          {32026, "Blosc2"}};
+  for (int index = 0; index < checked(H5Pget_nfilters(layout.id())); ++index) {
+    const H5Z_filter_t filter =
+        checked(H5Pget_filter2(layout.id(), index, nullptr, nullptr, nullptr, 0, nullptr, nullptr));
+    if (filter == kLzf) {
+      const H5Z_class2_t lzf{H5Z_CLASS_T_VERS, kLzf, 0, 1, "lzf", nullptr, nullptr, decompress_lzf};
+      checked(H5Zregister(&lzf));
+    }
+    if (H5Zfilter_avail(filter) > 0) continue;
+    throw DataError(
+        "{} is compressed with {} (HDF5 filter {}): name the folder of its plugin in HDF5_PLUGIN_PATH, or write the "
+        "file "
+        "with gzip or LZF",
+        table, kNames.contains(filter) ? kNames.at(filter) : "an unknown method", filter);
+  }
 }
 
 }  // namespace
@@ -208,6 +255,7 @@ Table::Table(const Handle& group, const std::string& name) {
   if (checked(H5Pget_external_count(layout.id())) > 0) {
     throw DataError("{} is stored in another file, and an input must hold its own values", name);
   }
+  require_filters(layout, name);
   const Handle space(H5Dget_space(dataset_.id()));
   const int rank = checked(H5Sget_simple_extent_ndims(space.id()));
   if (rank != 1 && rank != 2) throw DataError("{} has {} dimensions", name, rank);
@@ -233,6 +281,15 @@ Table Table::create(const Handle& group, const std::string& name, size_t rows, s
 bool Table::holds_integers() const {
   const LibraryTurn turn;
   return H5Tget_class(Handle(H5Dget_type(dataset_.id())).id()) == H5T_INTEGER;
+}
+
+size_t Table::mantissa_bits() const {
+  const LibraryTurn turn;
+  const Handle type(H5Dget_type(dataset_.id()));
+  size_t bits = 0;
+  if (H5Tget_class(type.id()) == H5T_FLOAT)
+    checked(H5Tget_fields(type.id(), nullptr, nullptr, nullptr, nullptr, &bits));
+  return bits;
 }
 
 bool Table::is_signed() const {
@@ -271,6 +328,26 @@ void Table::read(size_t first_row, std::span<T> values) const {
 }
 
 template <class T>
+void Table::read_in_row(size_t row, size_t first_column, std::span<T> values) const {
+  const LibraryTurn turn;
+  const std::array<hsize_t, 2> start{row, first_column}, shape{1, values.size()};
+  const Handle in_file(H5Dget_space(dataset_.id())), in_memory(H5Screate_simple(2, shape.data(), nullptr));
+  checked(H5Sselect_hyperslab(in_file.id(), H5S_SELECT_SET, start.data(), nullptr, shape.data(), nullptr));
+  checked(H5Dread(dataset_.id(), native_type<T>(), in_memory.id(), in_file.id(), H5P_DEFAULT, values.data()));
+}
+
+template <class T>
+std::vector<T> Table::read_member(const std::string& name) const {
+  const LibraryTurn turn;
+  if (rows_ == 0 || H5Tget_member_index(Handle(H5Dget_type(dataset_.id())).id(), name.c_str()) < 0) return {};
+  const Handle type(H5Tcreate(H5T_COMPOUND, sizeof(T)));
+  checked(H5Tinsert(type.id(), name.c_str(), 0, native_type<T>()));
+  std::vector<T> values(rows_ * columns_);
+  checked(H5Dread(dataset_.id(), type.id(), H5S_ALL, H5S_ALL, H5P_DEFAULT, values.data()));
+  return values;
+}
+
+template <class T>
 void Table::write(size_t first_row, std::span<const T> values) {
   const LibraryTurn turn;
   grow_to(first_row + values.size() / columns_);
@@ -292,6 +369,8 @@ void Table::grow_to(size_t rows) {
   template void write_scalar<T>(const Handle&, const std::string&, T);                        \
   template Table Table::create<T>(const Handle&, const std::string&, size_t, size_t, bool);   \
   template void Table::read<T>(size_t, std::span<T>) const;                                   \
+  template void Table::read_in_row<T>(size_t, size_t, std::span<T>) const;                    \
+  template std::vector<T> Table::read_member<T>(const std::string&) const;                    \
   template void Table::write<T>(size_t, std::span<const T>);
 DRIFTWELL_INSTANTIATE(double)
 DRIFTWELL_INSTANTIATE(int64_t)

@@ -67,7 +67,7 @@ void write_text(const Handle& object, const std::string& name, const std::string
 // A dataset with one row for each particle. With one column it has one dimension.
 class Table {
  public:
-  // Throws unless the dataset has one or two dimensions, and is stored in this file.
+  // Throws unless the dataset has one or two dimensions, is stored in this file, and can be decompressed.
   Table(const Handle& group, const std::string& name);
   // A table that can grow is stored in chunks, and rows that were never written read as zero.
   template <class T>
@@ -77,12 +77,18 @@ class Table {
   size_t columns() const { return columns_; }
   bool holds_integers() const;
   bool is_signed() const;
+  size_t mantissa_bits() const;  // 0 unless it holds floating-point numbers.
   // False if some of its storage was never written. The library would make up those values.
   bool is_stored_whole() const;
 
   // Converts to T. `values` is a whole number of rows.
   template <class T>
   void read(size_t first_row, std::span<T> values) const;
+  template <class T>
+  void read_in_row(size_t row, size_t first_column, std::span<T> values) const;
+  // One member of all the rows of a compound table. Empty if it has no such member.
+  template <class T>
+  std::vector<T> read_member(const std::string& name) const;
   template <class T>
   void write(size_t first_row, std::span<const T> values);
   void grow_to(size_t rows);

@@ -11,6 +11,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "formats/hdf5.h"
+
 namespace driftwell {
 namespace {
 
@@ -21,6 +23,7 @@ constexpr int kChildSocket = STDOUT_FILENO;
 // This marks the child.
 constexpr const char* kChildVariable = "DRIFTWELL_ISOLATED_READER";
 
+// With a size of 0, the path of the file to open follows.
 struct Request {
   uint64_t first;
   uint64_t size;
@@ -106,11 +109,15 @@ bool attempt(const Channel& parent, const std::function<void()>& work) {
   ::dup2(::open("/dev/null", O_WRONLY), STDERR_FILENO);  // The parent has the one thing to say.
   std::unique_ptr<SnapshotFile> file;
   try {
-    std::string path;
-    parent.get_list(path);
-    if (attempt(parent, [&] { file = open(path); })) parent.put(file->header());
-    for (Batch batch; file;) {
+    for (Batch batch;;) {
       const auto request = parent.get<Request>();
+      if (request.size == 0) {
+        std::string path;
+        parent.get_list(path);
+        if (!attempt(parent, [&] { file = open(path); })) break;
+        parent.put(file->header());
+        continue;
+      }
       batch.type = static_cast<uint8_t>(request.type);
       batch.resize(request.size);
       if (!attempt(parent, [&] { file->read(request.first, batch); })) break;
@@ -131,12 +138,21 @@ class IsolatedFile : public SnapshotFile {
   }
 
   void open(const std::filesystem::path& path) {
+    child_.put(Request{});
     child_.put_list(path.string());
     await_success();
     header_ = child_.get<SnapshotHeader>();
   }
 
+  // Starting a process takes far longer than reading a small file.
+  bool move_on_to(const std::filesystem::path& path) override {
+    if (!hdf5::is_file(path)) return false;
+    open(path);
+    return true;
+  }
+
   void read(uint64_t first, Batch& batch) override {
+    DW_CHECK(batch.size() > 0);
     child_.put(Request{first, batch.size(), batch.type});
     await_success();
     for_each_column(batch, [&](auto& column) { child_.get_list(column); });

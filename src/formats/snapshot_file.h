@@ -25,7 +25,7 @@ struct Cosmology {
 
 struct SnapshotHeader {
   TypeCounts counts{};
-  std::optional<TypeCounts> totals;  // Over all the files.
+  std::optional<TypeCounts> totals;  // Over all the files. Other codes may set only the low 32 bits, or none.
   int64_t files = 1;
   double time = 0;
   std::optional<Units> units;
@@ -59,6 +59,10 @@ struct Batch {
 };
 using BatchSink = std::function<void(const Batch&)>;
 
+inline DataError unknown_type(uint64_t type) {
+  return DataError("it has particles of type {}; only 0 to {} are known", type, kTypes - 1);
+}
+
 // All of these throw DataError, with a message that leaves out the file's name.
 class SnapshotFile {
  public:
@@ -67,6 +71,8 @@ class SnapshotFile {
   const SnapshotHeader& header() const { return header_; }
   // Fills `batch`, whose type and size are set, with the particles of that type from number `first` on.
   virtual void read(uint64_t first, Batch& batch) = 0;
+  // Becomes that other file and returns true, if this costs less than opening it afresh.
+  virtual bool move_on_to(const std::filesystem::path& /*path*/) { return false; }
 
  protected:
   SnapshotHeader header_;

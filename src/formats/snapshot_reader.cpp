@@ -6,6 +6,8 @@
 #include <cmath>
 #include <regex>
 
+#include "formats/binary_file.h"
+
 namespace driftwell {
 namespace {
 
@@ -20,18 +22,45 @@ auto blaming(const fs::path& path, const Work& work) {
   }
 }
 
-std::unique_ptr<SnapshotFile> open_any(const fs::path& path) {
+void refuse_archive(const fs::path& path) {
+  constexpr uint64_t kLongestMark = 4;
+  BinaryFile file(path);
+  const Bytes start = file.read(0, std::min(file.size(), kLongestMark));
+  for (const auto& [mark, name] :
+       std::initializer_list<std::pair<const char*, const char*>>{{"\x1f\x8b", "gzip"},
+                                                                  {"BZh", "bzip2"},
+                                                                  {"\xfd\x37zX", "xz"},
+                                                                  {"\x28\xb5\x2f\xfd", "zstd"},
+                                                                  {"PK\3\4", "zip"}}) {
+    if (start.starts_with(mark)) throw DataError("it is compressed with {}: unpack it first", name);
+  }
+}
+
+// Other codes are given a snapshot's name without its endings.
+std::string say_missing(const fs::path& path) {
+  for (const char* ending : {".hdf5", ".0.hdf5", ".0"}) {
+    const std::string whole = path.string() + ending;
+    if (::access(whole.c_str(), F_OK) == 0) return fmt::format("the file is missing; give its whole name, {}", whole);
+  }
+  return "the file is missing (no such file)";
+}
+
+// `before` is the snapshot's previous file, if there is one.
+std::unique_ptr<SnapshotFile> open_any(const fs::path& path, std::unique_ptr<SnapshotFile> before) {
   return blaming(path, [&] {
     if (::access(path.c_str(), R_OK) != 0) {
-      throw DataError("{}",
-                      errno == ENOENT ? "the file is missing (no such file)" : std::generic_category().message(errno));
+      throw DataError("{}", errno == ENOENT ? say_missing(path) : std::generic_category().message(errno));
     }
     if (!fs::is_regular_file(path)) throw DataError("it is not a regular file");
     if (fs::file_size(path) == 0) throw DataError("the file is empty");
+    if (before && before->move_on_to(path)) return std::move(before);
     for (const auto open : {open_gadget_hdf5, open_gadget_binary, open_tipsy}) {
       if (auto file = open(path)) return file;
     }
-    throw DataError("its format is none of GADGET HDF5, GADGET 1 or 2, and Tipsy");
+    refuse_archive(path);
+    throw DataError(
+        "its format is none of GADGET HDF5, GADGET 1 or 2, and Tipsy, and the name of an encounter's file must end in "
+        ".toml");
   });
 }
 
@@ -46,6 +75,17 @@ fs::path sibling(const fs::path& first, int64_t number, int64_t files) {
         first.string(), files);
   }
   return first.parent_path() / fmt::format("{}{}{}", parts.str(1), number, parts.str(2));
+}
+
+// Writers often leave the totals unset, or their high words. Every file is counted, so the low words are check enough.
+TypeCounts low_words(TypeCounts counts) {
+  for (uint64_t& count : counts) count &= UINT32_MAX;
+  return counts;
+}
+
+std::optional<TypeCounts> stated_totals(const SnapshotHeader& header) {
+  const TypeCounts totals = low_words(header.totals.value_or(TypeCounts{}));
+  return totals == TypeCounts{} ? std::nullopt : std::optional(totals);
 }
 
 void settle_masses(double in_header, MassSource source, Batch& batch) {
@@ -77,17 +117,22 @@ void check_values(const Batch& batch) {
 
 }  // namespace
 
-SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses)
-    : paths_{first_file}, header_(open_any(first_file)->header()), masses_(masses) {
+SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses) : paths_{first_file}, masses_(masses) {
+  std::unique_ptr<SnapshotFile> file = open_any(first_file, nullptr);
+  header_ = file->header();
+  std::optional<TypeCounts> totals = stated_totals(header_);
   const std::string name = first_file;
   if (!std::isfinite(header_.time)) throw InputError("{}: the header's time is non-finite", name);
   if (header_.files < 0) throw InputError("{}: the header's number of files is negative", name);
   for (int64_t number = 1; number < header_.files; ++number) {
     const fs::path& path = paths_.emplace_back(sibling(first_file, number, header_.files));
-    const SnapshotHeader other = open_any(path)->header();
+    file = open_any(path, std::move(file));
+    const SnapshotHeader& other = file->header();
+    const std::optional<TypeCounts> its_totals = stated_totals(other);
+    if (!totals) totals = its_totals;
     const char* differs = other.time != header_.time               ? "time"
                           : other.files != header_.files           ? "number of files"
-                          : other.totals != header_.totals         ? "total counts"
+                          : its_totals && its_totals != totals     ? "total counts"
                           : other.units != header_.units           ? "units"
                           : other.provenance != header_.provenance ? "digest, step or physics"
                                                                    : nullptr;
@@ -95,16 +140,17 @@ SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses)
       throw InputError("{}: it is inconsistent with {}: the headers differ in their {}", path.string(), name, differs);
     for (int type = 0; type < kTypes; ++type) header_.counts[type] += other.counts[type];
   }
-  if (header_.totals && header_.totals != header_.counts) {
-    throw InputError("{}: it is inconsistent: the header's total counts by type are {}, but it holds {}", name,
-                     *header_.totals, header_.counts);
+  if (totals && totals != low_words(header_.counts)) {
+    throw InputError("{}: it is inconsistent: the header's total counts by type are {}, but it holds {}", name, *totals,
+                     header_.counts);
   }
   if (header_.counts == TypeCounts{}) throw InputError("{}: it holds no particles", name);
 }
 
 void SnapshotReader::read(const BatchSink& sink, const std::function<void(const fs::path&)>& after_file) const {
+  std::unique_ptr<SnapshotFile> file;
   for (const fs::path& path : paths_) {
-    const std::unique_ptr<SnapshotFile> file = open_any(path);
+    file = open_any(path, std::move(file));
     Batch batch;
     for (uint64_t first = 0; blaming(path, [&] { return read_next_batch(*file, first, batch, masses_); });) {
       sink(batch);

@@ -185,7 +185,10 @@ class SnapshotWriter::Files {
   }
 
   void describe(const hdf5::Handle& file, size_t number) const {
-    write_header(file, header(number));
+    const SnapshotHeader contents = header(number);
+    write_header(file, contents);
+    // yt decides from one file how to treat the gas of them all.
+    if (contents.counts[0] == 0 && (*contents.totals)[0] > 0) TypeWriter(file, 0, options_).finish_empty();
     if (!options_.doubt.empty()) write_doubt(file, options_.doubt);
   }
 

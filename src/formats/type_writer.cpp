@@ -85,6 +85,21 @@ void TypeWriter::flush(bool last) {
   written_ += std::exchange(buffered_, 0);
 }
 
+void TypeWriter::finish_empty() {
+  const SnapshotFields& fields = options_.fields;
+  const auto add = [&](bool is_wanted, const char* name, size_t columns) {
+    if (is_wanted) hdf5::Table::create<double>(group_, name, 0, columns, false).close();
+  };
+  add(fields.coordinates, "Coordinates", 3);
+  add(fields.velocities, "Velocities", 3);
+  add(fields.masses && needs_density_, "Density", 1);
+  add(fields.masses, "Masses", 1);
+  add(fields.acceleration, "Acceleration", 3);
+  add(fields.potential, "Potential", 1);
+  if (fields.ids) hdf5::Table::create<uint64_t>(group_, "ParticleIDs", 0, 1, false).close();
+  finish();
+}
+
 void TypeWriter::finish() {
   flush(true);
   for (auto& [name, table] : tables_) {

@@ -19,6 +19,8 @@ class TypeWriter {
   // Takes particle `index`, and its force if there are any.
   void add(const Particles& particles, std::span<const Force> forces, size_t index);
   void finish();
+  // In place of `finish`, for a group with no particles. It gets its tables, with no rows.
+  void finish_empty();
 
  private:
   void flush(bool last);
