@@ -340,6 +340,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`export` called a replayed and pinned step "no longer kept"](bug-replayed-step-of-a-stopped-folder.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
+- [Forces at the inner edge of a shell missed their accuracy](bug-forces-at-the-edge-of-a-hollow.md)
 - [Forces that all but cancel missed their accuracy](bug-forces-that-all-but-vanish.md)
 - [Forces that cancel below the rounding missed their accuracy (open for the strongest cancellation)](bug-forces-below-the-rounding.md)
 - [Forces that cancel missed their accuracy](bug-forces-that-cancel.md)

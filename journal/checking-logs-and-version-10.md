@@ -1,7 +1,7 @@
 # Checking answers from logs, and physics version 10
 
 This repeats [the independent check](checking-departures-and-doubt.md) on the release build of 3f26a607, with new seeds. Each run was made once, on an overloaded machine.
-No confirmed data was lost. **`bound` gave two wrong answers, the forces missed their limits in shells, and one campaign failed.** `bound` has since been fixed, and the shells are a known issue.
+No confirmed data was lost. **`bound` gave two wrong answers, the forces missed their limits in shells, and one campaign failed.** `bound` has since been fixed, and so have [the shells](bug-forces-at-the-edge-of-a-hollow.md).
 
 The earlier list has all five guarantees. It lacked three promises: an answer from a log equals an export, version 10 meets the reference accuracy, and `bound` gives the most massive system.
 

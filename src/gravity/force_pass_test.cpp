@@ -220,7 +220,7 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {7, 0x70e8a8ff59129223U},
                                                            {8, 0xfdf9f130d45e1af4U},
                                                            {9, 0x2c34655a480c5444U},
-                                                           {10, 0x8307e076562f6885U}}));
+                                                           {10, 0xc81345dd2d3e1e72U}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {

@@ -37,6 +37,7 @@ struct VersionConstants {
   bool may_sum_directly = false;
   bool keeps_remainders = false;
   bool guards_only_where_needed = false;
+  bool heeds_weakest_field = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -87,10 +88,11 @@ constexpr VersionConstants kVersions[] = {
                .ordinary_pulls = 1.5F},
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15,
-     .most_cancellation = 12,
+     .most_cancellation = 8,
      .may_sum_directly = true,
      .keeps_remainders = true,
-     .guards_only_where_needed = true},
+     .guards_only_where_needed = true,
+     .heeds_weakest_field = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -145,6 +147,7 @@ Rules::Rules(const Physics& physics)
   min_share_for_small_runs = constants.min_share_for_small_runs;
   this->accuracy = static_cast<float>(accuracy);
   most_cancellation = constants.most_cancellation;
+  heeds_weakest_field = constants.heeds_weakest_field;
   const auto fineness = static_cast<float>(kReferenceAccuracy) / this->accuracy;
   most_cells = static_cast<int>(kMostCells * std::sqrt(std::max(fineness, 1.F)));
   may_sum_directly = constants.may_sum_directly;

@@ -79,6 +79,9 @@ struct Rules {
   float accuracy;
   // The tolerances allow for pulls of up to this many times their sum. A leaf with more gets a walk of its own.
   float most_cancellation;
+  // Whether that goes by the leaf's weakest acceleration, and not by their mean. At the edge of a hollow the field
+  // falls to nothing within one leaf.
+  bool heeds_weakest_field;
   int most_cells;  // That such a walk may meet.
   // Whether a leaf that is still in doubt after those walks sums the pulls of all particles, in double precision.
   bool may_sum_directly;

@@ -29,6 +29,17 @@ def test_particles_on_a_line(evolve):
     assert_meets(3e-4, dataclasses.replace(workloads.line(rng, 250_000), cancels=False), rng, evolve)
 
 
+@pytest.mark.parametrize("inner_radius, softening", [(16, 0.3), (18, 0.05)])
+def test_the_inner_edge_of_a_thin_random_shell(inner_radius, softening, evolve):
+    rng, count = np.random.default_rng(7), 300_000
+    position = on_spheres(rng, np.cbrt(rng.uniform(inner_radius**3, 20**3, count)))
+    workload = Workload(Snapshot.of(position, np.zeros((count, 3)), np.full(count, 100 / count), np.full(count, 1)), softening)
+    snapshot = evolve(workload, 0, "--forces").snapshot()
+    innermost = np.argsort(np.linalg.norm(snapshot.position, axis=1))[:count // 100:3]
+    errors = direct.errors(snapshot, workload, innermost)[0]
+    assert np.all(np.percentile(errors, direct.PERCENTILES) <= direct.REFERENCE_FOR_A_PART)
+
+
 def test_a_coarse_accuracy_inside_an_evenly_spaced_shell(evolve):
     rng = np.random.default_rng(5)
     workload = workloads.tracers_in_an_even_shell(rng, 150_000)

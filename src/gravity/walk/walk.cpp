@@ -34,6 +34,7 @@ double cost_of_pairs(const Rules& rules, const Cell& leaf) {
 constexpr float kRefinement = 0x1p-5F;
 constexpr float kFinestShareOfPulls = 0x1p-32F;
 constexpr float kCoarsening = 4;
+constexpr float kMildCancellation = 32;  // With pulls of up to this many times the field, the first walk is enough.
 // The error of such a walk, as measured inside shells: that from rounding, over the root of the summed squares of its
 // terms, and that from its multipoles, over its tolerance.
 constexpr double kRoundingOfATerm = 0x1p-23;
@@ -52,7 +53,13 @@ float typical_field(const Cell& leaf, const LeafForces& forces) {
   return static_cast<float>(leaf.count / sum);
 }
 
-// Whether each acceleration has a component above `least`, so that the typical field is above it too.
+float weakest_field(const Cell& leaf, const LeafForces& forces) {
+  double least = INFINITY;
+  for (int i = 0; i < leaf.count; ++i) least = std::min(least, length_at(forces, i));
+  return static_cast<float>(least);
+}
+
+// Whether each acceleration has a component above `least`, so that the weakest field is above it too.
 HWY_INLINE bool all_exceed(const Cell& leaf, const LeafForces& forces, float least) {
   uint32_t weak = 0;
   for (int lane = 0; lane < leaf.count; lane += kWidth) {
@@ -61,6 +68,11 @@ HWY_INLINE bool all_exceed(const Cell& leaf, const LeafForces& forces, float lea
     weak |= bits_of(hn::Not(greatest > all(least)));
   }
   return weak == 0;
+}
+
+HWY_INLINE bool needs_own_walk(const Rules& rules, const Cell& leaf, const LeafForces& forces, float pulls) {
+  if (all_exceed(leaf, forces, 1.01F * pulls / rules.most_cancellation)) return false;
+  return pulls > rules.most_cancellation * (rules.heeds_weakest_field ? weakest_field : typical_field)(leaf, forces);
 }
 
 // The mean of the relative changes of the accelerations.
@@ -185,8 +197,7 @@ class Walker {
       for (float& error : errors.misplacement) error += parent_state.misplacement + unseen;
     }
     double cost = kLeafCost + end_leaf(target, end);
-    const bool pulls_cancel = !all_exceed(target, forces, 1.01F * pulls / walk_.rules.most_cancellation) &&
-                              pulls > walk_.rules.most_cancellation * typical_field(target, forces);
+    const bool pulls_cancel = needs_own_walk(walk_.rules, target, forces, pulls);
     const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
     if (pulls_cancel) [[unlikely]] {
       Job job = job_for(target, parent_state);
@@ -252,8 +263,9 @@ class Walker {
       }
       if (!missing_.empty() || tolerance >= reached) break;
       const bool only_pairs = sources_.far_list.size + sources_.near_list.size == 0;
+      const bool is_mild = rules.heeds_weakest_field && pulls <= kMildCancellation * typical_field(target, forces);
       const bool has_settled =
-          only_pairs || (tolerance == wanted && mean_change(target, before, forces) <= rules.accuracy);
+          only_pairs || (tolerance == wanted && (is_mild || mean_change(target, before, forces) <= rules.accuracy));
       errors.multipoles = has_settled ? 0 : kErrorOverTolerance * tolerance;
       if (has_settled || tolerance != wanted) break;
       reached = tolerance;
