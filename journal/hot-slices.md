@@ -1,8 +1,5 @@
 # Hot slices and warm epochs
 
-**This is not in the product yet.** The code is in the history, at 46b2aa7. Four of 1,000 seeds had found a hang in it. That is fixed there, but the fix has not been through the full tests.
-It also costs memory, and its main use, hedged walks, is not built. To go on, revert the commit "Keep hot slices out of the product for now".
-
 **The problem.** An epoch's first step was long. A backup read each slice that it took over from its disk, and replayed up to 96 changes,
 while everyone waited for it. Then came an empty round, because the forecast had been lost with the old epoch. The same servers also sent
 whole slices to new backups at once. A loan read the disk too, though a step ahead.

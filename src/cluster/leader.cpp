@@ -104,6 +104,7 @@ void Leader::announce(Planned planned) {
   if (recovery_point.steps) *wire.mutable_run() = active_run(config());
   if (const pb::Run* replayed = find_run(config(), wire.run().replay().run())) *wire.mutable_replayed_run() = *replayed;
   *wire.mutable_version() = to_wire(start);
+  list_forecasters(leader_epoch.participants, *planned.plan, wire);
   wire.set_waiting(recovery_point.blocked_reason.why);
   wire.mutable_waiting_for()->Add(recovery_point.blocked_reason.servers.begin(),
                                   recovery_point.blocked_reason.servers.end());

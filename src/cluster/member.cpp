@@ -28,7 +28,7 @@ Member::Member(Environment environment, NodeOptions options)
                                  if (session_) session_->stored();
                                },
                                [this](const std::exception_ptr& failure) { store_worker_failed(failure); }}),
-      local_domain_(context_.self, context_.store),
+      local_domain_(context_.self, context_.store, context_.options.self.memory_bytes()),
       polls_(context_, metadata_, std::bind_front(&Voter::answer, &voter_)),
       finder_(context_, metadata_, [this] { return join_request(); }) {
   context_.suspicion_timeout =
@@ -435,6 +435,9 @@ std::optional<VoterState::Following> Member::following() const {
 pb::NodeStatus Member::describe_self(const pb::Poll::Question& question, bool willing) const {
   pb::NodeStatus own = node_status();
   if (willing) list_slices(context_.store, question, own);
+  if (willing && question.kind() == pb::Poll::PREPARE) {
+    for (const auto& kept : kept_forecasts_.distributions) *own.add_forecasts() = to_wire(kept.first);
+  }
   if (question.kind() == pb::Poll::INVENTORY) {
     own.set_lacks_digests(context_.options.lacks_digests());
     own.set_lists_holdings(is_known_peer(question.origin().server()));
@@ -474,9 +477,9 @@ void Member::follow(ServerId leader, Epoch epoch) {
                              },
                              [this](const std::exception_ptr& failure) { disk_failed(failure); },
                              [this] { refused(); }};
-  session_ = std::make_unique<Session>(
-      Session::Parts{context_, metadata_, backlog_, store_worker_, local_domain_, auditor_, own_speed_, step_pace_},
-      epoch, leader, std::move(handlers));
+  session_ = std::make_unique<Session>(Session::Parts{context_, metadata_, backlog_, store_worker_, local_domain_,
+                                                      kept_forecasts_, auditor_, own_speed_, step_pace_},
+                                       epoch, leader, std::move(handlers));
 }
 
 // ---- What the session and the disk report ----

@@ -29,21 +29,24 @@ std::vector<Overlap> overlaps(const std::vector<Key>& old_starts, const std::vec
 }
 
 // For each owner in `before`, the servers that drift its particles under the plan `after`. A slice is drifted by its
-// new owner, or by its old one if it is dissolved.
-std::map<ServerId, std::set<ServerId>> successors(const Plan& before, const Plan& after) {
+// new owner, or by its `present` one if it is dissolved.
+std::map<ServerId, std::set<ServerId>> successors(const Plan& before, const Plan& present, const Plan& after) {
   std::unordered_map<SliceId, ServerId> new_owners;
+  for (const SlicePlan& slice : present.slices) new_owners[slice.id] = slice.owner;
   for (const SlicePlan& slice : after.slices) new_owners[slice.id] = slice.owner;
   std::map<ServerId, std::set<ServerId>> result;
   for (const SlicePlan& slice : before.slices) {
     const auto new_owner = new_owners.find(slice.id);
-    result[slice.owner].insert(new_owner == new_owners.end() ? slice.owner : new_owner->second);
+    // An epoch can open without an empty slice. Nobody drifts that one, and its old owner may be gone.
+    if (new_owner != new_owners.end()) result[slice.owner].insert(new_owner->second);
   }
   return result;
 }
 
 }  // namespace
 
-Distribution::Distribution(SharedLayout layout, std::vector<pb::DomainState> states) : layout_(std::move(layout)) {
+Distribution::Distribution(SharedLayout layout, std::vector<pb::DomainState> states)
+    : layout_(std::move(layout)), present_plan_(layout_->plan) {
   for (pb::DomainState& state : states) states_.try_emplace(state.server(), std::move(state));
   const auto is_state_of = [](ServerId worker, const auto& entry) { return worker == entry.first; };
   if (!std::equal(layout_->workers.begin(), layout_->workers.end(), states_.begin(), states_.end(), is_state_of)) {
@@ -63,6 +66,12 @@ Distribution::Distribution(SharedLayout layout, std::vector<pb::DomainState> sta
     for (const auto& transfer : state.unexpected()) counts_[check(transfer.range())] += transfer.count();
     for (const uint32_t range : state.reach()) check(range);
   }
+}
+
+Distribution Distribution::reopened(std::shared_ptr<const Plan> plan) const {
+  Distribution copy = *this;
+  copy.present_plan_ = std::move(plan);
+  return copy;
 }
 
 uint64_t Distribution::count() const { return std::reduce(counts_.begin(), counts_.end()); }
@@ -96,7 +105,7 @@ std::optional<Forecast> Distribution::for_next_step(const Layout& next, ServerId
     forecast.ranges[overlap[old].first].least_count +=
         static_cast<uint64_t>(kMinShareKept * static_cast<double>(counts_[old]));
   }
-  for (const auto& [old_owner, senders] : successors(*layout_->plan, *next.plan)) {
+  for (const auto& [old_owner, senders] : successors(*layout_->plan, *present_plan_, *next.plan)) {
     const bool self_sends = senders.contains(self);
     bool self_receives = false;
     for (const uint32_t old : states_.at(old_owner).reach()) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -32,11 +33,16 @@ class Distribution {
   // For the first round of the next leapfrog step, under the plan `next`. It may prove wrong. There is none if that
   // plan has a new worker, which would not know it.
   std::optional<Forecast> for_next_step(const Layout& next, ServerId self) const;
+  // The same particles, after the opening of an epoch has given their slices to the owners in that plan.
+  Distribution reopened(std::shared_ptr<const Plan> plan) const;
 
  private:
   SharedLayout layout_;
+  std::shared_ptr<const Plan> present_plan_;  // It says who has the slices now.
   std::map<ServerId, pb::DomainState> states_;
   std::vector<uint64_t> counts_;  // For each range, with the migrants that are on their way to it.
 };
+
+using SharedDistribution = std::shared_ptr<const Distribution>;
 
 }  // namespace driftwell

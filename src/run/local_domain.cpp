@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "balance/params.h"
 #include "dynamics/model.h"
 #include "dynamics/substeps.h"
 #include "run/params.h"
@@ -55,18 +56,20 @@ Particles generate_blocks(const Model& model, const Grid& grid, const std::vecto
 void LocalDomain::clear() {
   pass_.reset();
   slices_.clear();
-  prepared_.clear();
+  hot_.clear();
   staying_.clear();
 }
 
 void LocalDomain::adopt_run(const pb::Run& run) {
   pass_.reset();
   finished_pass_.reset();
-  prepared_.clear();
+  takeovers_ = {};
   staying_.clear();
   // A hostile leader can plan a hidden run with other physics, under the ID of a run that is about to be submitted.
   if (const Physics physics = from_wire(run.physics()); run.id() != run_.id() || !gravity_ || physics != physics_) {
     slices_.clear();
+    hot_.clear();
+    most_owned_ = 0;
     targets_.clear();
     physics_ = physics;
     gravity_ = std::make_unique<Gravity>(physics_);
@@ -78,6 +81,7 @@ void LocalDomain::join(const pb::Run& run) {
   adopt_run(run);
   slices_.clear();
   substeps_ = 0;
+  fit_hot_slices();
 }
 
 // How many finished leapfrog steps lie after that version, if the slice can undo them all.
@@ -122,18 +126,46 @@ Step LocalDomain::oldest_step_to_remember(const Assignment& assignment, Step com
   return is_being_copied ? std::min(oldest, last_copied_.step) : oldest;
 }
 
-void LocalDomain::load(SliceId id, const Version& version) {
+void LocalDomain::load(SliceId id, const Version& version, HotSlices::Use use) {
   slices_.erase(id);
-  auto prepared = prepared_.extract(id);
-  SliceState state =
-      store_.load(physics_, id, version, prepared ? std::optional(std::move(prepared.mapped())) : std::nullopt);
+  std::optional<SliceState> hot = hot_.get(physics_, id, version, use);
+  ++(hot ? takeovers_.hot : takeovers_.cold);
+  SliceState state = hot ? std::move(*hot) : store_.load(physics_, id, version);
   slices_.emplace(id,
                   Slice{SliceStepper(physics_, std::move(state.particles), std::move(state.last_kicks)), {state.info}});
+  fit_hot_slices();
 }
 
-void LocalDomain::prepare(SliceState slice) {
-  const SliceId id = slice.info.slice;
-  if (!slices_.contains(id)) prepared_.insert_or_assign(id, std::move(slice));
+// For the slices that this server has owned, and only backs up from now on. They are wound back to that step.
+void LocalDomain::keep_backed_up_slices_hot(const Layout& layout, Step step) {
+  for (const SliceId id : layout.held) {
+    if (layout.find(id)->owner == self_ || !slices_.contains(id)) continue;
+    Slice& slice = slices_.at(id);
+    const auto info = std::ranges::find(slice.finished, step, [](const SliceInfo& each) { return each.version.step; });
+    if (info != slice.finished.end() && hot_.has_room_for(info->tally.count) && rewind(id, info->version)) {
+      Bytes last_kicks(is_stored_whole(physics_) ? ByteView() : slice.stepper.last_kicks());
+      hot_.put({slice.finished.back(), std::move(slice.stepper).take_particles(), std::move(last_kicks)});
+    }
+    slices_.erase(id);
+  }
+}
+
+// The arrivals are not yet in `slices_`.
+void LocalDomain::fit_hot_slices(uint64_t arrivals) {
+  uint64_t owned = arrivals;
+  for (const auto& [id, slice] : slices_) owned += slice.stepper.particles().size();
+  most_owned_ = std::max(most_owned_, owned);
+  const double reserved =
+      std::max(static_cast<double>(arrivals), kShareOfArrivalsReserved * static_cast<double>(owned));
+  const auto needed = static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
+                                            reserved * balance::kMemoryBytesArrived);
+  hot_.set_room(memory_bytes_ == 0 ? UINT64_MAX : memory_bytes_ - std::min(memory_bytes_, needed));
+}
+
+void LocalDomain::stand_by(const Assignment& assignment, Step committed) {
+  take_ownership(assignment, committed);
+  slices_.clear();
+  fit_hot_slices();
 }
 
 void LocalDomain::generate(const Assignment& assignment) {
@@ -160,16 +192,18 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
                              const std::multimap<SliceId, ServerId>& fills) {
   adopt_run(run);
   const Layout& layout = *assignment.layout;
+  if (!generating) keep_backed_up_slices_hot(layout, assignment.version.step);
   std::erase_if(slices_, [&](const auto& entry) {
     const SlicePlan* plan = layout.find(entry.first);
     return generating || !plan || plan->owner != self_;
   });
   if (generating && !layout.owned.empty()) generate(assignment);
+  fit_hot_slices();
 
   StepOutput output;
   for (const size_t range : layout.owned) {
     const SlicePlan& plan = layout.plan->slices[range];
-    if (!generating && !rewind(plan.id, assignment.version)) load(plan.id, assignment.version);
+    if (!generating && !rewind(plan.id, assignment.version)) load(plan.id, assignment.version, HotSlices::Use::take);
     const SliceInfo& info = slices_.at(plan.id).finished.back();
     output.tally += info.tally;
 
@@ -183,19 +217,22 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
   });
   output.preview = preview(assignment);
   output.targets = targets_;
+  output.takeovers = std::exchange(takeovers_, {});
   substeps_ = 0;
   return output;
 }
 
 // Afterwards `slices_` has those that this server drifts: its own, and those of its last step that are dissolved.
-void LocalDomain::take_ownership(const Assignment& assignment) {
+void LocalDomain::take_ownership(const Assignment& assignment, Step committed) {
   const Layout& layout = *assignment.layout;
+  if (assignment.allowance) memory_bytes_ = assignment.allowance->memory_bytes;
+  keep_backed_up_slices_hot(layout, committed);
   const std::vector<SlicePlan>& plans = layout.plan->slices;
   for (const size_t range : layout.owned) {
     const SliceId id = plans[range].id;
     if (slices_.contains(id)) continue;
     if (assignment.previous_layout && assignment.previous_layout->find(id)) {
-      load(id, assignment.previous_version);
+      load(id, assignment.previous_version, HotSlices::Use::copy);
     } else {
       slices_.emplace(id, Slice{SliceStepper(physics_, {})});
     }
@@ -207,7 +244,7 @@ void LocalDomain::take_ownership(const Assignment& assignment) {
 }
 
 Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
-  if (substeps_ == 0) take_ownership(assignment);
+  if (substeps_ == 0) take_ownership(assignment, committed);
   const Layout& layout = *assignment.layout;
   struct Leaving {
     SliceId id;
@@ -278,15 +315,24 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     const Particles* particles = nullptr;
     const Bytes* packed = nullptr;
   };
+  for (auto& [id, slice] : slices_) {
+    slice.stepper.forget_arrivals();
+  }
   std::map<Route, Source> sources;
-  for (const auto& [route, particles] : staying_) sources[route].particles = &particles;
+  uint64_t all_arrivals = 0;
+  for (const auto& [route, particles] : staying_) {
+    sources[route].particles = &particles;
+    all_arrivals += particles.size();
+  }
   for (const auto& batch : batches) {
+    all_arrivals += batch->count();
     for (const pb::Migrants::Transfer& transfer : batch->transfers()) {
       const bool is_own = std::binary_search(layout.owned.begin(), layout.owned.end(), transfer.range());
       if (!is_own) throw DataError("migrants came for a slice of another server");
       sources.try_emplace({transfer.range(), transfer.source_slice()}, Source{.packed = &transfer.particles()});
     }
   }
+  fit_hot_slices(all_arrivals);
 
   std::vector<OwnedRange> owned(layout.owned.size());
   std::vector<uint64_t> counts(owned.size());
@@ -298,7 +344,6 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     }
     Slice& slice = slices_.at(layout.plan->slices[range].id);
     slice.arrivals = arrivals.size();
-    slice.stepper.forget_arrivals();
     slice.stepper.arrive(std::move(arrivals));
     owned[i] = {range, &slice.stepper.particles()};
     counts[i] = slice.stepper.particles().size();
@@ -360,7 +405,7 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
   StepOutput output;
   if (is_last) {
     substeps_ = 0;
-    output = {.diagnostics = Diagnostics(), .preview = preview(assignment)};
+    output = {.diagnostics = Diagnostics(), .preview = preview(assignment), .takeovers = std::exchange(takeovers_, {})};
     for (SliceOutput& slice : slices) {
       output.loads.push_back(std::move(slice.load));
       output.tally += slice.finished.tally;

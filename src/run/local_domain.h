@@ -9,6 +9,7 @@
 
 #include "dynamics/leapfrog.h"
 #include "run/assignment.h"
+#include "run/hot_slices.h"
 #include "run/inbox.h"
 
 namespace driftwell {
@@ -19,6 +20,12 @@ struct Delivery {
   bool fills = false;  // The holders have nothing of the slice so far.
 };
 
+// How many slices that a server took over were hot, and how many came from its disk.
+struct Takeovers {
+  size_t hot = 0;
+  size_t cold = 0;
+};
+
 // What a step, or the opening of an epoch, leaves to be stored and reported.
 struct StepOutput {
   std::vector<Delivery> deliveries;
@@ -27,6 +34,7 @@ struct StepOutput {
   std::vector<SliceLoad> loads;
   std::optional<Bytes> preview;  // If one was asked for.
   Bytes targets;                 // See ForcePass::targets.
+  Takeovers takeovers;
 };
 
 struct Departures {
@@ -58,7 +66,12 @@ struct TopOfTree {
 
 class LocalDomain {
  public:
-  LocalDomain(ServerId self, Store& store) : self_(self), store_(store) {}
+  // `memory_bytes` is what the server has for particles until a plan says otherwise, or 0 if that is not known.
+  LocalDomain(ServerId self, Store& store, uint64_t memory_bytes = 0)
+      : self_(self), store_(store), hot_(store), memory_bytes_(memory_bytes) {}
+
+  // Any thread. They get the memory that the owned particles leave.
+  HotSlices& hot_slices() { return hot_; }
 
   // Sets up the owned slices at the version that an epoch starts from. `generate` makes them from the run's model.
   // Otherwise only the backups in `fills` lack them.
@@ -66,8 +79,6 @@ class LocalDomain {
                   const std::multimap<SliceId, ServerId>& fills);
   // For a server that joins an epoch, with nothing.
   void join(const pb::Run& run);
-  // Takes over a slice that this server is a backup of, a step or two before it is needed.
-  void prepare(SliceState slice);
 
   // A leapfrog step, in order. A step is `Physics::substeps` of them. No step up to `committed` will ever be undone.
   Departures depart(const Assignment& assignment, Step committed);
@@ -91,7 +102,7 @@ class LocalDomain {
   SliceCopy copy(SliceId slice, const Version& version);
 
   // A step in which this server owns nothing.
-  void stand_by() { slices_.clear(); }
+  void stand_by(const Assignment& assignment, Step committed);
 
   // After an error the slices in memory cannot be trusted. The finished pass stays, as others may still need it.
   void clear();
@@ -118,9 +129,11 @@ class LocalDomain {
   std::optional<size_t> depth_of(const Slice& slice, const Version& version) const;
   Step oldest_step_to_remember(const Assignment& assignment, Step committed) const;
   bool rewind(SliceId slice, const Version& version);
-  void load(SliceId slice, const Version& version);
+  void load(SliceId slice, const Version& version, HotSlices::Use use);
+  void keep_backed_up_slices_hot(const Layout& layout, Step step);
+  void fit_hot_slices(uint64_t arrivals = 0);
   void generate(const Assignment& assignment);
-  void take_ownership(const Assignment& assignment);
+  void take_ownership(const Assignment& assignment, Step committed);
   Departures address(std::map<Route, Particles> migrants, const Assignment& assignment);
   void add_substep(Slice& slice, SharedBytes change) const;
   std::optional<Bytes> preview(const Assignment& assignment) const;
@@ -133,7 +146,10 @@ class LocalDomain {
   pb::Run run_;
   Physics physics_;
   std::map<SliceId, Slice> slices_;
-  std::map<SliceId, SliceState> prepared_;
+  HotSlices hot_;
+  uint64_t memory_bytes_;
+  uint64_t most_owned_ = 0;             // `gravity_` keeps the memory for so many particles.
+  Takeovers takeovers_;                 // Since the last StepOutput.
   std::map<Route, Particles> staying_;  // Migrants between this server's own slices.
   uint32_t substeps_ = 0;               // The finished leapfrog steps of the step that is under way.
   Version last_copied_;

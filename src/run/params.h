@@ -38,6 +38,18 @@ constexpr Duration kLongestWaitForAHolder = std::chrono::milliseconds(50);
 // A server that is never idle still draws a sample for an audit after this many force passes, and a larger one.
 constexpr uint32_t kMaxPassesWithoutAudit = 4;
 
+// Hot slices (journal/hot-slices.md). A server that is never idle still advances them once they are this far behind.
+constexpr uint64_t kMaxLagOfHotSlices = 8;
+// One job applies changes to about this many particles, in 3 ms of one core. The step may have to wait for it.
+constexpr uint64_t kParticlesOfAWarmingJob = 200'000;
+// The columns take 65 and the last kicks 6, and the columns have spare capacity.
+constexpr uint64_t kHotBytesPerParticle = 80;
+// Hot slices always leave memory for as many arrivals as this share of the owned particles.
+constexpr double kShareOfArrivalsReserved = 0.5;
+// A slice becomes hot only while all take at most this share of their room. The rest is for their records, and keeps a
+// slice from being dropped and read in turn.
+constexpr double kShareOfRoomToAdmit = 0.7;
+
 // A slice can undo this many leapfrog steps in memory. That covers every uncommitted step of a run without substeps.
 // Otherwise a new epoch may have to read the slice from the disk.
 constexpr size_t kMaxUndoDepth = 8;

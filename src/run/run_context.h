@@ -23,7 +23,7 @@ struct RunContext {
   std::map<Round, RoundInbox> inboxes;
 
   // What one leapfrog step leaves for the next:
-  std::optional<Distribution> distribution;    // Null unless this server was a worker in it.
+  SharedDistribution distribution;             // Null unless this server was a worker in it.
   std::map<ServerId, uint64_t> migrants_sent;  // How many went to each server.
   Bytes own_targets;
   std::map<ServerId, SharedBytes> peers_targets;  // The latest from each server of another group.

@@ -60,6 +60,7 @@ void StepRunner::handle(const Action& action) {
 StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan, SharedLayout layout)
     : executor_(parts.executor),
       store_(parts.store),
+      kept_forecasts_(parts.kept_forecasts),
       epoch_(epoch),
       run_(plan.start().run()),
       start_(from_wire(plan.start().version())),
@@ -68,8 +69,14 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
                parts.domain,       from_wire(run_.physics()),
                parts.reach_margin, Meter(parts.clock, parts.executor)},
       replicator_(parts.self, parts.clock, parts.host, [this] { ask_for_records(); }),
+      warmer_(parts.self, parts.executor, parts.store, parts.domain.hot_slices(), context_.physics),
+      forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
       step_{plan.step()},
       committed_(start_.step) {
+  // They are used only once, so that a bad one cannot spoil epoch after epoch.
+  KeptForecasts kept = std::exchange(kept_forecasts_, {});
+  start_distribution_ = kept.distributions[start_];
+  if (start_distribution_) context_.peers_targets = std::move(kept.peers_targets);
   if (!layout->decomposition) throw DataError("a run came without slices");
   assign(plan, std::move(layout));
   if (step_ == start_.step) {
@@ -89,6 +96,7 @@ void StepRunner::assign(const pb::StepPlan& plan, SharedLayout layout) {
     if (allowance.server() == context_.self) assignment.allowance = {allowance.count(), allowance.memory_bytes()};
   }
   assignments_[step] = std::make_shared<const Assignment>(std::move(assignment));
+  warmer_.add_plan(step, layout);
   newest_layout_ = std::move(layout);
 }
 
@@ -102,9 +110,13 @@ Job StepRunner::open_epoch(const pb::StepPlan::Start& start) {
       [this](StepOutput output) {
         // The first round of the next step carries them, so that its second has pruned summaries already.
         context_.own_targets = std::move(output.targets);
+        if (output.takeovers.hot > 0) context_.host.event("epoch opened from hot slices");
+        if (output.takeovers.cold > 0) context_.host.event("epoch opened from the disk");
         if (output.preview) context_.host.report(loads_of(output));
         end_step(std::move(output));
-        replicator_.send_all();  // The pool shows nothing until this step is stored.
+        // The pool shows nothing until this step is stored. Waiting for idle time gained nothing
+        // (journal/hot-slices.md).
+        replicator_.send_all();
       });
 }
 
@@ -112,31 +124,23 @@ void StepRunner::add_plan(const pb::StepPlan& plan, SharedLayout layout) {
   handle([&] {
     if (!layout->decomposition) throw DataError("a run came without slices");
     assign(plan, std::move(layout));
-    const Step step{plan.step()};
-    for (const SliceId slice : taken_over(*assignments_.at(step), context_.self)) prepare_takeover(slice, step);
+    const size_t handed_over = taken_over(*assignments_.at({plan.step()}), context_.self).size();
+    for (size_t i = 0; i < handed_over; ++i) context_.host.event("slice handed over");
   });
 }
 
-// Rebuilds a slice that this server is about to take over, so that only its last change is left to apply then.
-void StepRunner::prepare_takeover(SliceId slice, Step step) {
-  context_.host.event("slice handed over");
-  Step newest = step - 1;
-  while (newest > committed_ && !store_.holds(slice, version(newest))) newest = newest - 1;
-  if (step == step_ || !store_.holds(slice, version(newest))) return;
+void StepRunner::mark_committed(Step step, bool run_goes_on) {
+  committed_ = step;
+  warmer_.mark_committed(version(step), run_goes_on);
+}
 
-  const auto state = std::make_shared<std::optional<SliceState>>();
-  const auto load = [&store = store_, state, slice, physics = context_.physics, version = version(newest)] {
-    try {
-      *state = store.load(physics, slice, version);
-    } catch (const Error& error) {
-      spdlog::debug("Slice {} could not be prepared, and will be read when it is needed: {}", slice, error.what());
-    }
-  };
-  executor_.submit(Queue::plan, load, lifetime_.guard([this, state, step] {
-    if (!*state || step_ > step || (step_ == step && task_)) return;
-    executor_.submit(
-        Queue::compute, [&domain = context_.domain, state] { domain.prepare(std::move(**state)); }, [] {});
-  }));
+// Every worker of the epoch's first step decides the same here.
+void StepRunner::adopt_kept_forecast(const Assignment& first) {
+  if (!std::ranges::includes(forecasters_, first.layout->workers)) return;
+  if (!start_distribution_ || !first.previous_layout) throw DataError("a plan counts on a forecast that is not here");
+  context_.distribution =
+      std::make_shared<const Distribution>(start_distribution_->reopened(first.previous_layout->plan));
+  context_.host.event("forecast kept across epochs");
 }
 
 void StepRunner::receive(ServerId from, pb::StepMessage message) {
@@ -170,6 +174,7 @@ void StepRunner::schedule() {
   const bool awaits_cells = task_ && task_->stage() == StepTask::Stage::walk;
   if (!awaits_cells) replicator_.idle();
   context_.host.set_idle(!awaits_cells);
+  warmer_.set_idle(!awaits_cells);
 }
 
 void StepRunner::run(Job job) {
@@ -178,6 +183,7 @@ void StepRunner::run(Job job) {
   context_.meter.charge_wait(awaited_);
   replicator_.busy();
   context_.host.set_idle(false);
+  warmer_.set_idle(false);
 
   const auto failure = std::make_shared<std::exception_ptr>();
   auto work = [&domain = context_.domain, work = std::move(job.work), failure] {
@@ -248,11 +254,18 @@ std::optional<Job> StepRunner::begin_step() {
   for (const SliceId slice : taken_over(assignment, context_.self)) {
     if (!store_.holds(slice, assignment.previous_version)) return std::nullopt;
   }
-  if (assignment.layout->is_worker) return task_.emplace(context_, found->second, committed_).next_job();
+  if (assignment.layout->is_worker) {
+    if (step_ == start_.step + 1) adopt_kept_forecast(assignment);
+    return task_.emplace(context_, found->second, committed_).next_job();
+  }
 
   context_.distribution.reset();
   replicator_.send_all();
-  return Job{"drift", [&domain = context_.domain] { domain.stand_by(); }, [this] { end_step({}); }};
+  return Job{"drift",
+             [&domain = context_.domain, assignment = found->second, committed = committed_] {
+               domain.stand_by(*assignment, committed);
+             },
+             [this] { end_step({}); }};
 }
 
 std::optional<Job> StepRunner::draw_sample() {
@@ -280,6 +293,10 @@ void StepRunner::keep_pass(Round round) {
 
 void StepRunner::finish_task() {
   StepOutput output = task_->take_output();
+  if (output.takeovers.hot > 0) context_.host.event("hot slices taken over");
+  if (output.takeovers.cold > 0) context_.host.event("slices taken over from the disk");
+  kept_forecasts_.keep(version(step_), context_.distribution);
+  kept_forecasts_.peers_targets = context_.peers_targets;
   std::optional<pb::Report> loads = output.loads.empty() ? std::nullopt : std::optional(loads_of(output));
   end_step(std::move(output), std::move(loads));
 }
@@ -299,6 +316,10 @@ pb::Report StepRunner::loads_of(const StepOutput& output) const {
 }
 
 void StepRunner::end_step(StepOutput output, std::optional<pb::Report> loads) {
+  // If this server gives a slice away, these lead its hot slice on from the committed step.
+  for (const Delivery& delivery : output.deliveries) {
+    if (delivery.record.parent) context_.domain.hot_slices().add(delivery.record);
+  }
   replicator_.end_step(step_, context_.meter.busy_s() / context_.physics.substeps, std::move(output.deliveries));
   const SharedLayout layout = assignments_.extract(step_).mapped()->layout;
 

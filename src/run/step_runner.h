@@ -5,16 +5,19 @@
 //   2. The next job of the current step.
 //   3. Drawing a sample of the last force pass for an audit.
 //
-// With none ready the server is idle, and its records and other servers' audits get the CPU.
+// With none ready the server is idle, and its records, its hot slices and other servers' audits get the CPU.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <random>
+#include <set>
 
 #include "proto/cluster.pb.h"
 #include "run/delta_replicator.h"
+#include "run/kept_forecasts.h"
 #include "run/params.h"
+#include "run/slice_warmer.h"
 #include "run/step_task.h"
 
 namespace driftwell {
@@ -28,6 +31,7 @@ class StepRunner {
     Executor& executor;
     Store& store;
     LocalDomain& domain;
+    KeptForecasts& kept_forecasts;
     RunHost& host;
     uint64_t seed;
     double reach_margin = kReachMargin;
@@ -40,7 +44,8 @@ class StepRunner {
   void receive(ServerId from, pb::StepMessage message);
   // More is durable in this server's store.
   void stored();
-  void mark_committed(Step step) { committed_ = step; }
+  // A run that is paused or has ended does not go on.
+  void mark_committed(Step step, bool run_goes_on);
 
   Step step() const { return step_; }
   // The first step that has not been reported as stored.
@@ -67,7 +72,7 @@ class StepRunner {
   Version version(Step step) const { return step == start_.step ? start_ : Version{start_.run, step, epoch_}; }
   void assign(const pb::StepPlan& plan, SharedLayout layout);
   Job open_epoch(const pb::StepPlan::Start& start);
-  void prepare_takeover(SliceId slice, Step step);
+  void adopt_kept_forecast(const Assignment& first);
 
   // Runs `action`, and tells the host if it throws an Error.
   template <class Action>
@@ -92,12 +97,16 @@ class StepRunner {
 
   Executor& executor_;
   Store& store_;
+  KeptForecasts& kept_forecasts_;
   const Epoch epoch_;
   const pb::Run run_;
   const Version start_;
   std::mt19937_64 random_;
   RunContext context_;
   DeltaReplicator replicator_;
+  SliceWarmer warmer_;
+  const std::set<ServerId> forecasters_;   // Those that have kept the distribution of `start_`,
+  SharedDistribution start_distribution_;  // and this server's own, if it has.
 
   bool is_computing_ = false;
   // It begins no more work, but still does what earlier steps need in order to commit.

@@ -43,14 +43,43 @@ class SmallPool {
     double reach_margin = kReachMargin;
     size_t group_size = 100;
     uint64_t memory_bytes = 0;
+    float planned_count = 0;
     Physics physics = test_physics();
   };
 
   // The first plan is that of step 0.
   SmallPool(const Particles& particles, const std::vector<Plan>& plans, const Options& options)
       : options_(options), random_(options.seed) {
+    *start_.mutable_version() = to_wire(kStart);
     for (const auto& entry : plans[0].parents) servers_.try_emplace(entry.first, *this, entry.first);
     store_step_zero(particles, plans[0]);
+    run_plans(plans);
+  }
+
+  // Opens another epoch from that step of the last one. Only the servers of the first plan's relay tree go on.
+  void reopen(Step step, const std::vector<Plan>& plans, const std::map<SliceId, ServerId>& fills) {
+    std::erase_if(servers_, [&](const auto& entry) { return !plans[0].parents.contains(entry.first); });
+    const Version version{kRun, step, epoch_};
+    epoch_ = {epoch_.value + 1};
+    start_.Clear();
+    *start_.mutable_version() = to_wire(version);
+    for (const auto& [slice, backup] : fills) {
+      pb::StepPlan::Start::Fill& fill = *start_.add_fills();
+      fill.set_slice(slice);
+      fill.set_backup(backup);
+    }
+    for (auto& [id, server] : servers_) {
+      server.end_epoch();
+      if (server.kept_forecasts.distributions.contains(version)) start_.add_forecasters(id);
+    }
+    tallies.erase(tallies.find(step), tallies.end());
+    rounds.clear();
+    events.clear();
+    run_plans(plans);
+  }
+  void forget_forecasts(ServerId server) { servers_.at(server).kept_forecasts = {}; }
+
+  void run_plans(const std::vector<Plan>& plans) {
     for (uint64_t step = 0; step < plans.size(); ++step) {
       const auto plan = std::make_shared<const Plan>(plans[step]);
       const std::set<ServerId> drained =
@@ -78,10 +107,13 @@ class SmallPool {
 
     void take(const pb::StepPlan& plan, SharedLayout layout) {
       if (runner_) return runner_->add_plan(plan, std::move(layout));
-      const StepRunner::Parts parts{id_, *this, *this, slices, domain_, *this, id_, pool_.options_.reach_margin};
-      runner_.emplace(parts, Epoch{2}, plan, std::move(layout));
+      const StepRunner::Parts parts{
+          id_, *this, *this, slices, domain_, kept_forecasts, *this, id_, pool_.options_.reach_margin};
+      runner_.emplace(parts, pool_.epoch_, plan, std::move(layout));
     }
+    void end_epoch() { runner_.reset(); }
 
+    KeptForecasts kept_forecasts;
     MemoryDisk disk;
     Store slices{disk, {}};
 
@@ -111,7 +143,9 @@ class SmallPool {
       }
     }
     void report(pb::Report report) override {
-      if (report.has_stored()) pool_.tallies[{report.step()}] += from_wire(report.stored().tally());
+      if (!report.has_stored()) return;
+      pool_.tallies[{report.step()}] += from_wire(report.stored().tally());
+      if (report.step() == 0) after({}, [this] { runner_->mark_committed({}, true); });
     }
     void fail(const std::exception_ptr& failure) override {
       try {
@@ -135,6 +169,7 @@ class SmallPool {
       if (record.parent && !slices.holds(record.info.slice, *record.parent)) {
         return after(std::chrono::milliseconds(10), [this, record] { write(record); });
       }
+      domain_.hot_slices().add(record);
       slices.write({record});
       runner_->stored();
     }
@@ -169,24 +204,27 @@ class SmallPool {
 
   pb::StepPlan step_plan(uint64_t step) const {
     pb::StepPlan plan;
-    plan.set_step(step);
+    plan.set_step(start_.version().step() + step);
+    *plan.mutable_start() = start_;
     pb::Run& run = *plan.mutable_start()->mutable_run();
     run.set_id(kRun);
     run.set_audit_share(0.2);
     *run.mutable_physics() = to_wire(options_.physics);
-    *plan.mutable_start()->mutable_version() = to_wire(kStart);
     for (const auto& [id, server] : servers_) {
       if ((id - 1) % options_.group_size == 0) plan.add_groups();
       plan.mutable_groups()->rbegin()->add_servers(id);
       pb::StepPlan::Allowance& allowance = *plan.add_allowances();
       allowance.set_server(id);
       allowance.set_memory_bytes(options_.memory_bytes);
+      allowance.set_count(options_.planned_count);
     }
     return plan;
   }
 
   const Options options_;
   std::mt19937_64 random_;
+  Epoch epoch_{2};
+  pb::StepPlan::Start start_;
   Instant now_{};
   std::multimap<Instant, Task> events_;
   std::map<ServerId, Server> servers_;
@@ -229,6 +267,54 @@ TEST(StepRunner, ForeseesMigrationWhenCutsMoveAndSlicesChangeHands) {
   const SmallPool pool(particles, plans, {.group_size = 2});
   EXPECT_EQ(pool.tallies, serial_tallies(particles, 4));
   EXPECT_EQ(pool.rounds.size(), 5U);
+}
+
+// Server 2 dies after step 4, and the others go on from step 3. Server 3 backs up its slice, which is then dissolved.
+void lose_a_server(SmallPool& pool, const Particles& particles, Plan plan) {
+  plan.parents.erase(2);
+  plan.slices[0].backups = {3};
+  plan.slices[1].owner = std::exchange(plan.slices[1].backups[0], 4);
+  std::vector plans{plan};
+  plan.slices.erase(plan.slices.begin() + 1);
+  plans.resize(3, plan);
+  pool.reopen({3}, plans, {{1, 3}, {2, 4}});
+  EXPECT_EQ(pool.tallies, serial_tallies(particles, 5));
+}
+
+TEST(StepRunner, OpensAnEpochFromHotSlicesAndNeedsNoEmptyRound) {
+  const Particles particles = random_particles(40'000, 8);
+  const Plan plan = plan_for(particles, {1, 2, 3, 4}, 4);
+  SmallPool pool(particles, std::vector(5, plan), {.group_size = 2});
+  lose_a_server(pool, particles, plan);
+  EXPECT_EQ(pool.events["epoch opened from hot slices"], 1);
+  EXPECT_EQ(pool.events["epoch opened from the disk"], 0);
+  EXPECT_THAT(pool.rounds, testing::ElementsAre(Round{{4}}, Round{{5}}));
+}
+
+TEST(StepRunner, OpensAnEpochWithoutMemoryForHotSlicesOrEveryonesForecast) {
+  const Particles particles = random_particles(8000, 9);
+  const Plan plan = plan_for(particles, {1, 2, 3, 4}, 4);
+  SmallPool pool(particles, std::vector(5, plan), {.memory_bytes = 900'000, .planned_count = 4000});
+  pool.forget_forecasts(4);
+  lose_a_server(pool, particles, plan);
+  EXPECT_EQ(pool.events["epoch opened from hot slices"], 0);
+  EXPECT_EQ(pool.events["epoch opened from the disk"], 1);
+  EXPECT_THAT(pool.rounds, testing::ElementsAre(Round{{4}, 0}, Round{{4}, 1}, Round{{5}}));
+}
+
+TEST(Distribution, AwaitsNobodyForAnEmptySliceThatAnEpochOpensWithout) {
+  const Plan before = plan_for(random_particles(300, 1), {1, 2, 3}, 3);
+  std::vector<pb::DomainState> states(3);
+  for (uint32_t i = 0; i < 3; ++i) {
+    states[i].set_server(i + 1);
+    states[i].add_counts(i == 2 ? 0 : 150);
+    states[i].add_reach(0);
+  }
+  const Distribution kept(std::make_shared<Layout>(std::make_shared<Plan>(before), 1, std::set<ServerId>()), states);
+  const auto opening = std::make_shared<Plan>(before);
+  opening->slices.pop_back();
+  const std::optional<Forecast> forecast = kept.reopened(opening).for_next_step(Layout(opening, 1, {}), 1);
+  EXPECT_THAT(forecast, testing::Optional(testing::Field(&Forecast::senders, testing::ElementsAre(2U))));
 }
 
 // A takeover within an epoch rests on this.

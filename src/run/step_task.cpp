@@ -56,7 +56,7 @@ Job StepTask::drift() {
 }
 
 void StepTask::send_migrants(Departures departures) {
-  const std::optional<Distribution> before = std::exchange(context_.distribution, std::nullopt);
+  const SharedDistribution before = std::exchange(context_.distribution, nullptr);
   forecast_ = before ? before->for_next_step(*assignment_->layout, context_.self) : std::nullopt;
   is_repeat_ = false;
   counts_ = departures.counts;
@@ -131,7 +131,7 @@ std::optional<Job> StepTask::await_top() {
   if (!result) return std::nullopt;
   if (result->distribution.is_complete()) {
     top_ = {std::move(result->summaries), result->distribution.count()};
-    context_.distribution = std::move(result->distribution);
+    context_.distribution = std::make_shared<const Distribution>(std::move(result->distribution));
     migrants_.reset();
     pass_has_work_ = true;
     stage_ = Stage::walk;

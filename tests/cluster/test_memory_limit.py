@@ -36,3 +36,17 @@ def test_the_largest_run_stays_within_the_limit(tmp_path):
         wait_until(lambda: status_of(labs)["step"] == 4, "the last step", 3 * TIMEOUT_S)
         assert get_json(labs, "/v1/steps/4/sums")["count"] > 0
         assert max(map(peak_bytes, labs.servers.values())) <= MEMORY
+
+
+def test_hot_slices_give_way_when_a_server_must_own_more(tmp_path):
+    """Five servers have room for the slices that they back up. The three that are left do not."""
+    with pool_of(tmp_path, "abcde", "--memory", MEMORY) as labs:
+        for server in labs.servers.values():
+            enforce(server, MEMORY)
+        labs.operate("submit", "--ic", f"merger:n={5 * ROOM // 2}", "--balance", "fixed")
+        for name in ("e", "d", None):
+            goal = (status_of(labs)["step"] or 0) + 8
+            wait_until(lambda: (status_of(labs)["step"] or 0) >= goal, "eight more steps", 3 * TIMEOUT_S)
+            if name:
+                labs.servers[name].kill()
+        assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY

@@ -51,6 +51,9 @@ void Drill::run(const std::string& only) {
     suffer(faults.back());
   }
   require(misses_.empty(), "the drill missed its bounds:{}", misses_);
+  for (const char* path : {"epoch opened from hot slices", "forecast kept across epochs"}) {
+    require(!only.empty() || timeline_.counts().contains(path), "no recovery took the path '{}'", path);
+  }
 }
 
 void Drill::start_up() {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/config_check.h"
+#include "cluster/catalog/run_list.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/driver/leadership.h"
@@ -151,6 +152,7 @@ void Session::take_records() {
       throw DataError("a record came that the plan does not call for");
     }
     record.info.copied_in = version == start ? epoch() : Epoch{};
+    parts_.local_domain.hot_slices().add(record);
     parts_.store_worker.store(std::move(record));
   }
 }
@@ -186,9 +188,19 @@ void Session::take_plan(const pb::StepPlan& step_plan) {
 void Session::begin(const pb::StepPlan& step_plan, SharedLayout layout) {
   opened_ = parts_.context.now();
   blocked_reason_ = {start_.waiting(), {start_.waiting_for().begin(), start_.waiting_for().end()}};
-  if (!start_.has_run()) return;
-  const Worker::Parts parts{epoch_context_, parts_.local_domain,         parts_.store_worker,
-                            parts_.auditor, parts_.own_speed.detector(), std::bind_front(&Session::report, this)};
+  if (!start_.has_run()) {
+    HotSlices& hot = parts_.local_domain.hot_slices();
+    const auto release = [&hot] { hot.clear(); };
+    if (hot.bytes() > 0) parts_.context.executor.submit(Queue::compute, release, [] {});
+    return;
+  }
+  const Worker::Parts parts{epoch_context_,
+                            parts_.local_domain,
+                            parts_.kept_forecasts,
+                            parts_.store_worker,
+                            parts_.auditor,
+                            parts_.own_speed.detector(),
+                            std::bind_front(&Session::report, this)};
   worker_ = std::make_unique<Worker>(parts, step_plan, std::move(layout));
   for (auto& [from, message] : std::exchange(early_work_, {})) worker_->runner().receive(from, std::move(message));
 }
@@ -337,7 +349,10 @@ void Session::mark_committed(uint64_t number, bool pass_on) {
     epoch_context_.links.send(epoch_context_.layout({append.step()})->children, Lane::step, message);
   }
   confirmed_ = true;
-  if (worker_ && append.has_stored()) worker_->runner().mark_committed({append.stored().step()});
+  if (worker_ && append.has_stored()) {
+    const bool run_goes_on = wants_steps(active_run(*parts_.metadata.config()), parts_.metadata.history());
+    worker_->runner().mark_committed({append.stored().step()}, run_goes_on);
+  }
   handlers_.committed(append);
 }
 

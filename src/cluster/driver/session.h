@@ -31,6 +31,7 @@ class Session {
     CommitBacklog& backlog;
     StoreWorker& store_worker;
     LocalDomain& local_domain;
+    KeptForecasts& kept_forecasts;
     Auditor& auditor;
     OwnSpeed& own_speed;
     const StepPace& step_pace;

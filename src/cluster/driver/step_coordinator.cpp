@@ -24,6 +24,13 @@ bool has_new_holder(const Plan& before, const Plan& after) {
 
 }  // namespace
 
+void list_forecasters(const Participants& participants, const Plan& plan, pb::StepPlan::Start& start) {
+  const auto is_start = [&](const pb::Version& version) { return from_wire(version) == from_wire(start.version()); };
+  for (const auto& [id, node_status] : participants) {
+    if (plan.parents.contains(id) && std::ranges::any_of(node_status.forecasts(), is_start)) start.add_forecasters(id);
+  }
+}
+
 StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted)
     : parts_(std::move(parts)),
       start_(start),

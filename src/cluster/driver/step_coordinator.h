@@ -11,6 +11,10 @@
 
 namespace driftwell {
 
+// Tells the servers of an epoch's opening plan which of them have kept the forecast of its start
+// (run/kept_forecasts.h).
+void list_forecasters(const Participants& participants, const Plan& plan, pb::StepPlan::Start& start);
+
 class StepCoordinator {
  public:
   struct Parts {

@@ -15,6 +15,7 @@ class Worker final : private RunHost {
   struct Parts {
     EpochContext& epoch_context;
     LocalDomain& local_domain;
+    KeptForecasts& kept_forecasts;
     StoreWorker& store_worker;
     Auditor& auditor;
     StragglerDetector& straggler_detector;
