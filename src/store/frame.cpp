@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <functional>
+#include <utility>
 
 namespace driftwell {
 namespace {
@@ -43,13 +44,49 @@ bool can_read_elsewhere(Disk& disk, const std::string& failed) {
   return false;
 }
 
-std::optional<Frame> read_head(Disk& disk, const std::string& name, uint64_t offset, bool* has_rot) {
+// Each read goes to the device, and a small run writes thousands of frames a second. So where frames lie close
+// together, this fetches many at once.
+class ReadAhead {
+ public:
+  ReadAhead(Disk& disk, const std::string& name) : disk_(disk), name_(name) {}
+
+  // Offsets must rise. The result is empty if the caller must read the block by itself.
+  ByteView block_at(uint64_t offset) {
+    const bool is_near = offset > 0 && offset - std::exchange(last_offset_, offset) <= kNearBytes;
+    if (offset >= start_ + bytes_.size()) {
+      if (!is_near || has_failed_) return {};
+      try {
+        bytes_ = disk_.read(name_, offset, kWindowBytes);
+        start_ = offset;
+      } catch (const UnreadableError&) {
+        has_failed_ = true;  // A bad sector must cost only the frame that lies in it.
+        return {};
+      }
+    }
+    return ByteView(bytes_).substr(offset - start_, Disk::kBlockBytes);
+  }
+
+ private:
+  static constexpr uint64_t kNearBytes = 8 * Disk::kBlockBytes;
+  static constexpr uint64_t kWindowBytes = 128 * Disk::kBlockBytes;
+
+  Disk& disk_;
+  const std::string& name_;
+  uint64_t last_offset_ = 0;
+  uint64_t start_ = 0;
+  Bytes bytes_;
+  bool has_failed_ = false;
+};
+
+// `block` is the first block of the frame, if the caller has read it.
+std::optional<Frame> read_head(Disk& disk, const std::string& name, uint64_t offset, bool* has_rot,
+                               ByteView block = {}) {
   const auto read = [&](size_t size) {
     std::optional<Bytes> bytes = read_unless_rotten(disk, name, offset, size);
     if (!bytes && has_rot != nullptr) *has_rot = true;
     return std::move(bytes).value_or(Bytes());
   };
-  Bytes front = read(Disk::kBlockBytes);
+  Bytes front = block.empty() ? read(Disk::kBlockBytes) : Bytes(block);
   if (front.size() < sizeof(Prefix)) return std::nullopt;
   const auto prefix = ByteReader(front).get<Prefix>();
   if (prefix.magic != kMagic || prefix.body_size > kMaxBodyBytes) return std::nullopt;
@@ -102,8 +139,9 @@ std::optional<Frame> read_frame(Disk& disk, const std::string& name, uint64_t of
 std::vector<Frame> read_frames(Disk& disk, const std::string& name, bool* has_rot) {
   std::vector<Frame> frames;
   const uint64_t size = disk.size(name).value_or(0);
+  ReadAhead ahead(disk, name);
   for (uint64_t offset = 0; offset < size;) {
-    auto frame = read_head(disk, name, offset, has_rot);
+    auto frame = read_head(disk, name, offset, has_rot, ahead.block_at(offset));
     offset = frame ? frame->end() : offset + Disk::kBlockBytes;
     if (frame) frames.push_back(std::move(*frame));
   }
