@@ -6,7 +6,7 @@ whole slices to new backups at once. A loan read the disk too, though a step ahe
 
 **What we built.**
 
-- `HotSlices` keeps a backup's slices at the committed step, and the records that have come since. It replaces `prepare_takeover` and `LocalDomain::prepared_`.
+- `HotSlices` keeps a backup's slices at the committed step, and the records that have come since.
 - `KeptForecasts` carries the last steps' forecasts into the next epoch, with the peers' targets, so that the first summaries are pruned too.
 - We tried sending the opening's copies in idle time, and left that out.
 
@@ -59,7 +59,7 @@ The forecast took that slice for a dissolved one, so the workers waited for migr
 
 - A slice that was dissolved in a step that the new epoch undoes. Slices are split and merged every 48 steps, which is when the benchmark kills. Its runs with hot slices took 75 slices from memory and 16 from the disk, and we think that this is why.
 - A server that has restarted, or a run that has just been resumed or given the pool. One slice becomes hot in each step.
-- A server with less than about 530 bytes of memory for each particle that it owns has room for only some slices, and for none below 410. **Its loans are now slower than before,** since it no longer reads them a step ahead.
+- A server with less than about 530 bytes of memory for each particle that it owns has room for only some slices, and for none below 410. We first deleted `prepare_takeover`, which made such a server's loans slower than before. It is back, for the slices that are not hot.
 
 The forecast is kept only if every worker of the first step was a worker in the step from which the epoch starts.
 The simulator's drill fails unless some epoch opens from hot slices, and some forecast is kept.

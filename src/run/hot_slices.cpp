@@ -75,6 +75,11 @@ uint64_t HotSlices::bytes() const {
   return bytes_;
 }
 
+bool HotSlices::is_hot(SliceId slice) const {
+  const std::lock_guard lock(mutex_);
+  return hot_.contains(slice);
+}
+
 // Files the records that have arrived, counts the bytes anew, and drops what does not fit.
 void HotSlices::settle() {
   std::unique_lock lock(mutex_);
@@ -90,6 +95,11 @@ void HotSlices::settle() {
     bytes_ -= dropped.bytes();
     has_dropped_particles |= dropped.state.has_value();
     was_short_ = true;
+  }
+  hot_.clear();
+  const auto is_base = [](const auto& each) { return !each.second.parent; };
+  for (const auto& [slice, entry] : entries_) {
+    if (entry.state || std::ranges::any_of(entry.records, is_base)) hot_.insert(slice);
   }
   lock.unlock();
   if (has_dropped_particles) return_free_memory();
@@ -107,6 +117,7 @@ void HotSlices::clear() {
   no_reading_before_ = {};
   std::unique_lock lock(mutex_);
   arrived_.clear();
+  hot_.clear();
   was_short_ = false;
   const uint64_t freed = std::exchange(bytes_, 0);
   lock.unlock();

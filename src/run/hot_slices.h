@@ -22,6 +22,8 @@ class HotSlices {
   void add(const SliceRecord& record);
   // Any thread. It is never more than the room.
   uint64_t bytes() const;
+  // Any thread. Whether the slice was in memory a moment ago.
+  bool is_hot(SliceId slice) const;
 
   // Drops slices until the rest fit. At first there is no room.
   void set_room(uint64_t bytes);
@@ -69,6 +71,7 @@ class HotSlices {
 
   mutable std::mutex mutex_;  // Guards all below. It is never held while particles are computed.
   std::vector<SliceRecord> arrived_;
+  std::set<SliceId> hot_;  // Those that had particles or a base at the last `settle`.
   uint64_t room_ = 0;
   uint64_t bytes_ = 0;      // Of `arrived_`, and of `entries_` at the last `settle`.
   bool was_short_ = false;  // Something has been dropped for lack of room since the last `warm`.

@@ -56,6 +56,7 @@ Particles generate_blocks(const Model& model, const Grid& grid, const std::vecto
 void LocalDomain::clear() {
   pass_.reset();
   slices_.clear();
+  prepared_.clear();
   hot_.clear();
   staying_.clear();
 }
@@ -64,6 +65,7 @@ void LocalDomain::adopt_run(const pb::Run& run) {
   pass_.reset();
   finished_pass_.reset();
   takeovers_ = {};
+  prepared_.clear();
   staying_.clear();
   // A hostile leader can plan a hidden run with other physics, under the ID of a run that is about to be submitted.
   if (const Physics physics = from_wire(run.physics()); run.id() != run_.id() || !gravity_ || physics != physics_) {
@@ -130,10 +132,17 @@ void LocalDomain::load(SliceId id, const Version& version, HotSlices::Use use) {
   slices_.erase(id);
   std::optional<SliceState> hot = hot_.get(physics_, id, version, use);
   ++(hot ? takeovers_.hot : takeovers_.cold);
-  SliceState state = hot ? std::move(*hot) : store_.load(physics_, id, version);
+  std::optional<SliceState> start;
+  if (auto prepared = prepared_.extract(id)) start = std::move(prepared.mapped());
+  SliceState state = hot ? std::move(*hot) : store_.load(physics_, id, version, std::move(start));
   slices_.emplace(id,
                   Slice{SliceStepper(physics_, std::move(state.particles), std::move(state.last_kicks)), {state.info}});
   fit_hot_slices();
+}
+
+void LocalDomain::prepare(SliceState slice) {
+  const SliceId id = slice.info.slice;
+  if (!slices_.contains(id)) prepared_.insert_or_assign(id, std::move(slice));
 }
 
 // For the slices that this server has owned, and only backs up from now on. They are wound back to that step.

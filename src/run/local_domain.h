@@ -79,6 +79,8 @@ class LocalDomain {
                   const std::multimap<SliceId, ServerId>& fills);
   // For a server that joins an epoch, with nothing.
   void join(const pb::Run& run);
+  // Takes a slice that is not hot, and has been read a step or two before this server takes it over.
+  void prepare(SliceState slice);
 
   // A leapfrog step, in order. A step is `Physics::substeps` of them. No step up to `committed` will ever be undone.
   Departures depart(const Assignment& assignment, Step committed);
@@ -146,6 +148,7 @@ class LocalDomain {
   pb::Run run_;
   Physics physics_;
   std::map<SliceId, Slice> slices_;
+  std::map<SliceId, SliceState> prepared_;
   HotSlices hot_;
   uint64_t memory_bytes_;
   uint64_t most_owned_ = 0;             // `gravity_` keeps the memory for so many particles.

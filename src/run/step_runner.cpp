@@ -124,9 +124,33 @@ void StepRunner::add_plan(const pb::StepPlan& plan, SharedLayout layout) {
   handle([&] {
     if (!layout->decomposition) throw DataError("a run came without slices");
     assign(plan, std::move(layout));
-    const size_t handed_over = taken_over(*assignments_.at({plan.step()}), context_.self).size();
-    for (size_t i = 0; i < handed_over; ++i) context_.host.event("slice handed over");
+    const Step step{plan.step()};
+    for (const SliceId slice : taken_over(*assignments_.at(step), context_.self)) prepare_takeover(slice, step);
   });
+}
+
+// Rebuilds a slice that this server is about to take over, so that only its last change is left to apply then. The plan
+// has counted it among the owned particles, so it needs no room among the hot slices.
+void StepRunner::prepare_takeover(SliceId slice, Step step) {
+  context_.host.event("slice handed over");
+  if (context_.domain.hot_slices().is_hot(slice)) return;
+  Step newest = step - 1;
+  while (newest > committed_ && !store_.holds(slice, version(newest))) newest = newest - 1;
+  if (step == step_ || !store_.holds(slice, version(newest))) return;
+
+  const auto state = std::make_shared<std::optional<SliceState>>();
+  const auto load = [&store = store_, state, slice, physics = context_.physics, version = version(newest)] {
+    try {
+      *state = store.load(physics, slice, version);
+    } catch (const Error& error) {
+      spdlog::debug("Slice {} could not be prepared, and will be read when it is needed: {}", slice, error.what());
+    }
+  };
+  executor_.submit(Queue::plan, load, lifetime_.guard([this, state, step] {
+    if (!*state || step_ > step || (step_ == step && task_)) return;
+    executor_.submit(
+        Queue::compute, [&domain = context_.domain, state] { domain.prepare(std::move(**state)); }, [] {});
+  }));
 }
 
 void StepRunner::mark_committed(Step step, bool run_goes_on) {

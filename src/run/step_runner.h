@@ -72,6 +72,7 @@ class StepRunner {
   Version version(Step step) const { return step == start_.step ? start_ : Version{start_.run, step, epoch_}; }
   void assign(const pb::StepPlan& plan, SharedLayout layout);
   Job open_epoch(const pb::StepPlan::Start& start);
+  void prepare_takeover(SliceId slice, Step step);
   void adopt_kept_forecast(const Assignment& first);
 
   // Runs `action`, and tells the host if it throws an Error.
