@@ -7,7 +7,6 @@ import socket
 import socketserver
 import struct
 import threading
-import time
 
 from support.consortium import HTTP_PORT, Consortium
 from support.pool import ask
