@@ -63,6 +63,8 @@ class Step:
 
     The quantities are x, y, z, vx, vy, vz, lx, ly, lz, r, vr, speed, the cylindrical R, phi, vR and vphi, and vlos along
     the line of sight. They refer to the frame given by the keywords `centre`, `velocity` and `pole`: see `frame`.
+    `potential` and `energy` are for each unit of mass. With observer=(x, y, z, vx, vy, vz) in that frame, there are also
+    l and b in degrees, distance, and pm_l (with cos b) and pm_b in mas/yr, and vlos is seen from there.
     """
 
     def __init__(self, servers, step, replay=False, pinned=False):

@@ -32,9 +32,12 @@ DIMENSIONS = {
 
 # By the quantity along a histogram's axis.
 AXES = {
-    **dict.fromkeys(["x", "y", "z", "r", "R"], LENGTH),
+    **dict.fromkeys(["x", "y", "z", "r", "R", "distance"], LENGTH),
     **dict.fromkeys(["vx", "vy", "vz", "vr", "speed", "vR", "vphi", "vlos"], VELOCITY),
     **dict.fromkeys(["lx", "ly", "lz"], (1, 0, 1)),
+    **dict.fromkeys(["potential", "energy"], (0, 0, 2)),
+    **dict.fromkeys(["l", "b"], "degree"),
+    **dict.fromkeys(["pm_l", "pm_b"], "mas/yr"),
 }
 DIMENSIONS.update({f"{kind}_{name}": AXES[name] for kind in ("mean", "dispersion") for name in AXES})
 
@@ -53,6 +56,8 @@ class Units:
 
     def name(self, dimensions):
         """Such as "kpc", or "(1e10*Msun)/kpc**3". A pure number has the empty name."""
+        if isinstance(dimensions, str):  # It does not depend on the run's units.
+            return dimensions
         factors = [(base, power) for base, power in zip(self._bases, dimensions) if power]
         if len(factors) == 1 and factors[0][1] == 1:
             return factors[0][0]

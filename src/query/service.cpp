@@ -6,6 +6,7 @@
 #include "query/answers/answers.h"
 #include "query/answers/embedded.h"
 #include "query/answers/files.h"
+#include "query/answers/mass_models.h"
 #include "query/answers/replay_answers.h"
 #include "query/answers/run_answers.h"
 #include "query/answers/snapshots.h"
@@ -136,7 +137,8 @@ struct QueryService::Parts {
     if (sweep_due.exchange(true)) return;
     clock.after(kSweepEvery, [this] {
       sweep_due = false;
-      if (answers.sweep()) sweep_later();
+      const bool has_models = mass_models.sweep();
+      if (answers.sweep() || has_models) sweep_later();
     });
   }
 
@@ -146,7 +148,8 @@ struct QueryService::Parts {
   QueryEngine engine;
   EngineClient client;
   DigestLog digests;
-  const PoolAccess pool{watch, client, commands, digests};
+  MassModels mass_models{watch};
+  const PoolAccess pool{watch, client, commands, digests, mass_models};
   Snapshots snapshots;
   Room room;
   AnswerExchange answers;

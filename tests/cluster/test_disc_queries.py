@@ -232,7 +232,7 @@ def test_the_bits_do_not_depend_on_the_split(pool, other_pool, frame):
 
 
 @pytest.mark.parametrize("kind, parameters, status, words", [
-    ("sums", dict(cut="R:1"), 400, "QUANTITY:LOW:HIGH"), ("sums", dict(cut="energy:0:1"), 400, "vphi"),
+    ("sums", dict(cut="R:1"), 400, "QUANTITY:LOW:HIGH"), ("sums", dict(cut="colour:0:1"), 400, "vphi"),
     ("sums", dict(cut="R:2:1"), 400, "must rise"), ("sums", dict(cut="R:nan:1"), 400, "finite"),
     ("sums", dict(pole=[0, 0, 0]), 400, "0,0,0"), ("sums", dict(galaxy=0), 400, "from 1"),
     ("sums", dict(id_range=[5, 4]), 400, "FIRST,LAST"), ("particles", dict(pole=[0, 0, 1]), 400, "only with cut"),

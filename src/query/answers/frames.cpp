@@ -30,11 +30,26 @@ const std::vector<std::pair<std::string, pb::Quantity>>& named_quantities() {
       {"vR", pb::QUANTITY_CYLINDRICAL_VR},
       {"vphi", pb::QUANTITY_VPHI},
       {"vlos", pb::QUANTITY_VLOS},
+      {"l", pb::QUANTITY_L},
+      {"b", pb::QUANTITY_B},
+      {"distance", pb::QUANTITY_DISTANCE},
+      {"pm_l", pb::QUANTITY_PM_L},
+      {"pm_b", pb::QUANTITY_PM_B},
+      {"potential", pb::QUANTITY_POTENTIAL},
+      {"energy", pb::QUANTITY_ENERGY},
   };
   return quantities;
 }
 
-pb::Selection::Cut parse_cut(const std::string& text) {
+pb::Quantity longitude_for(double low, double high) {
+  const bool is_signed = (low < 0 && std::isfinite(low)) || high <= 0;
+  if (std::isfinite(high) && high > (is_signed ? 180 : 360) && low > (is_signed ? -180 : 0)) {
+    throw HttpError(400, "a range of l must lie within 0 to 360, or within -180 to 180");
+  }
+  return is_signed ? pb::QUANTITY_SIGNED_L : pb::QUANTITY_L;
+}
+
+pb::Selection::Cut parse_cut(Parameters& parameters, const std::string& text) {
   const size_t first = text.find(':'), second = text.rfind(':');
   if (std::ranges::count(text, ':') != 2) {
     throw HttpError(400, "write cut=QUANTITY:LOW:HIGH, as in cut=z:-1:1,R:5: and not '{:.40}'", text);
@@ -43,20 +58,25 @@ pb::Selection::Cut parse_cut(const std::string& text) {
     return word.empty() ? absent : parse_finite("cut", word);
   };
   pb::Selection::Cut cut;
-  cut.set_quantity(quantity_named("cut", text.substr(0, first)));
   cut.set_low(limit(text.substr(first + 1, second - first - 1), -INFINITY));
   cut.set_high(limit(text.substr(second + 1), INFINITY));
   if (cut.low() > cut.high()) throw HttpError(400, "cut: the range in '{:.40}' must rise", text);
+  cut.set_quantity(quantity_named(parameters, "cut", text.substr(0, first), cut.low(), cut.high()));
   return cut;
 }
 
 }  // namespace
 
-pb::Quantity quantity_named(const std::string& parameter, const std::string& name) {
+pb::Quantity quantity_named(Parameters& parameters, const std::string& parameter, const std::string& name, double low,
+                            double high) {
   std::vector<std::string> names;
   for (const auto& [known, quantity] : named_quantities()) {
-    if (known == name) return quantity;
     names.push_back(known);
+    if (known != name) continue;
+    if (needs_observer(quantity) && !parameters.text("observer")) {
+      throw HttpError(400, "{} needs observer=x,y,z,vx,vy,vz, such as observer=-8.122,0,0.0208,12.9,245.6,7.78", name);
+    }
+    return quantity == pb::QUANTITY_L ? longitude_for(low, high) : quantity;
   }
   throw HttpError(400, "{}: '{:.40}' is not one of {}", parameter, name, fmt::join(names, ", "));
 }
@@ -71,6 +91,12 @@ Vector unit_vector(const Vector& direction) {
 
 pb::Orientation read_orientation(Parameters& parameters) {
   pb::Orientation orientation;
+  const std::vector<double> observer = parameters.numbers("observer", "x,y,z,vx,vy,vz");
+  if (!observer.empty() && observer[0] * observer[0] + observer[1] * observer[1] == 0) {
+    throw HttpError(
+        400, "observer: l is counted from the frame's centre and b toward its pole, so x and y cannot both be 0");
+  }
+  orientation.mutable_observer()->Assign(observer.begin(), observer.end());
   const std::vector<double> pole = parameters.numbers("pole", "x,y,z");
   if (pole.empty()) return orientation;
   if (pole == std::vector<double>(3)) throw HttpError(400, "pole: a direction cannot be 0,0,0");
@@ -98,14 +124,14 @@ void read_cuts(Parameters& parameters, pb::Selection& selection) {
   const std::vector<std::string> cuts = parameters.words("cut");
   if (cuts.empty()) {
     // Ignoring a frame would let the client think that the answer's coordinates refer to it.
-    for (const char* name : {"centre", "velocity", "pole"}) {
+    for (const char* name : {"centre", "velocity", "pole", "observer"}) {
       if (!parameters.was_asked_for(name) && parameters.text(name))
         throw HttpError(400, "{} is used here only with cut", name);
     }
     return;
   }
   if (cuts.size() > kMaxCuts) throw HttpError(400, "give at most {} cuts", kMaxCuts);
-  for (const std::string& text : cuts) *selection.add_cuts() = parse_cut(text);
+  for (const std::string& text : cuts) *selection.add_cuts() = parse_cut(parameters, text);
   const pb::Binning frame = read_frame(parameters);
   *selection.mutable_centre() = frame.centre();
   *selection.mutable_velocity() = frame.velocity();
@@ -117,7 +143,7 @@ Means::Means(Parameters& parameters, uint64_t cells, pb::Binning& binning)
   if (names_.size() > kMaxMeans) throw HttpError(400, "mean: give at most {} quantities", kMaxMeans);
   for (const std::string& name : names_) {
     if (std::ranges::count(names_, name) > 1) throw HttpError(400, "mean: '{:.40}' is given twice", name);
-    add_mean_and_dispersion(binning, quantity_named("mean", name));
+    add_mean_and_dispersion(binning, quantity_named(parameters, "mean", name));
   }
   if (cells * binning.moments_size() > kMaxMomentsInAllCells) {
     throw HttpError(413,

@@ -2,6 +2,7 @@
 // wrong with a parameter is a 400.
 #pragma once
 
+#include <cmath>
 #include <string>
 #include <vector>
 
@@ -11,14 +12,17 @@
 
 namespace driftwell {
 
-// `parameter` is the one that gave the name, for the message.
-pb::Quantity quantity_named(const std::string& parameter, const std::string& name);
+// `parameter` is the one that gave the name, for the message. The range of a cut or of bins says from where the
+// longitude is counted.
+pb::Quantity quantity_named(Parameters& parameters, const std::string& parameter, const std::string& name,
+                            double low = -INFINITY, double high = INFINITY);
 
 // The direction must not be zero.
 Vector unit_vector(const Vector& direction);
 
 // From `pole`, the direction of the frame's z axis. The frame is the run's, turned by the smallest rotation that takes
 // its z axis there. That keeps the azimuth steady from step to step while a disc's pole wanders near the z axis.
+// It also reads `observer`.
 pb::Orientation read_orientation(Parameters& parameters);
 
 // A Binning with no axes or sums yet, in the frame of `centre`, `velocity` and `pole`.

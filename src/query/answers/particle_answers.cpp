@@ -6,7 +6,9 @@
 #include "proto/query.pb.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
+#include "query/answers/mass_models.h"
 #include "query/holder/fields.h"
+#include "query/holder/smooth_potential.h"
 #include "query/params.h"
 
 namespace driftwell {
@@ -35,7 +37,8 @@ constexpr const char* kHdf5 = "application/x-hdf5";
 struct Batch {
   const Physics& physics;
   const Particles& particles;
-  std::span<const Force> forces;  // Empty unless potentials are wanted.
+  std::span<const Force> forces;         // Empty unless potentials are wanted.
+  const pb::MassModel* model = nullptr;  // Gives the potentials of a large cutout, in place of those.
 };
 
 struct Column {
@@ -48,9 +51,10 @@ struct Column {
 Bytes potentials_of(const Batch& batch) {
   const double unit = force_units(batch.physics).potential;
   std::vector<double> potentials;
-  for (size_t i = 0; i < batch.forces.size(); ++i) {
-    potentials.push_back(unit * batch.forces[i].potential +
-                         external_force(batch.physics, batch.particles, i).potential);
+  const std::vector<Force> forces = batch.model ? smooth_potentials(*batch.model, batch.particles)
+                                                : std::vector(batch.forces.begin(), batch.forces.end());
+  for (size_t i = 0; i < forces.size(); ++i) {
+    potentials.push_back(unit * forces[i].potential + external_force(batch.physics, batch.particles, i).potential);
   }
   return Bytes(bytes_of(potentials));
 }
@@ -95,13 +99,14 @@ struct ResultSet {
     if (!file) return visit({physics, few, forces});
     uint64_t offset = 0;
     for (const size_t size : part_bytes)
-      visit({physics, unpack(file->read(std::exchange(offset, offset + size), size))});
+      visit({physics, unpack(file->read(std::exchange(offset, offset + size), size)), {}, model.get()});
   }
 
   Physics physics;
   uint64_t count = 0;
   Particles few;
   std::vector<Force> forces;
+  std::shared_ptr<const pb::MassModel> model;
   std::shared_ptr<OpenFile> file;
   std::vector<size_t> part_bytes;  // Of the packed parts in the file. There are none if it is the finished HDF5.
   Admission::Ticket transfer;      // For the file.
@@ -176,7 +181,8 @@ class Fetcher {
     pick.set_without_velocities(!has(fields_, "velocities"));
     if (selection.ids().empty()) first_scan_ = room_.allow_first_scan(reader_.asker());
     pick.set_max_per_part(reader_.share_of_first_scan(selection, first_scan_.particles));
-    reader_.pick(selection, pick, std::bind_front(&Fetcher::make_room, this), std::bind_front(&Fetcher::store, this));
+    reader_.pick(selection, pick, std::bind_front(&Fetcher::make_room, this, std::cref(selection)),
+                 std::bind_front(&Fetcher::store, this));
 
     if (writer_) {
       reader_.compute(kMaxInMemory, [&] { writer_->finish(); });
@@ -184,7 +190,7 @@ class Fetcher {
       std::filesystem::remove(path_);
     }
     reader_.compute(result_->few.size(), [&] { result_->few = sorted_by_id(result_->few); });
-    if (has(fields_, "potential")) add_potentials();
+    if (has(fields_, "potential") && !result_->model) add_potentials();
     return result_;
   }
 
@@ -195,7 +201,7 @@ class Fetcher {
   }
 
   // The count is the first good estimate of a cutout's cost. Little has been spent on it so far.
-  void make_room(uint64_t total) {
+  void make_room(const pb::Selection& selection, uint64_t total) {
     result_->count = total;
     if (total <= kMaxInMemory) {
       reserve_answer(total);
@@ -205,18 +211,18 @@ class Fetcher {
       }
       return result_->few.reserve(total);
     }
-    if (has(fields_, "potential")) {
-      throw HttpError(413,
-                      "that is {} particles, and potentials come for {} at a time; choose fewer, or use `driftwell "
-                      "export --forces`",
-                      total, kMaxInMemory);
-    }
-    check_room(room_, total);
+    // A potential adds an eighth to a particle's bytes.
+    const uint64_t stored = total + (has(fields_, "potential") && format_ == "hdf5" ? total / 8 : 0);
+    check_room(room_, stored);
     place_.reset();
     reader_.asker().reserve_answer(kStreamBytes);
-    result_->transfer = room_.admit_transfer(reader_.asker(), total * kScratchBytesPerParticle);
-    place_ = room_.admit_bulk(reader_);
-    result_->room_for_file = reserve_room(room_, total);
+    result_->transfer = room_.admit_transfer(reader_.asker(), stored * kScratchBytesPerParticle);
+    if (has(fields_, "potential")) {
+      result_->model = reader_.pool().mass_models.get(reader_, selection);
+    } else {
+      place_ = room_.admit_bulk(reader_);
+    }
+    result_->room_for_file = reserve_room(room_, stored);
     if (format_ == "hdf5") {
       path_ = unused_name(room_.scratch_folder());
       writer_.emplace(path_, hdf5_options(reader_, fields_, total));
@@ -232,7 +238,8 @@ class Fetcher {
     reader_.compute(bytes / kPackedBytesPerParticle, [&] {
       for (const Bytes& packed : batch) {
         if (writer_) {
-          writer_->append(unpack(packed));
+          const Particles part = unpack(packed);
+          writer_->append(part, result_->model ? smooth_potentials(*result_->model, part) : std::vector<Force>());
         } else if (result_->file) {
           result_->file->append(packed);
           result_->part_bytes.push_back(packed.size());

@@ -56,7 +56,7 @@ Vector read_axis(Parameters& parameters) {
 void check_side_is_clear(Parameters& parameters, const pb::Binning& binning, const pb::Selection& selection) {
   const bool uses_vlos = std::ranges::count(binning.moments(), pb::QUANTITY_VLOS, &pb::Binning::Moment::first) > 0 ||
                          std::ranges::count(selection.cuts(), pb::QUANTITY_VLOS, &pb::Selection::Cut::quantity) > 0;
-  if (!uses_vlos || parameters.text("axis") != "y") return;
+  if (!uses_vlos || parameters.text("axis") != "y" || parameters.text("observer")) return;
   throw HttpError(
       400,
       "with vlos, say on which side the observer is: axis=0,-1,0 gives the picture of axis=y, with x to the "
@@ -86,7 +86,8 @@ double quantile(std::vector<double> values, double share) {
 // Whether the quantity changes when the frame's origin moves along one of the run's axes.
 bool depends_on_origin(pb::Quantity quantity, const ReferenceFrame& frame, size_t axis) {
   const bool is_velocity = quantity >= pb::QUANTITY_VX && quantity <= pb::QUANTITY_VZ;
-  if (is_velocity || quantity == pb::QUANTITY_SPEED || quantity == pb::QUANTITY_VLOS) return false;
+  if (is_velocity || quantity == pb::QUANTITY_SPEED || needs_mass_model(quantity)) return false;
+  if (quantity == pb::QUANTITY_VLOS) return frame.observer.has_value();
   return quantity > pb::QUANTITY_Z || frame.axes[quantity - pb::QUANTITY_X][axis] != 0;
 }
 

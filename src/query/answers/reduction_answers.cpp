@@ -165,7 +165,8 @@ Answerer ask_histogram(Parameters& parameters) {
     if (!wanted || range.empty())
       throw HttpError(400, "give a quantity and its range, as in {0}=vr&{0}range=-300,300", side);
     shape.push_back(parameters.whole(side + "bins", 1, kMaxBins).value_or(64));
-    *binning.add_axes() = make_axis(quantity_named(side, *parameters.text(side)), shape.back(), range[0], range[1],
+    const pb::Quantity quantity = quantity_named(parameters, side, *parameters.text(side), range[0], range[1]);
+    *binning.add_axes() = make_axis(quantity, shape.back(), range[0], range[1],
                                     parameters.choice(side + "scale", {"linear", "log"}) == "log");
   }
   const bool large = shape.size() == 2 && shape[0] * shape[1] > kMaxSmallCells;

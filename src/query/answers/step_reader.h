@@ -20,12 +20,15 @@ namespace driftwell {
 // Names the step of every answer that is about one.
 constexpr const char* kStepHeader = "Driftwell-Step";
 
+class MassModels;
+
 // The parts of the service through which a request reaches the pool.
 struct PoolAccess {
   const ViewWatch& watch;
   EngineClient& engine;
   Commands& commands;
   DigestLog& digests;
+  MassModels& mass_models;
   RunId run = 0;  // The run that the request is about (run_routes.h), or 0 if the pool has none.
 
   // The newest view, with that run selected. Throws a 503 if this server may not answer for the pool.

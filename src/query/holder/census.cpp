@@ -11,6 +11,12 @@ using Corner = CensusTree::Corner;
 
 // A leaf's words. Offsets are from its low corner, in units of its width, and are weighted by mass.
 enum Word : uint8_t { kCount, kMass, kSquaredMass, kOffsetX, kOffsetY, kOffsetZ, kSquaredOffset, kWordsInLeaf };
+// These follow if the census names loners. They sum the very bits of the massive particles, and may wrap round.
+enum LonerWord : uint8_t { kMassiveCount = kWordsInLeaf, kMassBits, kPlaceX, kPlaceY, kPlaceZ, kWordsWithLoners };
+
+size_t words_in_leaf(const pb::Census& census) {
+  return census.names_loners() ? size_t{kWordsWithLoners} : size_t{kWordsInLeaf};
+}
 
 // The mean mass, and its square, count as this many. The sums of 2^35 particles then fit in their words, provided that
 // no square counts for more than that of so many mean masses.
@@ -22,9 +28,9 @@ constexpr double kHeaviest = 0x1p35;
 constexpr int kTopBit = 63;
 constexpr size_t kMaxSplitCells = 1 << 16;  // Their leaves' words take 25 MB.
 
-Corner corner_of(const Particles& particles, size_t i) {
-  const auto along = [&](int axis) { return static_cast<uint64_t>(particles.position[axis][i]) ^ 1ULL << kTopBit; };
-  return {along(0), along(1), along(2)};
+Corner child_of(const Corner& low, uint64_t octant, int child_bits) {
+  return {low[0] | (octant >> 2) << child_bits, low[1] | (octant >> 1 & 1) << child_bits,
+          low[2] | (octant & 1) << child_bits};
 }
 
 unsigned octant_of(const Corner& position, int bit) {
@@ -49,11 +55,60 @@ void split_cell(std::span<Corner> positions, int bit, size_t most_in_leaf, doubl
   tree[place] = static_cast<char>(split_children);
 }
 
+// Appends a cell that is not split yet, and returns true, if the zoom splits it.
+bool zoom_in(const CensusTree::Zoom& zoom, const Corner& low, int width_bits, Bytes& tree) {
+  if (width_bits == 0 || std::ldexp(1, width_bits) <= zoom.width) return false;
+  for (int axis = 0; axis < 3; ++axis) {
+    const uint64_t centre = zoom.centre[axis];
+    const uint64_t nearest = std::clamp(centre, low[axis], low[axis] + ((uint64_t{1} << width_bits) - 1));
+    if (static_cast<double>(std::max(centre, nearest) - std::min(centre, nearest)) > zoom.reach) return false;
+  }
+  const size_t place = tree.size();
+  tree.push_back(0);
+  unsigned split_children = 0;
+  for (unsigned octant = 0; octant < 8; ++octant) {
+    if (zoom_in(zoom, child_of(low, octant, width_bits - 1), width_bits - 1, tree)) split_children |= 1U << octant;
+  }
+  tree[place] = static_cast<char>(split_children);
+  return true;
+}
+
+void copy_cell(const CensusTree& old, uint32_t cell, std::span<const CensusTree::Zoom* const> zoom_of_leaf,
+               Bytes& tree) {
+  const size_t place = tree.size();
+  tree.push_back(0);
+  unsigned split_children = 0;
+  for (unsigned octant = 0; octant < 8; ++octant) {
+    const uint32_t child = old.children[cell][octant], leaf = child - CensusTree::kIsLeaf;
+    if (child < CensusTree::kIsLeaf) {
+      copy_cell(old, child, zoom_of_leaf, tree);
+    } else if (zoom_of_leaf[leaf] == nullptr ||
+               !zoom_in(*zoom_of_leaf[leaf], old.leaves[leaf].low, old.leaves[leaf].width_bits, tree)) {
+      continue;
+    }
+    split_children |= 1U << octant;
+  }
+  tree[place] = static_cast<char>(split_children);
+}
+
 }  // namespace
+
+Corner CensusTree::corner_of(const Particles& particles, size_t i) {
+  const auto along = [&](int axis) { return static_cast<uint64_t>(particles.position[axis][i]) ^ 1ULL << kTopBit; };
+  return {along(0), along(1), along(2)};
+}
+
+Bytes CensusTree::refined(std::span<const Zoom> zooms) const {
+  std::vector<const Zoom*> zoom_of_leaf(leaves.size());
+  for (const Zoom& zoom : zooms) zoom_of_leaf[zoom.leaf] = &zoom;
+  Bytes tree;
+  copy_cell(*this, 0, zoom_of_leaf, tree);
+  return tree;
+}
 
 Bytes plan_census(const Particles& sample, size_t most_in_leaf, double least_width) {
   std::vector<Corner> positions(sample.size());
-  for (size_t i = 0; i < sample.size(); ++i) positions[i] = corner_of(sample, i);
+  for (size_t i = 0; i < sample.size(); ++i) positions[i] = CensusTree::corner_of(sample, i);
   // Thousands of tiny clumps would each need a long chain of cells. Wider leaves still tell such clumps apart.
   for (least_width = std::max(least_width, 1.0);; least_width *= 4) {
     Bytes tree;
@@ -91,6 +146,32 @@ std::vector<Parcel> parcels_of(const pb::Census& census, const Sums& sums, const
   return parcels;
 }
 
+std::vector<Lump> lumps_of(const pb::Census& census, const CensusTree& tree, const Sums& sums) {
+  if (sums.words.size() != tree.leaves.size() * kWordsWithLoners) throw DataError("a census has the wrong size");
+  std::vector<Lump> lumps;
+  for (uint32_t index = 0; index < tree.leaves.size(); ++index) {
+    const uint64_t* words = &sums.words[size_t{index} * kWordsWithLoners];
+    if (words[kMassiveCount] == 1) {
+      lumps.push_back(
+          {index, {words[kPlaceX], words[kPlaceY], words[kPlaceZ]}, std::bit_cast<double>(words[kMassBits]), 0});
+    }
+    if (words[kMassiveCount] <= 1 || words[kMass] == 0) continue;
+    const CensusTree::Leaf& leaf = tree.leaves[index];
+    const double weight = static_cast<double>(words[kMass]), width = std::ldexp(1, leaf.width_bits);
+    Lump lump{index, leaf.low, weight / kMassSteps * census.mean_mass(), 0};
+    double variance = static_cast<double>(words[kSquaredOffset]) / weight;
+    for (int axis = 0; axis < 3; ++axis) {
+      const double offset = std::min(static_cast<double>(words[kOffsetX + axis]) / weight, 1 - 0x1p-53);
+      lump.centre[axis] += whole(offset * width);
+      variance -= offset * offset;
+    }
+    const double rounding = std::clamp(static_cast<double>(words[kMassiveCount]) / weight, 0x1p-48, 1.0);
+    if (leaf.width_bits > 0) lump.radius = width * std::sqrt(std::max(variance, rounding));
+    lumps.push_back(lump);
+  }
+  return lumps;
+}
+
 CensusTree::CensusTree(ByteView tree) {
   if (tree.size() > kMaxSplitCells) throw DataError("a census has too many cells");
   children.reserve(tree.size());
@@ -103,8 +184,7 @@ uint32_t CensusTree::unpack_cell(ByteView tree, const Corner& low, int child_bit
   if (cell >= tree.size() || child_bits < 0) throw DataError("the tree of a census is malformed");
   children.emplace_back();
   for (uint64_t octant = 0; octant < 8; ++octant) {
-    const Corner corner{low[0] | (octant >> 2) << child_bits, low[1] | (octant >> 1 & 1) << child_bits,
-                        low[2] | (octant & 1) << child_bits};
+    const Corner corner = child_of(low, octant, child_bits);
     uint32_t child = kIsLeaf | static_cast<uint32_t>(leaves.size());
     if ((static_cast<uint8_t>(tree[cell]) >> octant & 1) != 0) {
       child = unpack_cell(tree, corner, child_bits - 1);
@@ -116,11 +196,12 @@ uint32_t CensusTree::unpack_cell(ByteView tree, const Corner& low, int child_bit
   return cell;
 }
 
-CensusTaker::CensusTaker(const pb::Census& census) : tree_(census.tree()), mean_mass_(census.mean_mass()) {
+CensusTaker::CensusTaker(const pb::Census& census)
+    : tree_(census.tree()), mean_mass_(census.mean_mass()), words_in_leaf_(words_in_leaf(census)) {
   if (!(mean_mass_ > 0)) throw DataError("a census has no unit of mass");
 }
 
-inline uint32_t CensusTaker::find_leaf(const Corner& position) {
+uint32_t LeafFinder::find(const Corner& position) {
   const uint64_t differing =
       (position[0] ^ last_position_[0]) | (position[1] ^ last_position_[1]) | (position[2] ^ last_position_[2]);
   last_position_ = position;
@@ -134,12 +215,12 @@ inline uint32_t CensusTaker::find_leaf(const Corner& position) {
   }
 }
 
-void CensusTaker::take(uint8_t, const Particles& particles, IndexSpan indices) {
-  words_.resize(tree_.leaves.size() * kWordsInLeaf);
+[[gnu::flatten]] void CensusTaker::take(uint8_t, const Particles& particles, IndexSpan indices) {
+  words_.resize(tree_.leaves.size() * words_in_leaf_);
   for (const uint32_t i : indices) {
-    const Corner position = corner_of(particles, i);
-    uint64_t* words = &words_[size_t{find_leaf(position)} * kWordsInLeaf];
-    const auto offset = [&, depth = last_depth_](int axis) {
+    const Corner position = CensusTree::corner_of(particles, i);
+    uint64_t* words = &words_[finder_.find(position) * words_in_leaf_];
+    const auto offset = [&, depth = finder_.last_depth()](int axis) {
       return static_cast<double>(static_cast<int64_t>(position[axis] << depth & INT64_MAX)) * 0x1p-63;
     };
     const double x = offset(0), y = offset(1), z = offset(2);
@@ -154,6 +235,10 @@ void CensusTaker::take(uint8_t, const Particles& particles, IndexSpan indices) {
     words[kOffsetY] += whole(weight * y);
     words[kOffsetZ] += whole(weight * z);
     words[kSquaredOffset] += whole(weight * (x * x + y * y + z * z));
+    if (words_in_leaf_ == kWordsInLeaf || particles.mass[i] == 0) continue;
+    words[kMassiveCount] += 1;
+    words[kMassBits] += std::bit_cast<uint64_t>(particles.mass[i]);
+    for (int axis = 0; axis < 3; ++axis) words[kPlaceX + axis] += position[axis];
   }
 }
 

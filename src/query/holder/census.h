@@ -28,8 +28,22 @@ struct CensusTree {
   };
   static constexpr uint32_t kIsLeaf = 1U << 31;
 
+  // A part of one leaf, within which cells are to be no wider than `width`.
+  struct Zoom {
+    uint32_t leaf;
+    Corner centre;
+    double reach;
+    double width;
+  };
+
+  static Corner corner_of(const Particles& particles, size_t i);
+  static int64_t coordinate_of(uint64_t from_low_end) { return static_cast<int64_t>(from_low_end ^ 1ULL << 63); }
+
   // Throws DataError on nonsense.
   explicit CensusTree(ByteView tree);
+
+  // A finer `tree`. There is at most one zoom for each leaf.
+  Bytes refined(std::span<const Zoom> zooms) const;
 
   // For each split cell, its children: the index of a split cell, or that of a leaf plus kIsLeaf. The root is first.
   std::vector<std::array<uint32_t, 8>> children;
@@ -38,6 +52,34 @@ struct CensusTree {
  private:
   uint32_t unpack_cell(ByteView tree, const Corner& low, int child_bits);
 };
+
+// Finds the leaves in which positions lie.
+class LeafFinder {
+ public:
+  // Keeps the reference.
+  explicit LeafFinder(const CensusTree& tree) : tree_(tree) {}
+
+  uint32_t find(const CensusTree::Corner& position);
+  int last_depth() const { return last_depth_; }
+
+ private:
+  const CensusTree& tree_;
+  // A particle is usually near the last one, so its search starts where their paths from the root part.
+  CensusTree::Corner last_position_{};
+  std::array<uint32_t, 64> path_{};  // The split cell at each depth, down to `last_depth_`.
+  int last_depth_ = 0;
+};
+
+// The mass in one leaf. Unlike a Parcel, it is exact for a single particle. Lengths are in grid steps.
+struct Lump {
+  uint32_t leaf;
+  CensusTree::Corner centre;
+  double mass;
+  double radius;  // The root mean square distance from the centre.
+};
+
+// One for each leaf that has mass, of a census that names loners. Throws DataError if the sums are not its own.
+std::vector<Lump> lumps_of(const pb::Census& census, const CensusTree& tree, const Sums& sums);
 
 // Takes the census of the particles that a scan selects.
 class CensusTaker final : public ScanVisitor {
@@ -53,16 +95,11 @@ class CensusTaker final : public ScanVisitor {
   Bytes encode_sums() const;
 
  private:
-  uint32_t find_leaf(const CensusTree::Corner& position);
-
   const CensusTree tree_;
+  LeafFinder finder_{tree_};
   const double mean_mass_;
+  const size_t words_in_leaf_;
   std::vector<uint64_t> words_;
-
-  // A particle is usually near the last one, so its search starts where their paths from the root part.
-  CensusTree::Corner last_position_{};
-  std::array<uint32_t, 64> path_{};  // The split cell at each depth, down to `last_depth_`.
-  int last_depth_ = 0;
 };
 
 }  // namespace driftwell

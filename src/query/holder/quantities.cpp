@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "base/errors.h"
+#include "dynamics/external_field.h"
 #include "dynamics/portable_math.h"
 #include "query/holder/fill_column.h"
+#include "query/holder/smooth_potential.h"
 
 namespace driftwell {
 namespace {
@@ -16,11 +19,26 @@ static_assert(pb::QUANTITY_SIN_6 == pb::QUANTITY_SIN_1 + 2 * (kMaxHarmonic - 1))
 // The quantity for this axis, of three that follow one another from x to z.
 pb::Quantity along(pb::Quantity first, int axis) { return static_cast<pb::Quantity>(first + axis % 3); }
 
+constexpr double kDegreesInRadian = 180 / std::numbers::pi;
+
+Observer read_observer(const pb::Orientation& orientation) {
+  const auto& given = orientation.observer();
+  if (given.size() != 6) throw DataError("a frame's observer is malformed");
+  const double x = given[0], y = given[1], z = given[2];
+  const double R = std::sqrt(x * x + y * y), r = std::sqrt(x * x + y * y + z * z);
+  if (!(R > 0)) throw DataError("a frame's observer lies on its z axis");
+  return {{x, y, z},
+          {given[3], given[4], given[5]},
+          {{{-x / r, -y / r, -z / r}, {y / R, -x / R, 0}, {-z / r * x / R, -z / r * y / R, R / r}}},
+          orientation.proper_motion_unit()};
+}
+
 }  // namespace
 
 bool is_velocity_dependent(pb::Quantity quantity) {
   return (quantity >= pb::QUANTITY_VX && quantity <= pb::QUANTITY_LZ) || quantity == pb::QUANTITY_VR ||
-         quantity == pb::QUANTITY_SPEED || (quantity >= pb::QUANTITY_CYLINDRICAL_VR && quantity <= pb::QUANTITY_VLOS);
+         quantity == pb::QUANTITY_SPEED || (quantity >= pb::QUANTITY_CYLINDRICAL_VR && quantity <= pb::QUANTITY_VLOS) ||
+         quantity == pb::QUANTITY_PM_L || quantity == pb::QUANTITY_PM_B || quantity == pb::QUANTITY_ENERGY;
 }
 
 ReferenceFrame::ReferenceFrame(const Numbers& given_centre, const Numbers& given_velocity,
@@ -35,6 +53,7 @@ ReferenceFrame::ReferenceFrame(const Numbers& given_centre, const Numbers& given
   read(orientation.toward_observer(), toward_observer);
   if (is_rotated && orientation.axes_size() != 9) throw DataError("a frame's axes are malformed");
   for (int i = 0; i < orientation.axes_size(); ++i) axes[i / 3][i % 3] = orientation.axes(i);
+  if (!orientation.observer().empty()) observer = read_observer(orientation);
 }
 
 Vector ReferenceFrame::to_run_axes(const Vector& components) const {
@@ -45,6 +64,10 @@ Vector ReferenceFrame::to_run_axes(const Vector& components) const {
   }
   return sum;
 }
+
+QuantityColumns::QuantityColumns(const ReferenceFrame& frame, const Grid& grid) : frame_(frame), grid_(grid) {}
+
+QuantityColumns::~QuantityColumns() = default;
 
 void QuantityColumns::load(const Particles& particles, IndexSpan indices) {
   DW_CHECK(!indices.empty() && indices.size() <= kSelectionBlock);
@@ -105,8 +128,61 @@ void QuantityColumns::compute_harmonic(int m) {
   fill_column(start_column(sine_of(m)), size(), [=](size_t i) { return s[i] * c1[i] + c[i] * s1[i]; });
 }
 
+// The position or the velocity, relative to the observer's own and along the observer's axes.
+void QuantityColumns::as_observed(pb::Quantity first, const Vector& own, std::array<Column, 3>& out) {
+  const double *x = (*this)[first], *y = (*this)[along(first, 1)], *z = (*this)[along(first, 2)];
+  for (int k = 0; k < 3; ++k) {
+    fill_column(out[k].data(), size(), [=, unit = frame_.observer->axes[k]](size_t i) {
+      return unit[0] * (x[i] - own[0]) + unit[1] * (y[i] - own[1]) + unit[2] * (z[i] - own[2]);
+    });
+  }
+}
+
+// At a pole l counts as 0, and at the observer b does too.
+void QuantityColumns::compute_on_sky(pb::Quantity quantity) {
+  if (!frame_.observer) throw DataError("a quantity needs an observer");
+  const auto set = [&](const auto& formula) { fill_column(start_column(quantity), size(), formula); };
+  std::array<Column, 3> position, velocity;
+  Column in_plane, distance;
+  as_observed(pb::QUANTITY_X, frame_.observer->position, position);
+  const double *x = position[0].data(), *y = position[1].data(), *z = position[2].data();
+  const double *R = in_plane.data(), *d = distance.data();
+  fill_column(in_plane.data(), size(), [=](size_t i) { return std::sqrt(x[i] * x[i] + y[i] * y[i]); });
+  if (quantity == pb::QUANTITY_B) return set([=](size_t i) { return kDegreesInRadian * portable::atan2(z[i], R[i]); });
+  if (quantity == pb::QUANTITY_L || quantity == pb::QUANTITY_SIGNED_L) {
+    return set([=, low = quantity == pb::QUANTITY_L ? 0.0 : -180.0](size_t i) {
+      const double angle = kDegreesInRadian * portable::atan2(y[i], x[i]);
+      const double raised = angle < low ? angle + 360 : angle;
+      return raised < low + 360 ? raised : low;
+    });
+  }
+  fill_column(distance.data(), size(), [=](size_t i) { return std::sqrt(x[i] * x[i] + y[i] * y[i] + z[i] * z[i]); });
+  if (quantity == pb::QUANTITY_DISTANCE) return set([=](size_t i) { return d[i]; });
+
+  as_observed(pb::QUANTITY_VX, frame_.observer->velocity, velocity);
+  set([=, vx = velocity[0].data(), vy = velocity[1].data(), vz = velocity[2].data(),
+       unit = frame_.observer->proper_motion_unit](size_t i) {
+    const double cos_l = R[i] > 0 ? x[i] / R[i] : 1, sin_l = R[i] > 0 ? y[i] / R[i] : 0;
+    const double cos_b = d[i] > 0 ? R[i] / d[i] : 1, sin_b = d[i] > 0 ? z[i] / d[i] : 0;
+    const double outward = cos_l * vx[i] + sin_l * vy[i], scale = d[i] > 0 ? unit / d[i] : 0;
+    if (quantity == pb::QUANTITY_VLOS) return cos_b * outward + sin_b * vz[i];
+    return scale * (quantity == pb::QUANTITY_PM_L ? cos_l * vy[i] - sin_l * vx[i] : cos_b * vz[i] - sin_b * outward);
+  });
+}
+
+void QuantityColumns::compute_potential() {
+  if (frame_.mass_model == nullptr) throw DataError("a quantity needs a model of the mass");
+  if (!potential_) potential_ = std::make_unique<SmoothPotential>(*frame_.mass_model);
+  double* out = start_column(pb::QUANTITY_POTENTIAL);
+  potential_->evaluate(*particles_, indices_, out);
+  const Physics& physics = potential_->physics();
+  if (physics.external.empty()) return;
+  for (size_t i = 0; i < size(); ++i) out[i] += external_force(physics, *particles_, indices_[i]).potential;
+}
+
 void QuantityColumns::compute(pb::Quantity quantity) {
   using namespace pb;
+  if (needs_observer(quantity) || (quantity == QUANTITY_VLOS && frame_.observer)) return compute_on_sky(quantity);
   auto& of = *this;
   const auto set = [&](const auto& formula) { fill_column(start_column(quantity), size(), formula); };
   const auto dot = [&](Quantity a, Quantity b) {
@@ -159,6 +235,12 @@ void QuantityColumns::compute(pb::Quantity quantity) {
     case QUANTITY_VLOS:
       return set([toward = frame_.toward_observer, vx = of[QUANTITY_VX], vy = of[QUANTITY_VY], vz = of[QUANTITY_VZ]](
                      size_t i) { return -(toward[0] * vx[i] + toward[1] * vy[i] + toward[2] * vz[i]); });
+    case QUANTITY_POTENTIAL:
+      return compute_potential();
+    case QUANTITY_ENERGY:
+      return set([squared = dot(QUANTITY_VX, QUANTITY_VX), potential = of[QUANTITY_POTENTIAL]](size_t i) {
+        return squared(i) / 2 + potential[i];
+      });
     default:
       DW_CHECK(quantity >= QUANTITY_COS_1 && quantity <= QUANTITY_SIN_6);
       return compute_harmonic((quantity - QUANTITY_COS_1) / 2 + 1);

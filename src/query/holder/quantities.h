@@ -4,6 +4,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,13 +24,33 @@ inline pb::Quantity cosine_of(int m) { return static_cast<pb::Quantity>(pb::QUAN
 inline pb::Quantity sine_of(int m) { return static_cast<pb::Quantity>(pb::QUANTITY_SIN_1 + 2 * (m - 1)); }
 
 bool is_velocity_dependent(pb::Quantity quantity);
+inline bool needs_observer(pb::Quantity quantity) {
+  return quantity >= pb::QUANTITY_DISTANCE && quantity <= pb::QUANTITY_PM_B;
+}
+inline bool needs_mass_model(pb::Quantity quantity) {
+  return quantity == pb::QUANTITY_POTENTIAL || quantity == pb::QUANTITY_ENERGY;
+}
+
+class SmoothPotential;
+
+// Someone at a finite distance. All is in a frame's coordinates.
+struct Observer {
+  Vector position;
+  Vector velocity;
+  // Toward the frame's origin, toward l = 90 degrees, and toward the north, which is as near to the z axis as it can
+  // be.
+  std::array<Vector, 3> axes;
+  double proper_motion_unit;
+};
 
 // The origin, velocity and axes to which quantities refer.
 struct ReferenceFrame {
   // Reads a pb::Binning or a pb::Selection. Throws DataError on nonsense.
   template <class Message>
   static ReferenceFrame of(const Message& message) {
-    return {message.centre(), message.velocity(), message.orientation()};
+    ReferenceFrame frame(message.centre(), message.velocity(), message.orientation());
+    if (message.has_mass_model()) frame.mass_model = &message.mass_model();
+    return frame;
   }
 
   // Turns components along the frame's axes into components along the run's.
@@ -40,6 +61,8 @@ struct ReferenceFrame {
   bool is_rotated = false;
   std::array<Vector, 3> axes{{{1, 0, 0}, {0, 1, 0}, {0, 0, 1}}};  // In the run's coordinates.
   Vector toward_observer{0, 0, 1};                                // In the frame's coordinates.
+  std::optional<Observer> observer;
+  const pb::MassModel* mass_model = nullptr;  // The message's own.
 
  private:
   using Numbers = google::protobuf::RepeatedField<double>;
@@ -52,7 +75,8 @@ class QuantityColumns {
   using Column = std::array<double, kSelectionBlock>;
 
   // Keeps the reference to the grid.
-  QuantityColumns(const ReferenceFrame& frame, const Grid& grid) : frame_(frame), grid_(grid) {}
+  QuantityColumns(const ReferenceFrame& frame, const Grid& grid);
+  ~QuantityColumns();
 
   const ReferenceFrame& frame() const { return frame_; }
 
@@ -78,6 +102,9 @@ class QuantityColumns {
   void compute_offset(pb::Quantity first, int axis, double* out) const;
   void compute_component(pb::Quantity first, int axis);
   void compute_harmonic(int m);
+  void as_observed(pb::Quantity first, const Vector& own, std::array<Column, 3>& out);
+  void compute_on_sky(pb::Quantity quantity);
+  void compute_potential();
 
   const ReferenceFrame frame_;
   const Grid& grid_;
@@ -85,7 +112,8 @@ class QuantityColumns {
   IndexSpan indices_;
   bool is_run_ = false;  // The indices are consecutive.
   std::array<std::unique_ptr<Column>, pb::Quantity_ARRAYSIZE> columns_;
-  uint64_t computed_ = 0;  // A bit for each quantity.
+  uint64_t computed_ = 0;                       // A bit for each quantity.
+  std::unique_ptr<SmoothPotential> potential_;  // Null until it is needed.
 };
 
 }  // namespace driftwell

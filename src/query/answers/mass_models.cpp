@@ -1,0 +1,256 @@
+#include "query/answers/mass_models.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numbers>
+#include <numeric>
+
+#include "dynamics/grid_choice.h"
+#include "query/answers/samples.h"
+#include "query/holder/smooth_potential.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+// journal/energy-and-the-sky.md has the measurements behind these.
+
+// The first tree is planned from a sample of this size. A run that is no larger gets a leaf for each particle.
+constexpr double kSampleCount = 16384;
+constexpr size_t kMostSampledInLeaf = 6;
+// A leaf's roughness is the share of the potential that depends on how its mass is arranged. Errors are about a tenth
+// of it. Leaves are split down to the first value, and a model that stays above the second is refused.
+constexpr double kWantedRoughness = 4e-3, kWorstRoughness = 2e-2;
+constexpr size_t kMaxSplitCells = 24'000;  // The model then takes up to 4 MB, and the sums of a census 16 MB.
+constexpr int kMaxRounds = 16;
+// A census counts masses in 2^-26 of this share of their total, which is as fine as its words allow.
+constexpr int kMassUnitBits = -34;
+constexpr double kOpeningOfEstimates = 1;
+// Judging a leaf takes about as long as encoding this many items of an answer.
+constexpr uint64_t kItemsInLeaf = 100;
+
+constexpr size_t kRememberedBytes = 12 << 20;
+constexpr Duration kRememberedFor = 5min;
+
+// The types that have one softening length.
+struct Family {
+  pb::Selection selection;
+  uint8_t any_type = 0;
+  double mass = 0;
+  pb::Census census;
+  std::optional<CensusTree> tree;  // Empty until the census has been taken.
+  std::vector<Lump> lumps;
+};
+
+struct RoughLump {
+  double roughness;
+  size_t family;
+  Lump lump;
+};
+
+std::vector<Family> plan_families(StepReader& reader) {
+  const Physics& physics = reader.physics();
+  const Cells types = count_types(reader, {});
+  std::map<double, Family> by_softening;
+  for (uint8_t type = 0; type < kTypes; ++type) {
+    Family& family = by_softening[physics.softening[type]];
+    family.selection.set_types(family.selection.types() | 1U << type);
+    family.any_type = type;
+    family.mass += types.mass(type);
+  }
+  const double share = kSampleCount / static_cast<double>(reader.commit().tally().count());
+  std::vector<Family> families;
+  for (const auto& entry : by_softening) {
+    if (entry.second.mass == 0) continue;
+    Family& family = families.emplace_back(entry.second);
+    pb::Selection thinned = family.selection;
+    thin(thinned, share);
+    const Particles sample = std::move(reader.pick_each({&thinned, 1}, positions_only()).front());
+    const double softening = entry.first / physics.grid.position_unit;
+    family.census.set_tree(share < 1 ? plan_census(sample, kMostSampledInLeaf, softening / 2)
+                                     : plan_census(sample, 1, softening / 16));
+    family.census.set_mean_mass(std::ldexp(1, std::ilogb(family.mass) + kMassUnitBits));
+    family.census.set_names_loners(true);
+  }
+  return families;
+}
+
+pb::MassModel model_of(const Physics& physics, const std::vector<Family>& families) {
+  pb::MassModel model;
+  *model.mutable_physics() = to_wire(physics);
+  for (const Family& family : families) {
+    pb::MassModel::Family& out = *model.add_families();
+    out.set_types(family.selection.types());
+    out.set_tree(family.census.tree());
+    for (const Lump& lump : family.lumps) {
+      out.add_leaves(lump.leaf);
+      for (int axis = 0; axis < 3; ++axis)
+        out.add_offsets(lump.centre[axis] - family.tree->leaves[lump.leaf].low[axis]);
+      out.add_masses(lump.mass);
+      out.add_radii(static_cast<float>(lump.radius));
+    }
+  }
+  return model;
+}
+
+// Holds the selection's sphere and box.
+GridBox bounds_of(const pb::Selection& selection, const Grid& grid) {
+  GridBox bounds;
+  for (int axis = 0; axis < 3; ++axis) {
+    double low = selection.box().empty() ? -INFINITY : selection.box(axis);
+    double high = selection.box().empty() ? INFINITY : selection.box(3 + axis);
+    if (!selection.sphere().empty()) {
+      low = std::max(low, selection.sphere(axis) - selection.sphere(3));
+      high = std::min(high, selection.sphere(axis) + selection.sphere(3));
+    }
+    bounds.low[axis] = position_on_grid(grid, axis, low).value_or(INT64_MIN);
+    bounds.high[axis] = std::max(position_on_grid(grid, axis, high).value_or(INT64_MAX), bounds.low[axis]);
+  }
+  return bounds;
+}
+
+// Roughest first. A lump is judged at the region's nearest point, by its quadrupole's greatest possible size there,
+// over the potential of all the other mass.
+std::vector<RoughLump> find_rough_lumps(const pb::MassModel& model, const std::vector<Family>& families,
+                                        const GridBox& region) {
+  SmoothPotential potential(model, kOpeningOfEstimates);
+  const Physics& physics = potential.physics();
+  std::vector<RoughLump> found;
+  Particles probes;
+  for (size_t index = 0; index < families.size(); ++index) {
+    const Family& family = families[index];
+    const double softening = physics.softening[family.any_type] / physics.grid.position_unit;
+    for (const Lump& lump : family.lumps) {
+      if (lump.radius == 0) continue;
+      Particle probe{.type = family.any_type};
+      double squared_gap = 0;
+      for (int axis = 0; axis < 3; ++axis) {
+        const int64_t centre = CensusTree::coordinate_of(lump.centre[axis]);
+        probe.position[axis] = std::clamp(centre, region.low[axis], region.high[axis]);
+        const auto gap = static_cast<double>(static_cast<__int128>(centre) - probe.position[axis]);
+        squared_gap += gap * gap;
+      }
+      if (squared_gap == 0) probe.mass = lump.mass;
+      probes.push_back(probe);
+      const double variance = lump.radius * lump.radius, squared = variance + softening * softening + squared_gap;
+      const double quadrupole =
+          physics.G * lump.mass / physics.grid.position_unit * variance / (squared * std::sqrt(squared));
+      found.push_back({quadrupole, index, lump});
+    }
+  }
+  std::vector<uint32_t> all(probes.size());
+  std::iota(all.begin(), all.end(), 0);
+  std::vector<double> potentials(probes.size());
+  potential.evaluate(probes, all, potentials.data());
+  for (size_t i = 0; i < found.size(); ++i) found[i].roughness /= std::abs(potentials[i]);
+  std::erase_if(found, [](const RoughLump& one) { return !(one.roughness > kWantedRoughness); });
+  std::ranges::stable_sort(found, std::greater(), &RoughLump::roughness);
+  return found;
+}
+
+// A leaf that is evenly filled has a radius of half its width, and its eight parts are a quarter as rough.
+CensusTree::Zoom zoom_into(const RoughLump& rough, const CensusTree& tree) {
+  const Lump& lump = rough.lump;
+  const double width = (rough.roughness > 4 * kWantedRoughness ? 0.8 : 1.6) * lump.radius;
+  return {lump.leaf, lump.centre, 2 * lump.radius, std::min(width, std::ldexp(0.5, tree.leaves[lump.leaf].width_bits))};
+}
+
+// Splits as many of the roughest as there is room for. Returns false if that changes nothing.
+bool refine(std::vector<Family>& families, std::span<const RoughLump> rough) {
+  for (; !rough.empty(); rough = rough.first(rough.size() / 2)) {
+    std::vector<std::vector<CensusTree::Zoom>> zooms(families.size());
+    for (const RoughLump& one : rough) zooms[one.family].push_back(zoom_into(one, *families[one.family].tree));
+    std::vector<Bytes> trees;
+    size_t split_cells = 0;
+    for (size_t i = 0; i < families.size(); ++i)
+      split_cells += trees.emplace_back(families[i].tree->refined(zooms[i])).size();
+    if (split_cells > kMaxSplitCells) continue;
+    for (size_t i = 0; i < families.size(); ++i) {
+      if (trees[i] != families[i].census.tree()) families[i].tree.reset();
+      families[i].census.set_tree(trees[i]);
+    }
+    return std::ranges::any_of(families, [](const Family& family) { return !family.tree; });
+  }
+  return false;
+}
+
+// Returns the roughness that is left.
+double fit(StepReader& reader, const GridBox& region, pb::MassModel& model) {
+  reader.set_urgency(pb::QueryTask::WIDE);
+  std::vector<Family> families = plan_families(reader);
+  for (int round = 1;; ++round) {
+    uint64_t lumps = 0;
+    for (Family& family : families) {
+      if (!family.tree) {
+        family.tree.emplace(family.census.tree());
+        family.lumps = lumps_of(family.census, *family.tree, reader.take_census(family.selection, family.census));
+      }
+      lumps += family.lumps.size();
+    }
+    double roughness = 0;
+    bool is_refined = false;
+    reader.compute(kItemsInLeaf * lumps, [&] {
+      model = model_of(reader.physics(), families);
+      const std::vector<RoughLump> rough = find_rough_lumps(model, families, region);
+      roughness = rough.empty() ? 0 : rough.front().roughness;
+      // A few leaves that are just over the limit are not worth another census.
+      is_refined = roughness > 2 * kWantedRoughness && round < kMaxRounds && refine(families, rough);
+    });
+    spdlog::debug("census {} of the mass has {} lumps, with a roughness of {:.2g}", round, lumps, roughness);
+    if (!is_refined) return roughness;
+  }
+}
+
+}  // namespace
+
+MassModels::MassModels(const ViewWatch& watch)
+    : memo_(watch, kRememberedBytes, [](const Fitted& fitted) { return fitted.model.ByteSizeLong(); }) {}
+
+std::shared_ptr<const pb::MassModel> MassModels::get(StepReader& reader, const pb::Selection& selection) {
+  // The model of all space comes first, so that a particle has the same potential in every query.
+  const Grid& grid = reader.physics().grid;
+  for (const GridBox& region : {bounds_of({}, grid), bounds_of(selection, grid)}) {
+    const std::string key = fmt::format("{} {} {} {}", reader.run().id(), reader.step().value, region.low, region.high);
+    const auto fitted = memo_.get(key, kRememberedFor, [&] {
+      Fitted made;
+      made.roughness = fit(reader, region, made.model);
+      if (made.roughness > kWorstRoughness) made.model = {};
+      return made;
+    });
+    reader.set_urgency(pb::QueryTask::BULK);
+    if (fitted->roughness <= kWorstRoughness) return {fitted, &fitted->model};
+  }
+  throw HttpError(
+      413,
+      "there are too many separate systems here to model their potential at once; choose a smaller sphere or "
+      "box, or use `driftwell export --forces`");
+}
+
+bool MassModels::sweep() { return memo_.sweep(kRememberedFor); }
+
+void complete_frames(StepReader& reader, pb::QueryTask& task) {
+  const auto complete = [&](auto& message, bool wants_model) {
+    if (wants_model && !message.has_mass_model()) {
+      *message.mutable_mass_model() = *reader.pool().mass_models.get(reader, task.selection());
+    }
+    if (message.orientation().observer().empty()) return;
+    constexpr double kMilliarcsecondsInRadian = 180 * 3600e3 / std::numbers::pi,
+                     kSecondsInYear = kSecondsInGigayear / 1e9;
+    message.mutable_orientation()->set_proper_motion_unit(kMilliarcsecondsInRadian * kSecondsInYear /
+                                                          reader.units().time_s());
+  };
+  using std::ranges::any_of;
+  complete(*task.mutable_selection(), any_of(task.selection().cuts(), needs_mass_model, &pb::Selection::Cut::quantity));
+  if (!task.has_binning()) return;
+  pb::Binning& binning = *task.mutable_binning();
+  complete(binning, any_of(binning.axes(), needs_mass_model, &pb::Binning::Axis::quantity) ||
+                        any_of(binning.moments(), needs_mass_model, &pb::Binning::Moment::first));
+}
+
+}  // namespace driftwell

@@ -1,0 +1,234 @@
+#include "query/holder/smooth_potential.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <numeric>
+
+#include "store/wire.h"
+#include "world/vectorized.h"
+
+namespace driftwell {
+namespace {
+
+using Corner = CensusTree::Corner;
+
+constexpr double kSupportInSoftenings = 2.8;
+// A cloud has the shape of the softening's spline, whose mean square radius is this share of its squared support. A
+// cloud with the true mean square radius has the true potential on average.
+constexpr double kSquaredRadiusOfSpline = 0.225;
+constexpr double kReachInRadii = 1.5;
+// Floats cannot tell the distance of a source that is nearer to a leaf than this share of its width.
+constexpr double kNearShareOfWidth = 1.0 / 256;
+// A leaf's width in floats. The squares of all distances from there up to the grid's size are then in their range.
+constexpr int kScaledWidthBits = -28;
+
+Vector difference(const Corner& a, const Corner& b) {
+  const auto along = [&](int k) {
+    return a[k] < b[k] ? -static_cast<double>(b[k] - a[k]) : static_cast<double>(a[k] - b[k]);
+  };
+  return {along(0), along(1), along(2)};
+}
+
+// Minus the potential of a unit mass at the offset (x, y, z). It is Plummer's with the core, smoothed by the spline of
+// Monaghan and Lattanzio (1985), plus the second term of its Taylor series. `moment` gives those of Cell::moments.
+template <class Real, class Moment>
+Real depth(Real x, Real y, Real z, Real squared_core, Real inverse_support, const Moment& moment) {
+  const Real distance = std::sqrt(x * x + y * y + z * z + squared_core + Real(1e-36));
+  const Real inverse = 1 / distance, u = std::min(distance * inverse_support, Real(1));
+  const Real in_core = (Real(2.8) - u * u * (Real(16. / 3) + u * u * (Real(6.4) * u - Real(9.6)))) * inverse_support;
+  const Real in_rim =
+      (Real(3.2) - u * u * (Real(32. / 3) + u * (u * (Real(9.6) - Real(32. / 15) * u) - 16))) * inverse_support -
+      inverse * Real(1. / 15);
+  const Real monopole = u < Real(0.5) ? in_core : u < 1 ? in_rim : inverse;
+
+  const Real a = x * inverse, b = y * inverse, c = z * inverse;
+  const Real along = a * a * moment(0) + b * b * moment(1) + c * c * moment(2) +
+                     2 * (a * (b * moment(3) + c * moment(4)) + b * c * moment(5));
+  return monopole + (Real(1.5) * along - Real(0.5) * (moment(0) + moment(1) + moment(2))) * inverse * inverse * inverse;
+}
+
+}  // namespace
+
+SmoothPotential::SmoothPotential(const pb::MassModel& model, double opening)
+    : physics_(from_wire(model.physics())), opening_(opening) {
+  if (model.families_size() > kTypes) throw DataError("a model of the mass has too many families");
+  for (const pb::MassModel::Family& given : model.families()) {
+    Family& family = families_.emplace_back(given.tree());
+    const int count = given.leaves_size(), first_type = std::countr_zero(given.types());
+    const auto is_leaf = [&](uint32_t leaf) { return leaf < family.tree.leaves.size(); };
+    if (given.offsets_size() != 3 * count || given.masses_size() != count || given.radii_size() != count ||
+        first_type >= kTypes || !std::ranges::all_of(given.leaves(), is_leaf)) {
+      throw DataError("a model of the mass is malformed");
+    }
+    family.types = given.types();
+    family.softening = physics_.softening[first_type];
+    family.cell_of_leaf.assign(family.tree.leaves.size(), kNoCell);
+    std::vector<Cell> leaves(count);
+    for (int i = 0; i < count; ++i) {
+      const double radius = given.radii(i);
+      leaves[i] = {.centre = family.tree.leaves[given.leaves(i)].low,
+                   .mass = given.masses(i) / physics_.grid.mass_scale,
+                   .reach = kReachInRadii * radius,
+                   .squared_support = radius * radius / kSquaredRadiusOfSpline};
+      for (int axis = 0; axis < 3; ++axis) leaves[i].centre[axis] += given.offsets(3 * i + axis);
+      family.cell_of_leaf[given.leaves(i)] = i;
+    }
+    add_cells(family, 0, leaves);
+  }
+}
+
+// Appends the cells of one child of the census's tree, if it has mass. `cell_of_leaf` changes from an index into
+// `leaves` to one into the family's cells.
+void SmoothPotential::add_cells(Family& family, uint32_t child, std::span<const Cell> leaves) {
+  std::vector<Cell>& cells = family.cells;
+  const auto index = static_cast<uint32_t>(cells.size());
+  if (child >= CensusTree::kIsLeaf) {
+    uint32_t& place = family.cell_of_leaf[child - CensusTree::kIsLeaf];
+    if (place != kNoCell) cells.emplace_back(leaves[std::exchange(place, index)]).end = index + 1;
+    return;
+  }
+  cells.emplace_back();
+  for (const uint32_t below : family.tree.children[child]) add_cells(family, below, leaves);
+  if (cells.size() == index + 1) return cells.pop_back();
+
+  Cell& cell = cells[index] = {.centre = cells[index + 1].centre, .end = static_cast<uint32_t>(cells.size())};
+  const auto for_children = [&](const auto& visit) {
+    for (uint32_t i = index + 1; i < cell.end; i = cells[i].end)
+      visit(cells[i], difference(cells[i].centre, cell.centre));
+  };
+  for_children([&](const Cell& part, const Vector&) {
+    cell.mass += part.mass;
+    for (int axis = 0; axis < 3; ++axis) cell.centre[axis] = std::min(cell.centre[axis], part.centre[axis]);
+  });
+  Vector shift{};
+  for_children([&](const Cell& part, const Vector& offset) {
+    for (int axis = 0; axis < 3; ++axis) shift[axis] += part.mass / cell.mass * offset[axis];
+  });
+  for (int axis = 0; axis < 3; ++axis) {
+    if (shift[axis] >= 0 && shift[axis] < 0x1p64) cell.centre[axis] += static_cast<uint64_t>(shift[axis]);
+  }
+  for_children([&](const Cell& part, const Vector& offset) {
+    const double x = offset[0], y = offset[1], z = offset[2];
+    const std::array products{x * x, y * y, z * z, x * y, x * z, y * z};
+    for (size_t k = 0; k < products.size(); ++k)
+      cell.moments[k] += part.mass / cell.mass * (part.moments[k] + products[k]);
+    cell.reach = std::max(cell.reach, part.reach + std::sqrt(x * x + y * y + z * z));
+  });
+}
+
+void SmoothPotential::list_sources(const Group& group, uint8_t type) {
+  const CensusTree::Leaf& leaf = *group.first;
+  const double width = std::ldexp(1, leaf.width_bits);
+  group_ = group;
+  scale_ = std::ldexp(1, kScaledWidthBits - leaf.width_bits);
+  near_.clear();
+  far_.clear();
+  far_count_ = 0;
+  for (Family& family : families_) {
+    const double softening = std::max(std::max(family.softening, group.second) / physics_.grid.position_unit, 1.0);
+    const double squared_core = physics_.kernel == Kernel::plummer ? softening * softening : 0;
+    const double support = physics_.kernel == Kernel::plummer ? 1 : kSupportInSoftenings * softening;
+    const bool is_own_family = (family.types >> type & 1) != 0;
+    const uint32_t own = is_own_family ? family.cell_of_leaf[family.finder.find(leaf.low)] : kNoCell;
+    for (uint32_t index = 0; index < family.cells.size();) {
+      const Cell& cell = family.cells[index];
+      const Vector offset = difference(cell.centre, leaf.low);
+      double squared_gap = 0;
+      for (const double along : offset) {
+        const double outside = std::max({-along, along - width, 0.0});
+        squared_gap += outside * outside;
+      }
+      const bool is_leaf = cell.end == index + 1, has_own = own >= index && own < cell.end;
+      const bool is_distant = cell.reach * cell.reach < opening_ * opening_ * (squared_gap + squared_core) &&
+                              (cell.reach + support) * (cell.reach + support) < squared_gap + squared_core;
+      if (!is_leaf && (has_own || !is_distant)) {
+        ++index;
+        continue;
+      }
+      const double inverse_support = is_leaf ? 1 / std::sqrt(support * support + cell.squared_support) : 1;
+      const Source source{&cell, squared_core, inverse_support, has_own};
+      const double nearest = kNearShareOfWidth * width;
+      has_own || squared_gap < nearest* nearest ? near_.push_back(source) : add_far_source(source, offset);
+      index = cell.end;
+    }
+  }
+}
+
+void SmoothPotential::add_far_source(const Source& source, const Vector& offset) {
+  const size_t lane = far_count_++ % kLanes;
+  if (lane == 0) far_.emplace_back();
+  Pack& pack = far_.back();
+  pack.x[lane] = static_cast<float>(offset[0] * scale_);
+  pack.y[lane] = static_cast<float>(offset[1] * scale_);
+  pack.z[lane] = static_cast<float>(offset[2] * scale_);
+  pack.mass[lane] = static_cast<float>(source.cell->mass);
+  pack.squared_core[lane] = static_cast<float>(source.squared_core * scale_ * scale_);
+  pack.inverse_support[lane] = static_cast<float>(source.inverse_support / scale_);
+  for (size_t k = 0; k < pack.moments.size(); ++k) {
+    pack.moments[k][lane] = static_cast<float>(source.cell->moments[k] * scale_ * scale_);
+  }
+}
+
+double SmoothPotential::depth_at(const Corner& position, double own_mass) const {
+  double sum = 0;
+  for (const Source& source : near_) {
+    const Cell& cell = *source.cell;
+    const Vector offset = difference(cell.centre, position);
+    const double mass = source.is_own ? std::max(cell.mass - own_mass, 0.0) : cell.mass;
+    sum += mass * depth(offset[0], offset[1], offset[2], source.squared_core, source.inverse_support,
+                        [&](size_t k) { return cell.moments[k]; });
+  }
+  const Vector inside = difference(position, group_.first->low);
+  // Each lane has a sum of its own, so the width of the CPU's vectors cannot show.
+  const Pack::Lanes sums = vectorized([x = static_cast<float>(inside[0] * scale_),
+                                       y = static_cast<float>(inside[1] * scale_),
+                                       z = static_cast<float>(inside[2] * scale_), packs = std::span(far_)] {
+    Pack::Lanes lanes{};
+    for (const Pack& pack : packs) {
+#pragma omp simd
+      for (size_t i = 0; i < kLanes; ++i) {
+        lanes[i] += pack.mass[i] * depth(pack.x[i] - x, pack.y[i] - y, pack.z[i] - z, pack.squared_core[i],
+                                         pack.inverse_support[i], [&pack, i](size_t k) { return pack.moments[k][i]; });
+      }
+    }
+    return lanes;
+  });
+  return sum + scale_ * std::accumulate(sums.begin(), sums.end(), 0.0);
+}
+
+void SmoothPotential::evaluate(const Particles& particles, IndexSpan indices, double* out) {
+  if (families_.empty()) return std::fill(out, out + indices.size(), 0);
+  std::vector<std::pair<Group, uint32_t>> order(indices.size());
+  for (uint32_t k = 0; k < order.size(); ++k) {
+    const CensusTree::Leaf* smallest = nullptr;
+    for (Family& family : families_) {
+      const CensusTree::Leaf& leaf =
+          family.tree.leaves[family.finder.find(CensusTree::corner_of(particles, indices[k]))];
+      if (smallest == nullptr || leaf.width_bits < smallest->width_bits) smallest = &leaf;
+    }
+    order[k] = {{smallest, physics_.softening[particles.type[indices[k]]]}, k};
+  }
+  std::sort(order.begin(), order.end());
+  const Grid& grid = physics_.grid;
+  const double unit = -physics_.G * grid.mass_scale / grid.position_unit;
+  for (const auto& [group, k] : order) {
+    const uint32_t i = indices[k];
+    if (group != group_) list_sources(group, particles.type[i]);
+    out[k] = unit * depth_at(CensusTree::corner_of(particles, i), particles.mass[i] / grid.mass_scale);
+  }
+}
+
+std::vector<Force> smooth_potentials(const pb::MassModel& model, const Particles& particles) {
+  SmoothPotential potential(model);
+  std::vector<uint32_t> all(particles.size());
+  std::iota(all.begin(), all.end(), 0);
+  std::vector<double> values(particles.size());
+  potential.evaluate(particles, all, values.data());
+  std::vector<Force> forces(particles.size());
+  const double unit = force_units(potential.physics()).potential;
+  for (size_t i = 0; i < forces.size(); ++i) forces[i].potential = static_cast<float>(values[i] / unit);
+  return forces;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,89 @@
+// The potential of a pb::MassModel, in which each leaf of a census is a round cloud with that leaf's mass, centre and
+// radius. A particle's value depends on the model and on that particle alone, so neither the slices nor the CPU can
+// show in its bits. journal/energy-and-the-sky.md has its errors and its cost.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "gravity/force_pass.h"
+#include "query/holder/census.h"
+
+namespace driftwell {
+
+// One thread.
+class SmoothPotential {
+ public:
+  // Keeps the quadrupoles' error below that of the smoothing.
+  static constexpr double kUsualOpening = 0.45;
+
+  // A cell acts as a whole if its size is less than `opening` times its distance. Throws DataError on nonsense.
+  explicit SmoothPotential(const pb::MassModel& model, double opening = kUsualOpening);
+
+  const Physics& physics() const { return physics_; }
+
+  // Writes one value for each index, in the user's units. Each leaves out the particle's own mass, and any external
+  // potentials. It is fastest for particles that lie close together.
+  void evaluate(const Particles& particles, IndexSpan indices, double* out);
+
+ private:
+  using Corner = CensusTree::Corner;
+  static constexpr uint32_t kNoCell = UINT32_MAX;
+  static constexpr size_t kLanes = 16;
+
+  // Lengths are in grid steps, and masses in the grid's mass scale.
+  struct Cell {
+    Corner centre{};
+    double mass = 0;
+    double reach = 0;                 // Of its mass, from the centre.
+    double squared_support = 0;       // Of a leaf's cloud.
+    std::array<double, 6> moments{};  // Of the leaves' centres: the means of xx, yy, zz, xy, xz and yz.
+    uint32_t end = 0;                 // Its descendants follow it, up to this index.
+  };
+  struct Family {
+    explicit Family(ByteView packed) : tree(packed) {}
+
+    CensusTree tree;
+    LeafFinder finder{tree};
+    uint32_t types = 0;
+    double softening = 0;
+    std::vector<Cell> cells;
+    std::vector<uint32_t> cell_of_leaf;
+  };
+  // A cell as the particles of one leaf feel it.
+  struct Source {
+    const Cell* cell;
+    double squared_core;
+    double inverse_support;
+    bool is_own;
+  };
+  // Several of those, in floats that are relative to the leaf.
+  struct Pack {
+    using Lanes = std::array<float, kLanes>;
+    Lanes x, y, z, mass, squared_core, inverse_support;
+    std::array<Lanes, 6> moments;
+  };
+  // Particles feel the same sources if they have the same softening, and the same smallest leaf of any family.
+  using Group = std::pair<const CensusTree::Leaf*, double>;
+
+  static void add_cells(Family& family, uint32_t child, std::span<const Cell> leaves);
+  void list_sources(const Group& group, uint8_t type);
+  void add_far_source(const Source& source, const Vector& offset);
+  double depth_at(const Corner& position, double own_mass) const;
+
+  const Physics physics_;
+  const double opening_;
+  std::deque<Family> families_;
+
+  // Of the last group.
+  Group group_{};
+  double scale_ = 1;  // From grid steps to the lengths of `far_`.
+  std::vector<Source> near_;
+  std::vector<Pack> far_;
+  size_t far_count_ = 0;
+};
+
+// The same for any number of particles, in the units of a Force. The accelerations are left at zero.
+std::vector<Force> smooth_potentials(const pb::MassModel& model, const Particles& particles);
+
+}  // namespace driftwell
