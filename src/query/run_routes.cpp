@@ -92,8 +92,8 @@ HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler,
   HttpResponse response;
   try {
     view = select_run(pool.watch, request);
-    response =
-        answer_or_retry_later({pool.watch, pool.engine, pool.commands, pool.digests, view->selected}, handler, request);
+    response = answer_or_retry_later(
+        {pool.watch, pool.engine, pool.commands, pool.digests, pool.mass_models, view->selected}, handler, request);
   } catch (const BeingReplayed& error) {
     response = error_response(error);
     response.headers[kReplayHeader] = "computing";
