@@ -108,6 +108,7 @@ Entries from the first release use some words that have since changed. [Plain na
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
+- [Energy and the sky](energy-and-the-sky.md): potentials from a refined census, which has the same bits on any split.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
 - [Independent trials of inputs, satellites and time steps](trials-of-inputs-and-satellites.md), and how `bound` parts systems that pass each other.

@@ -22,6 +22,10 @@ constexpr double kReachInRadii = 1.5;
 constexpr double kNearShareOfWidth = 1.0 / 256;
 // A leaf's width in floats. The squares of all distances from there up to the grid's size are then in their range.
 constexpr int kScaledWidthBits = -28;
+// A source is interpolated if that errs by less than this share of the potential.
+constexpr double kInterpolationError = 5e-5;
+// Chebyshev's nodes for a parabola are a leaf's middle, and this share of its width to either side.
+constexpr double kNodeSpacing = 0.4330127018922193;
 
 Vector difference(const Corner& a, const Corner& b) {
   const auto along = [&](int k) {
@@ -121,10 +125,7 @@ void SmoothPotential::list_sources(const Group& group, uint8_t type) {
   const CensusTree::Leaf& leaf = *group.first;
   const double width = std::ldexp(1, leaf.width_bits);
   group_ = group;
-  scale_ = std::ldexp(1, kScaledWidthBits - leaf.width_bits);
-  near_.clear();
-  far_.clear();
-  far_count_ = 0;
+  sources_.clear();
   for (Family& family : families_) {
     const double softening = std::max(std::max(family.softening, group.second) / physics_.grid.position_unit, 1.0);
     const double squared_core = physics_.kernel == Kernel::plummer ? softening * softening : 0;
@@ -147,21 +148,55 @@ void SmoothPotential::list_sources(const Group& group, uint8_t type) {
         continue;
       }
       const double inverse_support = is_leaf ? 1 / std::sqrt(support * support + cell.squared_support) : 1;
-      const Source source{&cell, squared_core, inverse_support, has_own};
-      const double nearest = kNearShareOfWidth * width;
-      has_own || squared_gap < nearest* nearest ? near_.push_back(source) : add_far_source(source, offset);
+      sources_.push_back({&cell, squared_core, inverse_support, has_own, offset, squared_gap});
       index = cell.end;
     }
   }
 }
 
-void SmoothPotential::add_far_source(const Source& source, const Vector& offset) {
-  const size_t lane = far_count_++ % kLanes;
-  if (lane == 0) far_.emplace_back();
-  Pack& pack = far_.back();
-  pack.x[lane] = static_cast<float>(offset[0] * scale_);
-  pack.y[lane] = static_cast<float>(offset[1] * scale_);
-  pack.z[lane] = static_cast<float>(offset[2] * scale_);
+void SmoothPotential::divide_sources() {
+  const double width = std::ldexp(1, group_.first->width_bits), nearest = kNearShareOfWidth * width;
+  // The length over which a source's potential changes within the leaf.
+  const auto squared_length = [&](const Source& source) {
+    return source.squared_gap + source.squared_core + 0.25 / (source.inverse_support * source.inverse_support);
+  };
+  double least_depth = 0;
+  for (const Source& source : sources_) {
+    if (!source.is_own) least_depth += source.cell->mass / (std::sqrt(squared_length(source)) + width);
+  }
+  near_.clear();
+  sharp_.start(*group_.first);
+  gentle_.start(*group_.first);
+  for (const Source& source : sources_) {
+    if (source.is_own || source.squared_gap < nearest * nearest) {
+      near_.push_back(source);
+      continue;
+    }
+    // A parabola misses 1 / d by up to width^3 / (32 d^4).
+    const double squared = squared_length(source), error = source.cell->mass * width * width * width / 32;
+    (error < kInterpolationError * least_depth * squared * squared ? gentle_ : sharp_).add(source);
+  }
+  for (size_t node = 0; node < depths_at_nodes_.size(); ++node) {
+    const auto place = [&](size_t digits) {
+      return width * (0.5 + kNodeSpacing * (static_cast<double>(digits % 3) - 1));
+    };
+    depths_at_nodes_[node] = gentle_.depth_at({place(node / 9), place(node / 3), place(node)});
+  }
+}
+
+void SmoothPotential::PackedSources::start(const CensusTree::Leaf& leaf) {
+  scale_ = std::ldexp(1, kScaledWidthBits - leaf.width_bits);
+  packs_.clear();
+  count_ = 0;
+}
+
+void SmoothPotential::PackedSources::add(const Source& source) {
+  const size_t lane = count_++ % kLanes;
+  if (lane == 0) packs_.emplace_back();
+  Pack& pack = packs_.back();
+  pack.x[lane] = static_cast<float>(source.offset[0] * scale_);
+  pack.y[lane] = static_cast<float>(source.offset[1] * scale_);
+  pack.z[lane] = static_cast<float>(source.offset[2] * scale_);
   pack.mass[lane] = static_cast<float>(source.cell->mass);
   pack.squared_core[lane] = static_cast<float>(source.squared_core * scale_ * scale_);
   pack.inverse_support[lane] = static_cast<float>(source.inverse_support / scale_);
@@ -170,21 +205,11 @@ void SmoothPotential::add_far_source(const Source& source, const Vector& offset)
   }
 }
 
-double SmoothPotential::depth_at(const Corner& position, double own_mass) const {
-  double sum = 0;
-  for (const Source& source : near_) {
-    const Cell& cell = *source.cell;
-    const Vector offset = difference(cell.centre, position);
-    const double mass = source.is_own ? std::max(cell.mass - own_mass, 0.0) : cell.mass;
-    sum += mass * depth(offset[0], offset[1], offset[2], source.squared_core, source.inverse_support,
-                        [&](size_t k) { return cell.moments[k]; });
-  }
-  const Vector inside = difference(position, group_.first->low);
-  // Each lane has a sum of its own, so the width of the CPU's vectors cannot show.
-  const Pack::Lanes sums = vectorized([x = static_cast<float>(inside[0] * scale_),
-                                       y = static_cast<float>(inside[1] * scale_),
-                                       z = static_cast<float>(inside[2] * scale_), packs = std::span(far_)] {
-    Pack::Lanes lanes{};
+// Each lane has a sum of its own, so the width of the CPU's vectors cannot show.
+double SmoothPotential::PackedSources::depth_at(const Vector& offset) const {
+  const Lanes sums = vectorized([x = static_cast<float>(offset[0] * scale_), y = static_cast<float>(offset[1] * scale_),
+                                 z = static_cast<float>(offset[2] * scale_), packs = std::span(packs_)] {
+    Lanes lanes{};
     for (const Pack& pack : packs) {
 #pragma omp simd
       for (size_t i = 0; i < kLanes; ++i) {
@@ -194,7 +219,30 @@ double SmoothPotential::depth_at(const Corner& position, double own_mass) const 
     }
     return lanes;
   });
-  return sum + scale_ * std::accumulate(sums.begin(), sums.end(), 0.0);
+  return scale_ * std::accumulate(sums.begin(), sums.end(), 0.0);
+}
+
+double SmoothPotential::depth_at(const Corner& position, double own_mass) const {
+  const Vector inside = difference(position, group_.first->low);
+  double sum = sharp_.depth_at(inside);
+  for (const Source& source : near_) {
+    const Cell& cell = *source.cell;
+    const Vector offset = difference(cell.centre, position);
+    const double mass = source.is_own ? std::max(cell.mass - own_mass, 0.0) : cell.mass;
+    sum += mass * depth(offset[0], offset[1], offset[2], source.squared_core, source.inverse_support,
+                        [&](size_t k) { return cell.moments[k]; });
+  }
+  std::array<Vector, 3> weights;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double t = (inside[axis] / static_cast<double>(uint64_t{1} << group_.first->width_bits) - 0.5) / kNodeSpacing;
+    weights[axis] = {t * (t - 1) / 2, 1 - t * t, t * (t + 1) / 2};
+  }
+  for (size_t row = 0; row < 9; ++row) {
+    const double* depths = &depths_at_nodes_[3 * row];
+    sum += weights[0][row / 3] * weights[1][row % 3] *
+           (weights[2][0] * depths[0] + weights[2][1] * depths[1] + weights[2][2] * depths[2]);
+  }
+  return sum;
 }
 
 void SmoothPotential::evaluate(const Particles& particles, IndexSpan indices, double* out) {
@@ -214,7 +262,10 @@ void SmoothPotential::evaluate(const Particles& particles, IndexSpan indices, do
   const double unit = -physics_.G * grid.mass_scale / grid.position_unit;
   for (const auto& [group, k] : order) {
     const uint32_t i = indices[k];
-    if (group != group_) list_sources(group, particles.type[i]);
+    if (group != group_) {
+      list_sources(group, particles.type[i]);
+      divide_sources();
+    }
     out[k] = unit * depth_at(CensusTree::corner_of(particles, i), particles.mass[i] / grid.mass_scale);
   }
 }

@@ -15,7 +15,7 @@ namespace driftwell {
 class SmoothPotential {
  public:
   // Keeps the quadrupoles' error below that of the smoothing.
-  static constexpr double kUsualOpening = 0.45;
+  static constexpr double kUsualOpening = 0.6;
 
   // A cell acts as a whole if its size is less than `opening` times its distance. Throws DataError on nonsense.
   explicit SmoothPotential(const pb::MassModel& model, double opening = kUsualOpening);
@@ -56,19 +56,33 @@ class SmoothPotential {
     double squared_core;
     double inverse_support;
     bool is_own;
+    Vector offset;       // From the leaf's low corner.
+    double squared_gap;  // To the leaf.
   };
-  // Several of those, in floats that are relative to the leaf.
-  struct Pack {
+  // Many of those, in floats.
+  class PackedSources {
+   public:
+    void start(const CensusTree::Leaf& leaf);
+    void add(const Source& source);
+    double depth_at(const Vector& offset) const;
+
+   private:
     using Lanes = std::array<float, kLanes>;
-    Lanes x, y, z, mass, squared_core, inverse_support;
-    std::array<Lanes, 6> moments;
+    struct Pack {
+      Lanes x, y, z, mass, squared_core, inverse_support;
+      std::array<Lanes, 6> moments;
+    };
+
+    double scale_ = 1;  // From grid steps to the lengths of a pack.
+    std::vector<Pack> packs_;
+    size_t count_ = 0;
   };
   // Particles feel the same sources if they have the same softening, and the same smallest leaf of any family.
   using Group = std::pair<const CensusTree::Leaf*, double>;
 
   static void add_cells(Family& family, uint32_t child, std::span<const Cell> leaves);
   void list_sources(const Group& group, uint8_t type);
-  void add_far_source(const Source& source, const Vector& offset);
+  void divide_sources();
   double depth_at(const Corner& position, double own_mass) const;
 
   const Physics physics_;
@@ -77,10 +91,11 @@ class SmoothPotential {
 
   // Of the last group.
   Group group_{};
-  double scale_ = 1;  // From grid steps to the lengths of `far_`.
-  std::vector<Source> near_;
-  std::vector<Pack> far_;
-  size_t far_count_ = 0;
+  std::vector<Source> sources_;
+  std::vector<Source> near_;  // Summed in doubles.
+  PackedSources sharp_;       // Summed in floats.
+  PackedSources gentle_;      // Summed only at the nodes, and interpolated.
+  std::array<double, 27> depths_at_nodes_{};
 };
 
 // The same for any number of particles, in the units of a Force. The accelerations are left at zero.
