@@ -1,0 +1,55 @@
+# Energy and the sky
+
+**The problem.** A paper on a stream needs E against Lz, and the stream on the sky. Both needed a download, and potentials stopped at 200,000 particles.
+
+## The sky
+
+It is arithmetic on one particle, so it is five more quantities. Three choices were not obvious:
+
+- **Handedness.** Astropy's galactocentric axes are right-handed, and galpy's left-handed. Putting l = 90° along the observer's rotation would suit both, but would mirror a sky in silence. Ours is always right-handed.
+- **The range of l.** Catalogues use 0 to 360, and maps −180 to 180. With only the first, such a map would lose half of its particles. So a range that begins below 0 uses the second.
+- **Units.** Degrees and mas/yr are the only quantities that are not in the run's units. Nobody compares proper motions in km/s/kpc.
+
+## The potential
+
+A particle's potential depends on all the others, and steps are stored without it. We weighed four designs, and built the last.
+
+| Design | Why not |
+|---|---|
+| A force pass among the holders | It has the export's very bits. But one slow or dead holder stops all, where a scan just asks another. |
+| Each slice asks all others for the cells that it needs | The scans grow as the square of the slices, to 25 million on 600 servers. |
+| Each slice runs the force code on itself and on an outline of the rest | It depends on the split, needs whole slices even for a sample, and needs a cache on each holder. |
+| One model of the mass, sent with the task | It smooths away the nearest neighbours. |
+
+The model is a [census](finding-satellites.md) for each softening length. Each leaf becomes a spline cloud with its true variance, which cancels the mean error.
+A leaf with one massive particle has that particle's very bits, so black holes are exact, and so is nearly all of a run of under 16,384 particles.
+A leaf is split while its quadrupole could be 0.4% of the potential of all other mass. That rule also zooms in on a far clump that the first sample has missed.
+
+The errors are relative to `export --forces`. The unusual inputs are those of `tests/support/workloads.py`, with 220,000 particles.
+
+| Input | Median | 99% | Worst |
+|---|---|---|---|
+| `merger`, 1 million | 1.5e-4 | 7.6e-4 | 2.5e-3 |
+| `merger`, 8 million | 1.2e-4 | 7.0e-4 | 1.5e-3 |
+| A bare disc of 300,000 | 1.5e-4 | 7.6e-4 | 2.0e-3 |
+| Three systems far apart | 3.2e-4 | 1.4e-3 | 7.4e-3 |
+| Nested clumps | 1.6e-4 | 1.1e-3 | 1.3e-2 |
+| A sheet of no thickness | 8.4e-4 | 2.5e-3 | 6.7e-3 |
+| A soft halo with hard stars | 8.9e-4 | 2.6e-3 | 5.7e-3 |
+| Masses over 19 decades | 3.0e-4 | 3.4e-3 | 4.0e-2 |
+
+500 separate clumps do not fit into the model's 24,000 split cells. That is refused, unless the query has a region, for which a model is then made.
+
+**The cost.** A model takes 0.6 to 1.1 s of CPU for the merger. The times below are for a histogram of all energies, on a loaded machine, in one run each.
+
+| Variant | CPU for each particle | 99% error in the bare disc |
+|---|---|---|
+| One list of sources for each leaf, with an opening angle of 0.45 | 3.8 µs at 2 million | 5.7e-4 |
+| The same at 0.75 | 1.9 µs at 1 million | 1.2e-3 |
+| The same at 1.0 | 1.3 µs at 1 million | 3.4e-3 |
+| At 0.6, with the gentle sources interpolated from 27 nodes (chosen) | 2.6 µs at 1 million, and 1.3 µs at 8 million | 7.6e-4 |
+
+We first suspected that the loop was not vectorised. It was, and making the lists took two thirds of the time at 500,000 particles. That part does not grow with the run.
+The interpolation's own gain was not measured apart from the angle's.
+
+**Tests.** `tests/cluster/test_energy_and_the_sky.py` compares with galpy's coordinates and with NumPy on an export.
