@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from .files import whole_file
-from .units import DIMENSIONS, NUMBER, Units
+from .units import ANGLES, DIMENSIONS, NUMBER, Units
 
 MAX_PRINTED = 6  # A larger array is printed as its type and shape.
 
@@ -23,7 +23,7 @@ class Answer(dict):
         with np.load(file) as archive:
             values = {name: array if array.ndim else array.item() for name, array in archive.items()}
         units = Units(*(values.pop(f"unit_{name}") for name in ("length_cm", "mass_g", "velocity_cm_s")))
-        dimensions = {**DIMENSIONS, **dimensions}
+        dimensions = {**DIMENSIONS, **ANGLES, **dimensions}
         return cls(values, {name: units.name(dimensions.get(name, NUMBER)) for name in values})
 
     def quantity(self, name):

@@ -16,7 +16,7 @@ from .answers import Answer, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
 from .files import whole_file
 from .servers import BeingRecomputed, ForkSafeLock, decoded
-from .units import AXES, NUMBER
+from .units import ANGLES, AXES, NUMBER
 
 # A pin is short and renewed: a script that dies holds the pool's disks for a minute.
 PIN_S = 60
@@ -156,8 +156,9 @@ class Step:
     def histogram(self, x, xrange, y=None, yrange=None, **options):
         """`mass` and `count`, indexed [x, y], with `x_edges` and `y_edges`. `x` and `y` name quantities. Also takes
         xbins, ybins, xscale="log", yscale, mean, centre, velocity and pole."""
+        units = {**AXES, **ANGLES}
         return self._arrays("/histogram", dict(options, x=x, xrange=xrange, y=y, yrange=yrange),
-                            x_edges=AXES.get(x, NUMBER), y_edges=AXES.get(y, NUMBER))
+                            x_edges=units.get(x, NUMBER), y_edges=units.get(y, NUMBER))
 
     def projection(self, axis="z", centre=None, width=None, pixels=512, weight="mass", **selection):
         """Surface `density`, bottom row first, seen along "x", "y", "z" or any direction, with its `centre`, `width`,

@@ -36,10 +36,12 @@ AXES = {
     **dict.fromkeys(["vx", "vy", "vz", "vr", "speed", "vR", "vphi", "vlos"], VELOCITY),
     **dict.fromkeys(["lx", "ly", "lz"], (1, 0, 1)),
     **dict.fromkeys(["potential", "energy"], (0, 0, 2)),
-    **dict.fromkeys(["l", "b"], "degree"),
-    **dict.fromkeys(["pm_l", "pm_b"], "mas/yr"),
 }
 DIMENSIONS.update({f"{kind}_{name}": AXES[name] for kind in ("mean", "dispersion") for name in AXES})
+
+# These quantities and arrays have the same units in every run.
+ANGLES = {prefix + name: unit for prefix in ("", "mean_", "dispersion_")
+          for name, unit in dict(l="degree", b="degree", pm_l="mas/yr", pm_b="mas/yr").items()}
 
 
 def _name_of(size, known):
@@ -56,7 +58,7 @@ class Units:
 
     def name(self, dimensions):
         """Such as "kpc", or "(1e10*Msun)/kpc**3". A pure number has the empty name."""
-        if isinstance(dimensions, str):  # It does not depend on the run's units.
+        if isinstance(dimensions, str):  # One of ANGLES.
             return dimensions
         factors = [(base, power) for base, power in zip(self._bases, dimensions) if power]
         if len(factors) == 1 and factors[0][1] == 1:
