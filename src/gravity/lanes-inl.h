@@ -121,13 +121,6 @@ HWY_INLINE Floats times_inverse_root_cubed(Floats factor, Floats x) {
   return (guess * factor * square) * fma(u, u, 0.23594307F);
 }
 
-// The same to 5.4e-3, with a mean error of zero and another constant.
-constexpr float kRoughUnit = -2.6082046F;
-HWY_INLINE Floats roughly_times_inverse_root_cubed(Floats factor, Floats x) {
-  const Floats guess = guess_inverse_root(x), square = guess * guess;
-  return (guess * factor * square) * fma(x, square, -1.3370970F);
-}
-
 }  // namespace driftwell::fmm::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

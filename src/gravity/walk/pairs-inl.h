@@ -18,14 +18,7 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 struct Pull {
   Floats psi;
   Floats3 outward;  // Minus the acceleration.
-
-  HWY_INLINE void add(Floats strength, const Floats3& d, Floats for_potential) {
-    psi = fma(strength, for_potential, psi);
-    DW_UNROLL for (int axis = 0; axis < 3; ++axis) outward[axis] = fma(strength, d[axis], outward[axis]);
-  }
 };
-
-constexpr int kAbreast = kWidth == kLanes ? 4 : 2;
 
 // The fast kernel gives a pair the Newtonian force of a larger squared distance, r^2 + c. For Plummer's kernel c is the
 // square of its length. For the spline, with s = max(0, 1 - r^2 / h^2), c = h^2 s^4 P(s): a minimax fit, good to 5e-4.
@@ -74,40 +67,6 @@ class FastKernel {
       }
     }
     return nearest;
-  }
-
-  // The same as `add`, but quicker where hardly any pair lies inside the spline, and slower elsewhere.
-  template<bool kRough>
-  HWY_INLINE Floats add_newtonian(const Leaf& leaf, const Floats3& offset, Pull& pull) const {
-    Floats nearest = all(kBeyondTheGrid);
-    DW_VECTOR_LOOP for (int first = 0; first < kLanes; first += kAbreast) {
-      Floats3 d[kAbreast];
-      Floats square[kAbreast], strength[kAbreast];
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) d[j] = from_particle(leaf, first + j, offset);
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) square[j] = square_of(d[j]);
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) strength[j] = (kRough?roughly_times_inverse_root_cubed:times_inverse_root_cubed)(all(leaf.mass[first + j]), square[j]);
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) {
-        nearest = hn::Min(nearest, square[j]);
-        pull.add(strength[j], d[j], square[j]);
-      }
-    }
-    return nearest;
-  }
-  HWY_INLINE bool is_outside(Floats square) const { return hn::AllFalse(kFloats, square < spline_square_); }
-  HWY_INLINE void add_rough(const Leaf& leaf, const Floats3& offset, float size, Pull& pull) const {
-    const Floats edge = all(0.76194942F * size * size), k=all(0.34906885F/(size*size));
-    const Floats unit = all(-0.59082049F / size), e2=all(0.76194942F*0.34906885F);
-    const Floats3 at = scaled(offset, hn::Neg(unit));
-    (void)edge;(void)k;
-    DW_VECTOR_LOOP for (int first = 0; first < kLanes; first += kAbreast) {
-      Floats3 d[kAbreast];
-      Floats square[kAbreast], soft[kAbreast], strength[kAbreast];
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) DW_UNROLL for (int a=0;a<3;++a) d[j][a] = fma(all(leaf.offset[a][first+j]),unit,at[a]);
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) square[j] = dot(d[j],d[j]);
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) {const Floats t=hn::Min(square[j],e2)-e2; soft[j]=fma(t,t,square[j]);}
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) strength[j] = roughly_times_inverse_root_cubed(all(leaf.mass[first + j]), soft[j]);
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) pull.add(strength[j], d[j], fma(square[j],-0.24245664F,soft[j]));
-    }
   }
 
   // Whether a square from this kernel, which includes Plummer's length, may stand for a true one below `limit`.

@@ -327,24 +327,15 @@ class LeafTarget {
     }
   }
 
-  HWY_NOINLINE void stats(const Cell& c, const Floats3 d) const { const float h=rules_.kernel_size[0];
-    auto mn=[](Floats v){return std::sqrt(hn::GetLane(hn::MinOfLanes(kFloats,v)));}; Floats3 g;
-    float n=1e30F; for(int j=0;j<16;++j){for(int a=0;a<3;++a)g[a]=d[a]-all(c.leaf->offset[a][j]); n=std::min(n,mn(dot(g,g)));}
-    int b=3*std::clamp(int(std::floor(std::log2(target_.radius/h)))+1,0,6); CNT[b]++; CNT[b+1]+=(n<h)+1e-9; CNT[b+2]+=(c.mass*.01F<tolerance_*h*h)+1e-9;
-  }
   // Returns whether they were all clear of the blur.
   template <bool kMixed>
   HWY_NOINLINE bool add_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
     Pull pull{all(0), {all(0), all(0), all(0)}};
     Mask is_close = mask_of(0);
     const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
-    if (K[0]==1) for (const int32_t i : std::span<const int32_t>(sources.fast_list)) is_close=hn::Or(is_close,own.add_newtonian<0>(*sources.cell[i]->leaf,sources.separation(i, offset, kGridStep),pull)<all(0));
-    if (K[0]==2) for (const int32_t i : std::span<const int32_t>(sources.fast_list)) is_close=hn::Or(is_close,own.add_newtonian<1>(*sources.cell[i]->leaf,sources.separation(i, offset, kGridStep),pull)<all(0));
-    if (K[0]==3) for (const int32_t i : std::span<const int32_t>(sources.fast_list)) own.add_rough(*sources.cell[i]->leaf,sources.separation(i, offset, kGridStep),rules_.kernel_size[0],pull);
-    if (K[0]<=0) for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
+    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
       const Cell& cell = *sources.cell[i];
       const Floats3 from_source = sources.separation(i, offset, kGridStep);
-      if (K[0]<0) [[unlikely]] stats(cell,from_source);
       const Floats blur = all(clear_of_blur(target_.radius + cell.radius));
       if (kMixed && cell.widest > target_.widest) {
         const FastKernel wider(rules_, rules_.kernel_size[cell.widest]);

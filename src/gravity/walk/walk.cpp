@@ -197,7 +197,7 @@ class Walker {
       for (float& error : errors.misplacement) error += parent_state.misplacement + unseen;
     }
     double cost = kLeafCost + end_leaf(target, end);
-    const bool pulls_cancel = K[0]<=0 && needs_own_walk(walk_.rules, target, forces, pulls);
+    const bool pulls_cancel = needs_own_walk(walk_.rules, target, forces, pulls);
     const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
     if (pulls_cancel) [[unlikely]] {
       Job job = job_for(target, parent_state);
