@@ -69,31 +69,6 @@ class FastKernel {
     return nearest;
   }
 
-  enum class Spline : uint8_t { never, if_needed, always };
-  template <Spline kSpline, bool kSelf=false>
-  HWY_INLINE Floats add_in_one_pass(const Leaf& leaf, const Floats3& offset, Pull& pull, int own_lane=0) const {
-    Floats nearest = all(kBeyondTheGrid);
-    DW_VECTOR_LOOP for (int first = 0; first < kLanes; first += kAbreast) {
-      Floats3 d[kAbreast];
-      Floats square[kAbreast], least;
-      DW_UNROLL for (int j = 0; j < kAbreast; ++j) {
-        d[j] = from_particle(leaf, first + j, offset);
-        square[j] = square_of(d[j]);
-        if (kSelf) square[j] = hn::IfThenElse(mask_of(1U << (first+j) >> own_lane), all(kBeyondTheGrid), square[j]);
-        least = j == 0 ? square[j] : hn::Min(least, square[j]);
-      }
-      nearest = hn::Min(nearest, least);
-      if (kSpline == Spline::always || (kSpline == Spline::if_needed && is_inside(least))) {
-        DW_UNROLL for (int j = 0; j < kAbreast; ++j) add_softened_pair(mass_of<kSelf>(leaf,first + j,own_lane), d[j], square[j], pull);
-      } else {
-        DW_UNROLL for (int j = 0; j < kAbreast; ++j) add_pair(mass_of<kSelf>(leaf,first + j,own_lane), d[j], square[j], square[j], pull);
-      }
-    }
-    return nearest;
-  }
-  HWY_INLINE bool is_inside(Floats square) const { return !hn::AllFalse(kFloats, square < spline_square_); }
-  static constexpr int kAbreast = kWidth == kLanes ? 4 : 2;
-
   // Whether a square from this kernel, which includes Plummer's length, may stand for a true one below `limit`.
   HWY_INLINE Mask is_within(Floats square, Floats limit) const {
     return square < fma(plummer_square_, 1.00001F, limit);

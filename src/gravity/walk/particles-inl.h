@@ -123,8 +123,7 @@ class LeafTarget {
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
       add_far_cells(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
-const float q=target_.radius/rules_.kernel_size[0]; const int way=K[q>4?0:q>1?1:2];
-      is_clear &= way==1?add_pairs<false,1>(sources, offset, lane, pull):way==2?add_pairs<false,2>(sources, offset, lane, pull):way==3?add_pairs<false,3>(sources, offset, lane, pull):
+      is_clear &=
           rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
       if (rules_.keeps_remainders) {
         add_exact_leaves(sources, lane, pull);
@@ -329,12 +328,11 @@ const float q=target_.radius/rules_.kernel_size[0]; const int way=K[q>4?0:q>1?1:
   }
 
   // Returns whether they were all clear of the blur.
-  template <bool kMixed, int kWay=0>
+  template <bool kMixed>
   HWY_NOINLINE bool add_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
     Pull pull{all(0), {all(0), all(0), all(0)}};
     Mask is_close = mask_of(0);
     const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
-    using enum FastKernel::Spline;
     for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
       const Cell& cell = *sources.cell[i];
       const Floats3 from_source = sources.separation(i, offset, kGridStep);
@@ -342,22 +340,13 @@ const float q=target_.radius/rules_.kernel_size[0]; const int way=K[q>4?0:q>1?1:
       if (kMixed && cell.widest > target_.widest) {
         const FastKernel wider(rules_, rules_.kernel_size[cell.widest]);
         is_close = hn::Or(is_close, wider.is_within(wider.add<false>(cell, from_source, 0, pull), blur));
-      } else if (kWay==0) {
-        is_close = hn::Or(is_close, own.is_within(own.add<false>(cell, from_source, 0, pull), blur));
-      } else if (kWay==1) {
-        is_close = hn::Or(is_close, own.is_within(own.add_in_one_pass<if_needed>(*cell.leaf, from_source, pull), blur));
-      } else if (kWay==2) {
-        const Pull before=pull;
-        const Floats nearest=own.add_in_one_pass<never>(*cell.leaf, from_source, pull);
-        if (own.is_inside(nearest)) [[unlikely]] own.add_in_one_pass<always>(*cell.leaf, from_source, pull=before);
-        is_close = hn::Or(is_close, own.is_within(nearest, blur));
       } else {
-        is_close = hn::Or(is_close, own.is_within(own.add_in_one_pass<always>(*cell.leaf, from_source, pull), blur));
+        is_close = hn::Or(is_close, own.is_within(own.add<false>(cell, from_source, 0, pull), blur));
       }
     }
     if (fast_self_) {
       const Floats blur = all(clear_of_blur(2 * target_.radius));
-      is_close = hn::Or(is_close, own.is_within(kWay==0?own.add<true>(target_, offset, lane, pull):own.add_in_one_pass<kWay==3?always:if_needed,true>(leaf_,offset,pull,lane), blur));
+      is_close = hn::Or(is_close, own.is_within(own.add<true>(target_, offset, lane, pull), blur));
     }
     total.psi = fma(pull.psi, kInverseRootCubedUnit, total.psi);
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
