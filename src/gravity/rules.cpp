@@ -38,6 +38,7 @@ struct VersionConstants {
   bool keeps_remainders = false;
   bool guards_only_where_needed = false;
   bool heeds_weakest_field = false;
+  bool has_rough_pairs = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -92,7 +93,8 @@ constexpr VersionConstants kVersions[] = {
      .may_sum_directly = true,
      .keeps_remainders = true,
      .guards_only_where_needed = true,
-     .heeds_weakest_field = true},
+     .heeds_weakest_field = true,
+     .has_rough_pairs = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -155,6 +157,7 @@ Rules::Rules(const Physics& physics)
   keeps_far_remainders =
       keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
   blurs_itself = !constants.guards_only_where_needed;
+  has_rough_pairs = constants.has_rough_pairs;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;
@@ -165,6 +168,7 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   rules.precise |= count <= kFewBodies;
   rules.may_sum_directly &= count <= static_cast<uint64_t>(most_cells) * kLanes / 2;  // Half of all cells are leaves.
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
+  rules.has_rough_pairs &= smallness >= 1;
   const auto share = static_cast<float>(std::clamp(smallness, min_share_for_small_runs, 1.0));
   rules.upper.tolerance *= share;
   rules.lower.tolerance *= share;

@@ -92,6 +92,7 @@ struct Rules {
   bool keeps_far_remainders;
   // Whether a particle's distance from itself counts as a blurred pair. Older versions' bits depend on that.
   bool blurs_itself;
+  bool has_rough_pairs;  // Whether a leaf with weak pulls gets a rough pair kernel. A small run has none.
   float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 

@@ -18,6 +18,16 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 struct Pull {
   Floats psi;
   Floats3 outward;  // Minus the acceleration.
+
+  HWY_INLINE void operator+=(const Pull& other) {
+    psi += other.psi;
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) outward[axis] += other.outward[axis];
+  }
+  HWY_INLINE void replace(Mask lanes, const Pull& other) {
+    psi = hn::IfThenElse(lanes, other.psi, psi);
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) outward[axis] =
+        hn::IfThenElse(lanes, other.outward[axis], outward[axis]);
+  }
 };
 
 // The fast kernel gives a pair the Newtonian force of a larger squared distance, r^2 + c. For Plummer's kernel c is the

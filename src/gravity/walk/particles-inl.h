@@ -8,7 +8,7 @@
 #endif
 
 #include "gravity/walk/expansion-inl.h"
-#include "gravity/walk/pairs-inl.h"
+#include "gravity/walk/rough_pairs-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
@@ -29,37 +29,31 @@ class LeafTarget {
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
   template <bool kMixed>
   HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
-    const Sources sources = queue;
+    Sources sources = queue;
     const float inverse_angle = 1 / rules_.lower.angle, blur = kBlur * target_.radius * inverse_angle;
-    const float least_mass = kMinMassForCore * target_.heaviest, error_factor = error_factor_;
-    const float own_size = rules_.kernel_size[target_.widest], core = rules_.core * rules_.core;
-    const float newtonian = rules_.plummer ? INFINITY : 1;
-    Floats3 offset[kLanes / kWidth];
-    DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) offset[part] = load(leaf_.offset, part * kWidth);
-
-    for (int i = begin; i < end; ++i) {
-      const Cell& cell = *sources.cell[i];
-      Floats nearest = all(0);
-      DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
-        const Floats3 d = sources.separation(i, offset[part], kGridStep);
-        nearest = part == 0 ? dot(d, d) : hn::Min(nearest, dot(d, d));
+    const Floats least_mass = all(kMinMassForCore * target_.heaviest), error_factor = all(error_factor_);
+    const Floats own_size = all(rules_.kernel_size[target_.widest]), core = all(rules_.core * rules_.core);
+    const Floats newtonian = all(rules_.plummer ? INFINITY : 1);
+    for (int i = begin; i < end; i += kWidth) {
+      const SourceVector source = sources.vector_at<kMixed>(rules_, i, end);
+      const Floats nearest = nearest_square(source), size = kMixed ? hn::Max(own_size, source.widest) : own_size;
+      const Floats by_angle = fma(source.radius, inverse_angle, blur);
+      const Floats needed = hn::Max(by_angle * by_angle, source.error_size * error_factor);
+      const Floats distance2 = hn::IfThenElse(source.mass > least_mass, hn::Max(nearest, size * size * core), nearest);
+      Mask refused = distance2 <= needed;
+      if constexpr (kMixed) {
+        const Floats clear = size * all(rules_.clearance) + source.radius;
+        refused = hn::Or(refused, hn::And(mixes_kernels(sources, i, end), nearest < clear * clear));
       }
-      const float size = kMixed ? std::max(own_size, rules_.kernel_size[cell.widest]) : own_size;
-      const Floats by_angle = fma(all(cell.radius), inverse_angle, blur);
-      const Floats needed = hn::Max(by_angle * by_angle, all(cell.error_size) * all(error_factor));
-      const Floats distance2 =
-          hn::IfThenElse(all(cell.mass) > all(least_mass), hn::Max(nearest, all(size * size * core)), nearest);
-      Mask refuses = distance2 <= needed;
-      if (kMixed && std::max(target_.widest, cell.finest) < cell.widest) {
-        const float clear = size * rules_.clearance + cell.radius;
-        refuses = hn::Or(refuses, nearest < all(clear * clear));
-      }
-      sources.far[i] = static_cast<int32_t>(bits_of(refuses));
-      sources.near[i] = static_cast<int32_t>(bits_of(nearest < all(size * size * newtonian)));
-      sources.small[i] = cell.is_leaf;
-      sources.lanes[i] = std::bit_cast<int32_t>(cell.mass);
+      refused = hn::And(refused, source.counts);
+      const Mask accepted = hn::AndNot(refused, source.counts), inside = nearest < size * size * newtonian;
+      const Ints places = counting_from(i);
+      append_chosen(sources.far_list, places, hn::AndNot(inside, accepted));
+      append_chosen(sources.near_list, places, hn::And(inside, accepted));
+      append_chosen(sources.passed_list, places, hn::And(source.is_leaf, refused));
+      append_chosen(sources.open_list, places, hn::AndNot(source.is_leaf, refused));
     }
-    sort(queue, begin, end);
+    queue.take_lists(sources);
   }
 
   // Once all sources are judged: finds what their multipoles need to act from their exact centres.
@@ -123,8 +117,9 @@ class LeafTarget {
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
       add_far_cells(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
-      is_clear &=
-          rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
+      is_clear &= rules_.has_rough_pairs && !rules_.precise ? add_rough_pairs(sources, offset, lane, pull)
+                  : rules_.mixed                            ? add_pairs<true>(sources, offset, lane, pull)
+                                                            : add_pairs<false>(sources, offset, lane, pull);
       if (rules_.keeps_remainders) {
         add_exact_leaves(sources, lane, pull);
       } else {
@@ -227,33 +222,33 @@ class LeafTarget {
  private:
   static constexpr float kGreatestStiffness = 32.F / 3;  // The gradient of a kernel's force, for unit mass and size.
 
+  static constexpr float kSparseRadius = 4;  // In kernel sizes. Few pairs of a wider leaf lie inside the spline.
+
   static List part_of(const List& list, int first) {
     const int begin = std::min(first, list.size);
     return {list.items + begin, std::min(kLanes, list.size - begin)};
   }
 
-  static HWY_INLINE void sort(Sources& queue, int begin, int end) {
-    Sources sources = queue;
-    const Ints zero = all_ints(0);
-    store(zero, sources.lanes + end);
-    for (int i = begin; i < end; i += kWidth) {
-      const Ints places = counting_from(i);
-      const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
-      const auto refused = hn::And(massive, load(sources.far + i) > zero), accepted = hn::AndNot(refused, massive);
-      const auto inside = load(sources.near + i) > zero;
-      append_to(sources.far_list, places, hn::AndNot(inside, accepted));
-      append_to(sources.near_list, places, hn::And(inside, accepted));
-      append_to(sources.passed_list, places, hn::And(is_leaf, refused));
-      append_to(sources.open_list, places, hn::AndNot(is_leaf, refused));
+  HWY_INLINE Floats nearest_square(const SourceVector& source) const {
+    const Floats3 centre = scaled(source.steps, all(kGridStep));
+    Floats nearest[2];
+    DW_UNROLL for (int i = 0; i < kLanes; ++i) {
+      Floats3 d;
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] = centre[axis] - all(leaf_.offset[axis][i]);
+      const Floats square = dot(d, d);
+      nearest[i % 2] = i < 2 ? square : hn::Min(nearest[i % 2], square);
     }
-    queue.far_list = sources.far_list;
-    queue.near_list = sources.near_list;
-    queue.passed_list = sources.passed_list;
-    queue.open_list = sources.open_list;
+    return hn::Min(nearest[0], nearest[1]);
   }
 
-  static HWY_INLINE void append_to(List& list, Ints places, hn::Mask<decltype(kInts)> chosen) {
-    list.size += append(places, chosen, list.items + list.size);
+  // The sources, from `first` on, whose particles would not all use the same kernel on this leaf.
+  HWY_INLINE Mask mixes_kernels(const Sources& sources, int first, int end) const {
+    uint32_t bits = 0;
+    for (int i = 0; i < std::min(kWidth, end - first); ++i) {
+      const Cell& cell = *sources.cell[first + i];
+      bits |= uint32_t{std::max(target_.widest, cell.finest) < cell.widest} << i;
+    }
+    return mask_of(bits);
   }
 
   // The softening hides the rounding of the offsets, unless the field is very weak beside the greatest pull of the
@@ -348,11 +343,60 @@ class LeafTarget {
       const Floats blur = all(clear_of_blur(2 * target_.radius));
       is_close = hn::Or(is_close, own.is_within(own.add<true>(target_, offset, lane, pull), blur));
     }
+    add_in_true_units(pull, total);
+    return hn::AllFalse(kFloats, is_close);
+  }
+
+  // The same, with a rough kernel for each source that allows one.
+  HWY_NOINLINE bool add_rough_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
+    const float size = rules_.kernel_size[target_.widest];
+    const bool is_sparse = rules_.plummer || target_.radius > kSparseRadius * size;
+    const RoughNewton newton(rules_, size, tolerance_);
+    const RoughSpline spline(size, tolerance_);
+    Pull pull{all(0), {all(0), all(0), all(0)}};
+    bool is_clear = true;
+    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
+      const Cell& cell = *sources.cell[i];
+      const Floats3 from_source = sources.separation(i, offset, kGridStep);
+      if (cell.widest > target_.widest || !(is_sparse || spline.suits(target_, cell))) {
+        pull += fast_pull_of<false>(cell, from_source, lane, is_clear);
+      } else if (is_sparse) {
+        Mask too_close;
+        Pull part = newton.pull_of(cell, from_source, clear_of_blur(target_.radius + cell.radius), too_close);
+        if (!hn::AllFalse(kFloats, too_close)) [[unlikely]]
+          part.replace(too_close, fast_pull_of<false>(cell, from_source, lane, is_clear, too_close));
+        pull += part;
+      } else {
+        pull += spline.pull_of(cell, from_source);
+      }
+    }
+    if (fast_self_ && !is_sparse && spline.suits(target_, target_)) {
+      pull += spline.pull_of(target_, offset);
+      pull.psi -= spline.own_psi(target_, lane);
+    } else if (fast_self_) {
+      pull += fast_pull_of<true>(target_, offset, lane, is_clear);
+    }
+    add_in_true_units(pull, total);
+    return is_clear;
+  }
+
+  // Lowers `is_clear` if one of these lanes may have a blurred pair.
+  template <bool kSelf>
+  HWY_NOINLINE Pull fast_pull_of(const Cell& source, const Floats3 offset, int lane, bool& is_clear,
+                                 Mask lanes = mask_of(~0U)) const {
+    const FastKernel kernel(rules_, rules_.kernel_size[std::max(target_.widest, source.widest)]);
+    Pull pull{all(0), {all(0), all(0), all(0)}};
+    const Floats nearest = kernel.add<kSelf>(source, offset, lane, pull);
+    const Floats blur = all(clear_of_blur(target_.radius + source.radius));
+    is_clear &= hn::AllFalse(kFloats, hn::And(lanes, kernel.is_within(nearest, blur)));
+    return pull;
+  }
+
+  static HWY_INLINE void add_in_true_units(const Pull& pull, Pull& total) {
     total.psi = fma(pull.psi, kInverseRootCubedUnit, total.psi);
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
       total.outward[axis] = fma(pull.outward[axis], kInverseRootCubedUnit, total.outward[axis]);
     }
-    return hn::AllFalse(kFloats, is_close);
   }
 
   const Rules& rules_;
