@@ -39,6 +39,7 @@ struct VersionConstants {
   bool guards_only_where_needed = false;
   bool heeds_weakest_field = false;
   bool has_rough_pairs = false;
+  float allowance_for_sparse_leaves = 1;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -94,7 +95,8 @@ constexpr VersionConstants kVersions[] = {
      .keeps_remainders = true,
      .guards_only_where_needed = true,
      .heeds_weakest_field = true,
-     .has_rough_pairs = true},
+     .has_rough_pairs = true,
+     .allowance_for_sparse_leaves = 1.5F},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -158,6 +160,7 @@ Rules::Rules(const Physics& physics)
       keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
   blurs_itself = !constants.guards_only_where_needed;
   has_rough_pairs = constants.has_rough_pairs;
+  allowance_for_sparse_leaves = constants.allowance_for_sparse_leaves;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;
@@ -168,7 +171,10 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   rules.precise |= count <= kFewBodies;
   rules.may_sum_directly &= count <= static_cast<uint64_t>(most_cells) * kLanes / 2;  // Half of all cells are leaves.
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
-  rules.has_rough_pairs &= smallness >= 1;
+  if (smallness < 1) {
+    rules.has_rough_pairs = false;
+    rules.allowance_for_sparse_leaves = 1;
+  }
   const auto share = static_cast<float>(std::clamp(smallness, min_share_for_small_runs, 1.0));
   rules.upper.tolerance *= share;
   rules.lower.tolerance *= share;

@@ -52,36 +52,86 @@ class Packet {
 
       set_tolerance(lane, {terms[1], terms[2], terms[3]}, sources, count);
     }
-    set_limits();
+    for (int lane = 0; lane < kLanes; ++lane)
+      error_factor_[lane] = 1 / rough_two_fifths_power(criteria_.octupole_share * tolerance_[lane]);
   }
 
-  // Puts these sources on the lists, and leaves in each mask the lanes that it stands for.
+  // Fills in the masks of these sources. With D the distance, or the core's size if that is more, a lane accepts if
+  //   r_t + r_s < angle D   and   m (r_t + spread_s)^4 <= tolerance D^6.
   template <bool kMixed>
-  HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
+  HWY_NOINLINE void judge(const Sources sources, int begin, int end) const {
+    const float inverse_scale = 1 / scale_, angle = criteria_.angle;
+    const float ratio = target_.is_upper || lane_limit_ > kLanes ? kOpeningRatio : rules_.opening_ratio_for_leaves;
+    const Floats unit = all(inverse_scale), core = all(rules_.core * rules_.core), angle_squared = all(angle * angle);
+    const Floats newtonian = all(rules_.plummer ? INFINITY : 1);
+    for (int lane = 0; lane < count_; lane += kWidth) {
+      const Floats3 offset = scaled(load(offset_, lane), unit);
+      const Floats radius = load(&radius_[lane]) * unit, blurred = radius + all(kBlur * target_.radius) * unit;
+      const Floats opens_above = load(&radius_[lane]) * all(1 / ratio);
+      const Floats small_below = load(&radius_[lane]) * all(kSmallSource);
+      const Floats tolerance = load(&tolerance_[lane]) * all(scale_) * all(scale_);
+      const Floats octupole = load(&error_factor_[lane]) * unit * unit;
+      const Floats least_mass = load(&heaviest_[lane]) * all(kMinMassForCore);
+      const Floats finest = load(&finest_[lane]), widest = load(&widest_[lane]);
+      for (int i = begin; i < end; ++i) {
+        const Cell& cell = *sources.cell[i];
+        __builtin_prefetch(cell.children);  // In case it is opened.
+        __builtin_prefetch(cell.children + 1);
+        const Floats3 d = sources.separation(i, offset, kGridStep * inverse_scale);
+        const Floats pair_size = kMixed ? hn::Max(widest, all(rules_.kernel_size[cell.widest])) : widest;
+        const Floats size = pair_size * unit, square = dot(d, d), mass = all(cell.mass);
+        const Floats distance2 = hn::IfThenElse(mass > least_mass, hn::Max(square, size * size * core), square);
+        const Floats radii = fma(unit, cell.radius, blurred), extent = fma(unit, cell.spread, radius);
+        const Floats extent2 = extent * extent;
+        const Floats weight = hn::IfThenElse(all(cell.radius) < small_below, mass * all(kSmallSourceWeight), mass);
+        Mask accepts = hn::And(radii * radii < distance2 * angle_squared,
+                               extent2 * weight * extent2 <= distance2 * tolerance * distance2 * distance2);
+        accepts = hn::And(accepts, all(cell.error_size) * octupole <= distance2);
+        Mask opens = opens_above < all(cell.radius);
+        if constexpr (kMixed) {
+          const Floats clear = fma(size, rules_.clearance, radii);
+          const Mask torn =
+              hn::And(hn::Max(finest, all(rules_.kernel_size[cell.finest])) < pair_size, square < clear * clear);
+          accepts = hn::AndNot(torn, accepts);
+          const Mask unmixes = hn::And(finest == widest, radius * radius < square * all(kAngleToUnmix * kAngleToUnmix));
+          opens = hn::Or(opens, hn::And(torn, unmixes));
+        }
+        note(sources.far[i], lane, accepts);
+        note(sources.near[i], lane, square < size * size * newtonian);
+        note(sources.small[i], lane, opens, static_cast<int32_t>(cell.is_leaf) - 1);  // A leaf cannot be opened.
+        if (!(cell.mass > 0)) [[unlikely]]
+          sources.lanes[i] = 0;
+      }
+    }
+  }
+
+  // Puts judged sources on the lists, and leaves in each mask the lanes that it stands for. `small` gets those that
+  // pass.
+  HWY_NOINLINE void sort(Sources& queue, int begin, int end) const {
     Sources sources = queue;
+    store(all_ints(0), sources.lanes + end);
     // Lanes follow each other into an opened source, which fills the vectors. Not so above the buckets: there a server
     // walks only its own lanes, so they must not depend on the others.
     const Ints follow = all_ints(target_.is_upper ? 0 : -1);
     for (int i = begin; i < end; i += kWidth) {
-      const SourceVector vector = sources.vector_at<kMixed>(rules_, i, end);
-      const Verdicts verdicts = verdicts_on<kMixed>(vector);
-      const Ints lanes = hn::IfThenElseZero(hn::RebindMask(kInts, vector.counts), load(sources.lanes + i));
-      const Ints refused = hn::AndNot(verdicts.accept, lanes);
-      const Ints opening = hn::IfThenZeroElse(hn::RebindMask(kInts, vector.is_leaf), refused & verdicts.would_open);
+      const Ints places = counting_from(i), lanes = load(sources.lanes + i), inside = load(sources.near + i);
+      const Ints refused = hn::AndNot(load(sources.far + i), lanes), opening = refused & load(sources.small + i);
       const Ints following = hn::IfThenElseZero(opening > all_ints(0), (lanes ^ refused) & follow);
-      const Ints accepted = lanes ^ refused ^ following, passed = refused ^ opening;
-      const Ints far = hn::AndNot(verdicts.are_inside, accepted), near = accepted & verdicts.are_inside;
+      const Ints accepted = lanes ^ refused ^ following;
+      const Ints far = hn::AndNot(inside, accepted), near = accepted & inside, passed = refused ^ opening;
       store(far, sources.far + i);
       store(near, sources.near + i);
-      store(passed, sources.passed + i);
+      store(passed, sources.small + i);
       store(opening | following, sources.lanes + i);
-      const Ints places = counting_from(i);
       append_nonzero(sources.far_list, places, far);
       append_nonzero(sources.near_list, places, near);
       append_nonzero(sources.passed_list, places, passed);
       append_nonzero(sources.open_list, places, opening);
     }
-    queue.take_lists(sources);
+    queue.far_list = sources.far_list;
+    queue.near_list = sources.near_list;
+    queue.passed_list = sources.passed_list;
+    queue.open_list = sources.open_list;
   }
 
   // Adds the accepted sources to the lanes' expansions.
@@ -114,86 +164,6 @@ class Packet {
   // A lane of one softening class opens a source of several, whatever their sizes, once it is this small for the
   // distance.
   static constexpr float kAngleToUnmix = 0.25F;
-
-  // What each lane compares a source with. All but the last three are in units of the packet's scale.
-  struct alignas(64) Limits {
-    std::array<Lanes<float>, 3> offset;
-    Lanes<float> radius, blurred_radius, tolerance, octupole, core_square, inside_square;
-    Lanes<float> opens_above, small_below, least_mass;
-  };
-
-  // For each source, a mask of the lanes.
-  struct Verdicts {
-    Ints accept;
-    Ints are_inside;  // The softening.
-    Ints would_open;  // Rather than be opened.
-  };
-
-  HWY_INLINE void set_limits() {
-    Lanes<float> error_factor;
-    for (int lane = 0; lane < kLanes; ++lane)
-      error_factor[lane] = 1 / rough_two_fifths_power(criteria_.octupole_share * tolerance_[lane]);
-    const float ratio = target_.is_upper || lane_limit_ > kLanes ? kOpeningRatio : rules_.opening_ratio_for_leaves;
-    const Floats unit = all(1 / scale_);
-    for (int lane = 0; lane < count_; lane += kWidth) {
-      const Floats radius = load(&radius_[lane]), size = load(&widest_[lane]) * unit;
-      DW_UNROLL for (int axis = 0; axis < 3; ++axis)
-          store(load(&offset_[axis][lane]) * unit, &limits_.offset[axis][lane]);
-      store(radius * unit, &limits_.radius[lane]);
-      store(radius * unit + all(kBlur * target_.radius) * unit, &limits_.blurred_radius[lane]);
-      store(load(&tolerance_[lane]) * all(scale_) * all(scale_), &limits_.tolerance[lane]);
-      store(load(&error_factor[lane]) * unit * unit, &limits_.octupole[lane]);
-      store(core_square(size), &limits_.core_square[lane]);
-      store(inside_square(size), &limits_.inside_square[lane]);
-      store(radius * all(1 / ratio), &limits_.opens_above[lane]);
-      store(radius * all(kSmallSource), &limits_.small_below[lane]);
-      store(load(&heaviest_[lane]) * all(kMinMassForCore), &limits_.least_mass[lane]);
-    }
-  }
-
-  HWY_INLINE Floats core_square(Floats size) const { return size * size * all(rules_.core * rules_.core); }
-  HWY_INLINE Floats inside_square(Floats size) const { return size * size * all(rules_.plummer ? INFINITY : 1); }
-
-  // With D the distance, or the core's size if that is more, a lane accepts if
-  //   r_t + r_s < angle D   and   m (r_t + spread_s)^4 <= tolerance D^6.
-  template <bool kMixed>
-  HWY_INLINE Verdicts verdicts_on(const SourceVector& source) const {
-    const Floats unit = all(1 / scale_), minus_step = unit * all(-kGridStep);
-    const Floats weight_if_small = source.mass * all(kSmallSourceWeight);
-    Verdicts verdicts{all_ints(0), all_ints(0), all_ints(0)};
-    Ints bit = all_ints(1);
-    for (int lane = 0; lane < count_; ++lane, bit += bit) {
-      Floats3 d;
-      DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] =
-          fma(source.steps[axis], minus_step, limits_.offset[axis][lane]);
-      const Floats square = dot(d, d);
-      const Floats pair_size = hn::Max(all(widest_[lane]), source.widest), size = pair_size * unit;
-      const Floats core = kMixed ? core_square(size) : all(limits_.core_square[lane]);
-      const Floats distance2 =
-          hn::IfThenElse(source.mass > all(limits_.least_mass[lane]), hn::Max(square, core), square);
-      const Floats radius = all(limits_.radius[lane]), radii = fma(unit, source.radius, limits_.blurred_radius[lane]);
-      const Floats extent = fma(unit, source.spread, radius), extent2 = extent * extent;
-      const Floats weight =
-          hn::IfThenElse(source.radius < all(limits_.small_below[lane]), weight_if_small, source.mass);
-      Mask accepts =
-          hn::And(radii * radii < distance2 * all(criteria_.angle * criteria_.angle),
-                  extent2 * weight * extent2 <= distance2 * all(limits_.tolerance[lane]) * distance2 * distance2);
-      accepts = hn::And(accepts, source.error_size * all(limits_.octupole[lane]) <= distance2);
-      Mask opens = source.radius > all(limits_.opens_above[lane]);
-      if constexpr (kMixed) {
-        const Floats finest = all(finest_[lane]), clear = fma(size, rules_.clearance, radii);
-        const Mask torn = hn::And(hn::Max(finest, source.finest) < pair_size, square < clear * clear);
-        accepts = hn::AndNot(torn, accepts);
-        const Mask unmixes =
-            hn::And(finest == all(widest_[lane]), radius * radius < square * all(kAngleToUnmix * kAngleToUnmix));
-        opens = hn::Or(opens, hn::And(torn, unmixes));
-      }
-      note(verdicts.accept, bit, accepts);
-      note(verdicts.are_inside, bit, square < (kMixed ? inside_square(size) : all(limits_.inside_square[lane])));
-      note(verdicts.would_open, bit, opens);
-    }
-    return verdicts;
-  }
 
   void find_losses() {
     for (int lane = 0; target_.radius >= kWideRadius && lane < count_; ++lane) {
@@ -231,7 +201,11 @@ class Packet {
     const Floats cancelling = hn::Min(fma(field, criteria_.ordinary_pulls, pulls), all(0));
     const Floats divisor = fma(criteria_.ordinary_pulls > 0 ? cancelling : pulls, -criteria_.cancellation,
                                fma(own_field, criteria_.graininess, field));
-    const Floats tolerance = field * (field / divisor) * all(criteria_.tolerance);
+    const float if_sparse =
+        criteria_.tolerance * (lane_limit_ == kLanes && !target_.is_upper ? rules_.allowance_for_sparse_leaves : 1);
+    const Floats tolerance =
+        field * (field / divisor) *
+        hn::IfThenElse(radius > size * all(kSparseRadius), all(if_sparse), all(criteria_.tolerance));
     const Mask kernel_is_wide = field * size * size > all(rules_.wide_kernel_mass);
     store(hn::IfThenElse(kernel_is_wide, tolerance * all(kToleranceInWideKernel), tolerance), &tolerance_[lane]);
     store(hn::Neg(pulls), &pulls_[lane]);
@@ -269,9 +243,9 @@ class Packet {
     }
   }
 
-  static HWY_INLINE void note(Ints& masks, Ints bit, Mask chosen) {
-    const auto mask = hn::RebindMask(kInts, chosen);
-    masks = kWidth == kLanes ? hn::IfThenElse(mask, masks + bit, masks) : masks | hn::IfThenElseZero(mask, bit);
+  static HWY_INLINE void note(int32_t& mask, int lane, Mask chosen, int32_t allowed = -1) {
+    const auto bits = static_cast<int32_t>(bits_of(chosen)) & allowed;
+    mask = kWidth == kLanes || lane == 0 ? bits : mask | bits << lane;
   }
 
   // Without squaring anything that might overflow.
@@ -288,9 +262,9 @@ class Packet {
   int lane_limit_;
   int count_ = 0;
   Lanes<const Cell*> cell_;
-  Limits limits_;
   alignas(64) std::array<Lanes<float>, 3> offset_, lost_{};
-  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, pulls_, stiffness_{}, inner_pulls_{};
+  Lanes<float> radius_, mass_, heaviest_, finest_, widest_, tolerance_{}, pulls_, error_factor_, stiffness_{},
+      inner_pulls_{};
 };
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

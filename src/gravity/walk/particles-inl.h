@@ -29,31 +29,42 @@ class LeafTarget {
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
   template <bool kMixed>
   HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
-    Sources sources = queue;
+    const Sources sources = queue;
     const float inverse_angle = 1 / rules_.lower.angle, blur = kBlur * target_.radius * inverse_angle;
-    const Floats least_mass = all(kMinMassForCore * target_.heaviest), error_factor = all(error_factor_);
-    const Floats own_size = all(rules_.kernel_size[target_.widest]), core = all(rules_.core * rules_.core);
-    const Floats newtonian = all(rules_.plummer ? INFINITY : 1);
-    for (int i = begin; i < end; i += kWidth) {
-      const SourceVector source = sources.vector_at<kMixed>(rules_, i, end);
-      const Floats nearest = nearest_square(source), size = kMixed ? hn::Max(own_size, source.widest) : own_size;
-      const Floats by_angle = fma(source.radius, inverse_angle, blur);
-      const Floats needed = hn::Max(by_angle * by_angle, source.error_size * error_factor);
-      const Floats distance2 = hn::IfThenElse(source.mass > least_mass, hn::Max(nearest, size * size * core), nearest);
-      Mask refused = distance2 <= needed;
-      if constexpr (kMixed) {
-        const Floats clear = size * all(rules_.clearance) + source.radius;
-        refused = hn::Or(refused, hn::And(mixes_kernels(sources, i, end), nearest < clear * clear));
+    const float least_mass = kMinMassForCore * target_.heaviest;
+    const std::array error_factors{error_factor_,
+                                   rules_.uses_octupoles() ? error_factor_ * kNearerWithOctupole : error_factor_};
+    const float own_size = rules_.kernel_size[target_.widest], core = rules_.core * rules_.core;
+    const float newtonian = rules_.plummer ? INFINITY : 1;
+    Floats3 offset[kLanes / kWidth];
+    DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) offset[part] = load(leaf_.offset, part * kWidth);
+
+    for (int i = begin; i < end; ++i) {
+      const Cell& cell = *sources.cell[i];
+      Floats nearest = all(0);
+      DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
+        const Floats3 d = sources.separation(i, offset[part], kGridStep);
+        nearest = part == 0 ? dot(d, d) : hn::Min(nearest, dot(d, d));
       }
-      refused = hn::And(refused, source.counts);
-      const Mask accepted = hn::AndNot(refused, source.counts), inside = nearest < size * size * newtonian;
-      const Ints places = counting_from(i);
-      append_chosen(sources.far_list, places, hn::AndNot(inside, accepted));
-      append_chosen(sources.near_list, places, hn::And(inside, accepted));
-      append_chosen(sources.passed_list, places, hn::And(source.is_leaf, refused));
-      append_chosen(sources.open_list, places, hn::AndNot(source.is_leaf, refused));
+      const float size = kMixed ? std::max(own_size, rules_.kernel_size[cell.widest]) : own_size;
+      const Floats by_angle = fma(all(cell.radius), inverse_angle, blur);
+      const Mask is_inside = nearest < all(size * size * newtonian);  // No octupole acts there.
+      const Floats error_factor =
+          hn::IfThenElse(is_inside, all(error_factors[0]), all(error_factors[cell.is_leaf ? 1 : 0]));
+      const Floats needed = hn::Max(by_angle * by_angle, all(cell.error_size) * error_factor);
+      const Floats distance2 =
+          hn::IfThenElse(all(cell.mass) > all(least_mass), hn::Max(nearest, all(size * size * core)), nearest);
+      Mask refuses = distance2 <= needed;
+      if (kMixed && std::max(target_.widest, cell.finest) < cell.widest) {
+        const float clear = size * rules_.clearance + cell.radius;
+        refuses = hn::Or(refuses, nearest < all(clear * clear));
+      }
+      sources.far[i] = static_cast<int32_t>(bits_of(refuses));
+      sources.near[i] = static_cast<int32_t>(bits_of(is_inside));
+      sources.small[i] = cell.is_leaf;
+      sources.lanes[i] = std::bit_cast<int32_t>(cell.mass);
     }
-    queue.take_lists(sources);
+    sort(queue, begin, end);
   }
 
   // Once all sources are judged: finds what their multipoles need to act from their exact centres.
@@ -222,33 +233,35 @@ class LeafTarget {
  private:
   static constexpr float kGreatestStiffness = 32.F / 3;  // The gradient of a kernel's force, for unit mass and size.
 
-  static constexpr float kSparseRadius = 4;  // In kernel sizes. Few pairs of a wider leaf lie inside the spline.
+  static constexpr float kRadiusForNewton = 4;  // In kernel sizes. Few pairs of a wider leaf lie inside the spline.
 
   static List part_of(const List& list, int first) {
     const int begin = std::min(first, list.size);
     return {list.items + begin, std::min(kLanes, list.size - begin)};
   }
 
-  HWY_INLINE Floats nearest_square(const SourceVector& source) const {
-    const Floats3 centre = scaled(source.steps, all(kGridStep));
-    Floats nearest[2];
-    DW_UNROLL for (int i = 0; i < kLanes; ++i) {
-      Floats3 d;
-      DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] = centre[axis] - all(leaf_.offset[axis][i]);
-      const Floats square = dot(d, d);
-      nearest[i % 2] = i < 2 ? square : hn::Min(nearest[i % 2], square);
+  static HWY_INLINE void sort(Sources& queue, int begin, int end) {
+    Sources sources = queue;
+    const Ints zero = all_ints(0);
+    store(zero, sources.lanes + end);
+    for (int i = begin; i < end; i += kWidth) {
+      const Ints places = counting_from(i);
+      const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
+      const auto refused = hn::And(massive, load(sources.far + i) > zero), accepted = hn::AndNot(refused, massive);
+      const auto inside = load(sources.near + i) > zero;
+      append_to(sources.far_list, places, hn::AndNot(inside, accepted));
+      append_to(sources.near_list, places, hn::And(inside, accepted));
+      append_to(sources.passed_list, places, hn::And(is_leaf, refused));
+      append_to(sources.open_list, places, hn::AndNot(is_leaf, refused));
     }
-    return hn::Min(nearest[0], nearest[1]);
+    queue.far_list = sources.far_list;
+    queue.near_list = sources.near_list;
+    queue.passed_list = sources.passed_list;
+    queue.open_list = sources.open_list;
   }
 
-  // The sources, from `first` on, whose particles would not all use the same kernel on this leaf.
-  HWY_INLINE Mask mixes_kernels(const Sources& sources, int first, int end) const {
-    uint32_t bits = 0;
-    for (int i = 0; i < std::min(kWidth, end - first); ++i) {
-      const Cell& cell = *sources.cell[first + i];
-      bits |= uint32_t{std::max(target_.widest, cell.finest) < cell.widest} << i;
-    }
-    return mask_of(bits);
+  static HWY_INLINE void append_to(List& list, Ints places, hn::Mask<decltype(kInts)> chosen) {
+    list.size += append(places, chosen, list.items + list.size);
   }
 
   // The softening hides the rounding of the offsets, unless the field is very weak beside the greatest pull of the
@@ -265,19 +278,30 @@ class LeafTarget {
   }
 
   // With e = d / |d|^2, v = Q e and s = e.v:   psi = m (1 + s) / |d|,   a = m (2 v - (1 + 5 s) d) / |d|^3.
+  // An octupole adds u = O e e to v, and with it 2/3 e.u to 1 + s, and 14/3 e.u to 1 + 5 s.
   HWY_NOINLINE void add_far_cells(const Sources& sources, int lane, Pull& total) const {
     const Floats3 offset = load(leaf_.offset, lane);
     const Losses lost = far_is_exact_ ? Losses(load(lost_, lane)) : Losses();
     Pull pull = total;
     Floats3 across{all(0), all(0), all(0)};
-    const bool precise = rules_.precise;
+    const bool precise = rules_.precise, has_octupoles = rules_.uses_octupoles();
     for (const int32_t i : std::span<const int32_t>(sources.far_list)) {
       const Cell& cell = *sources.cell[i];
       const Floats3 d = sources.from_centre_of_mass(i, offset, lost);
       const Floats w = inverse_root(dot(d, d), precise), w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
-      const Floats3 e = scaled(d, w2), v = quadrupole_times(cell, e);
-      const Floats s = dot(e, v), along = fma(s, 5.F, 1.F) * m3;
-      pull.psi += fma(m1, s, m1);
+      const Floats3 e = scaled(d, w2);
+      Floats3 v = quadrupole_times(cell, e);
+      const Floats s = dot(e, v);
+      Floats along;
+      if (has_octupoles) {
+        add_octupole_times(cell, e, v);
+        const Floats both = dot(e, v), rest = fma(s, 1.F / 3, 1.F);
+        along = fma(both, 14.F / 3, rest) * m3;
+        pull.psi = fma(m1, fma(both, 2.F / 3, rest), pull.psi);
+      } else {
+        along = fma(s, 5.F, 1.F) * m3;
+        pull.psi += fma(m1, s, m1);
+      }
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
         pull.outward[axis] = fma(along, d[axis], pull.outward[axis]);
         across[axis] = fma(m3, v[axis], across[axis]);
@@ -350,7 +374,7 @@ class LeafTarget {
   // The same, with a rough kernel for each source that allows one.
   HWY_NOINLINE bool add_rough_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
     const float size = rules_.kernel_size[target_.widest];
-    const bool is_sparse = rules_.plummer || target_.radius > kSparseRadius * size;
+    const bool is_sparse = rules_.plummer || target_.radius > kRadiusForNewton * size;
     const RoughNewton newton(rules_, size, tolerance_);
     const RoughSpline spline(size, tolerance_);
     Pull pull{all(0), {all(0), all(0), all(0)}};

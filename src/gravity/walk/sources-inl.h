@@ -24,21 +24,12 @@ struct List {
   operator std::span<const int32_t>() const { return {items, static_cast<size_t>(size)}; }
 };
 
-// Sources are judged a vector at a time. That only compares, and so gives the same bits at any width.
-struct SourceVector {
-  Floats3 steps;
-  Floats mass, radius, spread, error_size;
-  Floats finest, widest;  // Kernel sizes. They are set only for mixed rules.
-  Mask counts;            // It is within the queue, and has mass.
-  Mask is_leaf;
-};
-
 // Plain pointers into a SourceColumns, which the compiler can keep in registers.
 class Sources {
  public:
   const Cell** cell;
-  std::array<float, 4>*steps, *remainder, *sizes;
-  int32_t *is_leaf, *lanes, *far, *near, *passed;
+  std::array<float, 4>*steps, *remainder;
+  int32_t *lanes, *far, *near, *small;
 
   List far_list{};     // Accepted outside the softening.
   List near_list{};    // Accepted inside it.
@@ -51,12 +42,6 @@ class Sources {
   }
 
   void clear_lists() { far_list.size = near_list.size = passed_list.size = 0; }
-  HWY_INLINE void take_lists(const Sources& copy) {
-    far_list = copy.far_list;
-    near_list = copy.near_list;
-    passed_list = copy.passed_list;
-    open_list = copy.open_list;
-  }
 
   // Makes room for this many sources, and a vector more.
   HWY_INLINE void reserve(size_t count) {
@@ -64,38 +49,18 @@ class Sources {
       grow(2 * count + kLanes);
   }
 
-  // Copies what it takes to judge these sources out of their cells.
   HWY_INLINE void locate(int begin, int end, const GridVector origin) const {
-    const Sources to = *this;
+    const Cell* const* cells = cell;
+    std::array<float, 4>* out = steps;
 #if HWY_TARGET <= HWY_AVX2
     if (compact_) [[likely]] {
-      for (int i = begin; i < end; ++i) hn::StoreU(rounded_steps(origin, to.copy_sizes(i)), kQuad, to.steps[i].data());
+      for (int i = begin; i < end; ++i) hn::StoreU(rounded_steps(origin, *cells[i]), kQuad, out[i].data());
       return;
     }
 #endif
     for (int i = begin; i < end; ++i) {
-      const Cell& source = to.copy_sizes(i);
-      for (int axis = 0; axis < 3; ++axis) to.steps[i][axis] = steps_between(origin[axis], source.centre[axis]);
+      for (int axis = 0; axis < 3; ++axis) out[i][axis] = steps_between(origin[axis], cells[i]->centre[axis]);
     }
-  }
-
-  // The located sources from `first` on.
-  template <bool kMixed>
-  HWY_INLINE SourceVector vector_at(const Rules& rules, int first, int end) const {
-    SourceVector vector;
-    Floats unused;
-    hn::LoadInterleaved4(kFloats, steps[first].data(), vector.steps[0], vector.steps[1], vector.steps[2], unused);
-    hn::LoadInterleaved4(kFloats, sizes[first].data(), vector.mass, vector.radius, vector.spread, vector.error_size);
-    vector.counts = hn::And(hn::FirstN(kFloats, std::min(kWidth, end - first)), vector.mass > all(0));
-    vector.is_leaf = hn::RebindMask(kFloats, load(is_leaf + first) > all_ints(0));
-    float finest[kWidth] = {}, widest[kWidth] = {};
-    for (int i = 0; kMixed && i < std::min(kWidth, end - first); ++i) {
-      finest[i] = rules.kernel_size[cell[first + i]->finest];
-      widest[i] = rules.kernel_size[cell[first + i]->widest];
-    }
-    vector.finest = load(finest);
-    vector.widest = load(widest);
-    return vector;
   }
 
   // Only a source that acts as a multipole needs its remainder.
@@ -163,14 +128,6 @@ class Sources {
   }
 
  private:
-  HWY_INLINE const Cell& copy_sizes(int i) const {
-    static_assert(offsetof(Cell, error_size) == offsetof(Cell, mass) + 3 * sizeof(float));
-    const Cell& source = *cell[i];
-    std::memcpy(&sizes[i], reinterpret_cast<const char*>(&source) + offsetof(Cell, mass), sizeof sizes[i]);
-    is_leaf[i] = source.is_leaf;
-    return source;
-  }
-
 #if HWY_TARGET <= HWY_AVX2
   static constexpr hn::FixedTag<float, 4> kQuad{};
   static constexpr hn::FixedTag<double, 4> kWideQuad{};
@@ -202,9 +159,7 @@ class Sources {
     columns_.cell.resize(size);
     columns_.steps.resize(size);
     columns_.remainder.resize(size);
-    columns_.sizes.resize(size);
-    for (auto* column : {&columns_.is_leaf, &columns_.lanes, &columns_.far, &columns_.near, &columns_.passed})
-      column->resize(size);
+    for (auto* column : {&columns_.lanes, &columns_.far, &columns_.near, &columns_.small}) column->resize(size);
     for (auto& list : columns_.lists) list.resize(size);
     point_at_columns();
   }
@@ -213,12 +168,10 @@ class Sources {
     cell = columns_.cell.data();
     steps = columns_.steps.data();
     remainder = columns_.remainder.data();
-    sizes = columns_.sizes.data();
-    is_leaf = columns_.is_leaf.data();
     lanes = columns_.lanes.data();
     far = columns_.far.data();
     near = columns_.near.data();
-    passed = columns_.passed.data();
+    small = columns_.small.data();
     far_list.items = columns_.lists[0].data();
     near_list.items = columns_.lists[1].data();
     passed_list.items = columns_.lists[2].data();
@@ -233,10 +186,6 @@ class Sources {
 // Appends the places at which a mask has any bit.
 HWY_INLINE void append_nonzero(List& list, Ints places, Ints masks) {
   list.size += append(places, masks > all_ints(0), list.items + list.size);
-}
-
-HWY_INLINE void append_chosen(List& list, Ints places, Mask chosen) {
-  list.size += append(places, hn::RebindMask(kInts, chosen), list.items + list.size);
 }
 
 inline bool needs_far_remainders(const Rules& rules) {

@@ -143,6 +143,7 @@ class Walker {
     int end = parent_state.sources;
     for (int begin = 0; begin < end;) {
       walk_.rules.mixed ? packet.judge<true>(sources_, begin, end) : packet.judge<false>(sources_, begin, end);
+      packet.sort(sources_, begin, end);
       begin = end;
       end = open(target, end);
     }
@@ -339,7 +340,7 @@ class Walker {
     }
     for (int i = 0; i < count; ++i) {
       deferred_list.cell[i] = sources_.cell[sources_.passed_list.items[i]];
-      deferred_list.lanes[i] = sources_.passed[sources_.passed_list.items[i]];
+      deferred_list.lanes[i] = sources_.small[sources_.passed_list.items[i]];
     }
     store(all_ints(0), &deferred_list.lanes[count]);
     return count;

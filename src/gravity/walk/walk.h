@@ -61,13 +61,11 @@ struct SourceColumns {
   std::vector<const Cell*> cell;
   std::vector<std::array<float, 4>> steps;      // From the centre of the target, in grid steps.
   std::vector<std::array<float, 4>> remainder;  // What that lacks to reach the centre of mass, if the rules keep it.
-  std::vector<std::array<float, 4>> sizes;      // Its mass, radius, spread and error_size.
-  std::vector<int32_t> is_leaf;
-  std::vector<int32_t> lanes;                 // Which lanes have this source.
-  std::vector<int32_t> far;                   // Which accept it, outside the softening,
-  std::vector<int32_t> near;                  // or inside.
-  std::vector<int32_t> passed;                // Which leave it to their own packets.
-  std::array<std::vector<int32_t>, 5> lists;  // Of places in these columns.
+  std::vector<int32_t> lanes;                   // Which lanes have this source.
+  std::vector<int32_t> far;                     // Which accept it, outside the softening,
+  std::vector<int32_t> near;                    // or inside.
+  std::vector<int32_t> small;                   // Which would rather open it than be opened.
+  std::array<std::vector<int32_t>, 5> lists;    // Of places in these columns.
 };
 
 // What a packet leaves for its lanes.
