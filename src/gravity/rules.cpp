@@ -38,8 +38,7 @@ struct VersionConstants {
   bool keeps_remainders = false;
   bool guards_only_where_needed = false;
   bool heeds_weakest_field = false;
-  bool has_rough_pairs = false;
-  float allowance_for_sparse_leaves = 1;
+  bool has_shortcuts = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -80,7 +79,7 @@ constexpr VersionConstants kVersions[] = {
      .most_cancellation = 12,
      .may_sum_directly = true,
      .keeps_remainders = true},
-    // Version 10: see journal/guards-only-where-needed.md.
+    // Version 10: see journal/guards-only-where-needed.md and journal/shortcuts-for-large-runs.md.
     {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
      .lower = {.tolerance = 1.2e-3,
                .angle = 0.9,
@@ -95,8 +94,7 @@ constexpr VersionConstants kVersions[] = {
      .keeps_remainders = true,
      .guards_only_where_needed = true,
      .heeds_weakest_field = true,
-     .has_rough_pairs = true,
-     .allowance_for_sparse_leaves = 1.5F},
+     .has_shortcuts = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -110,6 +108,8 @@ constexpr double kFinestAccuracy = 1e-6;  // Floats give no more.
 // With very few, single orbits matter.
 constexpr double kSmallRun = 200'000;
 constexpr uint64_t kFewBodies = 256;
+
+constexpr float kWiderAngle = 0.95F / 0.9F;  // See Rules::has_shortcuts.
 
 // From this many grid steps, half a step changes a pull by less than the fast pair force is off.
 constexpr float kFarFromRounding = 0x1p14F;
@@ -159,8 +159,7 @@ Rules::Rules(const Physics& physics)
   keeps_far_remainders =
       keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
   blurs_itself = !constants.guards_only_where_needed;
-  has_rough_pairs = constants.has_rough_pairs;
-  allowance_for_sparse_leaves = constants.allowance_for_sparse_leaves;
+  has_shortcuts = constants.has_shortcuts;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;
@@ -171,10 +170,8 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   rules.precise |= count <= kFewBodies;
   rules.may_sum_directly &= count <= static_cast<uint64_t>(most_cells) * kLanes / 2;  // Half of all cells are leaves.
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
-  if (smallness < 1) {
-    rules.has_rough_pairs = false;
-    rules.allowance_for_sparse_leaves = 1;
-  }
+  rules.has_shortcuts &= smallness >= 1 && !precise;
+  if (rules.has_shortcuts) rules.lower.angle *= kWiderAngle;
   const auto share = static_cast<float>(std::clamp(smallness, min_share_for_small_runs, 1.0));
   rules.upper.tolerance *= share;
   rules.lower.tolerance *= share;

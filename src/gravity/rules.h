@@ -33,13 +33,11 @@ constexpr float kToleranceInWideKernel = 0.4F;
 
 // A leaf is sparse if its radius is over this many kernel sizes. It then errs less at the same tolerance.
 constexpr float kSparseRadius = 2;
+constexpr float kToleranceIfSparse = 1.5F;
 
 // The first term that a source's moments leave out is the octupole. It gets this share of the tolerance when the source
 // acts on particles (M2P).
 constexpr float kOctupoleShare = 0.62F;
-
-// A leaf that acts with its octupole may come nearer, by this factor on the squared distance.
-constexpr float kNearerWithOctupole = 0.6F;
 
 // Float offsets within a cell of radius r are good to 2^-24 r, which is too coarse for distances below this times r.
 constexpr float kBlur = 0x1p-11F;
@@ -98,12 +96,12 @@ struct Rules {
   bool keeps_far_remainders;
   // Whether a particle's distance from itself counts as a blurred pair. Older versions' bits depend on that.
   bool blurs_itself;
-  bool has_rough_pairs;               // Whether a leaf with weak pulls gets a rough pair kernel. A small run has none.
-  float allowance_for_sparse_leaves;  // A factor on their tolerance. A small run has none.
-  float core;                         // In kernel sizes: nearer than this, the softened field is no rougher than here.
+  // Rough pair kernels, a wider angle within the buckets, and more tolerance for sparse leaves. Small runs and precise
+  // ones have none of them.
+  bool has_shortcuts;
+  float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 
-  bool uses_octupoles() const { return has_rough_pairs && !precise; }
   const Criteria& criteria_for(const Cell& target) const { return target.is_upper ? upper : lower; }
 
   // For the walk of a tree with this many particles.

@@ -96,7 +96,6 @@ void put_moments(BitWriter& writer, const Cell& cell) {
   writer.put_float(cell.variance, kSizeBits);
   writer.put_float(cell.radius, kSizeBits);
   for (int i = 0; i < 5; ++i) writer.put_float(cell.quadrupole[i], kQuadrupoleBits);
-  for (int k = 0; cell.is_leaf && k < Octupole::kComponents; ++k) writer.put_float(cell.octupole[k], 16);
 }
 
 Cell get_moments(BitReader& reader, bool keeps_remainder) {
@@ -112,7 +111,6 @@ Cell get_moments(BitReader& reader, bool keeps_remainder) {
   set_radius(cell, reader.get_float(kSizeBits));
   for (int i = 0; i < 5; ++i) cell.quadrupole[i] = reader.get_float(kQuadrupoleBits);
   cell.quadrupole[5] = -(cell.quadrupole[0] + cell.quadrupole[3]);
-  for (int k = 0; cell.is_leaf && k < Octupole::kComponents; ++k) cell.octupole.set(k, reader.get_float(16));
   return cell;
 }
 

@@ -10,7 +10,6 @@
 #include <bit>
 #include <cmath>
 #include <cstdint>
-#include <cstring>
 
 #include "base/ids.h"
 #include "gravity/tree/arena.h"
@@ -47,26 +46,6 @@ struct WideLeaf : Leaf {
   std::array<Lanes<int64_t>, 3> position;
 };
 
-// 15/4 of the traceless part of <x_i x_j x_k>, as xxx, xxy, xxz, xyy, xyz, yyy, yyz. Each is the upper half of a float.
-// One load gives it with the word before as its lower half, which changes it by under 1%.
-struct Octupole {
-  static constexpr int kComponents = 7;
-
-  std::array<uint16_t, kComponents + 1> words{};
-
-  float operator[](int k) const {
-    static_assert(std::endian::native == std::endian::little);
-    float value;
-    std::memcpy(&value, &words[k], sizeof value);
-    return value;
-  }
-  // The lowest bit of a zero exponent is set, since subnormal numbers are slow.
-  void set(int k, float value) {
-    const uint32_t bits = std::bit_cast<uint32_t>(value) >> 16;
-    words[k + 1] = (bits & 0x7f80) == 0 ? 0x80 : bits;
-  }
-};
-
 // The first cache line has all that the walk needs to judge a cell, and the second the rest of its multipole.
 struct alignas(64) Cell {
   GridVector centre{};  // A point of the grid at its centre of mass, if it has any mass. Must come first.
@@ -90,7 +69,6 @@ struct alignas(64) Cell {
   float variance = 0;  // <r^2>. Like the quadrupole it is a mean, weighted by mass.
   Float3 remainder{};  // From `centre` to the centre of mass itself, in grid steps. Zero unless it `keeps_remainder`.
   std::array<float, 6> quadrupole{};  // (3 <x_i x_j> - <r^2> delta_ij) / 2 as xx, xy, xz, yy, yz, zz.
-  Octupole octupole;                  // Of a leaf only.
 
   bool by_name = false;  // These say whom to ask for what lies below, and how: see RemoteCells.
   ServerId owner = 0;
@@ -98,8 +76,6 @@ struct alignas(64) Cell {
 
   bool is_stub() const { return is_leaf ? leaf == nullptr : children == nullptr; }
 };
-
-static_assert(sizeof(Cell) == 128);
 
 // Where cells and leaves are made. Apart, so that a walk over cells touches few cache lines.
 struct TreeMemory {

@@ -68,30 +68,6 @@ inline Lanes<float> product(const Lanes<float>& a, const Lanes<float>& b) {
   return result;
 }
 
-// The last three are the offsets times the weights.
-inline Octupole octupole_of(const std::array<Lanes<float>, 3>& offset, const Lanes<float>& wx, const Lanes<float>& wy,
-                            const Lanes<float>& wz) {
-  std::array<Lanes<float>, Octupole::kComponents> terms;
-  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
-    const float x = offset[0][i], y = offset[1][i], z = offset[2][i], fifth = 0.2F * (x * x + y * y + z * z);
-    const float xx = x * x - fifth, yy = y * y - fifth;
-    terms[0][i] = wx[i] * (xx - 2 * fifth);
-    terms[1][i] = wy[i] * xx;
-    terms[2][i] = wz[i] * xx;
-    terms[3][i] = wx[i] * yy;
-    terms[4][i] = wz[i] * (x * y);
-    terms[5][i] = wy[i] * (yy - 2 * fifth);
-    terms[6][i] = wz[i] * yy;
-  }
-  Octupole octupole;
-  DW_UNROLL for (int k = 0; k < Octupole::kComponents; ++k) {
-    const auto quads = std::bit_cast<std::array<Quad, 4>>(terms[k]);
-    const Quad sum = (quads[0] + quads[2]) + (quads[1] + quads[3]);
-    octupole.set(k, 3.75F * ((sum[0] + sum[2]) + (sum[1] + sum[3])));
-  }
-  return octupole;
-}
-
 template <bool kNarrow>
 void fill_leaf(const LeafParticles& particles, const Lanes<float>& weight, Leaf& leaf, Cell& cell) {
   DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
@@ -135,7 +111,6 @@ inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* 
   const Lanes<float> wx = product(weight, x), wy = product(weight, y), wz = product(weight, z);
   add_second_moments(cell, {weighted_sum(wx, x), weighted_sum(wx, y), weighted_sum(wx, z), weighted_sum(wy, y),
                             weighted_sum(wy, z), weighted_sum(wz, z)});
-  cell.octupole = octupole_of(from_centre_of_mass, wx, wy, wz);
   const std::array<Lanes<float>, 3>& d = leaf.offset;
   Lanes<float> square;
   DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) square[i] = d[0][i] * d[0][i] + d[1][i] * d[1][i] + d[2][i] * d[2][i];

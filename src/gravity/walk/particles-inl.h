@@ -31,9 +31,7 @@ class LeafTarget {
   HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
     const Sources sources = queue;
     const float inverse_angle = 1 / rules_.lower.angle, blur = kBlur * target_.radius * inverse_angle;
-    const float least_mass = kMinMassForCore * target_.heaviest;
-    const std::array error_factors{error_factor_,
-                                   rules_.uses_octupoles() ? error_factor_ * kNearerWithOctupole : error_factor_};
+    const float least_mass = kMinMassForCore * target_.heaviest, error_factor = error_factor_;
     const float own_size = rules_.kernel_size[target_.widest], core = rules_.core * rules_.core;
     const float newtonian = rules_.plummer ? INFINITY : 1;
     Floats3 offset[kLanes / kWidth];
@@ -48,10 +46,7 @@ class LeafTarget {
       }
       const float size = kMixed ? std::max(own_size, rules_.kernel_size[cell.widest]) : own_size;
       const Floats by_angle = fma(all(cell.radius), inverse_angle, blur);
-      const Mask is_inside = nearest < all(size * size * newtonian);  // No octupole acts there.
-      const Floats error_factor =
-          hn::IfThenElse(is_inside, all(error_factors[0]), all(error_factors[cell.is_leaf ? 1 : 0]));
-      const Floats needed = hn::Max(by_angle * by_angle, all(cell.error_size) * error_factor);
+      const Floats needed = hn::Max(by_angle * by_angle, all(cell.error_size) * all(error_factor));
       const Floats distance2 =
           hn::IfThenElse(all(cell.mass) > all(least_mass), hn::Max(nearest, all(size * size * core)), nearest);
       Mask refuses = distance2 <= needed;
@@ -60,7 +55,7 @@ class LeafTarget {
         refuses = hn::Or(refuses, nearest < all(clear * clear));
       }
       sources.far[i] = static_cast<int32_t>(bits_of(refuses));
-      sources.near[i] = static_cast<int32_t>(bits_of(is_inside));
+      sources.near[i] = static_cast<int32_t>(bits_of(nearest < all(size * size * newtonian)));
       sources.small[i] = cell.is_leaf;
       sources.lanes[i] = std::bit_cast<int32_t>(cell.mass);
     }
@@ -278,30 +273,19 @@ class LeafTarget {
   }
 
   // With e = d / |d|^2, v = Q e and s = e.v:   psi = m (1 + s) / |d|,   a = m (2 v - (1 + 5 s) d) / |d|^3.
-  // An octupole adds u = O e e to v, and with it 2/3 e.u to 1 + s, and 14/3 e.u to 1 + 5 s.
   HWY_NOINLINE void add_far_cells(const Sources& sources, int lane, Pull& total) const {
     const Floats3 offset = load(leaf_.offset, lane);
     const Losses lost = far_is_exact_ ? Losses(load(lost_, lane)) : Losses();
     Pull pull = total;
     Floats3 across{all(0), all(0), all(0)};
-    const bool precise = rules_.precise, has_octupoles = rules_.uses_octupoles();
+    const bool precise = rules_.precise;
     for (const int32_t i : std::span<const int32_t>(sources.far_list)) {
       const Cell& cell = *sources.cell[i];
       const Floats3 d = sources.from_centre_of_mass(i, offset, lost);
       const Floats w = inverse_root(dot(d, d), precise), w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
-      const Floats3 e = scaled(d, w2);
-      Floats3 v = quadrupole_times(cell, e);
-      const Floats s = dot(e, v);
-      Floats along;
-      if (has_octupoles) {
-        add_octupole_times(cell, e, v);
-        const Floats both = dot(e, v), rest = fma(s, 1.F / 3, 1.F);
-        along = fma(both, 14.F / 3, rest) * m3;
-        pull.psi = fma(m1, fma(both, 2.F / 3, rest), pull.psi);
-      } else {
-        along = fma(s, 5.F, 1.F) * m3;
-        pull.psi += fma(m1, s, m1);
-      }
+      const Floats3 e = scaled(d, w2), v = quadrupole_times(cell, e);
+      const Floats s = dot(e, v), along = fma(s, 5.F, 1.F) * m3;
+      pull.psi += fma(m1, s, m1);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
         pull.outward[axis] = fma(along, d[axis], pull.outward[axis]);
         across[axis] = fma(m3, v[axis], across[axis]);

@@ -62,19 +62,6 @@ HWY_INLINE Floats3 quadrupole_times(const Cell& cell, const Floats3& v) {
           fma(v[0], q[2], fma(v[1], q[4], v[2] * all(q[5])))};
 }
 
-// Adds the octupole of a cell times a vector twice.
-HWY_INLINE void add_octupole_times(const Cell& cell, const Floats3& v, Floats3& sum) {
-  Floats o[Octupole::kComponents];
-  DW_UNROLL for (int k = 0; k < Octupole::kComponents; ++k) o[k] = all(cell.octupole[k]);
-  const auto& [xxx, xxy, xxz, xyy, xyz, yyy, yyz] = o;
-  const Floats minus_zz = hn::Neg(v[2] * v[2]), twice_x = v[0] + v[0];
-  const Floats xx = fma(v[0], v[0], minus_zz), yy = fma(v[1], v[1], minus_zz);
-  const Floats xy = twice_x * v[1], xz = twice_x * v[2], yz = (v[1] + v[1]) * v[2];
-  sum[0] += fma(xxx, xx, fma(xyy, yy, fma(xxy, xy, fma(xxz, xz, xyz * yz))));
-  sum[1] += fma(xxy, xx, fma(yyy, yy, fma(xyy, xy, fma(xyz, xz, yyz * yz))));
-  sum[2] += fma(xxz, xx, fma(yyz, yy, fma(xyz, xy, hn::Neg(fma(xxx + xyy, xz, (xxy + yyy) * yz)))));
-}
-
 // What a cell's second moments S make of a softened kernel, with u the direction:
 //   psi ~ F_0,   d_i psi ~ F_1 u_i + G_2 (S u)_i,
 //   d_i d_j psi ~ F_2 u_i u_j + F_1 delta_ij + 2 G_3 u_(i (S u)_j) + G_2 S_ij
