@@ -64,7 +64,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The log's layout](log-layout.md): one sync a step, and old steps go by deleting whole files.
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
-- [Hot slices and warm epochs](hot-slices.md): a trial in which backups keep their slices in memory, and an epoch keeps the forecast.
+- [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
@@ -108,6 +108,7 @@ Entries from the first release use some words that have since changed. [Plain na
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
 - [Queries for discs](queries-for-discs.md): frames, cuts, means and Fourier terms in the one reduction.
+- [Energy and the sky](energy-and-the-sky.md): potentials from a refined census, which has the same bits on any split.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
 - [Independent trials of inputs, satellites and time steps](trials-of-inputs-and-satellites.md), and how `bound` parts systems that pass each other.
@@ -473,6 +474,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [Units and masses were changed in silence](bug-units-changed-in-silence.md)
 - [A cosmological snapshot was evolved as an isolated system](bug-cosmological-input.md)
+- [Whole files of other codes were refused](bug-files-of-other-codes.md)
 - [yt and GADGET-4 misread some of our files](bug-other-tools-misread-our-files.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
 - [The whole pool hung while it recomputed a lost newest step](bug-recomputation-hangs-on-tight-disks.md)
