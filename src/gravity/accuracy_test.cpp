@@ -83,6 +83,25 @@ TEST(Accuracy, HoldsForBothKernelsAndEverySize) {
   }
 }
 
+TEST(Accuracy, HoldsWithTheShortcutsOfLargeRuns) {
+  expect_accurate(plain_physics(), World(3).halo(100'000, 0.5, 3000).halo(101'000, 0.5, 30, 5000).particles);
+  Physics physics = menagerie_physics();
+  physics.kernel = Kernel::plummer;
+  expect_accurate(physics, menagerie(210'000, 5));
+}
+
+TEST(Accuracy, TheRoughKernelsNoticeEveryTightBinary) {
+  constexpr size_t kBinaries = 300;
+  Particles particles = World(13).halo(200'000, 0.5, 1e9).particles;
+  for (size_t i = 0; i < kBinaries; ++i) {
+    Particle companion = particles.get(i);
+    companion.id += 1;
+    for (int64_t& x : companion.position) x += int64_t{3000} << i % 20;
+    particles.push_back(companion);
+  }
+  EXPECT_LE(errors_of(plain_physics(), particles, kBinaries).quantile(1), 1e-3);
+}
+
 TEST(Accuracy, FollowsTheSetting) {
   for (const double accuracy : {1e-2, 5e-4, 1e-4, 1e-5}) {
     SCOPED_TRACE(accuracy);

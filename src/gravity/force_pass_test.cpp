@@ -102,6 +102,15 @@ TEST(ForcePass, GivesTheSameBitsOnEveryInstructionSet) {
   EXPECT_THROW(limit_simd("mmx"), InputError);
 }
 
+TEST(ForcePass, TheShortcutsOfLargeRunsGiveTheSameBitsOnEveryInstructionSet) {
+  const Particles particles = menagerie(210'000, 2);
+  const std::vector<Force> expected = compute_forces(menagerie_physics(), particles);
+  for (const char* name : {"portable", "avx2", "avx512"}) {
+    limit_simd(name);
+    EXPECT_TRUE(same_bits(compute_forces(menagerie_physics(), particles), expected)) << name;
+  }
+}
+
 // The leaves inside a shell walk the tree again, and open cells that no server has foreseen.
 TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWherePullsCancel) {
   const Particles particles = World(8).shell(30'000, 1, 2000).halo(3000, 1e-6, 50).particles;

@@ -123,9 +123,9 @@ class LeafTarget {
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
       add_far_cells(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
-      is_clear &= rules_.has_rough_pairs && !rules_.precise ? add_rough_pairs(sources, offset, lane, pull)
-                  : rules_.mixed                            ? add_pairs<true>(sources, offset, lane, pull)
-                                                            : add_pairs<false>(sources, offset, lane, pull);
+      is_clear &= rules_.has_shortcuts ? add_rough_pairs(sources, offset, lane, pull)
+                  : rules_.mixed       ? add_pairs<true>(sources, offset, lane, pull)
+                                       : add_pairs<false>(sources, offset, lane, pull);
       if (rules_.keeps_remainders) {
         add_exact_leaves(sources, lane, pull);
       } else {

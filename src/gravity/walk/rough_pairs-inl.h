@@ -87,7 +87,8 @@ class RoughSpline {
       : scale_(kSize / size), most_mass_(tolerance * size * size / kError), most_radii_(size / kBlur) {}
 
   HWY_INLINE bool suits(const Cell& target, const Cell& source) const {
-    return source.mass < most_mass_ && target.radius + source.radius < most_radii_;
+    return source.mass < most_mass_ && target.radius * scale_ > kLeastRadius &&
+           target.radius + source.radius < most_radii_;
   }
 
   // `offset` is from the centre of the source.
@@ -128,6 +129,8 @@ class RoughSpline {
 
  private:
   static constexpr float kSize = 0.5908205F;  // The spline's reach in that unit.
+  // The errors cancel only over a whole kernel. A smaller leaf meets just its inner part as pairs.
+  static constexpr float kLeastRadius = 0.6F * kSize;
   static constexpr float kEdge = 0.2659728F;
   static constexpr float kError = 0.005F;  // Over the mass of a leaf, divided by the square of the spline's reach.
 
