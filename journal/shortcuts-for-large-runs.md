@@ -24,7 +24,7 @@ from 9 to 20, and shifted the potential by 3e-4. Leaves under 0.6 kernel sizes n
 So the wider leaves now spend their margin, and the hardest input hardly changes. Ordinary runs do get larger errors for this.
 
 We checked 42 inputs against direct summation or a fine accuracy: shells, rings, cavities, lattices, cubes, lines, binaries, clumps and the models. Fifteen of them had no part in choosing the tolerance or the angle.
-RESULTS
+The worst errors were 7.8, 36 and 98, and 13 and 47 for an innermost 1%. Magnified parts of a collapse and of a merger, at the density of 160M particles, had medians of 8.0 and 7.8.
 
 ## What lost
 
