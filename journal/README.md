@@ -43,6 +43,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Built-in models](built-in-models.md): each server generates only the particles near its own slices.
 - [Coarse time steps](coarse-time-steps.md): a default step that is too coarse pauses the run, and any other is marked for good.
 - [Galaxies in equilibrium](equilibrium-galaxies.md): distribution functions that every server can solve in 0.2 s.
+- [Real systems](real-systems.md): virial masses, spin, anisotropy and galaxies from files, with the old models' bits unchanged.
 - [The orbit of an encounter](orbits-of-encounters.md): solved in the real mass profiles, with friction, and old runs keep theirs.
 - [External potentials](external-potentials.md): a second kick, which is recomputed and never stored.
 - [Sorting the input of `evolve`](evolve.md): it pays only once the particles outgrow the caches.

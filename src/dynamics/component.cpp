@@ -246,8 +246,8 @@ const Vector& Component::drift() const {
 
 void Component::draw_from_sampler(const Grid& grid, size_t block, size_t first, Particles& out) const {
   Sample drawn = sample(block);
-  if (population_.cancels_momentum && profile_.is_disc()) {
-    // A disc's blocks move with its rotation, so only all of them together are at rest.
+  if (population_.cancels_momentum && !profile_.is_isotropic) {
+    // Turning the velocities of each block would take away their rotation or their anisotropy.
     const Vector correction = scaled(drift(), -1);
     for (Vector& velocity : drawn.velocities) velocity = sum(velocity, correction);
   } else if (population_.cancels_momentum) {

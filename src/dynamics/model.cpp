@@ -99,7 +99,7 @@ using RecipeReader = Recipe (*)(KeyValues& parameters, uint64_t count, double G)
 const std::map<std::string, RecipeReader>& recipe_readers() {
   static const std::map<std::string, RecipeReader> readers{
       {"galaxy", galaxy::single_galaxy},
-      {"encounter", galaxy::encounter},
+      {"encounter", [](KeyValues& given, uint64_t count, double G) { return galaxy::encounter(given, count, G, {}); }},
       {"merger", merger},
       {"plummer", sphere},
       {"collapse", sphere},
@@ -133,7 +133,7 @@ std::string with_newest_version(const std::string& ic, ModelDefaults defaults) {
   return with_entry(ic, fmt::format("version={}", version));
 }
 
-std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double> G) {
+std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double> G, const ImportedGalaxies& imported) {
   if (!is_model(ic)) {
     throw InputError("'{}' is not a built-in model; they are galaxy, encounter, merger, plummer and collapse", ic);
   }
@@ -147,7 +147,8 @@ std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double>
   const uint64_t count = parameters.whole("n", 100'000, 1, kMaxModelParticles);
   const uint64_t seed = parameters.whole("seed", 1, 0, 0x1p53 - 1);
   model->defaults_.G = parameters.positive("G", kGadgetG);
-  Recipe recipe = recipe_readers().at(parameters.name())(parameters, count, model->defaults_.G);
+  Recipe recipe = imported.empty() ? recipe_readers().at(parameters.name())(parameters, count, model->defaults_.G)
+                                   : galaxy::encounter(parameters, count, model->defaults_.G, imported);
   parameters.refuse_unknown();
   model->assemble(std::move(recipe), seed);
   return model;
@@ -164,6 +165,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
     if (part.count == 0) continue;
     const uint64_t first_id = galaxy_id_base(part.galaxy) + numbered + 1;
     numbered += part.count;
+    smallest_softening_ = std::min(smallest_softening_, recipe.softening_of(part.type));
     if (part.is_left_out) continue;
     // A galaxy's random numbers do not depend on the others, so the first one of an encounter is the same as alone.
     if (galaxy_of(id_offset) != part.galaxy) id_offset = first_id - 1;
@@ -176,15 +178,17 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
                                            .cancels_momentum = recipe.cancels_momentum};
     const size_t part_blocks = (part.count + block_size - 1) / block_size;
     components_.emplace_back(std::move(part.profile), part.placement, population, part_blocks).add_to(extent_);
+    type_counts_[part.type] += part.count;
     first_blocks_.push_back(blocks() + part_blocks);
-    defaults_.softening[part.type] = recipe.softening;
+    defaults_.softening[part.type] = recipe.softening_of(part.type);
   }
   time_step_ = std::move(recipe.time_step);
-  defaults_.dt = time_step_(recipe.softening);
+  defaults_.dt = time_step_(smallest_softening_);
   benchmark_step_ = recipe.benchmark_step;
   is_benchmark_ = recipe.is_benchmark;
   check_ = std::move(recipe.check);
   notes_ = std::move(recipe.notes);
+  imported_ = std::move(recipe.imported);
 }
 
 void Model::check() const {
@@ -197,7 +201,7 @@ double Model::time_step(double softening, ModelDefaults defaults) const {
 
 Physics Model::physics(ModelDefaults defaults) const {
   Physics physics = defaults_;
-  physics.dt = time_step(std::ranges::max(physics.softening), defaults);
+  physics.dt = time_step(smallest_softening_, defaults);
   physics.grid = choose_grid(extent_, physics);
   return physics;
 }

@@ -34,7 +34,8 @@ class Model {
  public:
   // Velocities are in equilibrium for the model's parameter G, which defaults to this `G` and then to GADGET's.
   // This takes milliseconds. Throws InputError.
-  static std::unique_ptr<Model> parse(const std::string& ic, std::optional<double> G = std::nullopt);
+  static std::unique_ptr<Model> parse(const std::string& ic, std::optional<double> G = std::nullopt,
+                                      const ImportedGalaxies& imported = {});
 
   // Throws InputError if the model has no equilibrium, as `generate` then would too. Call it before a run is submitted.
   // It takes a few tenths of a second for each galaxy, and `generate` reuses the work.
@@ -44,7 +45,10 @@ class Model {
   const std::string& name() const { return name_; }
   // What the user should know before the run starts, such as the orbit to expect.
   const std::vector<std::string>& notes() const { return notes_; }
+  // Where the imported galaxies go. The rest of this class leaves them out.
+  const std::map<uint64_t, Placement>& imported() const { return imported_; }
   uint64_t count() const { return extent_.count; }
+  const std::array<uint64_t, kTypes>& type_counts() const { return type_counts_; }
   const InputExtent& extent() const { return extent_; }
   // The softening, dt and G that suit the model. Has no grid.
   const Physics& defaults() const { return defaults_; }
@@ -68,8 +72,11 @@ class Model {
 
   std::string name_;
   std::vector<std::string> notes_;
+  std::map<uint64_t, Placement> imported_;
+  std::array<uint64_t, kTypes> type_counts_{};
   InputExtent extent_;
   Physics defaults_;
+  double smallest_softening_ = INFINITY;
   std::function<double(double softening)> time_step_;
   std::optional<double> benchmark_step_;
   bool is_benchmark_ = false;

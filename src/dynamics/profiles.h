@@ -33,6 +33,7 @@ struct Profile {
   double height = 0;      // A disc's scale height.
   std::vector<Row> rows;  // `share` rises strictly from 0 to 1.
   Sampler sampler;
+  bool is_isotropic = true;  // False if the sampler's velocities prefer some directions.
 
   bool is_disc() const { return shape == Shape::disc || shape == Shape::sampled_disc; }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,9 @@ constexpr uint8_t kDiscType = 2;
 constexpr uint8_t kBulgeType = 3;
 constexpr uint8_t kBlackHoleType = 5;
 
+// The mass profiles of an encounter's galaxies whose particles come from elsewhere, by their numbers.
+using ImportedGalaxies = std::map<uint64_t, Profile>;
+
 struct Recipe {
   struct Part {
     Profile profile;
@@ -30,9 +34,12 @@ struct Recipe {
     bool is_left_out = false;  // It has no particles, but keeps its IDs, so that those of other parts do not change.
   };
 
+  double softening_of(uint8_t type) const { return own_softenings[type] > 0 ? own_softenings[type] : softening; }
+
   std::vector<Part> parts;
   double size = 0;  // As in InputExtent.
   double softening = 0;
+  std::array<double, kTypes> own_softenings{};  // 0 for a type that has that one.
   // The default time step, for a run whose smallest softening is this.
   std::function<double(double softening)> time_step;
   // The benchmark's step, scaled to this model. Before release 0.6 it was the default of the spheres too.
@@ -41,7 +48,8 @@ struct Recipe {
   bool cancels_momentum = false;  // As in Component::Population.
   // Does the checks that are too slow to repeat whenever the model's text is read. Throws InputError. May be empty.
   std::function<void()> check;
-  std::vector<std::string> notes;  // For the user who starts the run.
+  std::vector<std::string> notes;          // For the user who starts the run.
+  std::map<uint64_t, Placement> imported;  // Where those galaxies are to be, unless they are left out.
 };
 
 }  // namespace driftwell

@@ -49,6 +49,9 @@ Entries read_entries(const std::string& path) try {
     for (const auto& entry : *(*galaxies)[i].as_table()) {
       add_entry(entries, fmt::format("{}.", i + 1), entry.first.str(), entry.second);
     }
+    if (const auto named = entries.find(fmt::format("{}.file", i + 1)); named != entries.end()) {
+      named->second = std::filesystem::path(path).parent_path() / named->second;
+    }
   }
   return entries;
 } catch (const toml::parse_error& error) {

@@ -7,11 +7,13 @@
 #include <atomic>
 #include <cmath>
 
+#include "base/key_values.h"
 #include "dynamics/external_field.h"
 #include "formats/box_size.h"
 #include "formats/cosmology.h"
 #include "formats/duplicate_finder.h"
 #include "formats/encounter_file.h"
+#include "formats/encounter_with_files.h"
 #include "formats/exported_part.h"
 #include "formats/snapshot_reader.h"
 #include "formats/survey.h"
@@ -99,26 +101,6 @@ void note_kept_version(const PhysicsChoices& choices, InitialConditions& initial
                   initial.physics.version, kPhysicsVersion));
 }
 
-void read_model(const Model& model, const Grid& grid, const InitialConditions::Sink& sink) {
-  const size_t block_size = model.count() / model.blocks() + 1;
-  const size_t blocks_a_task = std::max<size_t>(1, kChunkParticles / block_size);
-  const size_t tasks = std::max<size_t>(1, InitialConditions::kChunkSize / (blocks_a_task * block_size));
-  for (size_t first = 0; first < model.blocks(); first += tasks * blocks_a_task) {
-    std::vector<Particles> parts(tasks);
-    tbb::parallel_for(size_t{0}, tasks, [&](size_t task) {
-      const size_t begin = first + task * blocks_a_task;
-      parts[task].reserve(blocks_a_task * block_size);
-      for (size_t block = begin; block < std::min(model.blocks(), begin + blocks_a_task); ++block) {
-        model.generate(grid, block, parts[task]);
-      }
-    });
-    Particles chunk;
-    chunk.reserve(tasks * blocks_a_task * block_size);
-    for (const Particles& part : parts) chunk.append(part);
-    sink(std::move(chunk));
-  }
-}
-
 // Nothing if a value is off the grid. With `restore` it undoes what SnapshotWriter did, and always gives particles.
 std::optional<Particles> put_on_grid(const Batch& batch, const Grid& grid, bool restore) {
   Particles particles{.id = batch.id, .type = std::vector<uint8_t>(batch.size(), batch.type), .mass = batch.mass};
@@ -176,7 +158,7 @@ struct Inspection {
   std::vector<std::string> notes;
 };
 
-Inspection inspect(const SnapshotReader& reader, const std::string& ic, const PhysicsChoices& choices,
+Inspection inspect(const ParticleSource& reader, const std::string& ic, const PhysicsChoices& choices,
                    const Physics& physics) {
   const std::optional<Provenance>& provenance = reader.header().provenance;
   Inspection found;
@@ -229,7 +211,7 @@ void require_isolated(const std::string& ic, const SnapshotHeader& header, const
 
 // The smallest softening that is finer than the grid, if two particles with such softenings share a point of the grid
 // and either has mass. Points are compared by their checksums.
-std::optional<double> unresolved_heap(const SnapshotReader& reader, const Physics& physics) {
+std::optional<double> unresolved_heap(const ParticleSource& reader, const Physics& physics) {
   if (smallest_softening(physics) >= physics.grid.position_unit) return std::nullopt;
   DuplicateFinder points;
   std::vector<uint64_t> massless;
@@ -251,7 +233,7 @@ std::optional<double> unresolved_heap(const SnapshotReader& reader, const Physic
 
 // Point masses usually get a grid that is coarser than their softening, for the sake of its range. But the potential of
 // particles on one point depends on the softening alone, and no kernel is narrower than one unit of the grid.
-Grid choose_grid_for_file(const SnapshotReader& reader, const InputExtent& extent, Physics physics) {
+Grid choose_grid_for_file(const ParticleSource& reader, const InputExtent& extent, Physics physics) {
   Grid& grid = physics.grid = choose_grid(extent, physics);
   if (physics.version < kFirstVersionThatResolvesHeaps) return grid;
   const std::optional<double> softening = unresolved_heap(reader, physics);
@@ -267,7 +249,7 @@ Grid choose_grid_for_file(const SnapshotReader& reader, const InputExtent& exten
   return grid;
 }
 
-Particles load(const SnapshotReader& reader, const Grid& grid, const std::string& ic) {
+Particles load(const ParticleSource& reader, const Grid& grid, const std::string& ic) {
   Particles particles;
   reader.read([&](const Batch& batch) {
     const std::optional<Particles> part = put_on_grid(batch, grid, false);
@@ -289,8 +271,9 @@ std::vector<Key> sample_keys(Survey& survey, const Grid& grid) {
   return keys;
 }
 
-InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices) {
-  const SnapshotReader reader(ic, choices.masses_from);
+InitialConditions open_source(const std::shared_ptr<const ParticleSource>& source, const std::string& ic,
+                              const PhysicsChoices& choices) {
+  const ParticleSource& reader = *source;
   const SnapshotHeader& header = reader.header();
   const std::optional<Physics> exported = header.provenance ? std::optional(header.provenance->physics) : std::nullopt;
   const bool gas_accepted_before = exported && exported->softening[0] > 0;
@@ -347,10 +330,10 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
     spdlog::info("{} was edited after its export, and is taken as it now reads", ic);
   initial.count = extent.count;
   initial.sample = sample_keys(found.survey, grid);
-  initial.read = [reader, ic, grid, restore, expected = found.fingerprint](const InitialConditions::Sink& sink) {
+  initial.read = [source, ic, grid, restore, expected = found.fingerprint](const InitialConditions::Sink& sink) {
     const InputError changed("{}: it changed while it was being read", ic);
     uint64_t seen = 0;
-    reader.read([&](const Batch& batch) {
+    source->read([&](const Batch& batch) {
       seen += fingerprint(batch);
       std::optional<Particles> particles = put_on_grid(batch, grid, restore);
       if (!particles) throw InputError(changed);
@@ -361,7 +344,51 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
   return initial;
 }
 
+InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices) {
+  return open_source(std::make_shared<SnapshotReader>(ic, choices.masses_from), ic, choices);
+}
+
+// Each file is checked as if it were the whole input. The particles of all the galaxies then count as one file.
+InitialConditions open_encounter_with_files(const std::string& ic, const ModelInUnits& model, PhysicsChoices choices) {
+  if (!choices.softening || !choices.dt)
+    throw InputError("an encounter with a galaxy from a file needs --softening and --dt");
+  choices.G = choices.G.value_or(KeyValues("model", model.text).positive("G", kGadgetG));
+  std::vector<std::string> notes = model.notes;
+  const auto open_galaxy = [&](const std::string& file) {
+    const auto converted = std::make_shared<ConvertedSnapshot>(file, choices.masses_from, model.units, notes);
+    InitialConditions galaxy = open_source(converted, file, choices);
+    notes.insert(notes.end(), galaxy.notes.begin(), galaxy.notes.end());
+    return galaxy;
+  };
+  const auto encounter = std::make_shared<EncounterWithFiles>(model.text, model.units, open_galaxy);
+  choices.gas_as_collisionless = true;
+  InitialConditions initial = open_source(encounter, ic, choices);
+  notes.insert(notes.end(), encounter->notes().begin(), encounter->notes().end());
+  initial.notes.insert(initial.notes.begin(), notes.begin(), notes.end());
+  return initial;
+}
+
 }  // namespace
+
+void read_model(const Model& model, const Grid& grid, const InitialConditions::Sink& sink) {
+  const size_t block_size = model.count() / model.blocks() + 1;
+  const size_t blocks_a_task = std::max<size_t>(1, kChunkParticles / block_size);
+  const size_t tasks = std::max<size_t>(1, InitialConditions::kChunkSize / (blocks_a_task * block_size));
+  for (size_t first = 0; first < model.blocks(); first += tasks * blocks_a_task) {
+    std::vector<Particles> parts(tasks);
+    tbb::parallel_for(size_t{0}, tasks, [&](size_t task) {
+      const size_t begin = first + task * blocks_a_task;
+      parts[task].reserve(blocks_a_task * block_size);
+      for (size_t block = begin; block < std::min(model.blocks(), begin + blocks_a_task); ++block) {
+        model.generate(grid, block, parts[task]);
+      }
+    });
+    Particles chunk;
+    chunk.reserve(tasks * blocks_a_task * block_size);
+    for (const Particles& part : parts) chunk.append(part);
+    sink(std::move(chunk));
+  }
+}
 
 InitialConditions open_stored_model(const std::string& text, const PhysicsChoices& choices) {
   const std::shared_ptr<const Model> model = Model::parse(text, choices.G);
@@ -385,6 +412,7 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices) {
   const auto open_model = [&](const std::string& text) {
     const ModelInUnits model = settle_model_units(with_newest_version(text, defaults_for(choices.version)), choices);
+    if (EncounterWithFiles::is_named_by(model.text)) return open_encounter_with_files(ic, model, choices);
     InitialConditions initial = open_stored_model(model.text, choices);
     initial.units = model.units;
     initial.notes.insert(initial.notes.end(), model.notes.begin(), model.notes.end());

@@ -63,6 +63,9 @@ struct InitialConditions {
   std::function<void(const Sink&)> read;
 };
 
+// Gives all of a model's particles, as InitialConditions::read does.
+void read_model(const Model& model, const Grid& grid, const InitialConditions::Sink& sink);
+
 // Reads a file through, with bounded memory, and throws InputError for whatever is wrong with it or with the choices.
 InitialConditions open_initial_conditions(const std::string& ic, const PhysicsChoices& choices);
 

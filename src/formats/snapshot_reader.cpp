@@ -147,7 +147,7 @@ SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses) : 
   if (header_.counts == TypeCounts{}) throw InputError("{}: it holds no particles", name);
 }
 
-void SnapshotReader::read(const BatchSink& sink, const std::function<void(const fs::path&)>& after_file) const {
+void SnapshotReader::read(const BatchSink& sink, const FileCallback& after_file) const {
   std::unique_ptr<SnapshotFile> file;
   for (const fs::path& path : paths_) {
     file = open_any(path, std::move(file));

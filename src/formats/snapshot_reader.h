@@ -9,17 +9,28 @@
 
 namespace driftwell {
 
+// Particles in the user's units, which can be read any number of times.
+class ParticleSource {
+ public:
+  using FileCallback = std::function<void(const std::filesystem::path&)>;
+
+  virtual ~ParticleSource() = default;
+
+  // With the counts of all the particles.
+  virtual const SnapshotHeader& header() const = 0;
+  // Gives every particle once. Positions, velocities and masses are finite, and no mass is negative.
+  // `after_file` may be unset. It is called at the end of each file that nobody else has checked.
+  virtual void read(const BatchSink& sink, const FileCallback& after_file) const = 0;
+  void read(const BatchSink& sink) const { read(sink, {}); }
+};
+
 // Throws InputError, with the name of the file at fault. Keeps no file open.
-class SnapshotReader {
+class SnapshotReader final : public ParticleSource {
  public:
   SnapshotReader(const std::filesystem::path& first_file, MassSource masses);
 
-  // That of the first file, with the counts of them all.
-  const SnapshotHeader& header() const { return header_; }
-
-  // Gives every particle once. Positions, velocities and masses are finite, and no mass is negative.
-  // `after_file` is called at the end of each file.
-  void read(const BatchSink& sink, const std::function<void(const std::filesystem::path&)>& after_file = {}) const;
+  const SnapshotHeader& header() const override { return header_; }
+  void read(const BatchSink& sink, const FileCallback& after_file) const override;
 
  private:
   std::vector<std::filesystem::path> paths_;

@@ -49,6 +49,10 @@ double positive(const char* flag, double value) {
   return value;
 }
 
+Units without_hubble(const Units& units, double hubble, std::vector<std::string>& notes) {
+  return divided_by(usable_hubble(hubble, notes), units);
+}
+
 Units settle_units(const InputUnits& input, const PhysicsChoices& choices, double G, std::vector<std::string>& notes) {
   const Units::Fixed fixed{.length = input.stated.length || choices.unit_length_cm,
                            .mass = input.stated.mass || choices.unit_mass_g,

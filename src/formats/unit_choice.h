@@ -16,6 +16,9 @@ struct InputUnits {
 // Adds to `notes` whatever was derived or replaced.
 Units settle_units(const InputUnits& input, const PhysicsChoices& choices, double G, std::vector<std::string>& notes);
 
+// Divides the units of length and mass by a header's HubbleParam, if that is a value of h.
+Units without_hubble(const Units& units, double hubble, std::vector<std::string>& notes);
+
 // A model as a new run stores it, and that run's units.
 struct ModelInUnits {
   std::string text;  // It names the G and the units on which the particles depend, unless they are GADGET's.

@@ -67,7 +67,7 @@ bool seems_weak(KickBound bound, const InputExtent& extent, double least_kick) {
 }
 
 // The weak kicks among these, rising. Each is rounded down to a power of two, so that the order of the sum has no say.
-std::vector<double> sum_directly(const SnapshotReader& reader, std::vector<KickBound> bounds, double least_kick) {
+std::vector<double> sum_directly(const ParticleSource& reader, std::vector<KickBound> bounds, double least_kick) {
   reader.read([&](const Batch& batch) {
     tbb::parallel_for(size_t{0}, bounds.size(), [&](size_t target) {
       KickBound bound = bounds[target];
@@ -86,7 +86,7 @@ std::vector<double> sum_directly(const SnapshotReader& reader, std::vector<KickB
 
 }  // namespace
 
-std::optional<double> unresolved_weak_kick(const SnapshotReader& reader, std::vector<Survey::Specimen> specimens,
+std::optional<double> unresolved_weak_kick(const ParticleSource& reader, std::vector<Survey::Specimen> specimens,
                                            const InputExtent& extent, const Physics& physics) {
   const double least_kick = least_kick_in_units(physics) * physics.grid.velocity_unit;
   const auto drawn = static_cast<double>(specimens.size());

@@ -11,7 +11,7 @@ namespace driftwell {
 // The accuracy bounds the 99th and the 99.9th percentile of the force errors as well as their median. If rounding to
 // the grid of `physics` would break either bound, this is the kick that a grid must resolve to the accuracy to keep
 // both. The file is read again only if a rough estimate leaves a doubt.
-std::optional<double> unresolved_weak_kick(const SnapshotReader& reader, std::vector<Survey::Specimen> specimens,
+std::optional<double> unresolved_weak_kick(const ParticleSource& reader, std::vector<Survey::Specimen> specimens,
                                            const InputExtent& extent, const Physics& physics);
 
 // The estimates above go by the sizes of the pulls, so they cannot see pulls that cancel. This computes the forces. If

@@ -35,7 +35,7 @@ PoissonSolver make_solver(double G, const GalaxyShape& shape, double black_hole_
 class Iteration {
  public:
   Iteration(double G, const GalaxyShape& shape, double black_hole_softening)
-      : shape_(shape), solver_(make_solver(G, shape, kSplineRadiusInSoftenings * black_hole_softening)) {
+      : G_(G), shape_(shape), solver_(make_solver(G, shape, kSplineRadiusInSoftenings * black_hole_softening)) {
     if (shape.disc) disc_.emplace(G, *shape.disc);
     black_hole_density_ = solver_.sample([&](double R, double z) {
       return spline_density(std::sqrt(R * R + z * z) / (kSplineRadiusInSoftenings * black_hole_softening));
@@ -52,8 +52,8 @@ class Iteration {
     }
 
     Equilibrium equilibrium;
-    if (shape_.halo) equilibrium.halo = spheroid_sampler(*shape_.halo, potential_);
-    if (shape_.bulge) equilibrium.bulge = spheroid_sampler(*shape_.bulge, potential_);
+    if (shape_.halo) equilibrium.halo = spheroid_sampler(G_, *shape_.halo, potential_);
+    if (shape_.bulge) equilibrium.bulge = spheroid_sampler(G_, *shape_.bulge, potential_);
     if (disc_) {
       disc_->respond_to(potential_);
       equilibrium.disc = disc_->sampler();
@@ -69,7 +69,7 @@ class Iteration {
     }
     const DensityLaw law(shape, *potential_);
     Samples density;
-    for (const double potential : potentials) density.push_back(law(potential));
+    for (size_t i = 0; i < potentials.size(); ++i) density.push_back(law(potentials[i], radii_[i]));
     return density;
   }
 
@@ -87,8 +87,10 @@ class Iteration {
     potential_ = std::make_shared<const Potential>(solver_.solve(total));
   }
 
+  double G_;
   const GalaxyShape& shape_;
   PoissonSolver solver_;
+  Samples radii_ = solver_.sample([](double R, double z) { return std::sqrt(R * R + z * z); });
   Samples black_hole_density_;
   std::optional<Disc> disc_;
   std::shared_ptr<const Potential> potential_;

@@ -72,14 +72,17 @@ Profile outline(Shape kind, double mass, double scale, double edge,
 }
 
 Profile outline(const SpheroidShape& shape) {
-  return outline(Shape::sampled_sphere, shape.mass, shape.scale, shape.edge(),
-                 [&](double r) { return r * r * shape.density(r, shape.edge()); });
+  Profile profile = outline(Shape::sampled_sphere, shape.mass, shape.scale, shape.edge(),
+                            [&](double r) { return r * r * shape.density(r, shape.edge()); });
+  profile.is_isotropic = shape.is_isotropic() && shape.spin == 0;
+  return profile;
 }
 
 Profile outline(const DiscShape& shape) {
   Profile profile = outline(Shape::sampled_disc, shape.mass, shape.scale, shape.edge(),
                             [&](double R) { return R * shape.surface_density(R); });
   profile.height = shape.height;
+  profile.is_isotropic = false;
   return profile;
 }
 
@@ -150,16 +153,18 @@ double escape_speed(double G, const std::vector<Recipe::Part>& parts, double sof
   return std::sqrt(2 * depth);
 }
 
-// An estimate from above: the sum of the greatest acceleration of each component, and that of a few close particles.
-double greatest_acceleration(double G, const std::vector<Recipe::Part>& parts, double softening) {
+// An estimate from above, for the least softened particles: the sum of the greatest acceleration of each component, and
+// that of a few close particles.
+double greatest_acceleration(double G, const std::vector<Recipe::Part>& parts, double softening,
+                             const std::array<double, kTypes>& widenings) {
   double sum = 0, heaviest = 0, black_hole = 0;
   for (const Recipe::Part& part : parts) {
     const Profile& profile = part.profile;
     if (part.type == kBlackHoleType) {
-      black_hole = profile.mass;
+      black_hole = profile.mass / square(widenings[part.type]);
       continue;
     }
-    heaviest = std::max(heaviest, profile.mass / static_cast<double>(part.count));
+    heaviest = std::max(heaviest, profile.mass / static_cast<double>(part.count) / square(widenings[part.type]));
     double greatest = 0;
     for (const Profile::Row& row : profile.rows) {
       const double radius = std::max(row.radius, kPeakRadiusInSoftenings * softening);
@@ -176,11 +181,14 @@ portable::Direction read_angle(KeyValues& given, const std::string& key) {
   return portable::direction(given.number(key, 0, -360, 360) / 360);
 }
 
+Placement read_orientation(KeyValues& given) {
+  return {.tilt = read_angle(given, "inclination"), .node = read_angle(given, "node")};
+}
+
 GalaxyDescription GalaxyDescription::read(KeyValues& given, const DefaultUnits& units) {
   GalaxyDescription galaxy{.subject = given.subject(), .shape = read_shape(given, units)};
   galaxy.star_fraction = given.number("star_fraction", kStarFraction, 1e-6, 0.999);
-  galaxy.placement.tilt = read_angle(given, "inclination");
-  galaxy.placement.node = read_angle(given, "node");
+  galaxy.placement = read_orientation(given);
   return galaxy;
 }
 
@@ -211,20 +219,33 @@ Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyVal
     scale = std::min(scale, galaxy.shape.smallest_scale());
   }
   Recipe recipe{.softening = given.number("softening", suitable, 1e-5 * scale, 1e3 * scale)};
+  for (const auto& [type, key] :
+       {std::pair(kHaloType, "halo_softening"), std::pair(kDiscType, "disc_softening"),
+        std::pair(kBulgeType, "bulge_softening"), std::pair(kBlackHoleType, "black_hole_softening")}) {
+    recipe.own_softenings[type] = given.number(key, 0, 1e-5 * scale, 1e3 * scale);
+  }
+  const double hole_softening = recipe.softening_of(kBlackHoleType);
 
   std::vector<std::vector<Recipe::Part>> parts_by_galaxy;
   std::vector<std::shared_ptr<LazyEquilibrium>> equilibria;
   for (const GalaxyDescription& galaxy : galaxies) {
-    equilibria.push_back(std::make_shared<LazyEquilibrium>(G, galaxy, recipe.softening));
+    equilibria.push_back(std::make_shared<LazyEquilibrium>(G, galaxy, hole_softening));
     std::vector<Recipe::Part>& parts = parts_by_galaxy.emplace_back(make_parts(galaxy, equilibria.back()));
-    parts[0].profile.rows[0].escape_speed = escape_speed(G, parts, recipe.softening);  // For the choice of the grid.
+    parts[0].profile.rows[0].escape_speed = escape_speed(G, parts, hole_softening);  // For the choice of the grid.
     recipe.size = std::max(recipe.size, parts[0].profile.radius_at(0.25));
     recipe.parts.insert(recipe.parts.end(), parts.begin(), parts.end());
   }
-  recipe.time_step = [G, parts_by_galaxy](double softening) {
+  std::array<double, kTypes> softenings;
+  softenings.fill(INFINITY);
+  for (const Recipe::Part& part : recipe.parts) softenings[part.type] = recipe.softening_of(part.type);
+  recipe.time_step = [G, parts_by_galaxy, softenings](double softening) {
+    // Each type's softening over the smallest. If the run has other lengths than the model's, they may all be equal.
+    const bool has_own_lengths = softening == std::ranges::min(softenings);
+    std::array<double, kTypes> widenings;
+    for (int type = 0; type < kTypes; ++type) widenings[type] = has_own_lengths ? softenings[type] / softening : 1;
     double acceleration = 0;
     for (const auto& parts : parts_by_galaxy)
-      acceleration = std::max(acceleration, greatest_acceleration(G, parts, softening));
+      acceleration = std::max(acceleration, greatest_acceleration(G, parts, softening, widenings));
     return advised_time_step(softening, acceleration);
   };
   recipe.check = [equilibria] {

@@ -31,6 +31,9 @@ struct GalaxyDescription {
 // The default softening is the smallest that suits any of the galaxies, unless `given` has another. Throws InputError.
 Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyValues& given, double G);
 
+// Reads `inclination` and `node`.
+Placement read_orientation(KeyValues& given);
+
 // Reads an angle in degrees, which is 0 by default.
 portable::Direction read_angle(KeyValues& given, const std::string& key);
 

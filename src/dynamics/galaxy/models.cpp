@@ -137,7 +137,7 @@ Recipe single_galaxy(KeyValues& given, uint64_t count, double G) {
   return recipe;
 }
 
-Recipe encounter(KeyValues& given, uint64_t count, double G) {
+Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalaxies& imported) {
   const uint64_t version = read_version(given);
   const bool has_point_masses = version == 1;
   const uint64_t number_of_galaxies = given.whole("galaxies", 2, 1, kMaxGalaxies);
@@ -151,11 +151,13 @@ Recipe encounter(KeyValues& given, uint64_t count, double G) {
   double mass_so_far = 0;  // Their centre of mass is kept at rest at the origin.
   for (uint64_t number = 1; number <= number_of_galaxies; ++number) {
     KeyValues own = given.take_group(fmt::format("{}.", number), fmt::format("galaxy {}", number));
-    GalaxyDescription galaxy = GalaxyDescription::read(own, units);
+    const bool is_imported = imported.contains(number);
+    GalaxyDescription galaxy =
+        is_imported ? GalaxyDescription{.placement = read_orientation(own)} : GalaxyDescription::read(own, units);
     galaxy.number = number;
-    galaxy.count = own.whole("n", 0, 1, kMaxModelParticles);
-    const MassModel components = galaxy.mass_profiles();
-    const double mass = galaxy.shape.mass();
+    if (!is_imported) galaxy.count = own.whole("n", 0, 1, kMaxModelParticles);
+    const MassModel components = is_imported ? MassModel{imported.at(number)} : galaxy.mass_profiles();
+    const double mass = is_imported ? components.front().mass : galaxy.shape.mass();
     const auto read_start = [&] {
       if (has_state(own)) return read_state(own);
       const Orbit orbit = read_orbit(own, usual_orbit, units);
@@ -181,8 +183,16 @@ Recipe encounter(KeyValues& given, uint64_t count, double G) {
     if (alone > 0) galaxy.placement.centre = galaxy.placement.motion = {};
     shift(galaxy.placement, centre_of_mass, 1);
   }
+  std::map<uint64_t, Placement> placements;
+  for (const auto& [number, profile] : imported) {
+    if (number > galaxies.size()) throw given.error("galaxy {} needs galaxies={} or more", number, number);
+    if (alone == 0 || alone == number) placements[number] = galaxies[number - 1].placement;
+  }
+  std::erase_if(galaxies, [&](const GalaxyDescription& galaxy) { return imported.contains(galaxy.number); });
+  if (galaxies.empty() && given.has("n")) throw given.error("all its galaxies come from files, so it takes no n");
   share_particles(galaxies, given, count);
   Recipe recipe = recipe_of_galaxies(galaxies, given, G);
+  recipe.imported = std::move(placements);
   recipe.cancels_momentum = version >= kFirstVersionAtRest;
   for (Recipe::Part& part : recipe.parts) part.is_left_out = alone > 0 && part.galaxy != alone;
   if (alone == 0) recipe.notes = std::move(notes);

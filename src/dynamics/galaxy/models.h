@@ -17,6 +17,6 @@ constexpr int kFirstVersionAtRest = 3;
 
 // The keys of galaxy k start with "k.", as in "2.inclination=60". Each galaxy after the first approaches those before
 // it, on an orbit with the given pericentre and eccentricity or from a given position and velocity.
-Recipe encounter(KeyValues& given, uint64_t count, double G);
+Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalaxies& imported);
 
 }  // namespace driftwell::galaxy

@@ -6,6 +6,7 @@
 
 #include "dynamics/galaxy/params.h"
 #include "dynamics/galaxy/tables.h"
+#include "dynamics/recipe.h"
 
 namespace driftwell::galaxy {
 namespace {
@@ -22,6 +23,12 @@ constexpr double kDiscHeightInScales = 0.18;
 constexpr double kToomreQ = 1.4;
 constexpr double kBulgeMass = 0.9;
 constexpr double kBulgeScale = 0.6;
+constexpr double kConcentration = 10;
+
+constexpr double kHubble = 70;  // In km/s/Mpc.
+constexpr double kVirialOverdensity = 200;
+// Beyond these, the inversion in spheroid.cpp is not stable, and its speeds cannot be drawn by rejection.
+constexpr double kLeastBeta = -0.5, kGreatestBeta = 0.5;
 
 constexpr double kMinDiscHeightInScales = 0.03;  // A thinner disc would need over 800 multipoles.
 constexpr double kMaxDiscHeightInScales = 0.6;
@@ -44,6 +51,63 @@ std::optional<SpheroidShape> read_spheroid(KeyValues& given, const SpheroidShape
   shape.cutoff = given.number(usual.name + "_cutoff", usual.cutoff * shape.scale, shape.scale, 1e4 * shape.scale);
   shape.inner_slope = given.number(usual.name + "_slope", usual.inner_slope, 0, 2);
   return shape.mass > 0 ? std::optional(shape) : std::nullopt;
+}
+
+// The virial mass over the cube of the virial radius.
+double read_virial_density(KeyValues& given, const DefaultUnits& units) {
+  const double rate = given.number("hubble", kHubble, 1, 1e5) / 1000;
+  return kVirialOverdensity / 2 * rate * rate / kGadgetG * units.mass / (units.length * square(units.length));
+}
+
+// It has NFW's profile out to the virial radius. A taper that is much narrower has no distribution function.
+SpheroidShape read_virial_halo(KeyValues& given, double virial_density, const DefaultUnits& units) {
+  constexpr double kCutoffInVirialRadii = 1.7, kLeastCutoffInVirialRadii = 1.3;
+  for (const char* key : {"halo_mass", "halo_scale"}) {
+    if (given.has(key)) throw given.error("m200 and concentration take the place of {}", key);
+  }
+  const double mass = given.number("m200", 0, kSmallest * units.mass, kLargest * units.mass);
+  const double radius = portable::cbrt(mass / virial_density);
+  SpheroidShape shape{.name = "halo", .mass = 1, .outer_slope = 3, .taper_start = radius, .virial_radius = radius};
+  shape.scale = radius / given.number("concentration", kConcentration, 1, 100);
+  shape.cutoff =
+      given.number("halo_cutoff", kCutoffInVirialRadii * radius, kLeastCutoffInVirialRadii * radius, 100 * radius);
+  shape.inner_slope = given.number("halo_slope", 1, 0, 2);
+  shape.mass = mass / shape.mass_within(radius);
+  return shape;
+}
+
+double find_virial_radius(const SpheroidShape& halo, double virial_density) {
+  constexpr int kRounds = 30;  // Each leaves under two thirds of the error, unless the radius lies in a core.
+  double radius = portable::cbrt(halo.mass / virial_density);
+  for (int round = 0; round < kRounds; ++round) radius = portable::cbrt(halo.mass_within(radius) / virial_density);
+  return radius;
+}
+
+std::optional<SpheroidShape> read_halo(KeyValues& given, double mass_factor, double length_factor,
+                                       const DefaultUnits& units) {
+  const bool nfw = given.choice("halo", {"nfw", "hernquist"}) == "nfw";
+  const double virial_density = read_virial_density(given, units);
+  if (given.has("m200") && !nfw)
+    throw given.error("m200 is for halo=nfw; give a Hernquist halo its halo_mass and halo_scale");
+  if (given.has("concentration") && !given.has("m200")) throw given.error("concentration needs m200");
+  const SpheroidShape usual{.name = "halo",
+                            .mass = kHaloMass * mass_factor,
+                            .scale = (nfw ? kNfwScale : kHernquistHaloScale) * length_factor,
+                            .cutoff = nfw ? kNfwCutoffInScales : kHernquistCutoffInScales,
+                            .outer_slope = nfw ? 3.0 : 4.0};
+  std::optional<SpheroidShape> halo =
+      given.has("m200") ? read_virial_halo(given, virial_density, units) : read_spheroid(given, usual, units);
+  if (!halo) return halo;
+  halo->beta = given.number("halo_beta", 0, kLeastBeta, kGreatestBeta);
+  halo->anisotropy_radius =
+      given.number("halo_anisotropy_radius", INFINITY, 0.01 * halo->scale, kLargest * units.length);
+  halo->spin = given.number("halo_spin", 0, -1, 1);
+  if (halo->spin != 0 && halo->virial_radius == 0) {
+    halo->virial_radius = find_virial_radius(*halo, virial_density);
+    if (halo->virial_radius < halo->scale)
+      throw given.error("its halo is too diffuse to have a virial radius, to which halo_spin refers");
+  }
+  return halo;
 }
 
 // The height at which sigma_z / sigma_R would be kUsualVerticalOverRadial, at the radius where Q is set. This estimate
@@ -84,12 +148,15 @@ std::optional<DiscShape> read_disc(KeyValues& given, const GalaxyShape& rest, do
 
 }  // namespace
 
-double SpheroidShape::edge() const { return kSpheroidEdgeInCutoffs * cutoff; }
+double SpheroidShape::edge() const { return taper_start + kSpheroidEdgeInCutoffs * (cutoff - taper_start); }
 
 double SpheroidShape::density(double r, double edge) const {
   if (r >= edge) return 0;
   const double x = r / scale;
-  const double taper = portable::exp(-square(r / cutoff)) - portable::exp(-square(edge / cutoff));
+  const auto gaussian = [&](double radius) {
+    return portable::exp(-square(std::max(radius - taper_start, 0.0) / (cutoff - taper_start)));
+  };
+  const double taper = gaussian(r) - gaussian(edge);
   return taper * portable::exp((inner_slope - outer_slope) * portable::log(1 + x) - inner_slope * portable::log(x));
 }
 
@@ -135,16 +202,9 @@ GalaxyShape read_shape(KeyValues& given, const DefaultUnits& units) {
   const double relative_mass = given.number("mass_factor", 1, 1e-9, 1e3);
   const double mass_factor = relative_mass * units.mass;
   const double length_factor = portable::cbrt(relative_mass) * units.length;
-  const bool nfw = given.choice("halo", {"nfw", "hernquist"}) == "nfw";
 
   GalaxyShape shape;
-  shape.halo = read_spheroid(given,
-                             {.name = "halo",
-                              .mass = kHaloMass * mass_factor,
-                              .scale = (nfw ? kNfwScale : kHernquistHaloScale) * length_factor,
-                              .cutoff = nfw ? kNfwCutoffInScales : kHernquistCutoffInScales,
-                              .outer_slope = nfw ? 3.0 : 4.0},
-                             units);
+  shape.halo = read_halo(given, mass_factor, length_factor, units);
   shape.bulge = read_spheroid(given,
                               {.name = "bulge",
                                .mass = kBulgeMass * mass_factor,

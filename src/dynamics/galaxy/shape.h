@@ -1,6 +1,7 @@
 // The parameters of one galaxy, and the densities that they ask for. docs/models.md explains them to users.
 #pragma once
 
+#include <cmath>
 #include <optional>
 #include <string>
 
@@ -9,7 +10,8 @@
 namespace driftwell::galaxy {
 
 // A halo or a bulge. With x = r / scale, its density is proportional to
-// x^-inner_slope (1 + x)^(inner_slope - outer_slope) exp(-(r / cutoff)^2).
+// x^-inner_slope (1 + x)^(inner_slope - outer_slope) exp(-t^2), where t rises evenly from 0 at `taper_start` to 1 at
+// `cutoff`.
 struct SpheroidShape {
   std::string name;  // For messages.
   double mass = 0;   // In all.
@@ -17,7 +19,14 @@ struct SpheroidShape {
   double cutoff = 0;
   double inner_slope = 1;
   double outer_slope = 4;
+  double taper_start = 0;
+  // The anisotropy is (r^2 + beta anisotropy_radius^2) / (r^2 + anisotropy_radius^2), after Cuddeford (1991).
+  double beta = 0;
+  double anisotropy_radius = INFINITY;
+  double spin = 0;           // That of Bullock et al. (2001), within the virial radius.
+  double virial_radius = 0;  // Set only if it was given or is needed.
 
+  bool is_isotropic() const { return beta == 0 && std::isinf(anisotropy_radius); }
   double edge() const;
   // Up to a constant factor. It falls to zero at `edge`, which must be within a few percent of edge().
   double density(double r, double edge) const;

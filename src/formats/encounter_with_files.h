@@ -1,0 +1,56 @@
+// An encounter in which some galaxies come from snapshot files, by keys such as "2.file". Each is moved and turned
+// about its nucleus, on the orbit that a built-in galaxy of its mass profile would have. Servers cannot make such
+// particles from the text, so they are uploaded like those of a file.
+#pragma once
+
+#include <map>
+
+#include "formats/initial_conditions.h"
+#include "formats/snapshot_reader.h"
+
+namespace driftwell {
+
+// A snapshot in the units of an encounter. If it states no units, it has those already. Throws InputError.
+class ConvertedSnapshot final : public ParticleSource {
+ public:
+  ConvertedSnapshot(const std::string& file, MassSource masses, const Units& units, std::vector<std::string>& notes);
+
+  const SnapshotHeader& header() const override { return header_; }
+  void read(const BatchSink& sink, const FileCallback& after_file) const override;
+
+ private:
+  SnapshotReader reader_;
+  SnapshotHeader header_;
+  double length_factor_, mass_factor_, velocity_factor_;
+};
+
+// Throws InputError.
+class EncounterWithFiles final : public ParticleSource {
+ public:
+  using Opener = std::function<InitialConditions(const std::string& file)>;
+
+  static bool is_named_by(const std::string& model_text);
+
+  EncounterWithFiles(const std::string& model_text, const Units& units, const Opener& open);
+
+  const std::vector<std::string>& notes() const { return model_->notes(); }
+  const SnapshotHeader& header() const override { return header_; }
+  void read(const BatchSink& sink, const FileCallback& after_file) const override;
+
+ private:
+  struct FileGalaxy {
+    InitialConditions particles;
+    TypeCounts counts{};
+    Vector nucleus{};
+    Vector velocity{};
+  };
+
+  // Fills in the rest from the particles, and returns their profile.
+  static Profile measure(FileGalaxy& galaxy, const std::string& file);
+
+  std::map<uint64_t, FileGalaxy> galaxies_;
+  std::unique_ptr<Model> model_;
+  SnapshotHeader header_;
+};
+
+}  // namespace driftwell
