@@ -8,6 +8,7 @@ from support.discs import G
 from support.snapshots import write_hdf5
 
 HALO = "galaxy:n=2e5,disc_mass=0,bulge_mass=0"
+PHYSICS = "--softening", 0.2, "--dt", 1e-4
 
 
 def radii(snapshot):
@@ -63,7 +64,8 @@ def test_such_a_halo_beside_a_disc_obeys_the_virial_theorem(keys, evolve):
     snapshot = evolve(f"galaxy:n=1e5,{keys}", 0, "--forces").snapshot()
     for type in 1, 2:
         part = snapshot[snapshot.type == type]
-        assert (part.velocity**2).sum(axis=0) == pytest.approx(-(part.position * part.acceleration).sum(axis=0), rel=0.04)
+        virial = -(part.position * part.acceleration).sum(axis=0)
+        assert (part.velocity**2).sum(axis=0) == pytest.approx(virial, rel=0.04)
 
 
 def test_a_softening_for_each_component(evolve):
@@ -85,13 +87,13 @@ def test_a_galaxy_from_a_file_takes_the_place_of_a_built_in_one(evolve, tmp_path
     write_hdf5(tmp_path / "second.hdf5", second)
 
     built = evolve(tmp_path / "built.toml", 0).snapshot()
-    mixed = evolve(tmp_path / "mixed.toml", 0, "--softening", 0.2, "--dt", 1e-4).snapshot()
+    mixed = evolve(tmp_path / "mixed.toml", 0, *PHYSICS).snapshot()
     for name in "id", "type", "mass":
         np.testing.assert_array_equal(getattr(mixed, name), getattr(built, name))
     assert np.abs(mixed.position - built.position).max() < 1 and np.abs(mixed.velocity - built.velocity).max() < 4
 
     file = tmp_path / "second.hdf5"
-    twins = evolve(f"encounter:1.file={file},2.file={file},2.x=80,2.vy=100", 0, "--softening", 0.2, "--dt", 1e-4).snapshot()
+    twins = evolve(f"encounter:1.file={file},2.file={file},2.x=80,2.vy=100", 0, *PHYSICS).snapshot()
     np.testing.assert_allclose(twins.position[30_000:] - twins.position[:30_000] - [80, 0, 0], 0, atol=1e-4)
     np.testing.assert_allclose(twins.velocity[30_000:] - twins.velocity[:30_000] - [0, 100, 0], 0, atol=1e-4)
 
@@ -103,7 +105,7 @@ def test_a_galaxys_file_in_other_units_is_converted(evolve, tmp_path):
     with h5py.File(write_hdf5(tmp_path / "mpc.hdf5", plain), "r+") as file:
         file["Header"].attrs.update(UnitLength_in_cm=3.085678e24, HubbleParam=0.7)
     text = f"encounter:1.file={tmp_path}/kpc.hdf5,2.file={tmp_path}/mpc.hdf5,2.x=80"
-    twins = evolve(text, 0, "--softening", 0.2, "--dt", 1e-4).snapshot()
+    twins = evolve(text, 0, *PHYSICS).snapshot()
     np.testing.assert_allclose(twins.position[500:] - twins.position[:500] - [80, 0, 0], 0, atol=1e-4)
     np.testing.assert_allclose(twins.mass[500:], twins.mass[:500])
 

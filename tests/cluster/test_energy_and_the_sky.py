@@ -61,8 +61,8 @@ def test_the_sky_is_galpys(pool, world):
         np.testing.assert_array_equal(found, world.id[(values >= low) & (values < high)], name)
 
     for start in 0, -180:
-        found = arrays(pool, "histogram", x="l", xrange=[start, start + 360], xbins=12, y="b", yrange=[-90, 90], ybins=6,
-                       mean=["pm_l", "pm_b", "vlos", "distance"], observer=SUN)
+        found = arrays(pool, "histogram", x="l", xrange=[start, start + 360], xbins=12, y="b", yrange=[-90, 90],
+                       ybins=6, mean=["pm_l", "pm_b", "vlos", "distance"], observer=SUN)
         place, edges = ((sky["l"] - start) % 360 + start, sky["b"]), (found["x_edges"], found["y_edges"])
         np.testing.assert_array_equal(found["count"], np.histogram2d(*place, edges)[0])
         for name in "pm_l", "pm_b", "vlos", "distance":
