@@ -1,6 +1,8 @@
 // A change is the slice's size before it, the places of the departed, the packed arrivals, and then the kicks.
 #include "dynamics/leapfrog.h"
 
+#include <utility>
+
 #include "dynamics/kick_codec.h"
 #include "dynamics/migration.h"
 #include "dynamics/motion.h"
@@ -42,6 +44,12 @@ void raise_speeds(Speeds& speeds, const Particles& particles, size_t begin, size
       return static_cast<uint64_t>(speed);
     });
   }
+}
+
+Bytes checksum_bytes(ByteView bytes) {
+  ByteWriter out;
+  out.put<uint64_t>(checksum(bytes));
+  return out.take();
 }
 
 // What `finish` learns of some particles.
@@ -128,6 +136,25 @@ Bytes SliceStepper::encode_migration(const Undo& step) const {
   return out.take();
 }
 
+// Calls `kick(begin, end)` for each block, which gives its diagnostics. The result has no change yet.
+template <class Kick>
+SliceStepper::Finished SliceStepper::kick_and_drift(const Kick& kick) {
+  const Motion motion(physics_);
+  const Summary summary = sum_chunks(particles_.size(), [&](Chunk chunk) {
+    Summary sum;
+    for_blocks(chunk, [&](size_t begin, size_t end) {
+      sum.diagnostics += kick(begin, end);
+      require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);
+      sum.tally += tally(particles_, begin, end);
+      sum.box += bounds(particles_, begin, end);
+      raise_speeds(sum.speeds, particles_, begin, end);
+    });
+    return sum;
+  });
+  greatest_speeds_ = summary.speeds;
+  return {nullptr, summary.tally, summary.box, summary.diagnostics};
+}
+
 SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Record record,
                                             std::span<const uint32_t> doubtful) {
   DW_CHECK(unfinished_ && forces.size() == particles_.size());
@@ -136,34 +163,81 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
   Bytes change = record == Record::change ? encode_migration(undo) : Bytes();
   undo.kicks.resize(forces.size() * motion.kick_bytes());
 
-  const Summary summary = sum_chunks(particles_.size(), [&](Chunk chunk) {
-    Summary sum;
-    for_blocks(chunk, [&](size_t begin, size_t end) {
-      Diagnostics::Velocities before;
-      for (int axis = 0; axis < 3; ++axis)
-        std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
-      const Motion::Offender unfit = motion.round_kicks(forces, begin, end, undo.kicks);
-      if (unfit) require_finite(forces[*unfit], particles_.id[*unfit]);
-      require_on_grid(unfit, particles_, kTooFast);
-      require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
-      sum.diagnostics += Diagnostics::measure(physics_, particles_, begin, end, forces, before, doubtful);
-      require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);
-      sum.tally += tally(particles_, begin, end);
-      sum.box += bounds(particles_, begin, end);
-      raise_speeds(sum.speeds, particles_, begin, end);
-    });
-    return sum;
+  Finished finished = kick_and_drift([&](size_t begin, size_t end) {
+    Diagnostics::Velocities before;
+    for (int axis = 0; axis < 3; ++axis) std::copy_n(&particles_.velocity[axis][begin], end - begin, &before[axis][0]);
+    const Motion::Offender unfit = motion.round_kicks(forces, begin, end, undo.kicks);
+    if (unfit) require_finite(forces[*unfit], particles_.id[*unfit]);
+    require_on_grid(unfit, particles_, kTooFast);
+    require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
+    return Diagnostics::measure(physics_, particles_, begin, end, forces, before, doubtful);
   });
 
-  if (record == Record::change && motion.kick_bytes() == kCodedKickBytes) {
+  if (record != Record::nothing && motion.kick_bytes() == kCodedKickBytes) {
     encode_kicks(undo.kicks, predict_kicks(last_kicks(), undo.holes, particles_.size()), change);
-  } else if (record == Record::change) {
+  } else if (record != Record::nothing) {
     change += undo.kicks;
   }
-  greatest_speeds_ = summary.speeds;
-  finished_.push_back(std::move(undo));
-  unfinished_.reset();
-  return {share(std::move(change)), summary.tally, summary.box, summary.diagnostics};
+  // The reader may have other predictions than the writer.
+  if (record == Record::kicks) change += checksum_bytes(undo.kicks);
+  finished.change = share(std::move(change));
+  finished_.push_back(*std::exchange(unfinished_, std::nullopt));
+  return finished;
+}
+
+Bytes SliceStepper::packed_arrivals() const {
+  DW_CHECK(unfinished_);
+  return pack(particles_, unfinished_->stayed, particles_.size());
+}
+
+SliceStepper::GivenKicks SliceStepper::read_kicks(Bytes recorded) const {
+  DW_CHECK(unfinished_);
+  if (recorded.size() < sizeof(uint64_t)) throw DataError("kicks came without their checksum");
+  const Bytes claimed = recorded.substr(recorded.size() - sizeof(uint64_t));
+  recorded.resize(recorded.size() - claimed.size());
+  const size_t kick_bytes = Motion(physics_).kick_bytes();
+  GivenKicks kicks{.code = std::move(recorded)};
+  if (kick_bytes == kCodedKickBytes) {
+    kicks.words = predict_kicks(last_kicks(), unfinished_->holes, particles_.size());
+    decode_kicks(kicks.code, kicks.words);
+  } else {
+    kicks.words = kicks.code;
+  }
+  if (kicks.words.size() != particles_.size() * kick_bytes || checksum_bytes(kicks.words) != claimed) {
+    throw DataError("kicks do not match their checksum");
+  }
+  return kicks;
+}
+
+bool SliceStepper::agrees(const GivenKicks& kicks, std::span<const Witness> witnesses) const {
+  const Motion motion(physics_);
+  std::vector<Force> forces;
+  for (const Witness& witness : witnesses) forces.push_back(witness.force);
+  Bytes own(forces.size() * motion.kick_bytes(), 0);
+  if (motion.round_kicks(forces, 0, forces.size(), own)) return false;
+  const size_t word_bytes = motion.kick_bytes() / 3;
+  Bytes given;
+  for (size_t axis = 0; axis < 3; ++axis) {
+    for (const Witness& witness : witnesses) {
+      given.append(kicks.words, (axis * particles_.size() + witness.place) * word_bytes, word_bytes);
+    }
+  }
+  return given == own;
+}
+
+SliceStepper::Finished SliceStepper::finish_with(GivenKicks kicks) {
+  const Motion motion(physics_);
+  DW_CHECK(unfinished_ && kicks.words.size() == particles_.size() * motion.kick_bytes());
+  Undo& undo = *unfinished_;
+  Bytes change = encode_migration(undo) + kicks.code;
+  undo.kicks = std::move(kicks.words);
+  Finished finished = kick_and_drift([&](size_t begin, size_t end) {
+    require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
+    return Diagnostics();
+  });
+  finished.change = share(std::move(change));
+  finished_.push_back(*std::exchange(unfinished_, std::nullopt));
+  return finished;
 }
 
 std::vector<Key> SliceStepper::preview(double share) const {

@@ -110,4 +110,12 @@ std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const D
                                      std::move(forecasts), memory_->workspace);
 }
 
+std::unique_ptr<ForcePass> Gravity::begin_guest(const Decomposition& decomposition, OwnedRange range, ByteView brief) {
+  const auto with_guest = std::make_shared<Decomposition>(decomposition);
+  with_guest->owners.at(range.range) = fmm::kGuest;
+  if (memory_->hooks) memory_->hooks->on_begin(*with_guest);
+  return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(fmm::kGuest, with_guest, {range}),
+                                     fmm::Brief::decode(brief), memory_->workspace);
+}
+
 }  // namespace driftwell

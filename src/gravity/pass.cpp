@@ -26,6 +26,12 @@ Pass::Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecas
       workspace_(workspace),
       lease_(workspace) {}
 
+Pass::Pass(const Rules& rules, Domain domain, Brief brief, Workspace& workspace)
+    : Pass(rules, std::move(domain), std::vector<RangeForecast>(), workspace) {
+  count_ = brief.count;
+  brief_ = std::move(brief);
+}
+
 void Pass::receive_cell_message(ServerId from, Bytes bytes) {
   auto& inbox = kind_of(bytes) == Message::border ? borders_ : cell_messages_;
   inbox.push_back({from, std::move(bytes)});
@@ -71,8 +77,12 @@ size_t Pass::turn(size_t particles) const {
 }
 
 ForcePass::Output Pass::sort() {
-  buckets_.emplace(rules_, domain_, forecasts_, workspace_);
   stage_ = Stage::building;
+  if (brief_) {
+    buckets_.emplace(rules_, domain_, std::move(brief_->edges), workspace_);
+    return {.more = true};
+  }
+  buckets_.emplace(rules_, domain_, forecasts_, workspace_);
   return {buckets_->border_messages(), true};
 }
 
@@ -85,8 +95,8 @@ ForcePass::Output Pass::build() {
     return {};
   }
   const bool more = buckets_->build(turn(kParticlesBuiltInTurn));
-  if (buckets_->complete()) stage_ = Stage::awaiting_top;
-  return {.more = more};
+  if (buckets_->complete()) stage_ = brief_ ? Stage::planting : Stage::awaiting_top;
+  return {.more = more || stage_ == Stage::planting};
 }
 
 std::vector<Summary> Pass::own_summaries() const {
@@ -122,9 +132,13 @@ ForcePass::Output Pass::plant_top_tree() {
     finish();
     return {};
   }
-  const std::vector<Summary> foreign = decode_summaries(rules_, std::exchange(foreign_summaries_, {}));
-  branch_nodes.insert(branch_nodes.end(), foreign.begin(), foreign.end());
-  sort_summaries(branch_nodes);
+  if (brief_) {
+    branch_nodes = brief_->branch_nodes(rules_, branch_nodes);
+  } else {
+    const std::vector<Summary> foreign = decode_summaries(rules_, std::exchange(foreign_summaries_, {}));
+    branch_nodes.insert(branch_nodes.end(), foreign.begin(), foreign.end());
+    sort_summaries(branch_nodes);
+  }
   std::vector<uint32_t> own_branch_nodes;
   for (uint32_t branch_node = 0; branch_node < branch_nodes.size(); ++branch_node) {
     if (branch_nodes[branch_node].cell.owner == 0) own_branch_nodes.push_back(branch_node);
@@ -136,6 +150,7 @@ ForcePass::Output Pass::plant_top_tree() {
   static_assert(sizeof(Force) == sizeof(Staged));
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());
   work_queue_.emplace(rules_, *top_, std::move(own_branch_nodes), forces_, workspace_);
+  delegations_.emplace(domain_, *buckets_, *top_, *work_queue_);
   if (workspace_.hooks != nullptr) workspace_.hooks->on_top_tree(*top_);
   stage_ = Stage::walking;
 
@@ -147,12 +162,15 @@ ForcePass::Output Pass::plant_top_tree() {
 ForcePass::Output Pass::walk() {
   Output output;
   if (!cell_messages_.empty()) {
+    for (const RemoteCells::Received& received : cell_messages_) message_bytes_ += received.bytes.size();
     remote_->receive(std::exchange(cell_messages_, {}), output.cell_messages);
     work_queue_->wake();
   }
   const bool a_peer_is_waiting = !output.cell_messages.empty();
   if (!a_peer_is_waiting) work_queue_->work(turn(kParticlesWalkedInTurn), *remote_);
   remote_->send_requests(output.cell_messages);
+  for (const CellMessage& sent : output.cell_messages) message_bytes_ += sent.bytes.size();
+  delegations_->race_last_guest();
   output.more = work_queue_->has_work();
   if (work_queue_->finished()) finish();
   return output;
@@ -191,7 +209,7 @@ std::vector<uint32_t> Pass::doubtful_forces(size_t i) const {
 
 std::vector<Piece> Pass::profile(size_t i, size_t pieces) const {
   DW_CHECK(finished());
-  return profile_range(domain_, *buckets_, work_queue_ ? work_queue_->bucket_costs() : std::span<const double>(), i,
+  return profile_range(domain_, *buckets_, delegations_ ? delegations_->bucket_costs() : std::vector<double>(), i,
                        pieces);
 }
 
@@ -206,7 +224,7 @@ Bytes Pass::targets() const {
 Bytes Pass::audit_sample(double share, uint64_t seed) const {
   DW_CHECK(finished());
   if (!work_queue_ || !(share > 0)) return {};
-  const std::span<const uint32_t> own = work_queue_->own_branch_nodes();
+  const std::vector<uint32_t> own = work_queue_->walked_branch_nodes();
   std::mt19937_64 random(seed);
   const double dither = static_cast<double>(random() >> 11) * 0x1p-53;
   const auto count = static_cast<size_t>(std::min(share, 1.0) * static_cast<double>(own.size()) + dither);
@@ -215,6 +233,38 @@ Bytes Pass::audit_sample(double share, uint64_t seed) const {
     branch_nodes.push_back(own[(first + i) % own.size()]);
   std::sort(branch_nodes.begin(), branch_nodes.end());
   return branch_nodes.empty() ? Bytes() : make_audit_sample(rules_, *top_, branch_nodes, forces_);
+}
+
+ForcePass::Progress Pass::progress() const {
+  return delegations_ ? Progress{delegations_->progress(), static_cast<double>(message_bytes_)} : Progress();
+}
+
+Bytes Pass::delegate(size_t i, uint64_t seed) {
+  DW_CHECK(stage_ == Stage::walking);
+  return delegations_->delegate(i, seed);
+}
+
+void Pass::settle(size_t i, ByteView costs) {
+  DW_CHECK(stage_ == Stage::walking);
+  delegations_->settle(i, costs);
+}
+
+void Pass::recall(size_t i) {
+  DW_CHECK(delegations_);
+  delegations_->recall(i);
+  stage_ = Stage::walking;
+}
+
+std::vector<Witness> Pass::witnesses(size_t i) const {
+  const std::span<const Force> own = forces(i);
+  std::vector<Witness> witnesses;
+  for (const uint32_t place : delegations_->witnesses(i)) witnesses.push_back({place, own[place]});
+  return witnesses;
+}
+
+Bytes Pass::answer_guest(uint64_t guest, ByteView request) {
+  if (!remote_) throw DataError("a guest has asked a server that has no tree");
+  return remote_->answer_guest(guest, request);
 }
 
 }  // namespace driftwell::fmm

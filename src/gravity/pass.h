@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "gravity/delegation.h"
 #include "gravity/exchange/buckets.h"
 #include "gravity/work_queue.h"
 
@@ -15,6 +16,8 @@ namespace driftwell::fmm {
 class Pass : public ForcePass {
  public:
   Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecasts, Workspace& workspace);
+  // A guest.
+  Pass(const Rules& rules, Domain domain, Brief brief, Workspace& workspace);
 
   void receive_cell_message(ServerId from, Bytes bytes) override;
   void receive_top(std::vector<Bytes> summaries, uint64_t count) override;
@@ -29,6 +32,14 @@ class Pass : public ForcePass {
   std::vector<Piece> profile(size_t i, size_t pieces) const override;
   Bytes targets() const override;
   Bytes audit_sample(double share, uint64_t seed) const override;
+
+  Progress progress() const override;
+  Bytes delegate(size_t i, uint64_t seed) override;
+  void settle(size_t i, ByteView costs) override;
+  void recall(size_t i) override;
+  std::vector<Witness> witnesses(size_t i) const override;
+  Bytes answer_guest(uint64_t guest, ByteView request) override;
+  Bytes guests_costs() const override { return encode_costs(work_queue_->bucket_costs()); }
 
  private:
   Output sort();
@@ -47,10 +58,12 @@ class Pass : public ForcePass {
   const Workspace::Lease lease_;
 
   Stage stage_ = Stage::sorting;
+  std::optional<Brief> brief_;  // Of a guest.
   std::vector<Bytes> foreign_summaries_;
   uint64_t count_ = 0;  // Of all servers' particles.
   std::vector<RemoteCells::Received> borders_;
   std::vector<RemoteCells::Received> cell_messages_;
+  size_t message_bytes_ = 0;
 
   std::optional<Buckets> buckets_;
 
@@ -59,6 +72,7 @@ class Pass : public ForcePass {
   std::optional<TopTree> top_;
   std::optional<RemoteCells> remote_;
   std::optional<WorkQueue> work_queue_;
+  std::optional<Delegations> delegations_;
 };
 
 }  // namespace driftwell::fmm

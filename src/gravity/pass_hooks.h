@@ -11,6 +11,9 @@
 
 namespace driftwell::fmm {
 
+// In the decomposition of a guest's pass, this owns the guest's range. No server has this ID.
+constexpr ServerId kGuest = 0;
+
 // Each pass calls these in this order. A server without particles leaves out the two in the middle.
 class PassHooks {
  public:

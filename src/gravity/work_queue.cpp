@@ -18,6 +18,7 @@ WorkQueue::WorkQueue(const Rules& rules, const TopTree& top, std::vector<uint32_
       walk_{rules.for_tree(top.cell(TopTree::kRoot), top.count()), top.cell(TopTree::kRoot), forces,
             [this](const Cell& cell) { return branch_nodes_within(*top_.node_of(cell), own_branch_nodes_) > 0; },
             workspace.observer},
+      is_aside_(own_branch_nodes_.size()),
       costs_(own_branch_nodes_.size()) {
   add(root_job(top.cell(TopTree::kRoot)));
 }
@@ -27,7 +28,33 @@ void WorkQueue::add(Job job) {
   const uint32_t branch_node = top_.node_of(*job.target)->first_branch_node;
   const uint32_t bucket =
       std::lower_bound(own_branch_nodes_.begin(), own_branch_nodes_.end(), branch_node) - own_branch_nodes_.begin();
-  ready_.push_back({std::move(job), bucket});
+  (is_aside_[bucket] ? aside_ : ready_).push_back({std::move(job), bucket});
+}
+
+void WorkQueue::set_aside(std::span<const uint32_t> buckets) {
+  for (const uint32_t bucket : buckets) is_aside_[bucket] = true;
+  const auto stays = [&](const Task& task) { return task.job.target->is_upper || !is_aside_[task.bucket]; };
+  in_order_ = std::ranges::count_if(std::span(ready_).first(in_order_), stays);
+  for (std::vector<Task>* tasks : {&ready_, &stalled_}) {
+    for (Task& task : std::exchange(*tasks, {})) (stays(task) ? *tasks : aside_).push_back(std::move(task));
+  }
+}
+
+void WorkQueue::take_up(std::span<const uint32_t> buckets) {
+  for (const uint32_t bucket : buckets) is_aside_[bucket] = false;
+  for (Task& task : std::exchange(aside_, {})) {
+    std::vector<Task>& tasks = is_aside_[task.bucket] ? aside_ : stalled_;
+    tasks.push_back(std::move(task));
+  }
+  wake();
+}
+
+std::vector<uint32_t> WorkQueue::walked_branch_nodes() const {
+  std::vector<uint32_t> walked;
+  for (size_t bucket = 0; bucket < is_aside_.size(); ++bucket) {
+    if (!is_aside_[bucket]) walked.push_back(own_branch_nodes_[bucket]);
+  }
+  return walked;
 }
 
 void WorkQueue::work(size_t particles, RemoteCells& remote) {

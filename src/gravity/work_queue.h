@@ -20,6 +20,9 @@ class WorkQueue {
   void work(size_t particles, RemoteCells& remote);
   // Looks for stalled jobs whose cells have come.
   void wake();
+  // The jobs of buckets that are set aside do not run, and the queue finishes without them.
+  void set_aside(std::span<const uint32_t> buckets);
+  void take_up(std::span<const uint32_t> buckets);
 
   bool has_work() const { return !upper_.empty() || !ready_.empty(); }
   bool finished() const { return !has_work() && stalled_.empty(); }
@@ -27,6 +30,7 @@ class WorkQueue {
   std::span<const uint32_t> doubtful_slots() const { return doubtful_; }
 
   std::span<const uint32_t> own_branch_nodes() const { return own_branch_nodes_; }
+  std::vector<uint32_t> walked_branch_nodes() const;  // Those that are not set aside.
   std::span<const double> bucket_costs() const { return costs_; }
 
  private:
@@ -51,6 +55,8 @@ class WorkQueue {
   std::vector<Task> ready_;  // The last goes first.
   size_t in_order_ = 0;      // How many of those have been sorted.
   std::vector<Task> stalled_;
+  std::vector<Task> aside_;
+  std::vector<bool> is_aside_;  // For each bucket.
   std::vector<double> costs_;
   std::vector<uint32_t> doubtful_;
 };

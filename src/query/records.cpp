@@ -22,6 +22,8 @@ Json costs_json(const pb::Costs& costs) {
           {"bytes", sorted(costs.bytes())},
           {"slowest_busy_s", costs.slowest_busy_s()},
           {"busiest_bytes", costs.busiest_bytes()},
+          {"hedges_asked", costs.hedges_asked()},
+          {"hedges_used", costs.hedges_used()},
           {"most_peers", costs.most_peers()},
           {"migrants", costs.migrants()},
           {"most_particles", costs.most_particles()},

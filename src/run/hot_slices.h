@@ -1,5 +1,5 @@
 // The slices that a server backs up, kept in memory at a committed step, with the records that have come since. So it
-// can take one over without its disk. This is only a cache, and never counts as a copy: it gives out only what the
+// can take one over without its disk. This is only a cache, and never counts as a copy: an owner gets only what the
 // store holds too, and only after a check against the store's digest. It outlasts epochs.
 #pragma once
 
@@ -24,6 +24,8 @@ class HotSlices {
   uint64_t bytes() const;
   // Any thread. Whether the slice was in memory a moment ago.
   bool is_hot(SliceId slice) const;
+  // Any thread. Whether the record of that version has come to this server, even if it is not stored yet.
+  bool has_come(SliceId slice, const Version& version) const;
 
   // Drops slices until the rest fit. At first there is no room.
   void set_room(uint64_t bytes);
@@ -47,7 +49,8 @@ class HotSlices {
 
   enum class Use {
     take,
-    copy,  // The hot slice stays at its committed step.
+    copy,   // The hot slice stays at its committed step.
+    guest,  // The same, but the store need not hold the version yet, since nothing will be stored on top of it.
   };
   // The slice in that version, which may be later than the committed one. Nothing if it must come from the disk.
   std::optional<SliceState> get(const Physics& physics, SliceId slice, const Version& version, Use use);
@@ -72,6 +75,7 @@ class HotSlices {
   mutable std::mutex mutex_;  // Guards all below. It is never held while particles are computed.
   std::vector<SliceRecord> arrived_;
   std::set<SliceId> hot_;  // Those that had particles or a base at the last `settle`.
+  std::map<SliceId, Version> last_added_;
   uint64_t room_ = 0;
   uint64_t bytes_ = 0;      // Of `arrived_`, and of `entries_` at the last `settle`.
   bool was_short_ = false;  // Something has been dropped for lack of room since the last `warm`.

@@ -72,6 +72,12 @@ bool Layout::borders_on(ServerId other) const {
                      [&](size_t range) { return (range > 0 && is_others(range - 1)) || is_others(range + 1); });
 }
 
+std::optional<ServerId> Layout::auditor(uint64_t draw) const {
+  if (owned.empty()) return std::nullopt;
+  const SlicePlan& slice = plan->slices[owned[draw % owned.size()]];
+  return slice.backups.empty() ? std::nullopt : std::optional(slice.backups[0]);
+}
+
 std::set<ServerId> drained_owners_between(const Plan& before, const Plan& after) {
   std::set<SliceId> lasting;
   for (const SlicePlan& slice : after.slices) lasting.insert(slice.id);

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -24,6 +25,8 @@ struct Layout {
   const SlicePlan* find_anywhere(SliceId slice) const;
   // Whether `other` owns a slice next to one of this server's.
   bool borders_on(ServerId other) const;
+  // A backup of one of this server's slices, which is in another lab and has a warm link. `draw` is a random number.
+  std::optional<ServerId> auditor(uint64_t draw) const;
 
   std::shared_ptr<const Plan> plan;
   std::shared_ptr<const Decomposition> decomposition;  // Null if there are no slices.

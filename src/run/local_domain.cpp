@@ -1,5 +1,6 @@
 #include "run/local_domain.h"
 
+#include <spdlog/spdlog.h>
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
@@ -54,6 +55,7 @@ Particles generate_blocks(const Model& model, const Grid& grid, const std::vecto
 }  // namespace
 
 void LocalDomain::clear() {
+  free_guests_memory();
   pass_.reset();
   slices_.clear();
   prepared_.clear();
@@ -64,6 +66,7 @@ void LocalDomain::clear() {
 void LocalDomain::adopt_run(const pb::Run& run) {
   pass_.reset();
   finished_pass_.reset();
+  guest_.reset();
   takeovers_ = {};
   prepared_.clear();
   staying_.clear();
@@ -72,6 +75,7 @@ void LocalDomain::adopt_run(const pb::Run& run) {
     slices_.clear();
     hot_.clear();
     most_owned_ = 0;
+    free_guests_memory();
     targets_.clear();
     physics_ = physics;
     gravity_ = std::make_unique<Gravity>(physics_);
@@ -160,14 +164,25 @@ void LocalDomain::keep_backed_up_slices_hot(const Layout& layout, Step step) {
 }
 
 // The arrivals are not yet in `slices_`.
-void LocalDomain::fit_hot_slices(uint64_t arrivals) {
+uint64_t LocalDomain::bytes_for_owned(uint64_t arrivals) {
   uint64_t owned = arrivals;
   for (const auto& [id, slice] : slices_) owned += slice.stepper.particles().size();
   most_owned_ = std::max(most_owned_, owned);
   const double reserved =
       std::max(static_cast<double>(arrivals), kShareOfArrivalsReserved * static_cast<double>(owned));
-  const auto needed = static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
-                                            reserved * balance::kMemoryBytesArrived);
+  return static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
+                               reserved * balance::kMemoryBytesArrived);
+}
+
+// Guests and hot slices make way for the owned particles.
+void LocalDomain::fit_hot_slices(uint64_t arrivals) {
+  owned_bytes_ = bytes_for_owned(arrivals);
+  if (memory_bytes_ != 0 && owned_bytes_ + guests_bytes_ > memory_bytes_) free_guests_memory();
+  leave_the_rest_to_hot_slices();
+}
+
+void LocalDomain::leave_the_rest_to_hot_slices() {
+  const uint64_t needed = owned_bytes_ + guests_bytes_;
   hot_.set_room(memory_bytes_ == 0 ? UINT64_MAX : memory_bytes_ - std::min(memory_bytes_, needed));
 }
 
@@ -345,6 +360,7 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
 
   std::vector<OwnedRange> owned(layout.owned.size());
   std::vector<uint64_t> counts(owned.size());
+  std::vector<DelegatedSlices::Slice> steppers(owned.size());
   each_in_parallel(owned.size(), [&](size_t i) {
     const size_t range = layout.owned[i];
     Particles arrivals;
@@ -355,17 +371,90 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     slice.arrivals = arrivals.size();
     slice.stepper.arrive(std::move(arrivals));
     owned[i] = {range, &slice.stepper.particles()};
+    steppers[i] = {layout.plan->slices[range].id, &slice.stepper};
     counts[i] = slice.stepper.particles().size();
   });
 
   pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(ranges));
+  delegated_.begin(*pass_, std::move(steppers));
   return counts;
 }
 
 PassTurn LocalDomain::advance_pass(CellMessages messages) {
   for (auto& [from, bytes] : messages) pass_->receive_cell_message(from, std::move(bytes));
+  const bool was_walking = pass_->stage() == ForcePass::Stage::walking;
   ForcePass::Output output = pass_->advance();
-  return {std::move(output), pass_->stage(), pass_->cost_so_far()};
+  const bool has_refuted = was_walking && pass_->finished() && delegated_.refute();
+  output.more |= has_refuted;
+  return {std::move(output), pass_->stage(), pass_->cost_so_far(), pass_->progress(), has_refuted};
+}
+
+DelegatedSlices& LocalDomain::delegated() {
+  DW_CHECK(pass_ && pass_->stage() == ForcePass::Stage::walking);
+  return delegated_;
+}
+
+void LocalDomain::answer_guests(Tree tree, std::vector<HedgeInbox::Letter>& letters) {
+  ForcePass* pass = (tree == Tree::present ? pass_ : finished_pass_).get();
+  DW_CHECK(pass != nullptr);
+  for (HedgeInbox::Letter& letter : letters) {
+    pb::GuestCells cells = std::move(*letter.message.mutable_cell_request());
+    try {
+      cells.set_cells(pass->answer_guest(uint64_t{letter.from} << 32 | cells.slice(), cells.cells()));
+      *letter.message.mutable_cell_reply() = std::move(cells);
+    } catch (const DataError& error) {
+      spdlog::debug("A guest on server {:08x} gets no answer: {}", letter.from, error.what());
+    }
+  }
+  std::erase_if(letters, [](const HedgeInbox::Letter& letter) { return !letter.message.has_cell_reply(); });
+}
+
+void LocalDomain::free_guests_memory() {
+  guest_.reset();
+  guests_gravity_.reset();
+  guests_bytes_ = 0;
+}
+
+GuestTurn LocalDomain::begin_guest(const Assignment& assignment, const pb::WalkRequest& request) {
+  guest_.reset();
+  const double arrivals = static_cast<double>(request.arrivals().size()) / kMinPackedBytes;
+  const double count = static_cast<double>(std::min<uint64_t>(request.count(), UINT32_MAX));
+  const auto bytes =
+      static_cast<uint64_t>(count * balance::kMemoryBytesOwned + arrivals * balance::kMemoryBytesArrived);
+  // A hot slice is worth more than a guest, since it also shortens a recovery.
+  const bool fits = memory_bytes_ == 0 || owned_bytes_ + hot_.bytes() + bytes <= memory_bytes_;
+  if (!fits) return {.result = pb::WalkResult()};
+  guests_bytes_ = std::max(guests_bytes_, bytes);
+  leave_the_rest_to_hot_slices();
+  std::optional<SliceState> slice =
+      hot_.get(physics_, request.slice(), assignment.previous_version, HotSlices::Use::guest);
+  if (!slice) return {.result = pb::WalkResult()};
+
+  if (!guests_gravity_) guests_gravity_ = std::make_unique<Gravity>(physics_);
+  const Layout& layout = *assignment.layout;
+  const size_t range = layout.find(request.slice()) - layout.plan->slices.data();
+  try {
+    guest_.emplace(physics_, *guests_gravity_, *layout.decomposition, range, std::move(*slice), request);
+  } catch (const Error& error) {
+    return give_up_guest(error);
+  }
+  return {{.more = true}};
+}
+
+GuestTurn LocalDomain::advance_guest(CellMessages replies, const Guest::Audit& audit) try {
+  if (!guest_) return {.result = pb::WalkResult()};  // Its memory was needed.
+  GuestTurn turn = guest_->advance(std::move(replies), audit);
+  if (turn.result) guest_.reset();
+  return turn;
+} catch (const Error& error) {
+  return give_up_guest(error);
+}
+
+// If the step itself is at fault, the slice's owner will find that out.
+GuestTurn LocalDomain::give_up_guest(const Error& error) {
+  spdlog::warn("A slice could not be walked for its owner: {}", error.what());
+  guest_.reset();
+  return {.result = pb::WalkResult(), .has_failed = true};
 }
 
 TreeSummary LocalDomain::summarize(const Assignment& assignment, double reach_margin) const {
@@ -394,6 +483,7 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
   struct SliceOutput {
     SliceStepper::Finished finished;
     SliceLoad load;
+    bool is_hedged = false;
     std::vector<Delivery> deliveries;
   };
   std::vector<SliceOutput> slices(layout.owned.size());
@@ -401,13 +491,20 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     const SlicePlan& plan = layout.plan->slices[layout.owned[i]];
     Slice& slice = slices_.at(plan.id);
     const auto record = is_stored_whole(physics_) ? SliceStepper::Record::nothing : SliceStepper::Record::change;
-    SliceStepper::Finished& finished = slices[i].finished =
-        slice.stepper.finish(pass_->forces(i), record, pass_->doubtful_forces(i));
+    const std::span<const Force> forces = pass_->forces(i);
+    SliceStepper::Finished& finished = slices[i].finished;
+    if (std::optional<DelegatedSlices::Result> result = delegated_.take_result(i)) {
+      finished = slice.stepper.finish_with(std::move(result->kicks));
+      finished.diagnostics = result->diagnostics;
+      slices[i].is_hedged = true;
+    } else {
+      finished = slice.stepper.finish(forces, record, pass_->doubtful_forces(i));
+    }
     add_substep(slice, std::move(finished.change));
+    const uint64_t migrants = slice.so_far.migrants / physics_.substeps;
+    slices[i].load = {plan.id, pass_->profile(i, is_last ? profile_pieces(*layout.plan) : 1), migrants};
     if (!is_last) return;
     slice.finished.push_back({plan.id, assignment.version, plan.from, finished.tally, finished.box});
-    const uint64_t migrants = slice.so_far.migrants / physics_.substeps;
-    slices[i].load = {plan.id, pass_->profile(i, profile_pieces(*layout.plan)), migrants};
     slices[i].deliveries = deliveries(assignment, layout.owned[i]);
   });
 
@@ -416,11 +513,16 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     substeps_ = 0;
     output = {.diagnostics = Diagnostics(), .preview = preview(assignment), .takeovers = std::exchange(takeovers_, {})};
     for (SliceOutput& slice : slices) {
-      output.loads.push_back(std::move(slice.load));
+      output.loads.push_back(slice.load);
       output.tally += slice.finished.tally;
       *output.diagnostics += slice.finished.diagnostics;
       std::move(slice.deliveries.begin(), slice.deliveries.end(), std::back_inserter(output.deliveries));
     }
+  }
+  for (const SliceOutput& slice : slices) {
+    double& cost = output.costs.emplace_back();
+    for (const Piece& piece : slice.load.profile) cost += piece.cost;
+    output.hedges_used += slice.is_hedged ? 1 : 0;
   }
   if (assignment.groups.size() > 1) output.targets = targets_ = pass_->targets();
   finished_pass_ = std::move(pass_);

@@ -9,6 +9,8 @@
 
 #include "dynamics/leapfrog.h"
 #include "run/assignment.h"
+#include "run/delegated_slices.h"
+#include "run/guest.h"
 #include "run/hot_slices.h"
 #include "run/inbox.h"
 
@@ -35,6 +37,8 @@ struct StepOutput {
   std::optional<Bytes> preview;  // If one was asked for.
   Bytes targets;                 // See ForcePass::targets.
   Takeovers takeovers;
+  std::vector<double> costs;  // Of each owned slice's walk.
+  uint32_t hedges_used = 0;
 };
 
 struct Departures {
@@ -50,6 +54,8 @@ struct PassTurn {
   ForcePass::Output output;
   ForcePass::Stage stage;
   double cost;
+  ForcePass::Progress progress;
+  bool has_refuted_a_helper = false;
 };
 
 // What a worker publishes once its tree is built.
@@ -92,8 +98,18 @@ class LocalDomain {
   PassTurn advance_pass(CellMessages messages);
   TreeSummary summarize(const Assignment& assignment, double reach_margin) const;
   void receive_top(TopOfTree top);
-  // Only the last leapfrog step of a step has more than `targets` in its output.
+  // Only the last leapfrog step of a step has more than `targets`, `costs` and `hedges_used` in its output.
   StepOutput finish(const Assignment& assignment);
+
+  // Hedged walks. Only while the pass is walking:
+  DelegatedSlices& delegated();
+  // Turns guests' requests for cells into their replies, and drops those that make no sense.
+  enum class Tree { present, finished };
+  void answer_guests(Tree tree, std::vector<HedgeInbox::Letter>& letters);
+  // There is one guest at a time. These may be called between any two other calls, and do not throw.
+  GuestTurn begin_guest(const Assignment& assignment, const pb::WalkRequest& request);
+  GuestTurn advance_guest(CellMessages replies, const Guest::Audit& audit);
+  void end_guest() { guest_.reset(); }
 
   // These use the pass of the last `finish`. A sample can be drawn only until the next pass is first advanced.
   std::vector<ForcePass::CellMessage> answer_from_finished_pass(CellMessages messages);
@@ -133,7 +149,11 @@ class LocalDomain {
   bool rewind(SliceId slice, const Version& version);
   void load(SliceId slice, const Version& version, HotSlices::Use use);
   void keep_backed_up_slices_hot(const Layout& layout, Step step);
+  void free_guests_memory();
+  uint64_t bytes_for_owned(uint64_t arrivals);
   void fit_hot_slices(uint64_t arrivals = 0);
+  void leave_the_rest_to_hot_slices();
+  GuestTurn give_up_guest(const Error& error);
   void generate(const Assignment& assignment);
   void take_ownership(const Assignment& assignment, Step committed);
   Departures address(std::map<Route, Particles> migrants, const Assignment& assignment);
@@ -151,6 +171,7 @@ class LocalDomain {
   std::map<SliceId, SliceState> prepared_;
   HotSlices hot_;
   uint64_t memory_bytes_;
+  uint64_t owned_bytes_ = 0;            // What is set aside for the owned particles.
   uint64_t most_owned_ = 0;             // `gravity_` keeps the memory for so many particles.
   Takeovers takeovers_;                 // Since the last StepOutput.
   std::map<Route, Particles> staying_;  // Migrants between this server's own slices.
@@ -159,6 +180,10 @@ class LocalDomain {
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
   std::unique_ptr<ForcePass> finished_pass_;
+  DelegatedSlices delegated_;
+  uint64_t guests_bytes_ = 0;  // `guests_gravity_` keeps the memory of its largest guest.
+  std::unique_ptr<Gravity> guests_gravity_;
+  std::optional<Guest> guest_;
   Bytes targets_;  // Of the last pass that was finished in this run, in whichever epoch.
 };
 

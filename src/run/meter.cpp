@@ -1,5 +1,6 @@
 #include "run/meter.h"
 
+#include <string_view>
 #include <utility>
 
 namespace driftwell {
@@ -7,6 +8,7 @@ namespace {
 
 const char* purpose_of(const pb::StepMessage& message) {
   if (message.has_cells()) return "remote_mass";
+  if (message.has_hedge()) return kHedgePhase;
   return message.has_migrants() || message.has_offer() || message.has_request() ? "migrants" : "relayed";
 }
 
@@ -21,12 +23,19 @@ void Meter::charge_wait(const char* phase) {
 }
 
 void Meter::charge_work(const char* phase) {
-  busy_s_ += uncharged_s();
+  if (std::string_view(phase) != kHedgePhase) busy_s_ += uncharged_s();
   charge_wait(phase);
 }
 
+double Meter::hedge_s() const { return costs_.seconds().contains(kHedgePhase) ? costs_.seconds().at(kHedgePhase) : 0; }
+
 void Meter::count(const pb::StepMessage& message, size_t receivers) {
   (*costs_.mutable_bytes())[purpose_of(message)] += receivers * message.ByteSizeLong();
+}
+
+void Meter::count_hedged_walks(uint32_t asked, uint32_t used) {
+  costs_.set_hedges_asked(costs_.hedges_asked() + asked);
+  costs_.set_hedges_used(costs_.hedges_used() + used);
 }
 
 pb::Costs Meter::take() {

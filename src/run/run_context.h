@@ -9,6 +9,7 @@
 #include "run/local_domain.h"
 #include "run/meter.h"
 #include "run/run_host.h"
+#include "run/walk_gauge.h"
 
 namespace driftwell {
 
@@ -19,6 +20,7 @@ struct RunContext {
   const Physics physics;
   const double reach_margin;
   Meter meter;
+  WalkGauge gauge;
 
   std::map<Round, RoundInbox> inboxes;
 
@@ -29,10 +31,18 @@ struct RunContext {
   std::map<ServerId, SharedBytes> peers_targets;  // The latest from each server of another group.
 
   void send(std::span<const ServerId> to, pb::StepMessage message) {
+    if (to.empty()) return;
     meter.count(message, to.size());
     host.send(to, std::move(message));
   }
   void send(ServerId to, pb::StepMessage message) { send({&to, 1}, std::move(message)); }
+  // A guest may need cells from the server on which it runs.
+  void send(ServerId to, Round round, pb::Hedge hedge) {
+    if (to == self) return inboxes[round].hedge.add({self, std::move(hedge)});
+    pb::StepMessage message = round.message();
+    *message.mutable_hedge() = std::move(hedge);
+    send(to, std::move(message));
+  }
 };
 
 }  // namespace driftwell

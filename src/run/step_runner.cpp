@@ -30,6 +30,10 @@ std::vector<SliceId> given_away(const Assignment& assignment, ServerId self) {
   return handovers(assignment, [&](ServerId old_owner, ServerId) { return old_owner == self; });
 }
 
+Hedging hedging_of(const pb::Run& run) {
+  return run.balance_mode() == static_cast<uint32_t>(BalanceMode::scrambled) ? Hedging::at_random : Hedging::when_late;
+}
+
 void log_costs(Step step, uint64_t particles, const pb::Costs& costs) {
   std::string details;
   for (const auto& [phase, time_s] : costs.seconds()) details += fmt::format(" {}_s={:.3f}", phase, time_s);
@@ -58,7 +62,8 @@ void StepRunner::handle(const Action& action) {
 }
 
 StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan, SharedLayout layout)
-    : executor_(parts.executor),
+    : clock_(parts.clock),
+      executor_(parts.executor),
       store_(parts.store),
       kept_forecasts_(parts.kept_forecasts),
       epoch_(epoch),
@@ -70,6 +75,8 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
                parts.reach_margin, Meter(parts.clock, parts.executor)},
       replicator_(parts.self, parts.clock, parts.host, [this] { ask_for_records(); }),
       warmer_(parts.self, parts.executor, parts.store, parts.domain.hot_slices(), context_.physics),
+      hedger_(context_, parts.clock, hedging_of(run_), random_(), [this] { handle([] {}); }),
+      helper_(context_, parts.clock, hedging_of(run_), run_.audit_share(), random_()),
       forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
       step_{plan.step()},
       committed_(start_.step) {
@@ -175,9 +182,14 @@ void StepRunner::receive(ServerId from, pb::StepMessage message) {
     if (targets != nullptr) context_.peers_targets[from] = share(std::move(*targets->mutable_targets()));
 
     const Round round{{message.step()}, message.round()};
+    if (message.hedge().has_echo()) return helper_.take_echo(from, Instant(message.hedge().echo()));
+    if (message.hedge().has_ping()) {
+      message.mutable_hedge()->set_echo(message.hedge().ping());
+      return context_.send(from, std::move(message));
+    }
     if (finished_pass_ && round < finished_pass_->round) return;  // A late reply that nobody needs.
     if (context_.inboxes.size() > kMaxOpenRounds) throw DataError("too many messages came out of turn");
-    context_.inboxes[round].add(from, std::move(message));
+    context_.inboxes[round].add(from, std::move(message), clock_.now());
   });
 }
 
@@ -224,6 +236,7 @@ void StepRunner::run(Job job) {
       context_.meter.charge_work(phase);
       if (*failure) std::rethrow_exception(*failure);
       done();
+      follow_walk();
       if (const std::optional<Round> round = task_ ? task_->take_finished_round() : std::nullopt) keep_pass(*round);
       if (task_ && task_->stage() == StepTask::Stage::done) finish_task();
       awaited_ = task_ ? task_->awaited() : "wait_plan";
@@ -235,8 +248,50 @@ void StepRunner::run(Job job) {
 std::optional<Job> StepRunner::next_job() {
   if (std::optional<Job> job = answer_late_peers()) return job;
   if (has_failed_) return std::nullopt;
+  if (std::optional<Job> job = hedge()) return job;
+  if (hedger_.holds_walk()) return std::nullopt;
   if (std::optional<Job> job = advance_step()) return job;
   return draw_sample();
+}
+
+// A backup has a slice only as it was between steps, so only the first leapfrog step of a step can be hedged.
+void StepRunner::follow_walk() {
+  const std::optional<Round> round = task_ ? task_->planted_round() : std::nullopt;
+  if (!round || task_->substep() > 0 || context_.physics.substeps >= kSubstepsStoredWhole) return;
+  if (std::exchange(hedged_round_, round) != round) {
+    hedger_.begin(assignments_.at(step_), *round);
+    helper_.begin(assignments_.at(step_), *round);
+  }
+  if (task_->stage() != StepTask::Stage::walk) hedger_.end();
+}
+
+std::optional<Job> StepRunner::hedge() {
+  if (finished_pass_) {
+    if (std::optional<Job> job = answer_guests(LocalDomain::Tree::finished, finished_pass_->round)) return job;
+  }
+  if (const std::optional<Round> round = task_ ? task_->planted_round() : std::nullopt) {
+    if (std::optional<Job> job = answer_guests(LocalDomain::Tree::present, *round)) return job;
+  }
+  if (std::optional<Job> job = hedger_.next_job()) {
+    task_->wake_pass();
+    return job;
+  }
+  const bool is_awaited = task_ && task_->has_cell_messages() && !hedger_.holds_walk();
+  return is_awaited ? std::nullopt : helper_.next_job();
+}
+
+std::optional<Job> StepRunner::answer_guests(LocalDomain::Tree tree, Round round) {
+  std::vector<HedgeInbox::Letter>& requests = context_.inboxes[round].hedge.cell_requests;
+  if (requests.empty()) return std::nullopt;
+  return make_job(
+      kHedgePhase,
+      [&domain = context_.domain, tree, letters = std::exchange(requests, {})]() mutable {
+        domain.answer_guests(tree, letters);
+        return std::move(letters);
+      },
+      [this, round](std::vector<HedgeInbox::Letter> replies) {
+        for (HedgeInbox::Letter& reply : replies) context_.send(reply.from, round, std::move(reply.message));
+      });
 }
 
 std::optional<Job> StepRunner::answer_late_peers() {
@@ -309,9 +364,7 @@ void StepRunner::keep_pass(Round round) {
 
   const Layout& layout = *assignments_.at(step_)->layout;
   if (layout.owned.empty() || !(run_.audit_share() > 0)) return;
-  // A backup is in another lab, and the link to it is warm.
-  const SlicePlan& slice = layout.plan->slices[layout.owned[random_() % layout.owned.size()]];
-  if (!slice.backups.empty()) finished_pass_->auditor = slice.backups[0];
+  finished_pass_->auditor = layout.auditor(random_());
   ++passes_without_audit_;
 }
 
@@ -325,14 +378,19 @@ void StepRunner::finish_task() {
   end_step(std::move(output), std::move(loads));
 }
 
-// The balancer plans for one leapfrog step.
-pb::Report StepRunner::loads_of(const StepOutput& output) const {
+// The balancer plans for one leapfrog step. It must see this server's own speed, or it would leave a lasting slowness
+// to the helpers.
+pb::Report StepRunner::loads_of(const StepOutput& output) {
   pb::Report report;
   report.set_step(step_.value);
+  const Meter& meter = context_.meter;
+  const double busy_s = meter.busy_s() + context_.gauge.take_spared_s();
+  const double cpu_s =
+      meter.hedge_s() > 0 ? meter.cpu_s() * busy_s / (meter.busy_s() + meter.hedge_s()) : meter.cpu_s();
   const ServerLoad load{.id = context_.self,
-                        .busy_s = context_.meter.busy_s() / context_.physics.substeps,
+                        .busy_s = busy_s / context_.physics.substeps,
                         .slices = output.loads,
-                        .cpu_s = context_.meter.cpu_s() / context_.physics.substeps};
+                        .cpu_s = cpu_s / context_.physics.substeps};
   report.mutable_loads()->add_loads(to_wire(load).SerializeAsString());
   if (output.preview) report.mutable_loads()->add_previews(*output.preview);
   if (output.diagnostics) report.mutable_loads()->set_diagnostics(output.diagnostics->encode());

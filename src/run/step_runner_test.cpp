@@ -45,6 +45,9 @@ class SmallPool {
     uint64_t memory_bytes = 0;
     float planned_count = 0;
     Physics physics = test_physics();
+    bool hedges_at_random = false;
+    // May change a message of a hedged walk on its way, and returns whether it arrives.
+    std::function<bool(pb::Hedge&)> meddle = [](pb::Hedge&) { return true; };
   };
 
   // The first plan is that of step 0.
@@ -95,6 +98,7 @@ class SmallPool {
 
   std::map<Step, Tally> tallies;
   std::map<std::pair<Step, SliceId>, Bytes> records;
+  std::map<std::pair<Step, ServerId>, Bytes> diagnostics;
   std::map<std::string, int> events;
   std::set<Round> rounds;
   uint64_t largest_batch = 0;
@@ -129,6 +133,7 @@ class SmallPool {
     Duration process_cpu_time() const override { return {}; }
 
     void send(std::span<const ServerId> to, pb::StepMessage message) override {
+      if (message.has_hedge() && !pool_.options_.meddle(*message.mutable_hedge())) return;
       if (message.has_member_summary()) pool_.rounds.insert({{message.step()}, message.round()});
       pool_.largest_batch = std::max(pool_.largest_batch, message.migrants().count());
       for (const ServerId id : to) {
@@ -143,6 +148,7 @@ class SmallPool {
       }
     }
     void report(pb::Report report) override {
+      if (report.has_loads()) pool_.diagnostics[{{report.step()}, id_}] = report.loads().diagnostics();
       if (!report.has_stored()) return;
       pool_.tallies[{report.step()}] += from_wire(report.stored().tally());
       if (report.step() == 0) after({}, [this] { runner_->mark_committed({}, true); });
@@ -209,6 +215,7 @@ class SmallPool {
     pb::Run& run = *plan.mutable_start()->mutable_run();
     run.set_id(kRun);
     run.set_audit_share(0.2);
+    if (options_.hedges_at_random) run.set_balance_mode(static_cast<uint32_t>(BalanceMode::scrambled));
     *run.mutable_physics() = to_wire(options_.physics);
     for (const auto& [id, server] : servers_) {
       if ((id - 1) % options_.group_size == 0) plan.add_groups();
@@ -386,6 +393,60 @@ TEST(StepRunner, StoresAllStepsBeforeOneThatFails) {
     EXPECT_EQ(pool.tallies, serial_tallies(particles, 2));
     EXPECT_EQ(pool.events["off the grid"], 1);
   }
+}
+
+std::vector<Plan> plans_to_hedge(const Particles& particles) {
+  return std::vector(7, plan_for(particles, {1, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 3}, 3));
+}
+
+TEST(HedgedWalks, ChangeNoRecordAndNoEnergyInAnyKindOfRun) {
+  std::vector kinds(4, test_physics());
+  kinds[1].accuracy = 1e-5;  // Its kicks are too wide to code.
+  kinds[2].substeps = 3;
+  kinds[3].dt = -kinds[3].dt;
+  kinds[3].version = kOldestPhysicsVersion;
+  for (size_t i = 0; i < kinds.size(); ++i) {
+    SCOPED_TRACE(i);
+    const Particles particles = random_particles(i == 0 ? 150'000 : 600, 10);
+    const SmallPool plain(particles, plans_to_hedge(particles), {.physics = kinds[i]});
+    SmallPool hedged(particles, plans_to_hedge(particles), {.seed = i, .physics = kinds[i], .hedges_at_random = true});
+    EXPECT_GT(hedged.events["helper's kicks used"], 0);
+    EXPECT_EQ(hedged.events["helper's kicks refuted"] + hedged.events["guest failed"], 0);
+    EXPECT_EQ(hedged.tallies, plain.tallies);
+    EXPECT_TRUE(hedged.records == plain.records);
+    EXPECT_TRUE(hedged.diagnostics == plain.diagnostics);
+  }
+}
+
+TEST(HedgedWalks, HoldNobodyUpIfTheirMessagesAreLostOrSpoilt) {
+  const Particles particles = random_particles(600, 11);
+  const std::vector<std::function<bool(pb::Hedge&)>> mishaps{[](pb::Hedge& hedge) { return !hedge.has_request(); },
+                                                             [](pb::Hedge& hedge) { return !hedge.has_result(); },
+                                                             [](pb::Hedge& hedge) {
+                                                               if (!hedge.result().kicks().empty())
+                                                                 (*hedge.mutable_result()->mutable_kicks())[20] ^= 1;
+                                                               return true;
+                                                             },
+                                                             [](pb::Hedge& hedge) {
+                                                               if (hedge.has_request())
+                                                                 hedge.mutable_request()->mutable_brief()->resize(40);
+                                                               return true;
+                                                             }};
+  for (const auto& mishap : mishaps) {
+    SmallPool pool(particles, plans_to_hedge(particles), {.hedges_at_random = true, .meddle = mishap});
+    EXPECT_EQ(pool.tallies, serial_tallies(particles, 6));
+    EXPECT_GT(pool.events["help asked for"], 0);
+    EXPECT_EQ(pool.events["helper's kicks used"], 0);
+  }
+}
+
+TEST(HedgedWalks, AreDeclinedByAServerWithNoMemoryToSpare) {
+  const Particles particles = random_particles(600, 12);
+  SmallPool pool(particles, plans_to_hedge(particles),
+                 {.memory_bytes = 70'000, .planned_count = 400, .hedges_at_random = true});
+  EXPECT_EQ(pool.tallies, serial_tallies(particles, 6));
+  EXPECT_GT(pool.events["help declined"], 0);
+  EXPECT_EQ(pool.events["slice walked for its owner"], 0);
 }
 
 TEST(SummaryRoutes, GiveEachWorkerOneProviderInEveryOtherGroupThatHasWorkers) {

@@ -1,6 +1,15 @@
 #include "run/step_task.h"
 
 namespace driftwell {
+namespace {
+
+std::vector<SliceId> owned_slices(const Layout& layout) {
+  std::vector<SliceId> slices;
+  for (const size_t range : layout.owned) slices.push_back(layout.plan->slices[range].id);
+  return slices;
+}
+
+}  // namespace
 
 void send_cell_messages(RunContext& context, Round round, std::vector<ForcePass::CellMessage> messages) {
   for (ForcePass::CellMessage& cells : messages) {
@@ -39,6 +48,11 @@ std::optional<Job> StepTask::next_job() {
 const char* StepTask::awaited() const {
   if (stage_ <= Stage::build) return "wait_migrants";  // A neighbour's border comes once it has its migrants.
   return stage_ <= Stage::await_top ? "wait_top" : "wait_remote_mass";
+}
+
+bool StepTask::has_cell_messages() const {
+  const auto inbox = context_.inboxes.find(round_);
+  return stage_ >= Stage::walk && inbox != context_.inboxes.end() && !inbox->second.cell_messages.empty();
 }
 
 StepOutput StepTask::take_output() {
@@ -107,6 +121,7 @@ std::optional<Job> StepTask::build() {
 }
 
 void StepTask::publish(std::optional<TreeSummary> tree) {
+  context_.gauge.publish_tree();
   pb::MemberSummary summary;
   pb::DomainState& state = *summary.mutable_state();
   state.set_server(context_.self);
@@ -159,7 +174,11 @@ std::optional<Job> StepTask::walk() {
         pass_has_work_ = turn.output.more;
         const double cost = turn.cost - std::exchange(pass_cost_, turn.cost);
         cost_ += cost;
-        context_.host.worked(cost, context_.meter.busy_s() - busy_before_s);
+        const double busy_s = context_.meter.busy_s() - busy_before_s;
+        context_.host.worked(cost, busy_s);
+        context_.gauge.add_turn(owned_slices(*assignment_->layout), turn.progress, busy_s);
+        is_planted_ = true;
+        if (turn.has_refuted_a_helper) context_.host.event("helper's kicks refuted");
         if (turn.stage == ForcePass::Stage::finished) stage_ = Stage::kick;
       });
 }
@@ -169,6 +188,10 @@ Job StepTask::kick() {
       "kick", [&domain = context_.domain, assignment = assignment_] { return domain.finish(*assignment); },
       [this](StepOutput output) {
         context_.own_targets = std::move(output.targets);
+        context_.gauge.end_walk(output.costs);
+        context_.meter.count_hedged_walks(0, output.hedges_used);
+        if (output.hedges_used > 0) context_.host.event("helper's kicks used");
+        is_planted_ = false;
         output_ = std::move(output);
         finished_round_ = std::exchange(round_, round_.next());
         pass_cost_ = 0;

@@ -43,6 +43,13 @@ class StepTask {
   // The phase to charge while it has no job.
   const char* awaited() const;
   double cost_so_far() const { return cost_; }
+  // The round of its force pass, from the planting of the top of the tree until the kick.
+  std::optional<Round> planted_round() const { return is_planted_ ? std::optional(round_) : std::nullopt; }
+  uint32_t substep() const { return substep_; }
+  // Other workers may be waiting for its next job.
+  bool has_cell_messages() const;
+  // Slices have been delegated, settled or recalled.
+  void wake_pass() { pass_has_work_ = true; }
   // The round of a force pass that has been kicked since the last call, if there is one.
   std::optional<Round> take_finished_round() { return std::exchange(finished_round_, std::nullopt); }
   // Once done.
@@ -74,6 +81,7 @@ class StepTask {
   std::vector<uint64_t> counts_;  // Of the particles in each owned slice.
   std::optional<TopOfTree> top_;  // Until the force pass has it.
   bool pass_has_work_ = false;    // It can go on without a further message.
+  bool is_planted_ = false;
   double pass_cost_ = 0;
   double cost_ = 0;  // Of all its passes.
   StepOutput output_;

@@ -29,6 +29,7 @@ Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.ti
                               {"power cut", &Faults::cut_power},
                               {"power cut while writing", &Faults::cut_power_inside_a_job},
                               {"pause", &Faults::pause},
+                              {"helpers are waylaid", &Faults::waylay_helpers},
                               {"slow server", &Faults::slow_down},
                               {"voter dies", &Faults::kill_voter},
                               {"partition", &Faults::partition},
@@ -219,6 +220,30 @@ bool Faults::cut_power_inside_a_job() {
   host.cut_power_after(chance_.below(8));
   later(1s, [this, &host] { restart_later(host); });
   return host.up();
+}
+
+// From now on, a server may crash or be paused while it walks a slice for another.
+bool Faults::waylay_helpers() {
+  if (std::exchange(waylays_helpers_, true)) return false;
+  world_.on_event = [this, before = world_.on_event](Host& host, std::string_view event) {
+    before(host, event);
+    if (event != "guest taken in" || !chance_.happens(0.3)) return;
+    later(chance_.between(0ms, 3 * world_.scenario.job_time), [this, &host] { strike_helper(host); });
+  };
+  return true;
+}
+
+void Faults::strike_helper(Host& host) {
+  if (!host.wanted) return;
+  referee_.note_fault();
+  if (chance_.happens(0.5)) {
+    world_.timeline.count(host.name(), "(fault) a helper crashes");
+    host.crash();
+    return restart_later(host);
+  }
+  world_.timeline.count(host.name(), "(fault) a helper is paused");
+  host.pause();
+  later(spell(), [&host] { host.resume(); });
 }
 
 bool Faults::pause() {

@@ -63,6 +63,8 @@ class Faults {
   bool destroy_both_holders();
   bool outage();
   bool ambush();
+  bool waylay_helpers();
+  void strike_helper(Host& host);
 
   Group wanted() const;
   Host& victim();
@@ -86,6 +88,7 @@ class Faults {
   std::map<ServerId, std::vector<Backup>> backups_;
   bool has_restored_machines_ = false;
   HostSet due_for_restart_;
+  bool waylays_helpers_ = false;
   bool healed_ = false;
 };
 

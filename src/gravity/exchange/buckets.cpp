@@ -20,6 +20,16 @@ Buckets::Buckets(const Rules& rules, const Domain& domain, std::span<const Range
   if (borders_.empty()) join_shared_buckets();
 }
 
+Buckets::Buckets(const Rules& rules, const Domain& domain, BorderMessage edges, Workspace& workspace)
+    : rules_(rules),
+      domain_(domain),
+      workspace_(workspace),
+      sorted_(sort_into_key_runs(rules, domain, workspace.sort)),
+      counts_hold_(true) {
+  for (const KeyRun& key_run : sorted_.key_runs) buckets_.push_back({key_run});
+  join(borders_[domain.self()].emplace(std::move(edges)).claims);
+}
+
 std::vector<ForcePass::CellMessage> Buckets::border_messages() const {
   std::vector<ForcePass::CellMessage> messages;
   for (const auto& entry : borders_) messages.push_back({entry.first});
@@ -55,10 +65,14 @@ void Buckets::join_shared_buckets() {
   for (const auto& entry : borders_) {
     claims.insert(claims.end(), entry.second->claims.begin(), entry.second->claims.end());
   }
+  join(find_shared_buckets(std::move(claims)));
+}
+
+void Buckets::join(std::span<const Claim> shared_buckets) {
   std::vector<Bucket> joined;
   joined.reserve(buckets_.size());
   auto next = buckets_.begin();
-  for (const Claim& shared : find_shared_buckets(std::move(claims))) {
+  for (const Claim& shared : shared_buckets) {
     for (; next != buckets_.end() && next->own.name.first < shared.name.first; ++next) {
       joined.push_back(std::move(*next));
     }

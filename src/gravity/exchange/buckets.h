@@ -22,6 +22,8 @@ class Buckets {
 
   // Sorts the particles.
   Buckets(const Rules& rules, const Domain& domain, std::span<const RangeForecast> forecasts, Workspace& workspace);
+  // The same for a guest, whose shared buckets are the claims of `edges`.
+  Buckets(const Rules& rules, const Domain& domain, BorderMessage edges, Workspace& workspace);
 
   // One message for each neighbour.
   std::vector<ForcePass::CellMessage> border_messages() const;
@@ -42,6 +44,7 @@ class Buckets {
  private:
   BorderMessage border_message(ServerId neighbour) const;
   void join_shared_buckets();
+  void join(std::span<const Claim> shared_buckets);
   std::vector<Particle> ghosts_in(const Prefix& node) const;
   void load_staged(const Bucket& bucket, BucketParticles& particles) const;
   void load_originals(const Bucket& bucket, BucketParticles& particles) const;

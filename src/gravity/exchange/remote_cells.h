@@ -35,6 +35,7 @@ class RemoteCells {
   // Answers requests, and fills in the cells that replies bring.
   void receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out);
   void send_requests(std::vector<CellMessage>& out);
+  Bytes answer_guest(uint64_t guest, ByteView request) { return answer(guests_[guest], request); }
 
  private:
   struct Request {
@@ -59,6 +60,7 @@ class RemoteCells {
   const TopTree& top_;
   Workspace& workspace_;
   std::map<ServerId, Peer> peers_;
+  std::map<uint64_t, Peer> guests_;
   std::unordered_set<const Cell*> asked_;
   tbb::concurrent_vector<Prefix> names_;
 };

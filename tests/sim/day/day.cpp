@@ -13,7 +13,6 @@ constexpr size_t kParticlesPerServer = 256;
 constexpr double kBareStepS = 0.36;
 
 // For each particle, as measured on one-core virtual machines.
-constexpr double kWholeBytes = 33, kChangeBytes = 3;
 constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9;
 
 Options simulation_options(const DayOptions& options) {
@@ -34,8 +33,11 @@ double modelled_size(Lane lane, const Packet& packet) {
   }
   const auto message = parse<pb::Message>(*packet.body);
   const pb::StepMessage& step = message.step();
-  return actual + weight * kWholeBytes * static_cast<double>(step.migrants().count()) + modelled_bytes(step.cells()) +
-         modelled_bytes(step.member_summary().summaries()) + modelled_bytes(step.group_summary().summaries());
+  const pb::Hedge& hedge = step.hedge();
+  return actual + modelled_bytes(hedge.request().brief()) + modelled_bytes(hedge.cell_reply().cells()) +
+         modelled_bytes(hedge.result().costs()) + weight * kWholeBytes * static_cast<double>(step.migrants().count()) +
+         modelled_bytes(step.cells()) + modelled_bytes(step.member_summary().summaries()) +
+         modelled_bytes(step.group_summary().summaries());
 }
 
 }  // namespace
@@ -88,8 +90,14 @@ size_t Day::play() {
 size_t Day::pass(const std::string& name, int span_s, double mean_speed) {
   if (span_s == 0) return 0;
   const Instant from = timeline_.now();
+  auto before = timeline_.counts();
   timeline_.run(std::chrono::seconds(span_s));
-  return timetable_.summarize(name, from, kBareStepS / mean_speed);
+  const size_t uncaused = timetable_.summarize(name, from, kBareStepS / mean_speed);
+  auto after = timeline_.counts();
+  const auto count = [&](const char* event) { return after[event] - before[event]; };
+  fmt::print("  hedged walks                      {} asked for, {} declined, {} delivered\n", count("help asked for"),
+             count("help declined"), count("slice walked for its owner"));
+  return uncaused;
 }
 
 // The force pass charges for itself. This adds what it costs to get slices into memory.

@@ -11,15 +11,18 @@ namespace {
 
 // CPU time for each particle. Together they make the bare step of 0.36 s for two million.
 constexpr double kDriftS = 10e-9, kTreeS = 40e-9, kForcesS = 110e-9, kKickS = 20e-9;
-constexpr double kLongestTurnS = 0.04;
+constexpr double kLongestTurnS = 0.012;
 constexpr double kShareWithoutCells = 0.6;  // Of the forces, which can be computed before any peer has answered.
 constexpr size_t kParticlesPerRequest = 8;  // That gives a server of 256 particles about 25 peers.
 constexpr uint32_t kCellBytes = 180'000;    // In one answer. It includes the usual migrants.
 constexpr uint32_t kSummaryBytes = 12'000;  // Of one server.
+constexpr double kCopyS = 35e-9;            // To copy a hot slice, and take it to the step of a guest.
+constexpr uint32_t kBriefBytes = 300'000;   // With the arrivals.
+constexpr uint32_t kFollowUpBytes = 5000;   // A guest has no other work to hide its second round of requests.
 constexpr uint32_t kPruning = 20;
 constexpr double kSummaryByteS = 10e-9;  // To encode or decode, which is an estimate.
 
-enum class Kind : uint8_t { border, request, cells, summaries };
+enum class Kind : uint8_t { border, request, follow_up, cells, summaries };
 
 Bytes encode(Kind kind, uint32_t bytes) {
   ByteWriter writer;
@@ -56,13 +59,15 @@ class ModelledPass final : public ForcePass {
       : self_(self), decomposition_(std::move(decomposition)), owned_(std::move(owned)) {
     const std::vector<ServerId>& owners = decomposition_->owners;
     for (const auto& [range, particles] : owned_) {
-      count_ += modelled_world().particle_weight * static_cast<double>(particles->size());
+      ranges_.push_back({modelled_world().particle_weight * static_cast<double>(particles->size())});
+      count_ += ranges_.back().count;
       zeros_.resize(std::max(zeros_.size(), particles->size()));
       if (range > 0) neighbours_.insert(owners[range - 1]);
       if (range + 1 < owners.size()) neighbours_.insert(owners[range + 1]);
     }
     neighbours_.erase(self);
-    spend(kDriftS * count_);
+    if (is_guest()) neighbours_.clear();
+    spend((kDriftS + (is_guest() ? kCopyS : 0)) * count_);
   }
 
   void receive_cell_message(ServerId from, Bytes bytes) override {
@@ -70,6 +75,7 @@ class ModelledPass final : public ForcePass {
     if (kind == Kind::border) ++borders_;
     if (kind == Kind::request) askers_.push_back(from);
     if (kind == Kind::cells) --awaited_;
+    message_bytes_ += modelled_bytes(bytes);
   }
 
   std::vector<uint32_t> doubtful_forces(size_t) const override { return {}; }
@@ -79,6 +85,7 @@ class ModelledPass final : public ForcePass {
     if (stage_ >= Stage::awaiting_top) {
       for (const ServerId to : std::exchange(askers_, {})) {
         output.cell_messages.push_back({to, encode(Kind::cells, kCellBytes)});
+        message_bytes_ += kCellBytes;
       }
     }
     if (stage_ == Stage::sorting) {
@@ -89,14 +96,19 @@ class ModelledPass final : public ForcePass {
       output.more = true;
     } else if (stage_ == Stage::building && borders_ >= neighbours_.size()) {
       spend(kTreeS * count_ / 2);
-      stage_ = Stage::awaiting_top;
+      stage_ = is_guest() ? Stage::planting : Stage::awaiting_top;
+      output.more = is_guest();
     } else if (stage_ == Stage::planting) {
       for (const ServerId to : peers()) output.cell_messages.push_back({to, encode(Kind::request, 0)});
       awaited_ = peers().size();
       stage_ = Stage::walking;
       output.more = true;
     } else if (stage_ == Stage::walking) {
-      output.more = walk();
+      if (is_guest() && awaited_ == 0 && !std::exchange(has_followed_up_, true)) {
+        for (const ServerId to : peers()) output.cell_messages.push_back({to, encode(Kind::follow_up, 0)});
+        awaited_ = peers().size();
+      }
+      output.more = !output.cell_messages.empty() || walk();
     }
     return output;
   }
@@ -122,10 +134,8 @@ class ModelledPass final : public ForcePass {
   }
 
   std::span<const Force> forces(size_t i) const override {
-    if (i == 0) {
-      spend(kKickS * count_);
-      modelled_world().on_kick(self_);
-    }
+    spend(kKickS * ranges_[i].count);
+    if (i + 1 == ranges_.size() && !is_guest()) modelled_world().on_kick(self_);
     return std::span(zeros_).first(owned_[i].particles->size());
   }
 
@@ -145,7 +155,34 @@ class ModelledPass final : public ForcePass {
     return result;
   }
 
+  Progress progress() const override {
+    Progress progress{.message_bytes = message_bytes_};
+    for (const Range& range : ranges_) progress.ranges.push_back({range.count, 1e9 * range.walked_s});
+    return progress;
+  }
+  Bytes delegate(size_t i, uint64_t) override {
+    ranges_[i].turn = ++delegations_;
+    return encode(Kind::summaries, kBriefBytes);
+  }
+  void settle(size_t i, ByteView) override { ranges_[i].turn = kNever; }
+  void recall(size_t i) override { ranges_[i].turn = 0; }
+  std::vector<Witness> witnesses(size_t) const override { return {}; }
+  Bytes answer_guest(uint64_t, ByteView request) override {
+    return encode(Kind::cells, kind_of(request) == Kind::request ? kCellBytes : kFollowUpBytes);
+  }
+  // They stand in for the size of the kicks.
+  Bytes guests_costs() const override { return encode(Kind::cells, static_cast<uint32_t>(kChangeBytes * count_)); }
+
  private:
+  static constexpr size_t kNever = SIZE_MAX;
+  struct Range {
+    double count = 0;
+    double walked_s = 0;
+    size_t turn = 0;  // Counts delegations. Those with 0 are walked first, and then the highest.
+  };
+
+  bool is_guest() const { return self_ == 0; }
+
   std::set<ServerId> peers() const {
     const Cuts& cuts = decomposition_->cuts;
     std::set<ServerId> found;
@@ -162,17 +199,30 @@ class ModelledPass final : public ForcePass {
 
   // Returns whether there is more to do without another message.
   bool walk() {
-    const double possible_s = kForcesS * count_ * (awaited_ == 0 ? 1 : kShareWithoutCells);
-    const double until_s = std::min(walked_s_ + kLongestTurnS, possible_s);
-    spend(until_s - std::exchange(walked_s_, until_s));
-    if (walked_s_ < possible_s) return true;
-    if (awaited_ == 0) stage_ = Stage::finished;
-    return false;
+    const double particle_s = kForcesS * (awaited_ == 0 ? 1 : kShareWithoutCells);
+    Range* next = nullptr;
+    for (Range& range : ranges_) {
+      if (range.turn == kNever || range.walked_s >= particle_s * range.count) continue;
+      if (!next || (next->turn != 0 && (range.turn == 0 || range.turn > next->turn))) next = &range;
+    }
+    if (!next) {
+      if (awaited_ == 0) stage_ = Stage::finished;
+      return false;
+    }
+    const double until_s = std::min(next->walked_s + kLongestTurnS, particle_s * next->count);
+    const double turn_s = until_s - std::exchange(next->walked_s, until_s);
+    walked_s_ += turn_s;
+    spend(turn_s);
+    return true;
   }
 
   ServerId self_;
   std::shared_ptr<const Decomposition> decomposition_;
   std::vector<OwnedRange> owned_;
+  std::vector<Range> ranges_;
+  size_t delegations_ = 0;
+  double message_bytes_ = 0;
+  bool has_followed_up_ = false;
   double count_ = 0;
   std::vector<Force> zeros_;
   std::set<ServerId> neighbours_;  // On the curve.
@@ -224,6 +274,10 @@ Gravity::~Gravity() = default;
 std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
                                           std::vector<OwnedRange> owned, std::vector<RangeForecast>) {
   return std::make_unique<sim::ModelledPass>(self, std::move(decomposition), std::move(owned));
+}
+
+std::unique_ptr<ForcePass> Gravity::begin_guest(const Decomposition& decomposition, OwnedRange range, ByteView) {
+  return begin(0, std::make_shared<const Decomposition>(decomposition), {range}, {});
 }
 
 class GroupSummaries::Tree {

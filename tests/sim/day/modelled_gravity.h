@@ -9,6 +9,9 @@
 
 namespace driftwell::sim {
 
+// For each particle, as measured on one-core virtual machines.
+constexpr double kWholeBytes = 33, kChangeBytes = 3;
+
 // There is one, and it must be filled in before any server starts.
 struct ModelledWorld {
   std::vector<Key> keys;  // Of all particles, sorted. They never move.

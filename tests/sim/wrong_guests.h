@@ -1,0 +1,9 @@
+// Lets every helper compute wrong forces for the slices of others, and right ones for its own. The owners must notice.
+#pragma once
+
+namespace driftwell::sim {
+
+// It holds for the whole process.
+bool& guests_compute_wrongly();
+
+}  // namespace driftwell::sim
