@@ -46,9 +46,10 @@ void raise_speeds(Speeds& speeds, const Particles& particles, size_t begin, size
   }
 }
 
-Bytes checksum_bytes(ByteView bytes) {
+// It covers the words too, since the reader may have other predictions than the writer.
+Bytes checksum_bytes(ByteView code, ByteView words) {
   ByteWriter out;
-  out.put<uint64_t>(checksum(bytes));
+  out.put<uint64_t>(3 * checksum(code) + checksum(words));
   return out.take();
 }
 
@@ -178,8 +179,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
   } else if (record != Record::nothing) {
     change += undo.kicks;
   }
-  // The reader may have other predictions than the writer.
-  if (record == Record::kicks) change += checksum_bytes(undo.kicks);
+  if (record == Record::kicks) change += checksum_bytes(change, undo.kicks);
   finished.change = share(std::move(change));
   finished_.push_back(*std::exchange(unfinished_, std::nullopt));
   return finished;
@@ -203,7 +203,7 @@ SliceStepper::GivenKicks SliceStepper::read_kicks(Bytes recorded) const {
   } else {
     kicks.words = kicks.code;
   }
-  if (kicks.words.size() != particles_.size() * kick_bytes || checksum_bytes(kicks.words) != claimed) {
+  if (kicks.words.size() != particles_.size() * kick_bytes || checksum_bytes(kicks.code, kicks.words) != claimed) {
     throw DataError("kicks do not match their checksum");
   }
   return kicks;
