@@ -9,15 +9,15 @@
 namespace driftwell {
 
 // For each particle: its walk, until one has been measured,
-constexpr double kUsualCostOfAParticle = 110;
+constexpr double kUsualCostOfAParticle = 190;
 // its kick, its drift and its part of the tree,
-constexpr double kCostBetweenWalks = 55;
+constexpr double kCostBetweenWalks = 70;
 // all that a helper does besides the walk,
-constexpr double kCostOfHosting = 100;
+constexpr double kCostOfHosting = 140;
 // and what an owner pays for help, mostly in bytes.
-constexpr double kCostOfDelegating = 25;
+constexpr double kCostOfDelegating = 35;
 // To select, code and carry a byte of cells, at either end.
-constexpr double kCostOfACellByte = 6;
+constexpr double kCostOfACellByte = 8;
 
 // A server's pace is that of about this share of its walk,
 constexpr double kShareOfWalkRemembered = 0.4;
