@@ -30,7 +30,7 @@ void Meter::charge_work(const char* phase) {
 double Meter::hedge_s() const { return costs_.seconds().contains(kHedgePhase) ? costs_.seconds().at(kHedgePhase) : 0; }
 
 void Meter::count(const pb::StepMessage& message, size_t receivers) {
-  (*costs_.mutable_bytes())[purpose_of(message)] += receivers * message.ByteSizeLong();
+  if (receivers > 0) (*costs_.mutable_bytes())[purpose_of(message)] += receivers * message.ByteSizeLong();
 }
 
 void Meter::count_hedged_walks(uint32_t asked, uint32_t used) {

@@ -31,7 +31,6 @@ struct RunContext {
   std::map<ServerId, SharedBytes> peers_targets;  // The latest from each server of another group.
 
   void send(std::span<const ServerId> to, pb::StepMessage message) {
-    if (to.empty()) return;
     meter.count(message, to.size());
     host.send(to, std::move(message));
   }

@@ -33,7 +33,8 @@ def test_an_owner_refuses_wrong_kicks_and_outlasts_its_helpers(start_pool, refer
     pool = start_pool("--ic", SMALL, "--servers", 4, "--balance", "scrambled", "--audit-share", 0)
     pool.wait_for_step(3)
     restart_with_wrong_guests(pool.servers[2])
-    wait_until(lambda: "one of the two computes wrongly" in pool.log.read_text(), "an owner to notice")
+    logs = list(pool.dir.glob("logs/*.log"))
+    wait_until(lambda: any("one of the two computes wrongly" in log.read_text() for log in logs), "an owner to notice")
     for end in (signal.SIGSTOP, signal.SIGKILL):
         used = total(pool, "hedges_used")
         pool.servers[1].signal(end)

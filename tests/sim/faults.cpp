@@ -29,7 +29,6 @@ Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.ti
                               {"power cut", &Faults::cut_power},
                               {"power cut while writing", &Faults::cut_power_inside_a_job},
                               {"pause", &Faults::pause},
-                              {"helpers are waylaid", &Faults::waylay_helpers},
                               {"slow server", &Faults::slow_down},
                               {"voter dies", &Faults::kill_voter},
                               {"partition", &Faults::partition},
@@ -53,6 +52,7 @@ Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.ti
 
 void Faults::strike() {
   back_up();
+  if (!waylays_helpers_ && chance_.happens(0.5)) waylay_helpers();
   const Kind kind = chance_.among(kinds_);
   if (!(this->*kind.strike)()) return;
   world_.timeline.count("fault", fmt::format("(fault) {}", kind.name));
@@ -223,14 +223,13 @@ bool Faults::cut_power_inside_a_job() {
 }
 
 // From now on, a server may crash or be paused while it walks a slice for another.
-bool Faults::waylay_helpers() {
-  if (std::exchange(waylays_helpers_, true)) return false;
+void Faults::waylay_helpers() {
+  waylays_helpers_ = true;
   world_.on_event = [this, before = world_.on_event](Host& host, std::string_view event) {
     before(host, event);
-    if (event != "guest taken in" || !chance_.happens(0.3)) return;
+    if (event != "guest taken in" || !chance_.happens(0.5)) return;
     later(chance_.between(0ms, 3 * world_.scenario.job_time), [this, &host] { strike_helper(host); });
   };
-  return true;
 }
 
 void Faults::strike_helper(Host& host) {

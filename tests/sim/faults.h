@@ -63,7 +63,7 @@ class Faults {
   bool destroy_both_holders();
   bool outage();
   bool ambush();
-  bool waylay_helpers();
+  void waylay_helpers();
   void strike_helper(Host& host);
 
   Group wanted() const;
