@@ -17,7 +17,9 @@ bool makes_sense(const pb::WalkOffer& offer) {
 void Hedger::begin(SharedAssignment assignment, Round round) {
   DW_CHECK(!assignment_);
   assignment_ = std::move(assignment);
+  std::erase_if(yardsticks_, [&](const auto& entry) { return entry.second.round.step + 2 < round.step; });
   round_ = round;
+  began_ = clock_.now();
   if (mode_ == Hedging::at_random) drawn_ = choose_at_random();
 }
 
@@ -54,7 +56,11 @@ std::optional<Job> Hedger::next_job() {
 
 void Hedger::take_offers() {
   for (HedgeInbox::Letter& letter : std::exchange(context_.inboxes[round_].hedge.offers, {})) {
-    if (!makes_sense(letter.message.offer())) continue;
+    const pb::WalkOffer& terms = letter.message.offer();
+    if (!makes_sense(terms)) continue;
+    if (Yardstick& yardstick = yardsticks_[letter.from]; yardstick.round != round_) {
+      yardstick = {seconds(letter.came - began_) + terms.end_s() + kLateness * terms.step_s(), round_};
+    }
     offers_[letter.from] = {std::move(*letter.message.mutable_offer()), letter.came};
   }
 }
@@ -79,9 +85,9 @@ std::optional<Job> Hedger::take_answers() {
 // The backups are a sample of the pool. Helping a server that is not among the pool's last would only cost bytes.
 double Hedger::latest_usual_end_s() const {
   std::vector<double> ends_s;
-  for (const auto& [helper, offer] : offers_) ends_s.push_back(end_s(offer) + kLateness * offer.terms.step_s());
+  for (const auto& [backup, yardstick] : yardsticks_) ends_s.push_back(yardstick.late_after_s);
   std::ranges::sort(ends_s);
-  return ends_s[(ends_s.size() - 1) / 2];
+  return ends_s[(ends_s.size() - 1) / 2] - seconds(clock_.now() - began_);
 }
 
 std::optional<Delegation> Hedger::choose_by_pace() {

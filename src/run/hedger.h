@@ -52,8 +52,17 @@ class Hedger {
   std::mt19937_64 random_;
   const Task wake_;
 
+  // For each backup, how long after the start of a walk this server would be late beside it. The quickest make their
+  // offers first, so the others are judged by their last ones.
+  struct Yardstick {
+    double late_after_s = 0;
+    Round round;
+  };
+  std::map<ServerId, Yardstick> yardsticks_;
+
   SharedAssignment assignment_;  // Null between walks.
   Round round_;
+  Instant began_{};
   std::map<ServerId, Offer> offers_;     // The latest of each backup. One that has been taken names no slices.
   std::map<SliceId, ServerId> helpers_;  // Those that have yet to answer.
   std::set<SliceId> settled_;
