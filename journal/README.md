@@ -65,6 +65,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
+- [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
