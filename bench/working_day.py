@@ -93,6 +93,7 @@ def parse_options():
     command = add_command("server", run_server, "--program --bare-program --day --logs --start-file --disk-gib")
     command.add_argument("--index", type=int, required=True, help="from 0")
     command.add_argument("--data", type=absolute, required=True, help="a folder for the server's data")
+    command.add_argument("--sorted-steps", help="is passed on to `driftwell server`")
     command.add_argument("--disk-image", type=absolute,
                          help="mount a new file system from this file on --data, and play the disk's faults on it")
 

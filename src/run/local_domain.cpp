@@ -408,7 +408,6 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
   SharedBytes packed;
   const bool has_change = slice.so_far.changes.size() == physics_.substeps;
   bool is_base = !has_change || is_turn_for_base(slice, range);
-  const bool owner_skips_base = is_base && has_change && physics_.substeps == 1 && has_recent_base(info);
   if (!is_base && physics_.substeps > 1 && slice.so_far.change_bytes > kMinPackedBytes * info.tally.count) {
     packed = base_of(slice.stepper, physics_);
     is_base = packed->size() <= slice.so_far.change_bytes;
@@ -418,8 +417,7 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
   Delivery changed{.record = {info, assignment.previous_version}};
   Delivery whole{.record = {info}, .fills = !is_base};
   for (const ServerId holder : holders_of(plan)) {
-    const bool wants_change = !is_base || (holder == self_ && owner_skips_base);
-    (before && holds(*before, holder) && wants_change ? changed : whole).holders.push_back(holder);
+    (before && holds(*before, holder) && !is_base ? changed : whole).holders.push_back(holder);
   }
   std::vector<Delivery> result;
   if (!changed.holders.empty()) {
@@ -431,13 +429,6 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
     result.push_back(std::move(whole));
   }
   return result;
-}
-
-// Whether the owner has lately indexed the slice for queries, so that its log stays short enough until its next turn.
-bool LocalDomain::has_recent_base(const SliceInfo& info) const {
-  return last_copied_.run == info.version.run &&
-         last_copied_.step + store_.options().compaction_steps / 2 > info.version.step &&
-         store_.has_base(info.slice, last_copied_);
 }
 
 // A new base costs a tenth of what replaying the log would. Neighbouring slices take turns in the same few steps on all

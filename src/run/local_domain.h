@@ -125,7 +125,6 @@ class LocalDomain {
   void add_substep(Slice& slice, SharedBytes change) const;
   std::optional<Bytes> preview(const Assignment& assignment) const;
   std::vector<Delivery> deliveries(const Assignment& assignment, size_t range) const;
-  bool has_recent_base(const SliceInfo& info) const;
   bool is_turn_for_base(const Slice& slice, size_t range) const;
 
   const ServerId self_;

@@ -50,8 +50,17 @@ bool Catalog::add(const StoredRecord& record) {
   entry.info = info;
   entry.made_here |= record.made_here;
   place(record.parent ? entry.change : entry.base, record.location);
-  if (record.parent) entry.parent = *record.parent;
+  if (record.parent) {
+    entry.parent = *record.parent;
+    entry.was_replayed = false;
+  }
   return true;
+}
+
+void Catalog::note_replayed(const StoredRecord& record) {
+  const Entry* entry = find(record.info.slice, record.info.version);
+  if (entry == nullptr || entry->change != record.location) return;
+  versions_.at(record.info.version).at(record.info.slice).was_replayed = true;
 }
 
 void Catalog::erase(SliceId slice, Version version) {

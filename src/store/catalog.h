@@ -40,6 +40,7 @@ class Catalog {
     std::optional<Location> change;
     Version parent;  // Of `change`.
     bool made_here = false;
+    bool was_replayed = false;  // The scrub has seen `change` lead to the step's digest.
   };
   using Slices = std::map<SliceId, Entry>;
 
@@ -50,6 +51,8 @@ class Catalog {
 
   // Replaces an earlier record of the same kind. Returns false, and does nothing, if the parent is missing.
   bool add(const StoredRecord& record);
+  // Does nothing unless the record is a change that is still listed.
+  void note_replayed(const StoredRecord& record);
   // Forgets the record and all that depends on it. Returns whether it was there.
   bool drop(const StoredRecord& record);
   // Forgets an entry, unless another is rebuilt from it.

@@ -5,6 +5,15 @@
 namespace driftwell {
 namespace {
 
+// Beyond half of the usable space, visited steps take whichever form is smaller.
+constexpr uint64_t kAmpleDivisor = 2;
+// About three quarters of what a particle takes in a base.
+constexpr uint64_t kBytesThatPayForABase = 25;
+// Beyond this share of the usable space, the store spends CPU time to keep its logs short.
+constexpr uint64_t kShortOfSpaceParts = 2, kShortOfSpaceDivisor = 3;
+// A little below the share at which the leader gives a server no new steps (kFullShare).
+constexpr uint64_t kFullParts = 5, kFullDivisor = 6;
+
 constexpr uint64_t kPackedParticleBytes = 40;  // Roughly.
 // The arrivals in a log may add up to this many times the slice. Its 96 coded kicks take the room of about eight.
 constexpr uint64_t kMaxTurnovers = 4;
@@ -14,6 +23,10 @@ constexpr uint64_t kMaxTightBytesPerParticle = 60;
 // Slices share their log files, and a file is deleted whole. So a slice with small changes keeps the changes of all the
 // others on the disk, and its log must be as short as theirs. This many usual changes take about half a base.
 constexpr uint64_t kMaxTightChanges = 6;
+// A log that goes on from a visited step needs no base of its own, so this many changes take the same room.
+constexpr uint64_t kMaxTightChangesAfterAVisit = 17;
+// On a tight disk, a visited step gets bases only if they free a third more than they take.
+constexpr uint64_t kMaxVisitedBytesPerParticle = 44;
 
 // The first, and as many more as can share its file.
 std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
@@ -27,7 +40,58 @@ std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
   return slices;
 }
 
+// The slices whose logs take more than `limit` bytes a particle. Those that share log files are judged together, since
+// a file is freed only when all of them have bases. The cheapest logs come first, so that the rest stay over the limit.
+std::vector<SliceInfo> with_large_logs(const Catalog& catalog, const Retention& retention,
+                                       const Catalog::Slices& slices, uint64_t limit) {
+  for (const bool made_here : {true, false}) {
+    std::multimap<int64_t, SliceInfo> by_excess;
+    int64_t total = 0;
+    for (const auto& [slice, entry] : slices) {
+      if (entry.base || entry.made_here != made_here) continue;
+      const auto excess = static_cast<int64_t>(catalog.bytes_freed_by_a_base(entry, retention)) -
+                          static_cast<int64_t>(limit * entry.info.tally.count);
+      by_excess.emplace(excess, entry.info);
+      total += excess;
+    }
+    if (total <= 0) continue;
+    std::vector<SliceInfo> due;
+    for (const auto& entry : by_excess) due.push_back(entry.second);
+    return due;
+  }
+  return {};
+}
+
+// For the oldest of the recent steps, on a very tight disk.
+bool outgrows_tight_disk(const Catalog& catalog, const Retention& retention, const Catalog::Entry& entry,
+                         DiskRoom room) {
+  const uint64_t most_per_particle = room == DiskRoom::full ? kPackedParticleBytes : kMaxTightBytesPerParticle;
+  const uint64_t most_bytes = most_per_particle * entry.info.tally.count + Disk::kBlockBytes;
+  if (catalog.bytes_freed_by_a_base(entry, retention) > most_bytes) return true;
+  const Version& version = entry.info.version;
+  const uint64_t depth = catalog.depth(entry);
+  if (depth <= kMaxTightChanges) return false;
+  const std::set<Step>& visited = retention.runs.at(version.run).visited;
+  const auto visit = visited.lower_bound(version.step - std::min(depth, kMaxTightChangesAfterAVisit));
+  return visit == visited.end() || *visit >= version.step;
+}
+
 }  // namespace
+
+DiskRoom room_on(const Disk::Space& space) {
+  if (space.used > space.usable() / kFullDivisor * kFullParts) return DiskRoom::full;
+  if (space.used > space.usable() / kShortOfSpaceDivisor * kShortOfSpaceParts) return DiskRoom::very_tight;
+  return space.used > space.usable() / kAmpleDivisor ? DiskRoom::tight : DiskRoom::ample;
+}
+
+bool can_afford_base(const Catalog& catalog, const Retention& retention, const Catalog::Entry& entry, DiskRoom room) {
+  const auto run = retention.runs.find(entry.info.version.run);
+  if (room == DiskRoom::ample || run == retention.runs.end()) return true;
+  // The steps before it may still be recent, but they will not stay so.
+  Retention visits;
+  visits.runs[run->first].visited = run->second.visited;
+  return catalog.bytes_freed_by_a_base(entry, visits) >= kBytesThatPayForABase * entry.info.tally.count;
+}
 
 uint32_t steps_between_bases(uint32_t compaction_steps, uint64_t count, uint64_t arrivals) {
   uint32_t steps = compaction_steps;
@@ -44,27 +108,20 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
     // The longest log that this version may be rebuilt from.
     uint64_t max_depth = UINT64_MAX;
     if (version == retention.committed) max_depth = compaction_steps_ * 3 / 2 - 1;  // It missed its owner's base.
-    bool spares_backups = false;
-    bool must_be_small = false;
-    if (version.step == Step{} || !is_held(version.step - 1)) {
-      // The log before it is stored for its sake alone. If the next step is held too, the hold will soon move on.
-      must_be_small = room >= DiskRoom::very_tight;
-      if (must_be_small) max_depth = std::min(max_depth, kMaxTightChanges);
-      if (!is_held(version.step + 1)) max_depth = 0;
-      spares_backups = version != retention.committed && retention.is_only_served(version.run, version.step);
-    }
-    if (max_depth == UINT64_MAX) continue;
+    // The log before it is stored for its sake alone. If the next step is held too, the hold will soon move on.
+    const bool ends_a_log = version.step == Step{} || !is_held(version.step - 1);
+    const bool must_be_small = ends_a_log && room >= DiskRoom::very_tight;
+    if (ends_a_log && !is_held(version.step + 1)) max_depth = 0;
 
     std::vector<SliceInfo> due;
-    for (const auto& [slice, entry] : slices) {
-      if (spares_backups && !entry.made_here) {
-        const uint64_t limit = kMaxServedLogBytesPerParticle * entry.info.tally.count;
-        if (room == DiskRoom::ample || catalog.bytes_freed_by_a_base(entry, retention) <= limit) continue;
+    if (version != retention.committed && retention.is_only_visited(version.run, version.step)) {
+      const uint64_t limit = must_be_small ? kPackedParticleBytes : kMaxVisitedBytesPerParticle;
+      if (ends_a_log && room != DiskRoom::ample) due = with_large_logs(catalog, retention, slices, limit);
+    } else if (must_be_small || max_depth != UINT64_MAX) {
+      for (const auto& [slice, entry] : slices) {
+        const bool is_too_large = must_be_small && outgrows_tight_disk(catalog, retention, entry, room);
+        if (is_too_large || catalog.depth(entry) > max_depth) due.push_back(entry.info);
       }
-      const uint64_t most_per_particle = room == DiskRoom::full ? kPackedParticleBytes : kMaxTightBytesPerParticle;
-      const uint64_t most_bytes = most_per_particle * entry.info.tally.count + Disk::kBlockBytes;
-      const bool is_too_large = must_be_small && catalog.bytes_freed_by_a_base(entry, retention) > most_bytes;
-      if (is_too_large || catalog.depth(entry) > max_depth) due.push_back(entry.info);
     }
     if (!due.empty()) return one_file_of(std::move(due));
   }

@@ -1,8 +1,7 @@
 // Chooses which slices a holder must rebuild from its own log, to give them a new base. Owners send new bases in good
 // time, so this is left with the kept steps, and with slices that missed their turn by changing hands.
 //
-// A served step needs a base only on its owner, which answers the queries. A backup keeps the log instead, unless its
-// disk is short and the log is much larger than a base.
+// A visited step stays as a log, unless the disk is short and the log is clearly larger than bases would be.
 #pragma once
 
 #include <vector>
@@ -14,15 +13,17 @@ namespace driftwell {
 // Bases smaller than this share a file and a sync. A sync costs about as much as writing this many bytes.
 constexpr uint64_t kSharedFileBytes = 1 << 20;
 
-// On a short disk, a backup replaces the log of a served step if it takes more than this. A base takes about 33.
-constexpr uint64_t kMaxServedLogBytesPerParticle = 50;
-
 enum class DiskRoom {
   ample,
-  tight,       // The logs of served steps are worth compacting.
+  tight,       // The logs of visited steps are worth compacting.
   very_tight,  // So is the log of the newest steps.
   full         // The run may be waiting for this disk, so every log that a base would shrink is compacted.
 };
+
+DiskRoom room_on(const Disk::Space& space);
+
+// As Store::can_afford_base.
+bool can_afford_base(const Catalog& catalog, const Retention& retention, const Catalog::Entry& entry, DiskRoom room);
 
 // How often an owner sends a slice as a new base, if `arrivals` of its `count` particles are new in each step. A change
 // holds every arrival whole, so a slice that churns needs a shorter log to take the same room. The result divides

@@ -167,41 +167,64 @@ Particles IndexedLog::find(const Version& version, std::span<const uint64_t> ids
 
 std::vector<const RecordIndex*> IndexedLog::index(std::span<const StoredRecord> records) {
   const std::lock_guard lock(mutex_);
-  std::vector<const RecordIndex*> indexes;
-  for (size_t k = 0; k < records.size(); ++k) {
-    if (k == records_.size()) check_and_add(first_batch(physics_, records.subspan(k)));
+  const size_t known = std::min(records_.size(), records.size());
+  for (size_t k = 0; k < known; ++k) {
     if (records_[k].location != records[k].location) throw DataError("slice {} now has another log", slice_);
-    indexes.push_back(&records_[k]);
   }
+  if (known < records.size()) {
+    SliceState state = take_state(records.first(known));
+    while (records_.size() < records.size())
+      check_and_add(first_batch(physics_, records.subspan(records_.size())), state);
+    state_ = base_payload(state);
+    bytes_ += state_.capacity();
+  }
+  std::vector<const RecordIndex*> indexes;
+  for (size_t k = 0; k < records.size(); ++k) indexes.push_back(&records_[k]);
   return indexes;
 }
 
-void IndexedLog::check_and_add(std::span<const StoredRecord> records) {
+bool IndexedLog::release_state() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock || state_.empty()) return false;
+  bytes_ -= state_.capacity();
+  Bytes().swap(state_);
+  return true;
+}
+
+SliceState IndexedLog::take_state(std::span<const StoredRecord> indexed) {
+  SliceState state;
+  if (!state_.empty()) {
+    bytes_ -= state_.capacity();
+    Bytes packed;
+    packed.swap(state_);
+    read_base_payload(packed, state);
+  } else if (follow_delta_chain(store_.disk(), physics_, indexed, state, /*careful=*/false) != nullptr) {
+    throw DataError("a record of slice {} is damaged or gone", slice_);
+  }
+  return state;
+}
+
+void IndexedLog::check_and_add(std::span<const StoredRecord> records, SliceState& state) {
   std::vector<Bytes> payloads;
   for (const StoredRecord& record : records) {
     std::optional<Bytes> payload = read_payload(store_.disk(), record.location);
     if (!payload) throw DataError("a record of slice {} is damaged or gone", slice_);
     payloads.push_back(std::move(*payload));
   }
-  std::optional<SliceState> state = records_.empty() ? SliceState() : std::exchange(state_, std::nullopt);
-  if (!state) throw DataError("the log of slice {} has failed before", slice_);
   std::vector<Tally> tallies;
   if (records.front().parent) {
-    tallies = apply_and_tally_changes(physics_, split_changes(physics_, payloads), state->particles, state->last_kicks);
+    tallies = apply_and_tally_changes(physics_, split_changes(physics_, payloads), state.particles, state.last_kicks);
   } else {
-    read_base_payload(payloads.front(), *state);
-    tallies = {tally(state->particles)};
+    read_base_payload(payloads.front(), state);
+    tallies = {tally(state.particles)};
   }
   if (!std::ranges::equal(tallies, records, {}, {}, [](const StoredRecord& record) { return record.info.tally; })) {
     throw DataError("the log of slice {} does not lead to its digests", slice_);
   }
 
-  for (size_t k = 0; k < records.size(); ++k) records_.emplace_back(physics_, records[k], payloads[k]);
-  uint64_t bytes = state->particles.size() * sizeof(Particle) + state->last_kicks.size();
-  for (const RecordIndex& record : records_) bytes += record.bytes();
-  bytes_ = bytes;
+  for (size_t k = 0; k < records.size(); ++k)
+    bytes_ += records_.emplace_back(physics_, records[k], payloads[k]).bytes();
   end_step_ = records.back().info.version.step.value + 1;
-  state_ = std::move(state);
 }
 
 }  // namespace driftwell

@@ -23,13 +23,19 @@ class IndexedLog {
   // if a record is damaged or gone, or the version has another log. Only Store::load tells the store of damage.
   Particles find(const Version& version, std::span<const uint64_t> ids);
 
-  // Whether `find` has nothing to replay for that step. Neither of these waits.
+  // Blocks, and throws as `find` does. Does the replay that `find` would need for that version.
+  void prepare(const Version& version) { index(store_.records_of(slice_, version)); }
+
+  // Whether `find` has nothing to replay for that step. None of these waits.
   bool reaches(Step step) const { return step.value < end_step_; }
   uint64_t bytes() const { return bytes_; }
+  // Frees the slice from which the replay would go on, which is most of `bytes`. Returns whether it freed anything.
+  bool release_state();
 
  private:
   std::vector<const RecordIndex*> index(std::span<const StoredRecord> records);
-  void check_and_add(std::span<const StoredRecord> records);
+  SliceState take_state(std::span<const StoredRecord> indexed);
+  void check_and_add(std::span<const StoredRecord> records, SliceState& state);
 
   const Store& store_;
   const Physics physics_;
@@ -39,7 +45,7 @@ class IndexedLog {
 
   std::mutex mutex_;  // Guards all below. It is held during a replay.
   std::deque<RecordIndex> records_;
-  std::optional<SliceState> state_;  // After the last of those. A replay that fails loses it.
+  Bytes state_;  // The slice after the last of those, as a base. If it is empty, they must be replayed again.
 };
 
 }  // namespace driftwell

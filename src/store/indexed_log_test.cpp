@@ -50,6 +50,9 @@ void check_every_step(const std::function<void(Physics&)>& adjust) {
       EXPECT_TRUE(loaded.particles == run.particles(kSlice) && loaded.last_kicks == run.last_kicks(kSlice)) << depth;
       EXPECT_EQ(tally(step_by_step.find(run.version(), multiples_of(7))), tally_of_multiples(loaded.particles, 7));
       states[run.version()] = loaded.particles;
+      if (depth % 7 != 3) continue;
+      const uint64_t bytes = step_by_step.bytes();
+      EXPECT_TRUE(step_by_step.release_state() && step_by_step.bytes() < bytes);
     }
     for (const auto& [version, particles] : states) {
       EXPECT_EQ(tally(all_at_once.find(version, multiples_of(4001))), tally_of_multiples(particles, 4001));

@@ -59,15 +59,15 @@ class StoreTest : public testing::Test {
   Store store{disk, kSmall};
 };
 
-// The store owns slice 0 and backs up slice 1. Every fifth of the first 30 steps is served.
-class ServedStepsTest : public testing::Test {
+// The store owns slice 0 and backs up slice 1. Every fifth of the first 30 steps is visited.
+class VisitedStepsTest : public testing::Test {
  protected:
-  ServedStepsTest() {
+  VisitedStepsTest() {
     write(run.bases());
     for (uint64_t step = 1; step <= 40; ++step) write(run.step());
     retention = {.committed = run.version()};
     retention.runs[kRun] = {.physics = run.physics(), .held = {{run.version().step}}};
-    for (uint64_t step = 5; step <= 30; step += 5) retention.runs[kRun].served.insert({step});
+    for (uint64_t step = 5; step <= 30; step += 5) retention.runs[kRun].visited.insert({step});
     collect();
   }
   void write(std::vector<SliceRecord> records) {
@@ -86,7 +86,19 @@ class ServedStepsTest : public testing::Test {
   Retention retention;
 };
 
-TEST_F(ServedStepsTest, TheOwnerKeepsBasesAndTheBackupKeepsItsLog) {
+TEST_F(VisitedStepsTest, NeitherHolderWritesForThem) {
+  for (uint64_t step = 1; step <= 30; ++step) {
+    for (const SliceId slice : {0, 1})
+      EXPECT_TRUE(store.holds(slice, version(step)) && !store.has_base(slice, version(step)));
+  }
+}
+
+TEST_F(VisitedStepsTest, TheBasesThatAnOwnerIsGivenFreeItsLogBesideABackups) {
+  for (const Step step : retention.runs[kRun].visited) {
+    const SliceState slice = store.load(run.physics(), 0, version(step.value));
+    store.write({{slice.info, std::nullopt, share(base_payload(slice))}});
+  }
+  collect();
   for (uint64_t step = 1; step <= 30; ++step) {
     EXPECT_EQ(store.has_base(0, version(step)), step % 5 == 0);
     EXPECT_EQ(store.holds(0, version(step)), step % 5 == 0);
@@ -99,21 +111,53 @@ TEST_F(ServedStepsTest, TheOwnerKeepsBasesAndTheBackupKeepsItsLog) {
   EXPECT_EQ(load_all(restarted, run.physics()), 0U);
 }
 
-TEST_F(ServedStepsTest, ABackupCompactsAStepThatIsAlsoKept) {
+TEST_F(VisitedStepsTest, ABackupCompactsAStepThatIsAlsoKept) {
   retention.runs[kRun].held.push_back({Step{10}, Step{10}});
   collect();
   EXPECT_TRUE(store.has_base(1, version(10)));
   EXPECT_FALSE(store.has_base(1, version(15)));
 }
 
-TEST_F(ServedStepsTest, ABackupThatIsShortOfRoomCompactsOnlyALongLog) {
-  retention.runs[kRun].served = {Step{25}, Step{30}};
+TEST_F(VisitedStepsTest, ABackupThatIsShortOfRoomCompactsOnlyALongLog) {
+  retention.runs[kRun].visited = {Step{25}, Step{30}};
   collect();
   EXPECT_FALSE(store.has_base(1, version(25)));
   disk.set_capacity(2 * disk.space().used);  // A quarter of so small a disk is its reserve.
   collect();
   EXPECT_TRUE(store.has_base(1, version(25)));
   EXPECT_FALSE(store.has_base(1, version(30)));
+}
+
+TEST_F(VisitedStepsTest, AShortDiskCanAffordOnlyABaseThatFreesItsOwnRoom) {
+  retention.runs[kRun].visited = {Step{2}, Step{4}, Step{10}};
+  retention.runs[kRun].held = {{Step{0}}};
+  collect();
+  EXPECT_TRUE(store.can_afford_base(0, version(4)));
+  disk.set_capacity(2 * disk.space().used);
+  EXPECT_FALSE(store.can_afford_base(0, version(4)));
+  EXPECT_TRUE(store.can_afford_base(0, version(10)));
+}
+
+// Its checksums are right, as they would be if it had been spoilt in a peer's memory.
+TEST(Store, TheScrubFindsAChangeThatMissesItsDigestAndReplaysEachLogOnce) {
+  SampleRun run(3, 3000, 5);
+  MemoryDisk disk;
+  Store store(disk, {});
+  store.write(run.bases());
+  for (int step = 1; step <= 9; ++step) {
+    std::vector<SliceRecord> changes = run.step();
+    Bytes payload = *changes[1].payload;
+    if (step == 4) payload[payload.size() - 100] ^= 1;
+    changes[1].payload = share(payload);
+    store.write(changes);
+  }
+  const uint64_t for_checksums = store.scrub(SIZE_MAX);  // The store does not know the run's physics yet.
+  ASSERT_EQ(store.losses(), 0U);
+  collect_all_garbage(store, run, 100);
+  EXPECT_LT(store.scrub(SIZE_MAX), 2 * for_checksums);
+  EXPECT_EQ(store.losses(), 1U);
+  for (uint64_t step = 1; step <= 9; ++step) EXPECT_EQ(store.slices({kRun, {step}, Epoch{1}}).size(), step < 4 ? 3 : 2);
+  EXPECT_LT(store.scrub(SIZE_MAX), for_checksums);
 }
 
 TEST(Store, AVeryTightDiskCompactsTheShortLogOfARunThatWaits) {

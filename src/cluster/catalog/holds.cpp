@@ -238,7 +238,7 @@ Retention store_retention(const pb::ClusterConfig& config, const Version& commit
     Retention::OfRun& run = retention.runs[hold.run()];
     const StepRange range = range_of(hold);
     if (hold.reason() == pb::Hold::PIN && is_brief(hold) && range.first == range.last && range.contains(range.first)) {
-      run.served.insert(range.first);
+      run.visited.insert(range.first);
     } else {
       run.held.push_back(range);
     }

@@ -241,7 +241,7 @@ pb::Reply recompute_owed_step(pb::ClusterConfig& config, const RetentionInputs& 
   if (!budget.has_room_to_recompute(run.id())) return refuse("the pool's disks have no room to recompute it");
   const double others = count_replays_ahead(inputs, *route);
   const double needed = budget.taken(Rank::served) + (others + 1) * (1 + kMinStepsOfRoomToAdvance) * step_bytes;
-  const bool must_queue = others > 0 && needed > budget.room_for_visitors(run.id()) &&
+  const bool must_queue = others > 0 && needed > budget.room(Rank::served, run.id()) &&
                           !is_for_a_pin(inputs, budget, run.id(), request.pin());
   if (must_queue || std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2) {
     return refuse("other steps are recomputed first");

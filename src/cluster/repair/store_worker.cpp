@@ -261,8 +261,8 @@ void StoreWorker::scrub() {
                    scrubbed_bytes_ += *checked;
                    const bool round_has_ended = *checked < kScrubPieceBytes;
                    if (!round_has_ended && scrubbed_bytes_ < kScrubBytes) return;
-                   scrubbed_bytes_ = 0;
-                   next_scrub_ = context_.now() + kScrubEvery;
+                   const auto rests = static_cast<int64_t>(std::exchange(scrubbed_bytes_, 0) / kScrubBytes);
+                   next_scrub_ = context_.now() + std::max<int64_t>(rests, 1) * kScrubEvery;
                  });
 }
 

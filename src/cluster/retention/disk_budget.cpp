@@ -5,7 +5,6 @@
 #include <numeric>
 
 #include "cluster/retention/storage_params.h"
-#include "store/compaction_schedule.h"
 
 namespace driftwell {
 namespace {
@@ -109,17 +108,21 @@ double room_for_steps(const RetentionInputs& inputs) {
 }
 
 // What a step adds to the logs. It is the median of the last few, since some steps also write bases.
-double change_bytes(const pb::Run& run, const History& history) {
+std::optional<double> measured_change_bytes(const History& history) {
   constexpr uint64_t kSteps = 20;
   std::vector<uint64_t> written;
   for (const pb::Commit* commit : history.since(history.end() - std::min(history.end().value, kSteps))) {
     const auto& bytes = commit->costs().bytes();
     if (const auto found = bytes.find("written"); found != bytes.end()) written.push_back(found->second);
   }
-  if (written.size() < kSteps)
-    return kChangeBytesPerParticle * copies_of(run) * static_cast<double>(particles_in(history));
+  if (written.size() < kSteps) return std::nullopt;
   std::ranges::sort(written);
   return static_cast<double>(written[written.size() / 2]);
+}
+
+double change_bytes(const pb::Run& run, const History& history) {
+  return measured_change_bytes(history).value_or(kChangeBytesPerParticle * copies_of(run) *
+                                                 static_cast<double>(particles_in(history)));
 }
 
 // The stride of the run's coming kept steps, or 0 if it keeps none.
@@ -223,19 +226,6 @@ double DiskBudget::step_bytes(RunId id) const {
   return static_cast<double>(bytes_of_a_step(particles, run ? copies_of(*run) : 0));
 }
 
-double DiskBudget::step_bytes(Rank rank, RunId id) const {
-  const pb::Run* run = find_run(inputs_.config, id);
-  const History& history = history_of(inputs_.histories, id);
-  const double step_s = sustained_step_s(history);
-  if (rank != Rank::served || !run || step_s <= 0) return step_bytes(id);
-  const auto particles = static_cast<double>(particles_in(history) + 1);
-  const double copies = std::max(copies_of(*run), 2U);
-  // A backup's log has a base now and then, which makes it an eighth larger than its changes.
-  const double log = (1 + seconds(kLatestMovesEvery) / step_s) * change_bytes(*run, history) / copies * 9 / 8;
-  const double on_a_backup = std::min(log, particles * kMaxServedLogBytesPerParticle);
-  return particles * kIndexedBytesPerParticle + (copies - 1) * on_a_backup;
-}
-
 // How full the disks are swings with the logs. So beside a run that advances, the plan must have the room as well.
 bool DiskBudget::has_room_to_recompute(RunId id) const {
   const DiskOutlook& disks = inputs_.disks;
@@ -256,27 +246,12 @@ double DiskBudget::room_beside_shortest_logs() const {
 }
 
 // It leaves the room in which owed steps are recomputed.
-double DiskBudget::least_for_latest(RunId run) const {
-  const double step = step_bytes(Rank::served, run);
-  const double room = for_served_steps_.utmost_room - taken_by_pins_ - kStepsOfRoomToRecompute * step_bytes(run);
-  return room < kStepsForLatestToMove * step ? 0 : std::min(room, kMinStepsForLatest * step);
-}
-
-double DiskBudget::reserved_for_latest(RunId id) const {
+double DiskBudget::room_for_latest(RunId run) const {
   const pb::Run& active = active_run(inputs_.config);
-  if (!wants_steps(active, history_of(inputs_.histories, active.id()))) return 0;
-  const double beyond_least = room(Rank::served, id) - kMinServedSteps * step_bytes(Rank::served, id);
-  return std::clamp(beyond_least, 0.0, kStepsForLatest * step_bytes(Rank::served, active.id()));
-}
-
-// The measured room ends well before the disks are full. That gap is for `latest`, so its reserve comes off the
-// planned room alone.
-double DiskBudget::room_for_visitors(RunId run) const {
-  const double served = room(Rank::served, run);
-  if (served == 0) return 0;
-  const double reserved = reserved_for_latest(run);
-  const double planned = for_served_steps_.room + logs_shared_with_served_steps() - reserved;
-  return std::max(served - reserved, std::min(planned, measured_room(Rank::served)) - taken_by_pins_ - recent_bytes_);
+  if (inputs_.disks.full && wants_steps(active, history_of(inputs_.histories, active.id()))) return 0;
+  const double step = step_bytes(run);
+  const double room = for_served_steps_.utmost_room - taken_by_pins_ - kStepsOfRoomToRecompute * step;
+  return room < kStepsForLatestToMove * step ? 0 : std::min(room, kStepsForLatest * step);
 }
 
 double DiskBudget::steps_within(const pb::Run& run, Duration time) const {
@@ -331,27 +306,17 @@ double DiskBudget::measured_room(Rank rank) const {
   return taken_by_readers() + (kReadersShare - share) * static_cast<double>(disks.usable_bytes);
 }
 
-// About half of what served steps take is their backups' logs. The newest of those are also the backups' half of the
-// recent steps, and of the room that the run needs to advance. The owners' half of that room is not needed meanwhile,
-// since each served step gives them a new base.
-double DiskBudget::logs_shared_with_served_steps() const {
-  const pb::Run& active = active_run(inputs_.config);
-  if (!wants_steps(active, history_of(inputs_.histories, active.id()))) return 0;
-  const double logs_to_advance = (kStepsOfRoomToAdvance - kMinStepsOfRoomToAdvance) * step_bytes(active.id());
-  return std::min(taken_by_served_steps_ / 2, logs_to_advance + recent_bytes_ / 2);
-}
-
 double DiskBudget::room(Rank rank, RunId run) const {
-  const double step = step_bytes(rank, run);
-  const double counted_twice = rank == Rank::served ? logs_shared_with_served_steps() : 0;
-  const double for_readers = std::min(forecast_for(rank).room + counted_twice, measured_room(rank));
+  const double step = step_bytes(run);
+  const double for_readers = std::min(forecast_for(rank).room, measured_room(rank));
   if (rank == Rank::pinned) {
     const auto reserved = static_cast<double>(retention_.for_refused_run().bytes());
     return inputs_.disks.crowded ? 0 : std::max(std::max(for_readers - kMinServedSteps * step, step) - reserved, 0.0);
   }
   const pb::Run& active = active_run(inputs_.config);
   const bool run_waits = inputs_.disks.full && wants_steps(active, history_of(inputs_.histories, active.id()));
-  return run_waits ? 0 : std::max(for_readers - taken_by_pins_ - recent_bytes_, least_for_latest(run));
+  const double least = std::min(room_for_latest(run), kMinServedSteps * step);
+  return run_waits ? 0 : std::max(for_readers - taken_by_pins_ - recent_bytes_, least);
 }
 
 double DiskBudget::taken_by_uploads() const { return count_claims(retention_, inputs_).uploads; }
@@ -359,8 +324,8 @@ double DiskBudget::taken_by_uploads() const { return count_claims(retention_, in
 // The disks' reports have no part in this. They take room from served steps much sooner than from pins, and the few
 // served steps that are always there would then keep the pins out for good.
 bool DiskBudget::is_overdrawn(RunId run) const {
-  const double planned = for_served_steps_.room + logs_shared_with_served_steps() - taken_by_pins_ - recent_bytes_;
-  return taken_by_served_steps_ > std::max(planned, least_for_latest(run)) + kMinServedSteps * step_bytes(run);
+  const double planned = std::max(for_served_steps_.room - taken_by_pins_ - recent_bytes_, 0.0);
+  return taken_by_served_steps_ > planned + room_for_latest(run) + kMinServedSteps * step_bytes(run);
 }
 
 std::set<Step> DiskBudget::steps_sure_to_stay(Rank rank, const pb::Run& run) const {
@@ -375,7 +340,7 @@ std::set<Step> DiskBudget::steps_sure_to_stay(Rank rank, const pb::Run& run) con
   return steps;
 }
 
-double DiskBudget::taken(Rank rank, const HoldTest& test) const {
+double DiskBudget::taken(Rank rank, const HoldTest& test, bool may_be_logs) const {
   std::map<RunId, std::set<Step>> steps;
   for (const Hold& hold : retention_.holds()) {
     if (rank_of(hold) != rank || hold.reason() == Hold::RECENT || (test && !test(hold))) continue;
@@ -389,14 +354,22 @@ double DiskBudget::taken(Rank rank, const HoldTest& test) const {
     const pb::Run* run = find_run(inputs_.config, id);
     if (!run) continue;
     const std::set<Step> sure = steps_sure_to_stay(rank, *run);
+    const double bases = step_bytes(id);
+    const double change =
+        may_be_logs ? measured_change_bytes(history_of(inputs_.histories, id)).value_or(bases) : bases;
     double also_kept = 0;
-    double not_kept = 0;
+    std::optional<Step> before;
     for (const Step step : held) {
-      const bool is_kept = newest_kept_step(retention_, id, step + 1) == step;
-      if (!sure.contains(step)) ++(is_kept ? also_kept : not_kept);
+      if (sure.contains(step)) continue;
+      if (newest_kept_step(retention_, id, step + 1) == step) {
+        ++also_kept;
+        continue;
+      }
+      bytes += before ? std::min(static_cast<double>(step.value - before->value) * change, bases) : bases;
+      before = step;
     }
     // A kept step takes room of its own only once it has been thinned out.
-    bytes += (not_kept + std::min(also_kept, dropped.contains(id) ? dropped.at(id) : 0)) * step_bytes(rank, id);
+    bytes += std::min(also_kept, dropped.contains(id) ? dropped.at(id) : 0) * bases;
   }
   return bytes;
 }

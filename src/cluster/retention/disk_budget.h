@@ -54,7 +54,10 @@ class DiskBudget {
   // What holds of that rank may take. There is always room for a few steps of `run`, unless the disks are too full.
   double room(Rank rank, RunId run) const;
   // What they take, beyond the steps that a higher rank is sure to keep. With a test, only those that pass it count.
-  double taken(Rank rank, const HoldTest& test = {}) const;
+  // A served step needs only the log from the one before it, if that is smaller than its bases.
+  double taken(Rank rank, const HoldTest& test = {}) const { return taken(rank, test, rank == Rank::served); }
+  // The same, if each step had bases.
+  double taken_as_bases(Rank rank, const HoldTest& test = {}) const { return taken(rank, test, false); }
   double taken_by_readers() const { return taken_by_pins_ + taken_by_served_steps_ + recent_bytes_; }
   double taken_by_uploads() const;
   // Whether pins and served steps together take more than is planned for them, by more than a few steps of `run`.
@@ -68,16 +71,11 @@ class DiskBudget {
   // Whether the replay of one of the run's owed steps fits. It gives way if a run has to wait for room after all.
   bool has_room_to_recompute(RunId run) const;
 
-  // The room for served steps that `latest` gets whatever visitors have taken. It is 0 if too few of its steps fit.
-  double least_for_latest(RunId run) const;
-  // The part of the room for served steps that visitors do not get, since the coming latest steps will need it.
-  double reserved_for_latest(RunId run) const;
-  // What served steps may take in all before visitors get no more.
-  double room_for_visitors(RunId run) const;
+  // What the pins for `latest` may take whatever visitors have taken. It is room that the run can do without, by
+  // keeping its logs short. It is 0 if too few steps fit for `latest` to move.
+  double room_for_latest(RunId run) const;
 
   double step_bytes(RunId run) const;
-  // What one more step of that rank takes. A served step is a base on its owners, and only a log on its backups.
-  double step_bytes(Rank rank, RunId run) const;
 
  private:
   // What the higher ranks will do while a promise of some rank lasts.
@@ -91,7 +89,7 @@ class DiskBudget {
   const Forecast& forecast_for(Rank rank) const { return rank == Rank::pinned ? for_pins_ : for_served_steps_; }
   double measured_room(Rank rank) const;
   double room_beside_shortest_logs() const;
-  double logs_shared_with_served_steps() const;
+  double taken(Rank rank, const HoldTest& test, bool may_be_logs) const;
   double steps_within(const pb::Run& run, Duration time) const;
   double bytes_of_recent_steps() const;
   double coming_recent_bytes(RunId run) const;

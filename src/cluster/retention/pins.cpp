@@ -16,12 +16,6 @@ using Hold = pb::Hold;
 
 constexpr double kAlmostOne = 0.999;  // Sizes are rounded, so a whole number of steps may come out a little short.
 
-// What the pool's own pins, which are for `latest`, may take however much visitors have taken.
-double allowance_for_latest(const DiskBudget& budget, RunId run) {
-  const double least = std::min(budget.room(Rank::served, run), budget.least_for_latest(run));
-  return std::max(budget.reserved_for_latest(run), least);
-}
-
 bool is_pin_for_latest(const Hold& hold) {
   return hold.reason() == Hold::PIN && hold.owner().empty() && hold.charged_to().empty();
 }
@@ -40,7 +34,8 @@ std::string check_number_of_brief_pins(const pb::Retention& retention, const Hol
   if (!pin.charged_to().empty() && of_token > most / kBriefPinsPerTokensShare) {
     return fmt::format("this token is reading {} recent steps, which is the most; wait, or pin the step", of_token - 1);
   }
-  return pinned.size() > most ? fmt::format("{} steps are pinned already, which is the most", most) : "";
+  const uint64_t in_all = std::max(most, kMaxBriefPinsOfALargeRun);
+  return pinned.size() > in_all ? fmt::format("{} steps are pinned already, which is the most", in_all) : "";
 }
 
 // Whether the pin takes room that its rank, or its token, does not have. `retention` includes the pin.
@@ -48,12 +43,12 @@ std::string check_room_for_pin(const pb::Retention& retention, const RetentionIn
                                bool is_renewal) {
   const DiskBudget budget(retention, inputs);
   const Rank rank = rank_of(pin);
-  const double step = budget.step_bytes(rank, pin.run());
+  const double step = budget.step_bytes(pin.run());
   const double room = budget.room(rank, pin.run());
   const auto is_on_another_step = [&](const Hold& hold) {
     return hold.run() != pin.run() || hold.first() != pin.first();
   };
-  if (budget.taken(rank) == budget.taken(rank, is_on_another_step)) return "";
+  if (budget.taken_as_bases(rank) == budget.taken_as_bases(rank, is_on_another_step)) return "";
 
   // When the room has shrunk, the newest steps that fit in it can still be renewed, and the older ones run out.
   const double taken = budget.taken(rank, [&](const Hold& hold) {
@@ -70,13 +65,10 @@ std::string check_room_for_pin(const pb::Retention& retention, const RetentionIn
   const char* const no_room = "the pool's disks have no room to keep another step for readers; ask for `latest`";
   // The pool's own pins are for `latest`, which tokens must not be able to hold back.
   if (pin.charged_to().empty()) {
-    return taken > room && kAlmostOne * by_token > allowance_for_latest(budget, pin.run()) ? no_room : "";
+    return taken > room && kAlmostOne * by_token > budget.room_for_latest(pin.run()) ? no_room : "";
   }
-  const double for_visitors = budget.room_for_visitors(pin.run());
-  const double to_spare = is_renewal ? 0 : std::max(step - budget.reserved_for_latest(pin.run()), 0.0);
-  if (taken + to_spare > for_visitors) return no_room;
-  return by_token > std::max(for_visitors / 2, step) ? "this token's queries take half of the room for readers; wait"
-                                                     : "";
+  if (taken + (is_renewal ? 0 : step) > room) return no_room;
+  return by_token > std::max(room / 2, step) ? "this token's queries take half of the room for readers; wait" : "";
 }
 
 // Turns the oldest pin for `latest` before `next` into a step that is owed. Returns whether there was one.

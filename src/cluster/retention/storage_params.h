@@ -27,14 +27,11 @@ constexpr double kMinStepsOfRoomToAdvance = 2;
 constexpr double kStepsOfRoomToRecompute = 1.25;
 // Clients' pins leave this much, so that `latest` can move on while one token stays on an earlier step.
 constexpr double kMinServedSteps = 3;
-// In a large run `latest` moves on about this often, and each of its steps is pinned for about 80 s. So this many are
-// held for `latest` alone, and visitors get only the room that is left.
-constexpr std::chrono::seconds kLatestMovesEvery(12);
+// In a large run `latest` moves on about every 12 s, and each of its steps is pinned for about 80 s.
 constexpr double kStepsForLatest = 8;
 // On disks that have no room for the recent steps, a step of `latest` is pinned only for the 15 s in which it is named
-// and the 35 s that are then owed. So `latest` keeps its pace with this many, which it gets if the run can do without.
+// and the 35 s that are then owed. So `latest` keeps its pace with five steps.
 constexpr std::chrono::seconds kShortestPinForLatest(51);
-constexpr double kMinStepsForLatest = 5;
 // It needs room for the present step and the next. Without that it is the newest step, and all its steps are only owed.
 constexpr double kStepsForLatestToMove = 2;
 
@@ -77,6 +74,8 @@ constexpr uint64_t kKeptStepsOfAFloor = 1000;
 // A small run may have many brief pins, as its steps are short and need little room.
 constexpr uint64_t kMaxPinnedParticles = 100'000'000;
 constexpr uint64_t kMaxPinsOfALargeRun = 64;
+// All tokens together may have more. The working day needs about 40, or 120 if `latest` moves every 3 s.
+constexpr uint64_t kMaxBriefPinsOfALargeRun = 192;
 constexpr uint64_t kMaxPinsOfASmallRun = 2048;
 constexpr uint64_t kMaxPinsOfAnOwner = 32;
 // One token's queries may take this part of the brief pins, which is 16 in a large run.

@@ -15,7 +15,8 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMaxTrackSteps = 256;
+constexpr size_t kMaxStepsInAScan = 128;  // Their maps must all fit in a server's memory for maps.
+constexpr size_t kMaxSmallTrackSteps = 256;
 constexpr size_t kMaxTrackPoints = 1'000'000;
 constexpr size_t kMaxSmallTrackPoints = 10'000;
 constexpr uint64_t kBytesOfAPickedParticle = 64;  // At most.
@@ -149,9 +150,8 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty() || !selection.cuts().empty()) {
     throw HttpError(400, "choose the particles with ids=1,2,3 or a POST body, and not by a region or a cut");
   }
-  if (steps.size() > kMaxTrackSteps || steps.size() * selection.ids_size() > kMaxTrackPoints) {
-    throw HttpError(413, "ask for at most {} steps, and {} steps times IDs; narrow them with from and to",
-                    kMaxTrackSteps, kMaxTrackPoints);
+  if (steps.size() * selection.ids_size() > kMaxTrackPoints) {
+    throw HttpError(413, "ask for at most {} steps times IDs; narrow them with from and to", kMaxTrackPoints);
   }
 
   constexpr uint64_t kBytesPerPoint = 6 * sizeof(double);
@@ -169,13 +169,32 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
     }
     found = pick_one_by_one(pool, room, pieces, asker_of(request), selection, std::span(steps).first(steps.size() - 1));
   }
-  std::vector<StepReader> readers;
-  for (const uint64_t step : std::span(steps).subspan(found.size())) {
-    readers.emplace_back(pool, run, std::to_string(step), asker_of(request));
-  }
-  const bool is_small = steps.size() * selection.ids_size() <= kMaxSmallTrackPoints;
+  // The last steps are read first, since they may be recent ones. The others are kept, and wait for their turns.
+  const size_t first_unread = found.size();
+  found.resize(steps.size());
+  const auto open_before = [&](size_t end) {
+    std::vector<StepReader> opened;
+    for (size_t index = end - std::min(end - first_unread, kMaxStepsInAScan); index < end; ++index) {
+      opened.emplace_back(pool, run, std::to_string(steps[index]), asker_of(request));
+    }
+    return opened;
+  };
+  size_t unread_end = steps.size();
+  const auto read = [&](std::vector<StepReader>& opened) {
+    unread_end -= opened.size();
+    std::ranges::move(StepReader::pick_all(opened, selection), &found[unread_end]);
+  };
+  std::vector<StepReader> readers = open_before(unread_end);
+  const bool is_small =
+      steps.size() <= kMaxSmallTrackSteps && steps.size() * selection.ids_size() <= kMaxSmallTrackPoints;
   const Admission::Ticket ticket = is_small ? room.admit_small(asker_of(request)) : room.admit_bulk(readers.front());
-  std::ranges::move(StepReader::pick_all(readers, selection), std::back_inserter(found));
+  read(readers);
+  while (unread_end > first_unread) {
+    readers.back().keep_askable();
+    std::vector<StepReader> earlier = open_before(unread_end);
+    if (!is_small) earlier.front().set_urgency(pb::QueryTask::BULK);
+    read(earlier);
+  }
 
   const Particles& particles = found.back();
   if (particles.empty()) throw HttpError(400, "this run has no selected particle with any of those IDs");

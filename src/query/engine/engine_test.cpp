@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "query/engine/test_engines.h"
 #include "query/holder/binner.h"
@@ -324,7 +324,7 @@ TEST(Latest, DoesNotGoBackOnAServerThatLags) {
 }
 
 TEST(Latest, ALargeRunMovesOnInTimeToAStepThatIsStoredForReading) {
-  TestEngines pool(3, kLargeRun);
+  TestEngines pool(3, kLargeRun, {.memory_bytes = 0});
   // Only by its owner. Server 1 is also the backup of slice 0.
   const auto is_stored_for_reading = [&](uint64_t step) {
     const Version version{SampleRun::kRun, {step}, Epoch{1}};
@@ -352,6 +352,50 @@ TEST(Latest, ALargeRunMovesOnInTimeToAStepThatIsStoredForReading) {
     EXPECT_EQ(unasked.hosts[1].disk.bytes_written(), written);
   }
   EXPECT_EQ(sums(pool, 2, *steps.rbegin()), sums(unasked, 0, *steps.rbegin()));
+}
+
+// Visitors stay on every step that has been the latest. A sorted slice takes about 0.8 MB here.
+class VisitedPool : public TestEngines {
+ public:
+  VisitedPool(uint64_t memory_bytes, SortedSteps sorted_steps)
+      : TestEngines(3, 60'000,
+                    {.memory_bytes = memory_bytes, .small_run_particles_per_server = 0, .sorted_steps = sorted_steps}) {
+    for (uint64_t newest = 1; newest <= 24; ++newest) {
+      step();
+      show(0, 3);
+      run(4s);
+      const uint64_t visited = latest(0).value();
+      most_lag = std::max(most_lag, newest - visited);
+      if (answers.contains(visited)) continue;
+      *config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {visited}, 2);
+      answers[visited] = sums(*this, 0, visited);
+    }
+    for (const auto& [visited, answer] : answers) EXPECT_EQ(sums(*this, 2, visited), answer);
+  }
+
+  // One letter for each visited step of server 1's own slice: written, or not.
+  std::string written() const {
+    std::string letters;
+    for (const auto& entry : answers) {
+      letters += hosts[1].store.has_base(1, {SampleRun::kRun, {entry.first}, Epoch{1}}) ? 'w' : '-';
+    }
+    return letters;
+  }
+
+  std::map<uint64_t, Bytes> answers;
+  uint64_t most_lag = 0;
+};
+
+TEST(SortedSteps, AreWrittenOnlyWhenTheyMustLeaveTheMemory) {
+  EXPECT_THAT(VisitedPool(100 << 20, SortedSteps::disk).written(), testing::MatchesRegex("-{5,8}"));
+  EXPECT_THAT(VisitedPool(3 << 20, SortedSteps::disk).written(), testing::MatchesRegex("w{3,6}-{2,3}"));
+  EXPECT_THAT(VisitedPool(3 << 20, SortedSteps::memory).written(), testing::MatchesRegex("-{5,8}"));
+}
+
+TEST(SortedSteps, WithoutThemLatestIsFreshAndNothingIsWritten) {
+  const VisitedPool pool(3 << 20, SortedSteps::none);
+  EXPECT_EQ(pool.written(), std::string(24, '-'));
+  EXPECT_EQ(pool.most_lag, 0U);
 }
 
 TEST(Latest, CountsTheTimeInWhichTheRunStoodStill) {

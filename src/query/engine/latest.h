@@ -1,4 +1,4 @@
-// Says which step of a run is `latest`. To store every step for reading would slow a large run, so one step stays the
+// Says which step of a run is `latest`. To sort every step for reading would slow a large run, so one step stays the
 // latest for up to 15 s. It never goes backward, even from one server to another, and a minority has none to offer.
 //
 // Each server remembers the highest step that it has been told. To read `latest`, a server tells its own choice to a
@@ -21,7 +21,7 @@ namespace driftwell {
 class LatestRegister {
  public:
   // Keeps the references. `view` is always the newest. `on_demand` is told of every read by a client, on any server.
-  LatestRegister(net::Endpoint& net, const ViewPtr& view, double small_run_particles_per_server,
+  LatestRegister(net::Endpoint& net, const ViewPtr& view, double small_run_particles_per_server, Duration max_lag,
                  std::function<void(RunId)> on_demand);
 
   // To be called whenever `view` has changed.
@@ -42,7 +42,7 @@ class LatestRegister {
     std::optional<Step> latest;  // The highest that this process has been told.
     Step first_seen;             // The newest step when this process first knew of the run.
     Step newest;
-    // When this server first saw each of the steps of the last kMaxLag, by its own clock.
+    // When this server first saw each of the steps of the last `max_lag_`, by its own clock.
     std::deque<std::pair<Step, Instant>> sightings;
     Step overdue_before;  // Earlier steps were superseded longer ago than that, or before this process knew the run.
     bool reading = false;
@@ -65,6 +65,7 @@ class LatestRegister {
   net::Endpoint& net_;
   const ViewPtr& view_;
   const double small_run_particles_per_server_;
+  const Duration max_lag_;
   const std::function<void(RunId)> on_demand_;
   std::map<RunId, RunState> runs_;
 };

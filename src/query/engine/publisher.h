@@ -1,5 +1,5 @@
 // Moves `latest` on without making any query wait. Shortly before the latest step would lag too much, the leader has
-// the newest one stored for reading, and then makes it the latest. It does so only if a client has asked for `latest`
+// the newest one sorted for reading, and then makes it the latest. It does so only if a client has asked for `latest`
 // since the last time, so a pool that nobody queries spends nothing. Without it, the next read chooses the newest step.
 //
 // The leader also has each kept step stored for reading at once, while its owners still have it in memory.
@@ -42,7 +42,7 @@ class Publisher {
   std::optional<RunId> in_demand_;
   Duration publishing_time_ = query_params::kMinPublishingTime;
   StepKey newest_kept_;
-  net::Handle next_latest_;  // The scans that store the two kinds of step for reading.
+  net::Handle next_latest_;  // The scans that sort the two kinds of step for reading.
   net::Handle next_kept_;
   Lifetime lifetime_;
 };

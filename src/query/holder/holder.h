@@ -10,6 +10,7 @@
 #include "query/engine/common.h"
 #include "query/holder/slice_cache.h"
 #include "query/scheduler.h"
+#include "query/sorted_steps.h"
 
 namespace driftwell {
 
@@ -18,7 +19,7 @@ class Holder {
  public:
   // Keeps the references. `view` is always the newest.
   Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes,
-         SliceCopier copy_slice);
+         SortedSteps sorted_steps, SliceCopier copy_slice);
 
  private:
   struct ParsedTask;
@@ -51,6 +52,7 @@ class Holder {
   QueryScheduler& scheduler_;
   const ViewPtr& view_;
   SliceCache slices_;
+  const SortedSteps sorted_steps_;
   const SliceCopier copy_slice_;
 
   struct Waiter {

@@ -3,9 +3,12 @@
 // Every list of IDs needs the ID index of every slice of its step, while blocks can be read again a few at a time. So
 // blocks are freed first, for as long as the indexes take no more than three quarters of the memory. A slice that
 // exists only in memory costs far more to make again than blocks do, so such slices may keep up to half. For the same
-// reason, the logs through which IDs are followed may keep up to a quarter.
+// reason, the logs through which IDs are followed may keep up to a third.
+//
+// An owner's new slice is *reserved*: it is freed last, so that eviction.h can first decide what becomes of it.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "env/lifetime.h"
@@ -18,7 +21,9 @@ namespace driftwell {
 // Used on the loop.
 class SliceCache {
  public:
-  SliceCache(Clock& clock, uint64_t max_bytes) : clock_(clock), max_bytes_(max_bytes) {}
+  // A reserved slice stays without being used for as long as `is_pinned` says so of its step.
+  SliceCache(Clock& clock, uint64_t max_bytes, std::function<bool(const Version&)> is_pinned)
+      : clock_(clock), max_bytes_(max_bytes), is_pinned_(std::move(is_pinned)) {}
 
   // Null unless the slice is open.
   std::shared_ptr<ServedSlice> find(const SliceKey& key) const;
@@ -28,6 +33,18 @@ class SliceCache {
   // in bulk, and not just for a few IDs.
   void put(const SliceKey& key, std::shared_ptr<ServedSlice> slice, bool scanned);
   void erase(const SliceKey& key) { entries_.erase(key); }
+  // Whether the slice is scanned often, in any of its steps.
+  bool is_busy(SliceId slice) const;
+
+  // As `put`, for a slice that exists only in memory.
+  void reserve(const SliceKey& key, std::shared_ptr<ServedSlice> slice);
+  void end_reservation(const SliceKey& key);
+  // What must happen before a slice of that size can be reserved.
+  struct Shortage {
+    std::vector<SliceKey> leaving;  // The oldest reserved slices of pinned steps. The caller ends their reservations.
+    bool remains = false;           // Even then there is no room.
+  };
+  Shortage make_room(uint64_t bytes);
 
   // The same for logs. A log's key is that of its base.
   std::shared_ptr<IndexedLog> find_log(const SliceKey& base) const;
@@ -39,6 +56,7 @@ class SliceCache {
     std::shared_ptr<ServedSlice> slice;
     Instant used{};
     Instant scanned{};
+    bool is_reserved = false;
   };
   struct LogEntry {
     std::shared_ptr<IndexedLog> log;
@@ -47,10 +65,14 @@ class SliceCache {
 
   // Returns false if the slices fit already.
   bool free_one();
+  uint64_t log_bytes() const;
+  void free_one_log();
   void sweep_later();
 
   Clock& clock_;
   const uint64_t max_bytes_;
+  const std::function<bool(const Version&)> is_pinned_;
+  std::map<SliceId, double> scans_;  // They fade with each sweep.
   std::map<SliceKey, Entry> entries_;
   std::map<SliceKey, LogEntry> logs_;
   bool sweep_due_ = false;
