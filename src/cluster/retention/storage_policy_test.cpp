@@ -598,7 +598,8 @@ TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinThei
     most_visited = std::max(most_visited, visited.size());
     const RetentionInputs given = inputs();
     const DiskBudget budget(config.retention(), given);
-    EXPECT_LE(budget.taken(Rank::served), budget.room(Rank::served, kRun));
+    const double for_the_run = 1.5 + 1.5 + kMinStepsOfRoomToAdvance;  // With its first step and a checkpoint.
+    EXPECT_LE(budget.taken_by_readers() / bytes_of_steps(1), kFullShare * 40 - for_the_run - kStepsOfRoomToRecompute);
   }
   EXPECT_THAT(most_visited, testing::AllOf(testing::Ge(10U), testing::Le(40U)));
   EXPECT_TRUE(visited.contains(900 - 5 * 12)) << "the oldest steps must be the ones that go";
