@@ -165,26 +165,34 @@ Particles IndexedLog::find(const Version& version, std::span<const uint64_t> ids
   return follow(store_.disk(), Motion(physics_), stages, ids);
 }
 
-std::vector<const RecordIndex*> IndexedLog::index(std::span<const StoredRecord> records) {
-  const std::lock_guard lock(mutex_);
-  const size_t known = std::min(records_.size(), records.size());
-  for (size_t k = 0; k < known; ++k) {
-    if (records_[k].location != records[k].location) throw DataError("slice {} now has another log", slice_);
-  }
-  if (known < records.size()) {
-    SliceState state = take_state(records.first(known));
-    while (records_.size() < records.size())
-      check_and_add(first_batch(physics_, records.subspan(records_.size())), state);
-    state_ = base_payload(state);
-    bytes_ += state_.capacity();
-  }
+std::vector<const RecordIndex*> IndexedLog::indexed_so_far(std::span<const StoredRecord> records) {
+  const std::lock_guard lock(records_mutex_);
   std::vector<const RecordIndex*> indexes;
-  for (size_t k = 0; k < records.size(); ++k) indexes.push_back(&records_[k]);
+  for (size_t k = 0; k < std::min(records_.size(), records.size()); ++k) {
+    if (records_[k].location != records[k].location) throw DataError("slice {} now has another log", slice_);
+    indexes.push_back(&records_[k]);
+  }
   return indexes;
 }
 
+std::vector<const RecordIndex*> IndexedLog::index(std::span<const StoredRecord> records) {
+  if (auto indexes = indexed_so_far(records); indexes.size() == records.size()) return indexes;
+  const std::lock_guard lock(replay_mutex_);
+  if (size_t done = indexed_so_far(records).size(); done < records.size()) {
+    SliceState state = take_state(records.first(done));
+    while (done < records.size()) {
+      const auto batch = first_batch(physics_, records.subspan(done));
+      check_and_add(batch, state);
+      done += batch.size();
+    }
+    state_ = base_payload(state);
+    bytes_ += state_.capacity();
+  }
+  return indexed_so_far(records);
+}
+
 bool IndexedLog::release_state() {
-  const std::unique_lock lock(mutex_, std::try_to_lock);
+  const std::unique_lock lock(replay_mutex_, std::try_to_lock);
   if (!lock || state_.empty()) return false;
   bytes_ -= state_.capacity();
   Bytes().swap(state_);
@@ -222,8 +230,12 @@ void IndexedLog::check_and_add(std::span<const StoredRecord> records, SliceState
     throw DataError("the log of slice {} does not lead to its digests", slice_);
   }
 
-  for (size_t k = 0; k < records.size(); ++k)
-    bytes_ += records_.emplace_back(physics_, records[k], payloads[k]).bytes();
+  for (size_t k = 0; k < records.size(); ++k) {
+    RecordIndex record(physics_, records[k], payloads[k]);
+    bytes_ += record.bytes();
+    const std::lock_guard lock(records_mutex_);
+    records_.push_back(std::move(record));
+  }
   end_step_ = records.back().info.version.step.value + 1;
 }
 

@@ -34,6 +34,7 @@ class IndexedLog {
 
  private:
   std::vector<const RecordIndex*> index(std::span<const StoredRecord> records);
+  std::vector<const RecordIndex*> indexed_so_far(std::span<const StoredRecord> records);
   SliceState take_state(std::span<const StoredRecord> indexed);
   void check_and_add(std::span<const StoredRecord> records, SliceState& state);
 
@@ -43,9 +44,10 @@ class IndexedLog {
   std::atomic<uint64_t> end_step_ = 0;
   std::atomic<uint64_t> bytes_ = 0;
 
-  std::mutex mutex_;  // Guards all below. It is held during a replay.
+  std::mutex records_mutex_;  // It is held only briefly, so a step that has been reached waits for no replay.
   std::deque<RecordIndex> records_;
-  Bytes state_;  // The slice after the last of those, as a base. If it is empty, they must be replayed again.
+  std::mutex replay_mutex_;  // Guards `state_`, and is held by whoever adds records. Taken before the other.
+  Bytes state_;              // The slice after the last record, as a base. If it is empty, they must be replayed again.
 };
 
 }  // namespace driftwell
