@@ -228,11 +228,11 @@ bool SliceStepper::agrees(const GivenKicks& kicks, std::span<const Witness> witn
 SliceStepper::Finished SliceStepper::finish_with(GivenKicks kicks) {
   const Motion motion(physics_);
   DW_CHECK(unfinished_ && kicks.words.size() == particles_.size() * motion.kick_bytes());
-  Undo& undo = *unfinished_;
-  Bytes change = encode_migration(undo) + kicks.code;
-  undo.kicks = std::move(kicks.words);
+  Undo& step = *unfinished_;
+  Bytes change = encode_migration(step) + kicks.code;
+  step.kicks = std::move(kicks.words);
   Finished finished = kick_and_drift([&](size_t begin, size_t end) {
-    require_on_grid(motion.kick(particles_, begin, end, undo.kicks, Direction::forward), particles_, kTooFast);
+    require_on_grid(motion.kick(particles_, begin, end, step.kicks, Direction::forward), particles_, kTooFast);
     return Diagnostics();
   });
   finished.change = share(std::move(change));
