@@ -13,7 +13,6 @@ constexpr size_t kParticlesPerServer = 256;
 constexpr double kBareStepS = 0.36;
 
 // For each particle, as measured on one-core virtual machines.
-constexpr double kWholeBytes = 33, kChangeBytes = 3;
 constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9;
 
 Options simulation_options(const DayOptions& options) {
@@ -34,8 +33,11 @@ double modelled_size(Lane lane, const Packet& packet) {
   }
   const auto message = parse<pb::Message>(*packet.body);
   const pb::StepMessage& step = message.step();
-  return actual + weight * kWholeBytes * static_cast<double>(step.migrants().count()) + modelled_bytes(step.cells()) +
-         modelled_bytes(step.member_summary().summaries()) + modelled_bytes(step.group_summary().summaries());
+  const pb::Hedge& hedge = step.hedge();
+  return actual + modelled_bytes(hedge.request().brief()) + modelled_bytes(hedge.cell_reply().cells()) +
+         modelled_bytes(hedge.result().costs()) + weight * kWholeBytes * static_cast<double>(step.migrants().count()) +
+         modelled_bytes(step.cells()) + modelled_bytes(step.member_summary().summaries()) +
+         modelled_bytes(step.group_summary().summaries());
 }
 
 }  // namespace
@@ -74,6 +76,7 @@ Day::Day(const DayOptions& options)
 
 size_t Day::play() {
   double mean_speed = options_.slow_from_start ? mix_speeds() : 1;
+  if (options_.wander) wander();
   operator_.found_pool();
   timeline_.run(world_.scenario.submit_after);
   size_t uncaused = pass("From the submission", options_.healthy_s, mean_speed);
@@ -87,8 +90,14 @@ size_t Day::play() {
 size_t Day::pass(const std::string& name, int span_s, double mean_speed) {
   if (span_s == 0) return 0;
   const Instant from = timeline_.now();
+  auto before = timeline_.counts();
   timeline_.run(std::chrono::seconds(span_s));
-  return timetable_.summarize(name, from, kBareStepS / mean_speed);
+  const size_t uncaused = timetable_.summarize(name, from, kBareStepS / mean_speed);
+  auto after = timeline_.counts();
+  const auto count = [&](const char* event) { return after[event] - before[event]; };
+  fmt::print("  hedged walks                      {} asked for, {} declined, {} delivered\n", count("help asked for"),
+             count("help declined"), count("slice walked for its owner"));
+  return uncaused;
 }
 
 // The force pass charges for itself. This adds what it costs to get slices into memory.
@@ -139,6 +148,16 @@ double Day::mix_speeds() {
   for (size_t i = 0; i < speeds.size(); ++i) sum += world_.hosts[i].core->speed = speeds[i];
   fmt::print("{:8.1f} * Half the servers slow down\n", seconds(now()));
   return sum / static_cast<double>(speeds.size());
+}
+
+// journal/parts-of-the-day.md has the fit.
+void Day::wander() {
+  for (Host& host : world_.hosts) {
+    balance::HostLoad& load = host_loads_[host.id];
+    load.advance({.wander = 0.095, .jitter = 0.072, .crowding = 0.162}, wander_random_);
+    host.core->slowness = load.slowness();
+  }
+  timeline_.after(1500ms, [this] { wander(); });
 }
 
 // They come in bursts, and take 7% of a fast core.
