@@ -23,3 +23,6 @@ Highway needed `-march=armv8-a+crypto` to compile, and nothing else had to chang
 
 Such a CPU called glibc's `fmaf` for each lane, which changes the rounding mode twice. But the product of two floats is exact as a double, and rounding the sum twice matters only if the first lands halfway between two floats. Only those cases now go to glibc.
 With FMA hidden, two steps of 30,000 particles took 6.2 s of CPU instead of 71 s, with the same bits. With all of the CPU's instructions they take 0.1 s.
+
+Such a server had stopped a run of a million particles for 27 s when it joined. Stating a thirtieth of a core as its speed left a gap of 17 s. It now says that its CPU is old, and is spared like a server with a slow link: it works only if the run needs its copies, its lab or its memory.
+It also computes its known answers before it opens any link. With both changes, the longest gap between commits was 1 s, against 0.5 s before it joined.

@@ -16,6 +16,7 @@
 #include "app/founding.h"
 #include "app/server_folder.h"
 #include "cluster/catalog/config_check.h"
+#include "gravity/force_pass.h"
 #include "platform/event_loop.h"
 #include "platform/folder_quota.h"
 #include "platform/http/http_server.h"
@@ -28,6 +29,7 @@
 #include "platform/trust/pool_signatures.h"
 #include "platform/trust/references.h"
 #include "proto/cluster.pb.h"
+#include "query/scheduler.h"
 #include "query/service.h"
 
 namespace driftwell {
@@ -418,6 +420,8 @@ uint64_t ServerConfig::pool() const try {
 void serve(const ServerConfig& config) {
   tune_process(config.threads);
   refuse_foreign_folder(config.dir, config.pool());
+  // On an old CPU they take seconds, for which a server that had links would be silent.
+  run_serially([] { known_answers(); });
   const bool has_just_founded = config.found && found(config);
   Server server(config);
   // From here on, unwinding would pull things from under the other threads.

@@ -64,6 +64,9 @@ pb::Reply StatusReporter::status() const {
     status.set_why(member.barred());
     if (const pb::DiskReport* disk = disks_.report_of(id)) *status.mutable_disk() = *disk;
     if (slow_links.contains(id)) status.set_why("its link is slow, so it works only if it is needed");
+    if (lead_.participants().contains(id) && lead_.participants().at(id).has_old_cpu()) {
+      status.set_why("its CPU lacks AVX2 or FMA, so it works only if it is needed");
+    }
     if (disks_.is_slow(id)) status.set_why("its disk is slow, so it stores less");
     if (disks_.full_servers().contains(id)) status.set_why("its disk is full");
     if (!member.failed_audit().empty()) status.set_why("it has failed an audit: " + member.failed_audit());

@@ -161,7 +161,10 @@ void WorkerChoice::review_disks(const Participants& participants) {
 
 // That is only for the sake of speed, so it must cost no copy, no second lab, and no room that the run needs.
 void WorkerChoice::spare_slow_links(WorkerSet& worker_set) const {
-  const std::set<ServerId> spared = slow_links_.spared(context_.now());
+  std::set<ServerId> spared = slow_links_.spared(context_.now());
+  for (const auto& [id, node_status] : lead_.participants()) {
+    if (node_status.has_old_cpu()) spared.insert(id);  // The smallest share of the work would hold up the step.
+  }
   if (spared.empty() || disks_.outlook().tight) return;
   Participants rest;
   std::set<std::string> machines;

@@ -23,9 +23,8 @@ void OwnSpeed::probe(Task done) {
 }
 
 void OwnSpeed::describe(pb::NodeStatus& status) const {
-  // An old CPU counts as a small share of a usual one, so that the leader need not find that out by giving it work.
-  const double old_share = (cpu_share_ > 0 ? cpu_share_ : 1) / kSlowdownWithoutFastArithmetic;
-  status.set_cpu_share(static_cast<float>(lacks_fast_arithmetic() ? old_share : cpu_share_));
+  status.set_cpu_share(static_cast<float>(cpu_share_));
+  status.set_has_old_cpu(lacks_fast_arithmetic());
   status.set_force_speed(static_cast<float>(detector_.force_speed()));
 }
 
