@@ -134,6 +134,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [False snapshots and false histories](false-snapshots-and-histories.md): receipts that must add up to the commit, and why `revoke` names a misled server instead of healing it.
 - [A third attack](a-third-attack.md): forged holds, maps and commits that outlived a revocation, and what random forgeries found.
 - [Everything counts against `--disk`](everything-counts-against-disk.md): snapshots, etcd and large answers too.
+- [Labs that allow only outgoing connections](labs-behind-firewalls.md): a link that has never worked keeps a detour, and is no fault.
 - [Running on older systems and other CPUs](running-on-older-systems.md): the packages bring their own glibc, and Arm gives the same bits.
 - [Invitations](invitations.md): each is a lab's own certificate authority.
 - [Founding a pool twice](founding-twice.md): asking the seeds first, and a number that keeps two foundings apart.

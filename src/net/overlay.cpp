@@ -254,11 +254,15 @@ bool Overlay::is_broken(ServerId server) const {
   return link != links_.end() && link->second.silence(clock_.now()) > kKeepaliveRetry + health_.expected_stall(server);
 }
 
+// A link that has never worked is probably barred by firewalls at both ends, and will stay so.
+bool Overlay::is_closed(ServerId server) const { return is_broken(server) && links_.at(server).heard == Instant{}; }
+
 std::vector<ServerId> Overlay::broken_links(Duration silence) const {
   const Instant now = std::min(clock_.now(), last_tick_ + 2 * kTick);
   std::vector<ServerId> broken;
   for (const auto& [server, link] : links_) {
     if (link.silence(now) <= silence + health_.expected_stall(server) || !is_active(server)) continue;
+    if (link.heard == Instant{} && detours_.contains(server)) continue;  // It has stalled nothing.
     const Instant active_since = active_since_.empty() ? Instant{} : active_since_.at(server);
     // The peer may just have come back, and a first contact may be slow.
     const Duration allowance = link.heard == Instant{} ? kLinksWarmIn : Duration{};
@@ -311,6 +315,7 @@ ServerId Overlay::usual_hop(ServerId to, ServerId forwarded_from) const {
   if (suits(gateway)) return gateway;
   if (const ServerId other = first_in(target_group, to + own->place, suits)) return other;
   if (forwarded_from == 0) {
+    if (is_closed(gateway) && detours_.contains(gateway)) return detours_.at(gateway).hop;
     if (const ServerId peer = first_in(topology_.groups()[own->group], to + own->place, suits)) return peer;
   }
   if (back) return back->hop;
@@ -334,7 +339,7 @@ void Overlay::tick() {
   for (const ServerId server : health_.tick()) probe(server);
   std::erase_if(detours_, [&](const auto& entry) { return clock_.now() >= entry.second.expires; });
   for (const auto& [server, detour] : detours_) {
-    if (links_.contains(server)) keep_warm(server, kProbeEvery);
+    if (links_.contains(server)) keep_warm(server, is_closed(server) ? kKeepaliveRetry : kProbeEvery);
   }
   if (clock_.now() >= links_due_) tend_links();
   if (clock_.now() < testing_until_) test_links();
@@ -370,10 +375,13 @@ void Overlay::try_route(ServerId server, ServerId hop) {
 
 void Overlay::take_probe_reply(ServerId from, const pb::Probe& probe) {
   const bool was_fastest = health_.last_answer(from) < Instant(static_cast<int64_t>(probe.sent_us()));
-  if (probe.first_hop() == 0 || !was_fastest || !links_.contains(probe.first_hop())) return;
-  health_.restart_silence(from);
+  if (probe.first_hop() == 0 || !links_.contains(probe.first_hop())) return;
+  const auto known = detours_.find(from);
+  const bool is_rival = known != detours_.end() && known->second.hop != probe.first_hop();
+  if (!was_fastest && (!is_closed(from) || is_rival)) return;
+  if (was_fastest) health_.restart_silence(from);
   if (probe.first_hop() == from) return void(return_routes_.erase(from));
-  event("detour taken");
+  if (was_fastest || known == detours_.end()) event("detour taken");
   detours_[from] = {probe.first_hop(), clock_.now() + kLearnedRouteLasts, true};
 }
 
@@ -427,6 +435,20 @@ void Overlay::keep_warm(ServerId server, Duration retry) {
   send(server, Lane::control, plain_probe(), nullptr, {.first_hop = server});
 }
 
+// The detour round a closed link is found before it is needed, and renewed before it expires.
+void Overlay::keep_detour(ServerId server) {
+  if (!is_closed(server) || !is_active(server)) return;
+  if (const auto detour = detours_.find(server); detour != detours_.end() && can_forward(detour->second.hop)) {
+    if (detour->second.expires - clock_.now() < kLearnedRouteLasts / 2) try_route(server, detour->second.hop);
+    return;
+  }
+  detours_.erase(server);
+  // The servers of its own lab are behind the same firewall.
+  const auto suits = [&](ServerId other) { return can_forward(other) && !topology_.same_lab(self(), other); };
+  const ServerId forwarder = first_in(group_and_gateways_, random_() % (group_and_gateways_.size() + 1), suits);
+  if (forwarder != 0) try_route(server, forwarder);
+}
+
 void Overlay::test_links() {
   for (const ServerId server : group_and_gateways_) {
     const auto link = links_.find(server);
@@ -451,7 +473,12 @@ void Overlay::tend_links() {
   for (const ServerId server : group_and_gateways_) {
     if (links_.contains(server) || links_.size() < max_links) keep_warm(server);
   }
-  if (links_.size() == known_links) links_due_ = now + kKeepaliveRetry / 2;
+  if (links_.size() != known_links) return;
+  links_due_ = now + kKeepaliveRetry / 2;
+  for (const ServerId server : group_and_gateways_) keep_detour(server);
+  for (const ServerId server : neighbours_) {
+    if (!contains(group_and_gateways_, server)) keep_detour(server);
+  }
 }
 
 }  // namespace driftwell::net

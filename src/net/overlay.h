@@ -101,7 +101,8 @@ class Overlay {
   bool has_return_route(ServerId server) const;
   // Whether the route to that server needs no new link, as far as this server can tell.
   bool is_established(ServerId server) const;
-  // The active servers whose direct links have answered nothing for so long.
+  // The active servers whose direct links have answered nothing for so long. A link that has never worked does not
+  // count while it has a detour.
   std::vector<ServerId> broken_links(Duration silence) const;
 
   // Probes the links to its group and its gateways several times a second, so that `broken_links` shows brief stalls.
@@ -150,6 +151,7 @@ class Overlay {
   ServerId dial(ServerId to, bool awaits_answer);
   bool is_active(ServerId server) const;
   bool is_broken(ServerId server) const;
+  bool is_closed(ServerId server) const;
   bool can_forward(ServerId server) const;
   ServerId gateway_into(size_t group) const;
   ServerId usual_hop(ServerId to, ServerId forwarded_from) const;
@@ -160,6 +162,7 @@ class Overlay {
   void try_route(ServerId server, ServerId hop);
   void choose_wanted_links();
   void choose_bulk_peers();
+  void keep_detour(ServerId server);
   void test_links();
   void tend_links();
   void keep_warm(ServerId server, Duration retry = kKeepaliveRetry);

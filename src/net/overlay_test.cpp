@@ -110,6 +110,27 @@ TEST(Overlay, AServerKnowsWhichOfItsLinksAreBroken) {
   EXPECT_TRUE(overlay.broken_links(3s).empty());
 }
 
+TEST(Overlay, LabsThatCannotCallEachOtherKeepDetoursAndReportNoFault) {
+  for (const size_t count : {5, 10}) {  // One group, and ten.
+    TestPool pool(labs(count, count));
+    const auto lab_of = [&](ServerId server) { return (server - 1) / count; };
+    for (ServerId a = 1; a <= pool.size(); ++a) {
+      for (ServerId b = 1; b < a; ++b) {
+        if (lab_of(b) >= 2 && lab_of(a) != lab_of(b)) pool.cut(a, b);
+      }
+    }
+    pool.run(10s);
+    for (int look = 0; look < 8; ++look) {
+      pool.run(3s);
+      EXPECT_LE(longest_path(pool), 3U);
+      for (const ServerId server : pool.active) EXPECT_TRUE(pool[server].overlay.broken_links(1s).empty());
+    }
+    pool.dead_links.clear();
+    pool.run(3s);
+    EXPECT_LE(longest_path(pool), 2U);
+  }
+}
+
 TEST(Overlay, BulkGetsItsOwnLinksButNoServerDrawsACrowd) {
   TestPool pool(labs(20, 15));
   const ServerId popular = 201;

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
 
 from driftwell import DriftwellError, connect
+from support.program import driftwell
 
 HOST, PORT = "server.invalid", 7403
 DESCRIPTION = x509.ObjectIdentifier("2.5.4.13")  # A lab's certificate has the end of its invitation there.
@@ -75,3 +76,12 @@ def test_only_a_sound_server_gets_the_token(proxy_host, lists_host, revoked, is_
             connect(f"https://{HOST}:{PORT}", token="secret", ca=tmp_path / "pool.pem", patience_s=0.5)
     assert proxy.tunnels == {f"{HOST}:{PORT}"}
     assert proxy.tokens == ({"Bearer secret"} if is_trusted else set())
+
+
+def test_the_command_line_uses_the_proxy_too(tmp_path):
+    write_certificate(tmp_path / "pool.pem", lists_host=True)
+    with proxy_that_is_the_server_too(tmp_path / "pool.pem") as proxy:
+        driftwell("status", "--from", f"https://{HOST}:{PORT}", check=False,
+                  env={"https_proxy": f"http://127.0.0.1:{proxy.server_port}", "no_proxy": "another.invalid",
+                       "DRIFTWELL_TOKEN": "secret", "DRIFTWELL_CA": str(tmp_path / "pool.pem")})
+    assert (proxy.tunnels, proxy.tokens) == ({f"{HOST}:{PORT}"}, {"Bearer secret"})

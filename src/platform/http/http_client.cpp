@@ -49,7 +49,6 @@ class Transfer {
   Transfer(const HttpClientConfig& config, const Address& server, const BodySink& sink)
       : config_(config), server_(server), sink_(sink) {
     set(CURLOPT_NOSIGNAL, 1L);
-    set(CURLOPT_PROXY, "");
     set(CURLOPT_PATH_AS_IS, 1L);
     set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
     set(CURLOPT_BUFFERSIZE, kBufferBytes);
@@ -80,6 +79,7 @@ class Transfer {
     } else if (!config_.token.empty()) {
       add_header("Authorization: Bearer " + config_.token);
     }
+    if (!server.secure || server.address.loopback()) set(CURLOPT_PROXY, "");
     set(CURLOPT_URL, (server.text() + target).c_str());
     set(CURLOPT_CUSTOMREQUEST, method.c_str());
     if (method == "HEAD") {

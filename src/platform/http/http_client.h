@@ -1,6 +1,7 @@
 // A blocking HTTP and HTTPS client for the command line, on libcurl. Each request has a connection of its own.
 //
-// It follows no redirect and uses no proxy, so a request and its credentials go to the given URL and nowhere else.
+// It follows no redirect, so a request and its credentials go to the given URL and nowhere else. It heeds `https_proxy`
+// and `no_proxy`, but never sends plain HTTP through a proxy, which could read it.
 // HTTPS trusts the system's certificate authorities, and those in the file that DRIFTWELL_CA names. It
 // refuses the labs and servers that are listed beside that file (`revocations_beside`).
 #pragma once
