@@ -52,4 +52,10 @@ The errors are relative to `export --forces`. The unusual inputs are those of `t
 We first suspected that the loop was not vectorised. It was, and making the lists took two thirds of the time at 500,000 particles. That part does not grow with the run.
 The interpolation's own gain was not measured apart from the angle's.
 
-**Tests.** `tests/cluster/test_energy_and_the_sky.py` compares with galpy's coordinates and with NumPy on an export.
+## The potential for other tools
+
+`field` is the direct sum of `rotation-curve` at any points. The model above would allow far more points, but its forces would be much rougher than its potentials, and other tools use this query as their truth.
+`expansion` has galpy's normalisation, since that can be checked term by term. Its terms are reproducible sums, so it has the same bits on any split. galpy's gamma functions become products, because libm's differ between machines.
+
+**Tests.** `tests/python/test_potential_for_other_tools.py` compares with galpy's coefficients and with a direct sum.
+`tests/cluster/test_energy_and_the_sky.py` compares with galpy's coordinates and with NumPy on an export.

@@ -1,11 +1,12 @@
 """What queries return."""
 
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 
 from .files import whole_file
-from .units import ANGLES, DIMENSIONS, NUMBER, Units
+from .units import ANGLES, DIMENSIONS, LENGTHS, NUMBER, SPEEDS, Units
 
 MAX_PRINTED = 6  # A larger array is printed as its type and shape.
 
@@ -49,6 +50,29 @@ class Answer(dict):
             return f"  {name}: {text} {self.units[name]}".rstrip()
 
         return "\n".join(["Answer(", *(describe(name, value) for name, value in self.items()), ")"])
+
+
+class Expansion(Answer):
+    """`cos_coefficients` and `sin_coefficients` are indexed [n, l, m], and are what galpy's `scf_compute_coeffs_nbody`
+    gives for the selected particles in the run's units."""
+
+    @classmethod
+    def from_archive(cls, file: Any, **dimensions: Any) -> "Expansion":
+        with np.load(file) as archive:
+            kpc, km_s = archive["unit_length_cm"] / LENGTHS["kpc"], archive["unit_velocity_cm_s"] / SPEEDS["km/s"]
+        file.seek(0)
+        answer = super().from_archive(file, **dimensions)
+        answer._unit_kpc, answer._unit_km_s = float(kpc), float(km_s)
+        return answer
+
+    def to_galpy(self, ro: float = 8.0, vo: float = 220.0) -> Any:
+        """A galpy SCFPotential, whose natural units are `ro` kpc and `vo` km/s. Its origin and axes are the frame's.
+        A `sample` is weighted up to the whole selection."""
+        from galpy.potential import SCFPotential
+
+        length, speed = self._unit_kpc / ro, self._unit_km_s / vo
+        return SCFPotential(amp=self.G * length * speed**2 / self.sample, Acos=self.cos_coefficients,
+                            Asin=self.sin_coefficients, a=self.scale * length, ro=ro, vo=vo)
 
 
 @dataclass(frozen=True)

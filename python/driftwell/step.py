@@ -9,10 +9,11 @@ import threading
 import time
 import weakref
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
-from .answers import Answer, Picture
+from .answers import Answer, Expansion, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
 from .files import whole_file
 from .servers import BeingRecomputed, ForkSafeLock, decoded
@@ -201,6 +202,23 @@ class Step:
         """The `circular_speed` at `count` evenly spaced `radii` in the frame's plane, from the force of all particles."""
         return self._arrays("/rotation-curve", dict(centre=centre, rmax=rmax, count=count, velocity=velocity, pole=pole))
 
+    def field(self, points: Any) -> Answer:
+        """The `acceleration` and the `potential` at up to 10,000 points, given as an array of shape (n, 3). They are
+        direct sums over all particles, and include external potentials."""
+        array = np.asarray(points, np.float64)
+        if array.ndim not in (1, 2) or array.shape[-1] != 3:
+            raise BadRequest(f"points must have the shape (n, 3), not {array.shape}")
+        with tempfile.TemporaryFile() as file:
+            self._fetch(file, "/field", dict(format="npz"), body=" ".join(map(repr, array.ravel().tolist())))
+            return Answer.from_archive(file)
+
+    def expansion(self, scale: float, nmax: int = 14, lmax: int = 6, **selection: Any) -> Expansion:
+        """The selected particles' potential in the basis of Hernquist and Ostriker, with that scale radius, in the frame
+        of `centre` and `pole`. Its `to_galpy()` gives a potential in which to integrate orbits."""
+        with tempfile.TemporaryFile() as file:
+            self._fetch(file, "/expansion", dict(selection, scale=scale, nmax=nmax, lmax=lmax, format="npz"))
+            return Expansion.from_archive(file)
+
     def force_check(self, count=None, **selection):
         """For operators: the forces that took this step to the next, beside direct summation."""
         return self._arrays("/force-check", dict(selection, count=count))
@@ -269,8 +287,8 @@ class Step:
             self._fetch(file, query, dict(parameters, format="npz"))
             return Answer.from_archive(file, **dimensions)
 
-    def _fetch(self, file, query, parameters, method="GET"):
-        body = id_list(parameters.pop("ids", None))
+    def _fetch(self, file, query, parameters, method="GET", body=None):
+        body = body or id_list(parameters.pop("ids", None))
         if isinstance(parameters.get("cut"), dict):
             parameters["cut"] = cut_list(parameters["cut"])
 

@@ -22,9 +22,9 @@ namespace {
 namespace fs = std::filesystem;
 
 const std::set<std::string> kAboutTheRun{"status", "history", "steps", "tracks", "snapshots"};
-const std::set<std::string> kAboutAStep{"particles", "sums",    "profile",       "histogram", "projection",
-                                        "centres",   "pin",     "unpin",         "replay",    "force-check",
-                                        "bound",     "nearest", "rotation-curve"};
+const std::set<std::string> kAboutAStep{"particles", "sums",    "profile",        "histogram", "projection",
+                                        "centres",   "pin",     "unpin",          "replay",    "force-check",
+                                        "bound",     "nearest", "rotation-curve", "field",     "expansion"};
 
 // It is longer than the 10 s for which a crowded server may let a new connection wait.
 constexpr std::chrono::seconds kSignOfLife(12);
@@ -35,7 +35,7 @@ struct QueryOptions {
   std::string from;
   std::string run;
   std::string step = "latest";
-  fs::path ids_file;
+  fs::path list_file;
   fs::path out;
 };
 
@@ -97,8 +97,8 @@ std::string release_pin(const HttpClient& client, QueryOptions options, HttpResp
 
 HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   std::ostringstream ids;
-  if (!options.ids_file.empty()) ids << std::ifstream(options.ids_file).rdbuf();
-  const bool post = options.kind == "pin" || options.kind == "replay" || !options.ids_file.empty();
+  if (!options.list_file.empty()) ids << std::ifstream(options.list_file).rdbuf();
+  const bool post = options.kind == "pin" || options.kind == "replay" || !options.list_file.empty();
   const char* const method = post ? "POST" : "GET";
   HttpResponse response;
   const auto live = [&](const HttpClient& client) {
@@ -157,7 +157,10 @@ void add_query_command(CLI::App& app) {
       ->required();
   add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
   command.add_option("--step", options->step, "A step's number")->capture_default_str();
-  command.add_option("--ids", options->ids_file, "A file of particle IDs to select")->check(CLI::ExistingFile);
+  command
+      .add_option("--ids,--points", options->list_file,
+                  "A file of particle IDs to select, or of the points for `field`")
+      ->check(CLI::ExistingFile);
   command.add_option("--out", options->out,
                      "Where to write; .hdf5, .npz, .npy, .png or .json. By default JSON on stdout");
   command.footer(

@@ -47,12 +47,31 @@ Vector mean(std::span<const Body> bodies, Vector Body::*member) {
 
 Vector minus(const Vector& a, const Vector& b) { return {a[0] - b[0], a[1] - b[1], a[2] - b[2]}; }
 
+double squared_distance(const Vector& a, const Vector& b) {
+  const Vector offset = minus(a, b);
+  return offset[0] * offset[0] + offset[1] * offset[1] + offset[2] * offset[2];
+}
+
 void sort_about(const Vector& centre, std::span<Body> bodies) {
-  for (Body& body : bodies) {
-    const Vector offset = minus(body.position, centre);
-    body.radius = std::sqrt(offset[0] * offset[0] + offset[1] * offset[1] + offset[2] * offset[2]);
-  }
+  for (Body& body : bodies) body.radius = std::sqrt(squared_distance(body.position, centre));
   std::ranges::stable_sort(bodies, {}, &Body::radius);
+}
+
+// The mean velocity of all the particles has no noise, but debris can pull it away from the galaxy's. So it counts
+// unless the inner bodies clearly move otherwise. They come first in `bodies`.
+Vector velocity_of(std::span<const Body> bodies, const Vector& of_all) {
+  constexpr double kClearStandardErrors = 3;
+  const auto inner =
+      bodies.first(static_cast<size_t>(std::ceil(kShareForVelocity * static_cast<double>(bodies.size()))));
+  const Vector of_inner = mean(inner, &Body::velocity);
+  double mass = 0, variance = 0;
+  for (const Body& body : inner) {
+    mass += body.mass;
+    variance += body.mass * body.mass * squared_distance(body.velocity, of_inner);
+  }
+  const bool differs =
+      squared_distance(of_inner, of_all) * mass * mass > kClearStandardErrors * kClearStandardErrors * variance;
+  return differs && inner.size() >= kFewestInNucleus ? of_inner : of_all;
 }
 
 // The number of the galaxy whose file this key names, or 0.
@@ -140,13 +159,16 @@ EncounterWithFiles::EncounterWithFiles(const std::string& model_text, const Unit
 Profile EncounterWithFiles::measure(FileGalaxy& galaxy, const std::string& file) {
   Profile profile{.shape = Shape::sampled_sphere, .rows = {Profile::Row{}}};
   std::vector<Body> sample;
+  Vector momentum{};
   const uint64_t stride = galaxy.particles.count / kMostSampled + 1;
   galaxy.particles.read([&](const Particles& chunk) {
     for (size_t i = 0; i < chunk.size(); ++i) {
       ++galaxy.counts[chunk.type[i]];
-      profile.mass += chunk.mass[i];
+      const Body body = body_of(galaxy.particles.physics.grid, chunk, i);
+      profile.mass += body.mass;
+      for (int axis = 0; axis < 3; ++axis) momentum[axis] += body.mass * body.velocity[axis];
       const uint64_t lot = checksum({reinterpret_cast<const char*>(&chunk.id[i]), sizeof(uint64_t)});
-      if (chunk.mass[i] > 0 && lot % stride == 0) sample.push_back(body_of(galaxy.particles.physics.grid, chunk, i));
+      if (body.mass > 0 && lot % stride == 0) sample.push_back(body);
     }
   });
   if (sample.empty()) throw InputError("{}: too few of its particles have mass for it to be a galaxy", file);
@@ -154,13 +176,14 @@ Profile EncounterWithFiles::measure(FileGalaxy& galaxy, const std::string& file)
   const auto share_of = [&](size_t count) { return static_cast<double>(count) / static_cast<double>(sample.size()); };
   for (std::span inside(sample);;) {
     galaxy.nucleus = mean(inside, &Body::position);
-    if (share_of(inside.size()) >= kShareForVelocity) galaxy.velocity = mean(inside, &Body::velocity);
     if (inside.size() <= kFewestInNucleus || share_of(inside.size()) <= kShareInNucleus) break;
     sort_about(galaxy.nucleus, inside);
     inside = inside.first(static_cast<size_t>(kShrinking * static_cast<double>(inside.size())));
   }
 
   sort_about(galaxy.nucleus, sample);
+  galaxy.velocity =
+      velocity_of(sample, {momentum[0] / profile.mass, momentum[1] / profile.mass, momentum[2] / profile.mass});
   double within = 0;
   for (const Body& body : sample) {
     within += body.mass;

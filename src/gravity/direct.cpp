@@ -91,20 +91,21 @@ class ProbeLanes {
     constexpr size_t kSourcesAtOnce = 200;  // Their pulls fit in the fastest cache.
     const double inverse_unit = 1 / physics_.grid.position_unit;
     const Doubles acceleration_unit = all(physics_.G * inverse_unit * inverse_unit);
-    double pulls[3][kWidth][kSourcesAtOnce];
+    const Doubles potential_unit = all(-physics_.G * inverse_unit);
+    double pulls[4][kWidth][kSourcesAtOnce];
     for (size_t first = 0; first < sources.size(); first += kSourcesAtOnce) {
       const size_t count = std::min(kSourcesAtOnce, sources.size() - first);
       for (size_t j = 0; j < count; ++j) {
         Doubles terms[4];
         find_terms(sources, first + j, inverse_unit, terms);
-        for (int axis = 0; axis < 3; ++axis) {
+        for (int axis = 0; axis < 4; ++axis) {
           double lanes[kWidth];
-          hn::StoreU(terms[axis] * acceleration_unit, kDoubles, lanes);
+          hn::StoreU(terms[axis] * (axis < 3 ? acceleration_unit : potential_unit), kDoubles, lanes);
           for (size_t lane = 0; lane < kWidth; ++lane) pulls[axis][lane][j] = lanes[lane];
         }
       }
       for (size_t lane = 0; lane < count_; ++lane) {
-        for (int axis = 0; axis < 3; ++axis) sink(first_probe + lane, axis, {pulls[axis][lane], count});
+        for (int axis = 0; axis < 4; ++axis) sink(first_probe + lane, axis, {pulls[axis][lane], count});
       }
     }
   }

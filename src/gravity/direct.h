@@ -30,11 +30,11 @@ Probe probe_of(const Physics& physics, const Particle& particle);
 // Sums in the order of `sources`, with the same bits on every CPU.
 std::vector<Field> direct_field(const Physics& physics, const Particles& sources, std::span<const Probe> probes);
 
-// Takes the accelerations of one probe along one axis, each due to one source. It is called from several threads, but
-// never from two at once for the same probe.
+// Takes the accelerations of one probe along one axis, each due to one source. Axis 3 stands for the potential. It is
+// called from several threads, but never from two at once for the same probe.
 using PullSink = std::function<void(size_t probe, int axis, std::span<const double> pulls)>;
 
-// Gives every term of those accelerations, a few hundred at a time, for callers that sum them in their own way.
+// Gives every term of those fields, a few hundred at a time, for callers that sum them in their own way.
 void direct_pulls(const Physics& physics, const Particles& sources, std::span<const Probe> probes,
                   const PullSink& sink);
 

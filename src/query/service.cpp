@@ -258,6 +258,8 @@ std::vector<Route> QueryService::routes() {
   add_question("nearest", ask_nearest, Scope::server);
   add("GET", "/v1/steps/{step}/rotation-curve",
       [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, Scope::pool, request); });
+  add_question("field", ask_field);  // Its body is a list of points.
+  add_question("expansion", ask_expansion);
   add_question("force-check", ask_force_check, Scope::server, Role::administrator);
   add_selecting("/v1/tracks", Role::researcher, [&parts](auto& pool, auto& request) {
     return parts.metered(request, [&] { return answer_tracks(pool, parts.room, parts.track_pieces, request); });

@@ -248,7 +248,8 @@ def test_a_bad_request_says_what_to_change(pool, path, status, advice):
 def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
     paths = json.loads(fetch(pool, "openapi.json").body)["paths"]
     needed = {"profile": dict(rmax=1), "histogram": dict(x="r", xrange=[0, 1], y="r", yrange=[0, 1], format="png"),
-              "tracks": dict(ids=1), "rotation-curve": dict(rmax=1)}
+              "tracks": dict(ids=1), "rotation-curve": dict(rmax=1), "field": dict(points=[1, 2, 3]),
+              "expansion": dict(scale=1)}
     for path, methods in paths.items():
         if "get" in methods and path.startswith("/v1/") and "{name}" not in path:
             answer = fetch(pool, path.removeprefix("/v1/").format(step=2, run="run-1"), **needed.get(path.split("/")[-1], {}))
@@ -259,7 +260,8 @@ def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
 
 def test_openapi_lists_the_parameters_that_each_query_takes(pool):
     document = json.loads(fetch(pool, "openapi.json").body)
-    needed = {"profile": "rmax=1&", "rotation-curve": "rmax=1&", "histogram": "x=r&xrange=0,1&y=r&yrange=0,1&"}
+    needed = {"profile": "rmax=1&", "rotation-curve": "rmax=1&", "histogram": "x=r&xrange=0,1&y=r&yrange=0,1&",
+              "field": "points=1,2,3&", "expansion": "scale=1&"}
     for path, methods in document["paths"].items():
         common = methods.pop("parameters", [])
         for method, operation in methods.items():
@@ -267,7 +269,7 @@ def test_openapi_lists_the_parameters_that_each_query_takes(pool):
                           for p in operation.get("parameters", common)]
             if described := {p["name"] for p in parameters if p["in"] == "query"}:
                 url = f"{path.format(step='latest', run='run-1')}?{needed.get(path.split('/')[-1], '')}unknown=1"
-                body = b"1" if "requestBody" in operation else None
+                body = b"1,2,3" if "requestBody" in operation else None
                 error = json.loads(pool.request(url, method=method.upper(), body=body).body)["error"]
                 assert set(error.partition("there are: ")[2].split(", ")) == described, path
 

@@ -25,9 +25,18 @@ std::vector<std::string> split_at_commas(std::string_view text) {
   return words;
 }
 
-// Between the IDs of a body, which is a JSON array or plain text.
+// Between the numbers of a body, which is a JSON array or plain text.
 bool is_separator(char c) {
   return c == ',' || c == '[' || c == ']' || c == ' ' || c == '\t' || c == '\r' || c == '\n';
+}
+
+template <class Visit>
+void for_words(std::string_view body, const Visit& visit) {
+  for (const auto* word = std::find_if_not(body.begin(), body.end(), is_separator); word != body.end();) {
+    const auto* word_end = std::find_if(word, body.end(), is_separator);
+    visit(std::string_view(word, word_end));
+    word = std::find_if_not(word_end, body.end(), is_separator);
+  }
 }
 
 // Sorts them and drops repeats.
@@ -119,16 +128,24 @@ std::optional<uint64_t> Parameters::whole(const std::string& name, uint64_t leas
 
 std::vector<uint64_t> Parameters::ids() {
   std::vector<uint64_t> ids = wholes("ids", 0, UINT64_MAX);
-  const auto end = request_.body.end();
-  for (auto word = std::find_if_not(request_.body.begin(), end, is_separator); word != end;) {
-    const auto word_end = std::find_if(word, end, is_separator);
-    ids.push_back(parse_whole("the body's IDs", {word, word_end}, 0, UINT64_MAX));
+  for_words(request_.body, [&](std::string_view word) {
+    ids.push_back(parse_whole("the body's IDs", word, 0, UINT64_MAX));
     if (ids.size() == 2 * kMaxIds) tidy_ids(ids);  // So that repeats cannot fill the memory.
-    word = std::find_if_not(word_end, end, is_separator);
-  }
+  });
   if (ids.empty() && request_.method == "POST") throw HttpError(400, "the body must list at least one ID");
   tidy_ids(ids);
   return ids;
+}
+
+std::vector<double> Parameters::long_list(const std::string& name, size_t most) {
+  std::vector<double> values;
+  const auto add = [&](std::string_view word) {
+    if (values.size() == most) throw HttpError(413, "{}: give at most {} numbers at a time", name, most);
+    values.push_back(parse_finite(name, std::string(word)));
+  };
+  std::ranges::for_each(words(name), add);
+  for_words(request_.body, add);
+  return values;
 }
 
 // A galaxy is a range of IDs too. If both are given and they do not overlap, the range is left empty.

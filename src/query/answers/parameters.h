@@ -39,6 +39,9 @@ class Parameters {
   // From `sphere`, `box`, `types`, `sample`, `galaxy`, `id_range`, `cut` with its frame, and `ids` or the body.
   pb::Selection selection();
 
+  // The numbers of that parameter, and then those of the body.
+  std::vector<double> long_list(const std::string& name, size_t most);
+
   bool was_asked_for(const std::string& name) const { return known_.contains(name); }
   // Refuses any parameter that has not been asked for, since a misspelt one would otherwise be ignored in silence.
   void finish() const;

@@ -118,6 +118,8 @@ class StepReader {
   std::array<uint64_t, kTypes> count_types();
   // query/holder/census.h says what the sums are.
   Sums take_census(const pb::Selection& selection, const pb::Census& census);
+  // query/holder/expansion.h says what the sums are.
+  Sums expand(const pb::Selection& selection, const pb::Expansion& expansion);
   // query/holder/fields.h says what the sums are.
   Sums field_at(Particles targets, pb::FieldAt::Method method);
 

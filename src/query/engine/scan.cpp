@@ -89,7 +89,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
                                             .timeout = deadline_ - net_.overlay.clock().now(),
                                             .max_silence = net::kDefaultMaxSilence * patience,
                                             .max_silence_unconnected = kMaxSilenceOfDoubtful * patience},
-                                   .adds_up = task_.has_binning() || task_.has_field_at()};
+                                   .adds_up = task_.has_binning() || task_.has_field_at() || task_.has_expansion()};
     reduction_ = net_.tree.run(pb::METHOD_SCAN, task_.SerializeAsString(), targets, options,
                                [self = shared_from_this()](const net::TreeResult& result) { self->take(result); });
   }

@@ -29,16 +29,16 @@ Sums direct_sums(const Physics& physics, Particles slice, const Particles& targe
   return sums;
 }
 
-Sums acceleration_sums(const Physics& physics, const Particles& slice, const Particles& targets) {
+Sums reproducible_sums(const Physics& physics, const Particles& slice, const Particles& targets) {
   std::vector<Probe> probes;
   for (size_t i = 0; i < targets.size(); ++i) {
     const Particle target = targets.get(i);
     probes.push_back({target.position, physics.softening[target.type]});
   }
   Sums sums;
-  sums.moments.resize(3 * probes.size());
+  sums.moments.resize(kFieldTerms * probes.size());
   direct_pulls(physics, slice, probes, [&](size_t probe, int axis, std::span<const double> pulls) {
-    sums.moments[3 * probe + axis] += ReproducibleSum::of(pulls);
+    sums.moments[kFieldTerms * probe + axis] += ReproducibleSum::of(pulls);
   });
   return sums;
 }
@@ -72,7 +72,7 @@ Sums tree_potential_sums(const Physics& physics, Particles slice, const Particle
 Sums field_of_slice(const Physics& physics, Particles slice, const pb::FieldAt& task) {
   const Particles targets = unpack(task.targets());
   if (task.method() == pb::FieldAt::TREE_POTENTIAL) return tree_potential_sums(physics, std::move(slice), targets);
-  if (task.method() == pb::FieldAt::DIRECT_ACCELERATION) return acceleration_sums(physics, slice, targets);
+  if (task.method() == pb::FieldAt::DIRECT) return reproducible_sums(physics, slice, targets);
   return direct_sums(physics, std::move(slice), targets);
 }
 

@@ -7,11 +7,11 @@
 
 namespace driftwell {
 
-// DIRECT_AT_MID_STEP has this many moments for each target: the acceleration, then the potential.
+// The direct methods have this many moments for each target: the acceleration, then the potential.
 constexpr size_t kFieldTerms = 4;
 
 // DIRECT_AT_MID_STEP sums at the positions of half a step later, where the next step's forces are found.
-// DIRECT_ACCELERATION has three moments for each target. Every pair enters them as a term of its own, so their total
+// With DIRECT, every pair enters the moments as a term of its own, so their total
 // does not depend on the slices. TREE_POTENTIAL uses the run's own method and accuracy, and has one moment for each
 // target, in the units of a Force. Throws DataError.
 Sums field_of_slice(const Physics& physics, Particles slice, const pb::FieldAt& task);
