@@ -37,7 +37,7 @@ def world(tmp_path_factory):
 
 
 def own_field(world, points):
-    return direct.field(Snapshot.of(points, mass=0) + world, Workload(None, 0.2), np.arange(len(points)))
+    return direct.field(Snapshot.of(points, mass=0) + world, Workload(None, 0.2), np.arange(len(points)))[:2]
 
 
 def test_the_field_is_a_direct_sum(pool, step, world, tmp_path):

@@ -4,6 +4,7 @@
 #include "dynamics/external_field.h"
 #include "dynamics/grid_choice.h"
 #include "dynamics/portable_math.h"
+#include "gravity/direct.h"
 #include "query/answers/answers.h"
 #include "query/answers/frames.h"
 #include "query/holder/expansion.h"
