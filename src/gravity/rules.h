@@ -31,6 +31,10 @@ constexpr float kShareOfPulls = 0.022F;   // Where pulls cancel, this share of t
 constexpr float kShareInWideKernel = 0.2F;
 constexpr float kToleranceInWideKernel = 0.4F;
 
+// A leaf is sparse if its radius is over this many kernel sizes. It then errs less at the same tolerance.
+constexpr float kSparseRadius = 2;
+constexpr float kToleranceIfSparse = 1.5F;
+
 // The first term that a source's moments leave out is the octupole. It gets this share of the tolerance when the source
 // acts on particles (M2P).
 constexpr float kOctupoleShare = 0.62F;
@@ -92,6 +96,9 @@ struct Rules {
   bool keeps_far_remainders;
   // Whether a particle's distance from itself counts as a blurred pair. Older versions' bits depend on that.
   bool blurs_itself;
+  // Rough pair kernels, a wider angle within the buckets, and more tolerance for sparse leaves. Small runs and precise
+  // ones have none of them.
+  bool has_shortcuts;
   float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 
