@@ -75,6 +75,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking a peer's slices](checking-copies.md): a member could replace stored steps, and a leader could add false slices to them.
 - [When a server may be removed](removing-a-server.md): one rule in place of a remembered step number.
 - [A departure is part of the member's entry](committed-departures.md): the order is committed, and each leader makes its own findings.
+- [An absent server delays nothing](absent-servers.md): uploads avoid it, snapshots have a copy in another lab, and an export goes on elsewhere.
 - [A server hands its snapshots over before it goes](handing-snapshots-over.md): files are copied to an heir, and no step is computed again.
 - [Copies of kept steps](copies-of-kept-steps.md): repair that went two steps at a time lost half of them.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
@@ -133,6 +134,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [False snapshots and false histories](false-snapshots-and-histories.md): receipts that must add up to the commit, and why `revoke` names a misled server instead of healing it.
 - [A third attack](a-third-attack.md): forged holds, maps and commits that outlived a revocation, and what random forgeries found.
 - [Everything counts against `--disk`](everything-counts-against-disk.md): snapshots, etcd and large answers too.
+- [Running on older systems and other CPUs](running-on-older-systems.md): the packages bring their own glibc, and Arm gives the same bits.
 - [Invitations](invitations.md): each is a lab's own certificate authority.
 - [Founding a pool twice](founding-twice.md): asking the seeds first, and a number that keeps two foundings apart.
 - [Rechecks](rechecks.md): how the pool settles the steps in doubt, and why two recomputations must agree.
@@ -266,7 +268,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A revoked majority went on as a pool of its own](bug-revoked-majority-goes-on.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [A revoked server came back under a new name with its old references](bug-references-under-a-new-name.md)
-- [A revoked server can enrol again under another name while its invitation is valid (open)](bug-revoked-server-returns-by-its-invitation.md)
+- [A revoked server could enrol again under another name](bug-revoked-server-returns-by-its-invitation.md)
 - [A revoked server got tokens again under a new name](bug-revoked-server-renames-itself.md)
 - [A rightful member exited on the word of a server that was out of date](bug-outdated-refusal-ends-a-server.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
