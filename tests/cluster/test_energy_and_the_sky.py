@@ -32,7 +32,7 @@ def pool(tmp_path_factory):
 
 @pytest.fixture
 def other_pool(tmp_path_factory):
-    yield from stopped_pool(tmp_path_factory, "--servers", 2)
+    yield from stopped_pool(tmp_path_factory, "--servers", 4)
 
 
 @pytest.fixture(scope="module")
@@ -100,8 +100,9 @@ def test_potentials_and_energies_are_an_exports(pool, world):
     assert bound[energy < -1.002e5].all() and not bound[energy > -0.998e5].any() and 1000 < bound.sum() < 200_000
 
 
-def test_the_bits_do_not_depend_on_the_split(pool, other_pool):
+def test_the_bits_depend_neither_on_the_split_nor_on_a_dead_server(pool, other_pool):
     query = dict(rmax=100, mean=["energy", "pm_l"], cut="potential:-1e5:", observer=SUN, sample=0.1)
+    other_pool.servers[2].kill()
     here, there = (arrays(one, "profile", **query) for one in (pool, other_pool))
     assert here["count"].sum() > 1000
     assert {name: here[name].tobytes() for name in here} == {name: there[name].tobytes() for name in there}

@@ -57,6 +57,24 @@ def spline(particles, point, physics, own_softening):
     return offsets, mass * np.where(outer, -1 / far, potential), mass * np.where(outer, far**-3.0, pull)
 
 
+def gravity_of(kind, query, answer, particles, physics):
+    """Some numbers of the answer, what they should be, and by how much each may differ."""
+    if kind == "field":
+        fields = [spline(particles, point, physics, 0) for point in np.reshape(answers.numbers(query["points"]), (-1, 3))]
+        right = np.array([[*pull @ offsets, potential.sum()] for offsets, potential, pull in fields])
+        tolerance = 1e-3 * np.array([np.abs(right[:, :3]).max()] * 3 + [np.abs(right[:, 3]).min()])
+        return np.column_stack([answer["acceleration"], answer["potential"]]), right, tolerance
+    if kind == "expansion":
+        radii = np.linalg.norm(particles["position"] - answers.numbers(query["centre"]), axis=1)
+        right = 6 * np.sum(particles["mass"] / (1 + radii / float(query["scale"])))  # The first coefficient.
+        return answer["cos_coefficients"][0][0][0], right, 1e-10 * right
+    own, others = (particles[(particles["id"] == int(query["ids"])) == wanted] for wanted in (True, False))
+    potential = spline(others, own["position"][0], physics, physics["Softening"][own["type"][0]])[1].sum()
+    observer = np.add(answers.numbers(query["centre"]), answers.numbers(query["observer"])[:3])
+    right = [potential + np.sum(own["velocity"]**2) / 2, np.linalg.norm(own["position"] - observer)]
+    return answer["mean_energy"] + answer["mean_distance"], right, np.array([-0.01 * potential, 1e-8])
+
+
 def judge_line(line, sample_ids, particles, physics):
     kind, answer = line["kind"], line.get("answer")
     query = answers.parameters(line) if "path" in line else {}
@@ -85,6 +103,10 @@ def judge_line(line, sample_ids, particles, physics):
             pulls.append(-np.mean([(pull @ offsets) @ way for (offsets, _, pull), way in zip(fields, outward)]))
         is_right = np.allclose(answer["inward_acceleration"], pulls, rtol=0, atol=1e-3 * np.abs(pulls).max())
         return "P51 potentials and rotation curves are right", None if is_right else f"{answer['inward_acceleration']}, not {pulls}"
+    if kind in ("field", "energy", "expansion"):
+        found, right, tolerance = gravity_of(kind, query, answer, particles, physics)
+        is_right = np.allclose(found, right, rtol=0, atol=tolerance)
+        return "P51 potentials and rotation curves are right", None if is_right else f"{found}, not {right}"
     if kind == "rough":
         promise = "P52 a sampled picture says so, and is right"
         if answer["sample"] != float(line.get("sample_header", 1)):
@@ -118,7 +140,7 @@ def judge_labs(folder, labs, step, particles, physics):
 
 
 JUDGED = {"sums", "query", "cutout", "everything", "posted", "nearest", "potential", "rotation", "rough", "kept tracks",
-          "export", "snapshot", "python"}
+          "export", "snapshot", "python", "field", "energy", "expansion"}
 
 
 class Record:
@@ -320,7 +342,7 @@ def cutouts_are_sorted(r):
 
 def answers_never_vary(r):
     first = {}
-    for line in r.kind("bound", "rotation"):
+    for line in r.kind("bound", "rotation", "field", "energy", "expansion"):
         if line["status"] == 200 and (earlier := first.setdefault((line["step"], line["path"].rpartition("/")[2]), line)) is not line:
             yield None if all(earlier.get(key) == line.get(key) for key in ("answer", "sha256")) else tell(line)
 

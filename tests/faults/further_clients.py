@@ -286,6 +286,10 @@ class Clients:
             lambda: self.ask("reader", "potential", "/v1/steps/latest/particles?fields=ids,potential&format=json&ids="
                              + ",".join(str(random.randint(1, 5000)) for _ in range(5))),
             lambda: twice("rotation", f"rotation-curve?centre={place()}&rmax=20&count=3"),
+            lambda: twice("field", f"field?points={place()},{place()}"),
+            lambda: twice("energy", f"profile?centre={place()}&rmax=1e5&scale=linear&bins=1&mean=energy,distance"
+                          f"&observer=8,0,0,0,0,0&ids={random.randint(1, 5000)}"),
+            lambda: twice("expansion", f"expansion?centre={place()}&scale=20&nmax=2&lmax=2"),
             lambda: twice("bound", "bound?count=2000", record.keep_hash),
             lambda: self.ask("reader", "rough", f"/v1/steps/latest/projection?axis=z&centre={place()}"
                              f"&width={random.choice([1, 100, 300])}&pixels=6&format=json&exact=false"),

@@ -1,4 +1,4 @@
-"""The tutorial's commands work. They are run as written, but with fewer particles and steps."""
+"""The tutorials' commands work. They are run as written, but with fewer particles and steps."""
 
 import os
 import re
@@ -7,6 +7,7 @@ import subprocess
 import sys
 
 import numpy as np
+import pytest
 from PIL import Image
 
 import driftwell
@@ -40,3 +41,24 @@ def test_the_tutorial(start_pool, tmp_path):
     frame = control.frame(radius=6, types=[2])
     assert np.linalg.norm(frame["centre"]) < 0.3 and np.linalg.norm(frame["velocity"]) < 20
     assert frame["pole"] @ [0, -np.sin(np.radians(15)), np.cos(np.radians(15))] > 0.99
+
+
+def test_the_satellite_tutorial(start_pool, tmp_path):
+    pytest.importorskip("galpy")
+
+    def script(words, **env):
+        return subprocess.run([sys.executable, ROOT / words[0], *words[1:]], check=True, timeout=program.TIMEOUT_S,
+                              env={**os.environ, **env, "PYTHONPATH": ROOT / "python"}, cwd=tmp_path, text=True,
+                              stdout=subprocess.PIPE).stdout.strip()
+
+    text = "".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/satellite-tutorial.md").read_text(), re.DOTALL))
+    start, run, _, draw = text.replace("\\\n", "").splitlines()
+    for written, actual in {"$START": script([start.removeprefix("START=$(").removesuffix(")")]), "n=20000": "n=2000",
+                            "--steps 25": "--steps 4", "driftwell run --dir stream": ""}.items():
+        assert written in run
+        run = run.replace(written, actual)
+    pool = start_pool(*shlex.split(run))
+    pool.wait_for_step(0)
+    printed = script(draw.replace("URL", pool.servers[0].url).split(), DRIFTWELL_TOKEN=pool.token)
+    assert float(re.search(r"ends (\S+) kpc", printed)[1]) < 1
+    assert Image.open(tmp_path / "stream.png").getbbox()
