@@ -120,7 +120,7 @@ class Server {
         disk_(store_folder(config.dir), config.disk_bytes),
         quota_({config.dir, config.snapshot_dir, config.disk_bytes}, disk_),
         store_(disk_, {}),
-        workers_(loop_, config.threads),
+        workers_(loop_, config.threads, config.query_share.value_or(QueryConfig().cpu_share)),
         network_(loop_, credentials_, network_config()),
         net_(loop_, network_, overlay_options()),
         queries_(

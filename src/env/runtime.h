@@ -35,9 +35,12 @@ enum class Queue {
   small_queries,  // Short pieces of work, for which a researcher waits.
   wide_queries,   // Longer ones, which give way to the step.
   bulk_queries,   // Pieces of large downloads, which give way to everything.
+  lookups,        // Short reads from logs, for which a researcher waits.
+  preparing,      // Replays and sorts without which a small query cannot go on.
+  answering,      // Making wide answers from the holders' sums.
   indexing,       // Laying slices out for queries.
 };
-constexpr size_t kQueues = 9;
+constexpr size_t kQueues = 12;
 
 // What a queue is doing. The two numbers mean something only by whether they change.
 struct QueueActivity {
@@ -57,6 +60,9 @@ class Executor {
   virtual bool is_busy(Queue queue) const = 0;
   // On the loop.
   virtual QueueActivity activity(Queue) { return {}; }
+  // Says whether a client waits for the work of a queue that gives way to the step. If not, that work may stand still
+  // until the step next waits.
+  virtual void set_awaited(Queue, bool /*is_awaited*/) {}
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
   virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;

@@ -69,6 +69,8 @@ constexpr size_t kMaxOpenCallsPerCaller = 4096;
 constexpr size_t kTreeFanOut = 16;
 // Each level of a tree gives up this share of its time earlier than the one above, so that its answer arrives in time.
 constexpr int kTreeLevelsPerDeadline = 8;
+// A relay that has responded in part goes on for this long without being asked for the rest.
+constexpr Duration kRestKeptFor = 2s;
 // Where answers add up, one of more than this waits until the server above has room for it.
 constexpr size_t kMaxUnannouncedBytes = 1 << 20;
 // That server merges what it holds once it is more than this, and has room for twice as much.

@@ -13,6 +13,12 @@ constexpr ServerId kGroups = 40, kInAGroup = 15;
 
 ServerId at(ServerId group, ServerId place) { return 1 + group * kInAGroup + place; }
 
+void join(const TreeTask&, const std::vector<SharedBytes>& parts, const Responder& responder) {
+  Bytes all;
+  for (const SharedBytes& part : parts) all += *part;
+  responder.respond(share(all));
+}
+
 // Each server answers with its own number, and answers are joined.
 class TreeTest : public testing::Test {
  protected:
@@ -25,12 +31,7 @@ class TreeTest : public testing::Test {
         writer.put(server);
         if (task.task != "hang") responder.respond(share(writer.take()));
       };
-      const auto merge = [](const TreeTask&, const std::vector<SharedBytes>& parts, const Responder& responder) {
-        Bytes all;
-        for (const SharedBytes& part : parts) all += *part;
-        responder.respond(share(all));
-      };
-      pool_[server].tree.serve(pb::METHOD_TEST, {answer, merge});
+      pool_[server].tree.serve(pb::METHOD_TEST, {answer, join});
       targets_[server];
     }
     pool_.run(10s);
@@ -164,6 +165,48 @@ TEST_F(TreeTest, LargeAnswersCountExactlyOnceWhateverFails) {
     }
   }
   EXPECT_GT(counted, targets_.size() / 2);
+}
+
+TEST_F(TreeTest, PartialAnswersCountExactlyOnceWhateverFails) {
+  std::mt19937 random(1);
+  for (ServerId server = 1; server <= pool_.size(); ++server) {
+    const auto answer = [&, server](const TreeTask&, const Responder& responder) {
+      ByteWriter writer;
+      writer.put(server);
+      pool_.after(random() % 500 * 1ms, [responder, bytes = share(writer.take())] { responder.respond(bytes); });
+    };
+    pool_[server].tree.serve(pb::METHOD_TEST, {answer, join});
+  }
+  pool_.filter = [&](ServerId, ServerId, const pb::Frame&, const SharedBytes&) { return random() % 20 != 0; };
+  pool_.repeats = [&] { return random() % 10 == 0; };
+  std::multiset<ServerId> seen;
+  const auto take = [&](const Bytes& answer, std::span<const ServerId> servers) {
+    std::multiset<ServerId> inside;
+    for (ByteReader reader(answer); !reader.done();) inside.insert(reader.get<ServerId>());
+    EXPECT_EQ(inside, std::multiset(servers.begin(), servers.end()));
+    seen.merge(inside);
+  };
+  const Handle handle = start({.on_answer = take, .partial_after = 100ms});
+  pool_.run(250ms);
+  EXPECT_GT(seen.size(), targets_.size() / 4);
+  pool_.silent = {at(7, 4), at(8, 4), at(9, 5)};
+  pool_.run(3s);
+  ASSERT_TRUE(result_);
+  EXPECT_GT(seen.size(), targets_.size() - 2 * kInAGroup);
+  seen.insert(result_->failed.begin(), result_->failed.end());
+  seen.insert(result_->unasked.begin(), result_->unasked.end());
+  for (const auto& [server, target] : targets_) EXPECT_EQ(seen.count(server), 1U);
+}
+
+TEST_F(TreeTest, ARelayThatIsNotAskedForTheRestStops) {
+  targets_[at(7, 5)].task = "hang";
+  for (const Duration until : {Duration(101500us), Duration(200ms)}) {
+    Handle handle = start({.call = {.timeout = 1h}, .partial_after = 100ms});
+    pool_.run(until);
+    handle = {};
+    pool_.run(kRestKeptFor + 4 * kTick);
+    for (const auto& cancellation : cancellations_) EXPECT_TRUE(cancellation->cancelled());
+  }
 }
 
 TEST_F(TreeTest, CancelsAllTheWayDown) {

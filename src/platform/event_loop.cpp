@@ -12,6 +12,7 @@
 #include <ctime>
 #include <list>
 
+#include "base/give_way.h"
 #include "platform/machine.h"
 #include "platform/thread_activity.h"
 
@@ -20,12 +21,19 @@ namespace asio = boost::asio;
 namespace {
 
 // Against an ordinary thread, Linux gives one at niceness 5 a third of the weight. One at 15 gets a tenth of
-// that, so the four threads that have it delay a step little. A still lower priority would starve them on a core that
+// that, so the threads that have it delay a step little. A still lower priority would starve them on a core that
 // another program uses too. journal/priority-of-queries.md has the figures.
 constexpr int kComputeNiceness = 5;
 constexpr int kBackgroundNiceness = 15;
+// The gate holds these threads to their share. Niceness only bounds what they take between two of its checks.
+constexpr int kGatedNiceness = 10;
 
 double process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+bool gives_way(Queue queue) {
+  return queue == Queue::background || queue == Queue::wide_queries || queue == Queue::bulk_queries ||
+         queue == Queue::answering || queue == Queue::indexing;
+}
 
 void spin_briefly() {
   const auto end = std::chrono::steady_clock::now() + std::chrono::microseconds(100);
@@ -144,8 +152,10 @@ class ThreadWorkers::ComputePool final : tbb::task_scheduler_observer {
   tbb::global_control limit_;
 };
 
-ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
-    : clock_(clock), pool_(std::make_unique<ComputePool>(threads)) {
+ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads, double others_share)
+    : clock_(clock),
+      pool_(std::make_unique<ComputePool>(threads)),
+      gate_(clock, std::max(others_share * threads, available_cpu_time() - threads)) {
   const auto start = [this](Queue queue, const char* name, int niceness) {
     const auto index = static_cast<size_t>(queue);
     activities_[index] = std::make_unique<ThreadActivity>();
@@ -153,23 +163,40 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
     threads_[index]->submit([this, index] { activities_[index]->watch_this_thread(); });
   };
   start(Queue::compute, "compute", kComputeNiceness);
+  threads_[static_cast<size_t>(Queue::compute)]->submit([this] { gate_.watch_this_thread(); });
   start(Queue::plan, "plan", 0);
   start(Queue::store, "store", 0);
   start(Queue::metadata, "metadata", 0);
   start(Queue::background, "background", kBackgroundNiceness);
   start(Queue::small_queries, "small queries", 0);
-  start(Queue::wide_queries, "wide queries", kBackgroundNiceness);
+  start(Queue::wide_queries, "wide queries", kGatedNiceness);
   start(Queue::bulk_queries, "bulk queries", kBackgroundNiceness);
-  start(Queue::indexing, "indexing", kBackgroundNiceness);
+  start(Queue::lookups, "lookups", 0);
+  start(Queue::preparing, "preparing", 0);
+  start(Queue::answering, "answering", kGatedNiceness);
+  start(Queue::indexing, "indexing", kGatedNiceness);
+  // Most of their jobs take less than a time slice, for which each would otherwise wait.
+  for (const Queue queue : {Queue::small_queries, Queue::lookups, Queue::wide_queries}) {
+    threads_[static_cast<size_t>(queue)]->submit(ask_for_short_time_slices);
+  }
   threads_[static_cast<size_t>(Queue::compute)]->submit([this] { pool_->watch_this_threads_arena(); });
 }
 
-ThreadWorkers::~ThreadWorkers() = default;
+ThreadWorkers::~ThreadWorkers() { gate_.open(); }
 
 void ThreadWorkers::submit(Queue queue, Task job, Task done) {
   const auto index = static_cast<size_t>(queue);
   ++unfinished_[index];
-  threads_[index]->submit([this, index, job = std::move(job), done = std::move(done)]() mutable {
+  if (queue == Queue::compute) {
+    // The step keeps the right of way until the loop has had the chance to give it its next job.
+    gate_.step_job_began();
+    done = [this, then = std::move(done)] {
+      if (then) then();
+      gate_.step_job_ended();
+    };
+  }
+  threads_[index]->submit([this, queue, index, job = std::move(job), done = std::move(done)]() mutable {
+    const ThreadPause pause(gives_way(queue) ? Task([this, index] { gate_.pass(waiters_[index]); }) : nullptr);
     if (job) std::exchange(job, nullptr)();
     ++ended_[index];
     --unfinished_[index];

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "env/runtime.h"
+#include "platform/right_of_way.h"
 
 namespace driftwell {
 
@@ -61,13 +62,17 @@ class JobThread {
 // Long jobs run at a lower priority, so that heartbeats and relays never wait for them on a one-core machine.
 class ThreadWorkers final : public Executor {
  public:
-  // No more than `threads` take part in any parallel loop of this process.
-  ThreadWorkers(Clock& clock, unsigned threads);
+  // No more than `threads` take part in any parallel loop of this process. While the step computes, the queues that
+  // give way to it get `others_share` of those.
+  ThreadWorkers(Clock& clock, unsigned threads, double others_share);
   ~ThreadWorkers() override;
 
   void submit(Queue queue, Task job, Task done) override;
   bool is_busy(Queue queue) const override { return unfinished_[static_cast<size_t>(queue)] > 0; }
   QueueActivity activity(Queue queue) override;
+  void set_awaited(Queue queue, bool is_awaited) override {
+    waiters_[static_cast<size_t>(queue)].is_awaited = is_awaited;
+  }
   void cpu_probe(Duration span, std::function<void(double)> done) override;
   Duration process_cpu_time() const override;
 
@@ -78,6 +83,8 @@ class ThreadWorkers final : public Executor {
   std::unique_ptr<ComputePool> pool_;
   std::array<std::atomic<size_t>, kQueues> unfinished_{};
   std::array<std::atomic<uint64_t>, kQueues> ended_{};
+  StepGate gate_;
+  std::array<StepGate::Waiter, kQueues> waiters_;
   std::array<std::unique_ptr<ThreadActivity>, kQueues> activities_;
   std::array<std::unique_ptr<JobThread>, kQueues> threads_;
 };

@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <fstream>
 #include <memory>
+#include <vector>
 
 #include "platform/trust/certificates.h"
 
@@ -35,6 +36,23 @@ void put_heap_on_huge_pages(size_t bytes) {
   std::free(block);
 }
 
+// The folders of this process's control groups for that controller, and of all the groups above them.
+std::vector<std::filesystem::path> control_groups(const std::string& controller) {
+  std::vector<std::filesystem::path> folders;
+  // Each line is "number:controllers:path", with no controllers in version 2.
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string number, controllers, path;
+       std::getline(groups, number, ':') && std::getline(groups, controllers, ':') && std::getline(groups, path);) {
+    if (!controllers.empty() && ("," + controllers + ",").find("," + controller + ",") == std::string::npos) continue;
+    const std::filesystem::path root = std::filesystem::path("/sys/fs/cgroup") / controllers;
+    for (std::filesystem::path group = path;; group = group.parent_path()) {
+      folders.push_back(root / group.relative_path());
+      if (!group.has_relative_path()) break;
+    }
+  }
+  return folders;
+}
+
 }  // namespace
 
 // Hashed, because these IDs are meant to stay private.
@@ -49,24 +67,28 @@ unsigned available_cores() {
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
+double available_cpu_time() {
+  double least = available_cores();
+  for (const std::filesystem::path& group : control_groups("cpu")) {
+    double quota = 0, period = 0;  // Without a limit, the quota is "max" or -1.
+    std::ifstream(group / "cpu.max") >> quota >> period;
+    std::ifstream(group / "cpu.cfs_quota_us") >> quota;
+    std::ifstream(group / "cpu.cfs_period_us") >> period;
+    if (quota > 0 && period > 0) least = std::min(least, quota / period);
+  }
+  return least;
+}
+
 uint64_t physical_memory_bytes() { return static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::getpagesize(); }
 
 uint64_t available_memory_bytes() {
   uint64_t least = physical_memory_bytes();
-  const auto heed = [&](const std::filesystem::path& root, std::filesystem::path group, const char* file) {
-    for (bool is_root = false; !is_root; group = group.parent_path()) {
-      is_root = !group.has_relative_path();
+  for (const std::filesystem::path& group : control_groups("memory")) {
+    for (const char* file : {"memory.max", "memory.limit_in_bytes"}) {
       uint64_t limit = 0;  // Stays so for "max".
-      std::ifstream(root / group.relative_path() / file) >> limit;
+      std::ifstream(group / file) >> limit;
       if (limit > 0) least = std::min(least, limit);
     }
-  };
-  // Each line is "number:controllers:path", with no controllers in version 2.
-  std::ifstream groups("/proc/self/cgroup");
-  for (std::string number, controllers, path;
-       std::getline(groups, number, ':') && std::getline(groups, controllers, ':') && std::getline(groups, path);) {
-    if (controllers.empty()) heed("/sys/fs/cgroup", path, "memory.max");
-    if (controllers == "memory") heed("/sys/fs/cgroup/memory", path, "memory.limit_in_bytes");
   }
   return least;
 }

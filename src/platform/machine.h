@@ -12,6 +12,8 @@ std::string machine_identity();
 
 // The cores that this process may use.
 unsigned available_cores();
+// In CPU seconds a second: those cores, or less if a control group of this process has a quota.
+double available_cpu_time();
 
 uint64_t physical_memory_bytes();
 // The machine's memory, or less if a control group of this process has a limit.

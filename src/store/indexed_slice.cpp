@@ -5,6 +5,7 @@
 #include <numeric>
 #include <span>
 
+#include "base/give_way.h"
 #include "world/digest.h"
 #include "world/hilbert.h"
 #include "world/vectorized.h"
@@ -99,6 +100,7 @@ void sort_into_blocks(const Particles& particles, const GridBox& box, std::span<
     };
     row.place = place_on_curve(cell(0), cell(1), cell(2));
   }
+  give_way();
   sort_by_place(rows);
 
   size_t settled = 0;
@@ -189,6 +191,7 @@ Bytes pack_indexed(const Particles& particles, size_t min_block_particles) {
   for (Bytes& bytes : groups) bytes.reserve(particles.size() * kUsualBytesPerParticle / 2);
   Particles members;
   for (size_t begin = 0; begin < indices.size(); begin += members.size()) {
+    give_way();
     members.resize(counts[blocks.size()]);
     Particles::for_columns(
         [rows = &indices[begin], count = members.size()](auto& to, const auto& from) {
@@ -260,6 +263,7 @@ Particles unpack_base(ByteView payload) {
   particles.resize(total);
   for (size_t number = 0, begin = 0; number < blocks.size(); begin += counts[number++]) {
     if (counts[number] != blocks[number].count()) throw DataError("the order of an indexed slice is damaged");
+    give_way();
     members.resize(counts[number]);
     for (const ColumnGroup group : kColumnGroups) {
       ByteReader in(payload);

@@ -7,6 +7,8 @@
 #include <cstddef>
 #include <vector>
 
+#include "base/give_way.h"
+
 namespace driftwell {
 
 // Half a megabyte of particles: worth a task, and still in cache for a second look.
@@ -26,6 +28,7 @@ constexpr size_t chunk_count(size_t size) { return (size + kChunkParticles - 1) 
 template <class Visit>
 void for_chunks(size_t size, const Visit& visit) {
   const auto visit_chunk = [&](size_t index) {
+    give_way();
     visit(Chunk{index, index * kChunkParticles, std::min(size, (index + 1) * kChunkParticles)});
   };
   if (size > kChunkParticles) {

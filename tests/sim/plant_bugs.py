@@ -204,7 +204,7 @@ BUGS = {
         ("query/holder/slice_cache.cpp", "entries_.find(key);",
          "std::find_if(entries_.begin(), entries_.end(), [&](auto& entry) { return entry.first.slice == key.slice &&"
          " entry.first.version.step + 1 == key.version.step; });"),
-        ("query/engine/scan.cpp", "scanned != expected_particles_", "scanned + 1 == 0"),
+        ("query/engine/scan.cpp", "scanned != expected", "scanned + 1 == 0"),
     ],
     "latest-from-one-server": [
         ("query/engine/latest.cpp", "return is_majority(", "return votes.servers_size() > 0 || is_majority("),

@@ -32,6 +32,10 @@ Admission::Ticket Room::admit_bulk(StepReader& reader, uint64_t memory_bytes) {
   return (asker.holds_key ? operators_bulk_ : bulk_).admit(asker.user, cost, *asker.cancellation);
 }
 
+size_t Room::scans_ahead_in_bulk() const {
+  return std::min(kMaxScansAhead, memory_bytes_ / static_cast<uint64_t>(kMaxBulkQueries) / kBytesOfTransfer);
+}
+
 Admission::Ticket Room::admit_bytes(const Asker& asker, uint64_t bytes) {
   const double cost = static_cast<double>(bytes) / static_cast<double>(memory_bytes_);
   if (cost <= 1 / kMaxSmallQueries) return nullptr;  // Its place among the small queries covers that much.

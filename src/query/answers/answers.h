@@ -45,6 +45,8 @@ class Room {
                                uint64_t particles = 0);
   // A bulk one passes through the scratch folder, or takes long. Signed requests have places of their own.
   Admission::Ticket admit_bulk(StepReader& reader, uint64_t memory_bytes = 0);
+  // For how many more scans of particles such a place has memory.
+  size_t scans_ahead_in_bulk() const;
 
   // For the particles and the body that a cutout will have in memory. Waits or throws as those above.
   Admission::Ticket admit_bytes(const Asker& asker, uint64_t bytes);

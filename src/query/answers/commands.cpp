@@ -1,5 +1,7 @@
 #include "query/answers/commands.h"
 
+#include <spdlog/spdlog.h>
+
 #include "env/http.h"
 #include "query/answers/step_reader.h"
 #include "store/wire.h"
@@ -70,7 +72,12 @@ pb::Reply Commands::send(const pb::Command& command) {
       replied->open();
     });
   });
-  return replied->wait_for(command.has_status() ? kStatusTime : kReplyTime) ? std::move(*reply) : unavailable();
+  const Instant began = clock_.now();
+  const bool has_reply = replied->wait_for(command.has_status() ? kStatusTime : kReplyTime);
+  if (const Duration took = clock_.now() - began; took > query_params::kSlowEnoughToLog) {
+    spdlog::debug("Slow query: it waited {:.3f} s for {}", seconds(took), command.has_pin() ? "a pin" : "the leader");
+  }
+  return has_reply ? std::move(*reply) : unavailable();
 }
 
 bool Commands::catch_up() {

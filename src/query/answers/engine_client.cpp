@@ -1,11 +1,13 @@
 #include "query/answers/engine_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include <future>
 
 namespace driftwell {
 
 template <class Value>
-Value EngineClient::await(Cancellation& cancellation, std::function<net::Handle(QueryCallback<Value>)> start) {
+std::function<Value()> EngineClient::begin(const char* what, Cancellation& cancellation, Start<Value> start) {
   using Result = std::optional<QueryOutcome<Value>>;  // Empty if the client has gone.
   // Used on the loop until `over` is open.
   struct Call {
@@ -30,45 +32,61 @@ Value EngineClient::await(Cancellation& cancellation, std::function<net::Handle(
     net::Handle work = start([call](QueryOutcome<Value> outcome) { call->finish(std::move(outcome)); });
     if (!call->is_over) call->work = std::move(work);
   });
-  cancellation.on_cancel([&clock = clock_, weak] {
+  const auto abandon = [&clock = clock_, weak] {
     clock.after({}, [weak] {
       if (const auto waiting = weak.lock()) waiting->finish(std::nullopt);
     });
-  });
+  };
+  cancellation.on_cancel(abandon);
 
-  watch_.await(call->over);
-  Result result = std::move(call->result);
-  if (!result) throw ClientGone();
-  if (const auto* failure = std::get_if<QueryFailure>(&*result)) {
-    if (failure->kind == QueryFailure::Kind::version_changed) throw VersionChanged();
-    throw HttpError(503, "{}", failure->why);
-  }
-  return std::get<Value>(std::move(*result));
+  const auto is_waited_for = std::make_shared<bool>(false);
+  const std::shared_ptr<void> guard(nullptr, [is_waited_for, abandon](void*) {
+    if (!*is_waited_for) abandon();
+  });
+  return [this, call, guard, is_waited_for, what, began = clock_.now()] {
+    *is_waited_for = true;
+    watch_.await(call->over);
+    if (const Duration took = clock_.now() - began; took > query_params::kSlowEnoughToLog) {
+      spdlog::debug("Slow query: it waited {:.3f} s for {}", seconds(took), what);
+    }
+    Result result = std::move(call->result);
+    if (!result) throw ClientGone();
+    if (const auto* failure = std::get_if<QueryFailure>(&*result)) {
+      if (failure->kind == QueryFailure::Kind::version_changed) throw VersionChanged();
+      throw HttpError(503, "{}", failure->why);
+    }
+    return std::get<Value>(std::move(*result));
+  };
 }
 
 Step EngineClient::latest(RunId run, Cancellation& cancellation) {
-  return await<Step>(cancellation, [this, run](QueryCallback<Step> done) {
+  return await<Step>("a vote", cancellation, [this, run](QueryCallback<Step> done) {
     engine_.latest(run, std::move(done));
     return net::Handle();
   });
 }
 
 void EngineClient::raise_latest(const StepKey& step, Cancellation& cancellation) {
-  await<Step>(cancellation, [this, step](QueryCallback<Step> done) {
+  await<Step>("a vote", cancellation, [this, step](QueryCallback<Step> done) {
     engine_.raise_latest(step, std::move(done));
     return net::Handle();
   });
 }
 
 StepMaps EngineClient::locate(std::vector<StepKey> steps, bool fresh, Cancellation& cancellation) {
-  return await<StepMaps>(cancellation, [this, steps = std::move(steps), fresh](QueryCallback<StepMaps> done) {
+  return await<StepMaps>("a map", cancellation, [this, steps = std::move(steps), fresh](QueryCallback<StepMaps> done) {
     engine_.locate(steps, fresh, std::move(done));
     return net::Handle();
   });
 }
 
 pb::PartialResult EngineClient::scan(ScanRequest request, Cancellation& cancellation) {
-  return await<pb::PartialResult>(cancellation,
+  return begin_scan(std::move(request), cancellation)();
+}
+
+std::function<pb::PartialResult()> EngineClient::begin_scan(ScanRequest request, Cancellation& cancellation) {
+  const char* what = request.task.urgency() == pb::QueryTask::SMALL ? "a small scan" : "a wide or bulk scan";
+  return begin<pb::PartialResult>(what, cancellation,
                                   [this, request = std::move(request)](QueryCallback<pb::PartialResult> done) mutable {
                                     return engine_.scan(std::move(request), std::move(done));
                                   });
@@ -90,27 +108,29 @@ std::vector<pb::PartialResult> EngineClient::scan_all(std::vector<ScanRequest> r
   };
 
   if (requests.empty()) return {};
-  return await<Results>(cancellation, [this, requests = std::move(requests)](QueryCallback<Results> done) mutable {
-    const auto progress =
-        std::make_shared<Progress>(Progress{Results(requests.size()), requests.size(), std::move(done)});
-    const auto scans = std::make_shared<std::vector<net::Handle>>();
-    for (size_t index = 0; index < requests.size(); ++index) {
-      scans->push_back(engine_.scan(std::move(requests[index]), std::bind_front(&Progress::take, progress, index)));
-    }
-    return net::Handle([scans] { scans->clear(); });
-  });
+  return await<Results>(
+      "several scans", cancellation, [this, requests = std::move(requests)](QueryCallback<Results> done) mutable {
+        const auto progress =
+            std::make_shared<Progress>(Progress{Results(requests.size()), requests.size(), std::move(done)});
+        const auto scans = std::make_shared<std::vector<net::Handle>>();
+        for (size_t index = 0; index < requests.size(); ++index) {
+          scans->push_back(engine_.scan(std::move(requests[index]), std::bind_front(&Progress::take, progress, index)));
+        }
+        return net::Handle([scans] { scans->clear(); });
+      });
 }
 
 SharedBytes EngineClient::call(ServerId server, pb::Method method, SharedBytes request, Duration timeout,
                                Cancellation& cancellation) {
-  return await<SharedBytes>(cancellation, [=, this, request = std::move(request)](QueryCallback<SharedBytes> done) {
-    if (net_.overlay.health().is_suspect(server)) {
-      done(SharedBytes());
-      return net::Handle();
-    }
-    return net_.rpc.call(server, method, request, {.lane = Lane::query, .timeout = timeout},
-                         [done = std::move(done)](const net::CallResult& result) { done(result.body); });
-  });
+  return await<SharedBytes>(
+      "a call", cancellation, [=, this, request = std::move(request)](QueryCallback<SharedBytes> done) {
+        if (net_.overlay.health().is_suspect(server)) {
+          done(SharedBytes());
+          return net::Handle();
+        }
+        return net_.rpc.call(server, method, request, {.lane = Lane::query, .timeout = timeout},
+                             [done = std::move(done)](const net::CallResult& result) { done(result.body); });
+      });
 }
 
 net::TreeResult EngineClient::ask(pb::Method method, Bytes question, net::TreeTargets targets, Duration timeout,
@@ -120,10 +140,11 @@ net::TreeResult EngineClient::ask(pb::Method method, Bytes question, net::TreeTa
                                           .max_silence = 4 * net::kDefaultMaxSilence,
                                           .max_silence_unconnected = max_silence_unconnected}};
   Cancellation never;
-  return await<net::TreeResult>(never, [=, this, question = std::move(question),
-                                        targets = std::move(targets)](QueryCallback<net::TreeResult> done) {
-    return net_.tree.run(method, question, targets, options, std::move(done));
-  });
+  return await<net::TreeResult>(
+      "a poll", never,
+      [=, this, question = std::move(question), targets = std::move(targets)](QueryCallback<net::TreeResult> done) {
+        return net_.tree.run(method, question, targets, options, std::move(done));
+      });
 }
 
 void EngineClient::compute(WorkClass work_class, const std::string& user, double estimated_seconds, const Task& work) {

@@ -28,6 +28,8 @@ class EngineClient {
   void raise_latest(const StepKey& step, Cancellation& cancellation);
   StepMaps locate(std::vector<StepKey> steps, bool fresh, Cancellation& cancellation);
   pb::PartialResult scan(ScanRequest request, Cancellation& cancellation);
+  // Does not block. Calling the result, once, waits for the scan. Dropping it cancels the scan.
+  std::function<pb::PartialResult()> begin_scan(ScanRequest request, Cancellation& cancellation);
   // Runs the scans at the same time. If one fails, all do.
   std::vector<pb::PartialResult> scan_all(std::vector<ScanRequest> requests, Cancellation& cancellation);
   // The response, or null if none has come in time. A server that is suspected of being down is not called.
@@ -46,7 +48,14 @@ class EngineClient {
 
  private:
   template <class Value>
-  Value await(Cancellation& cancellation, std::function<net::Handle(QueryCallback<Value>)> start);
+  using Start = std::function<net::Handle(QueryCallback<Value>)>;
+  // `what` is for the log.
+  template <class Value>
+  std::function<Value()> begin(const char* what, Cancellation& cancellation, Start<Value> start);
+  template <class Value>
+  Value await(const char* what, Cancellation& cancellation, Start<Value> start) {
+    return begin<Value>(what, cancellation, std::move(start))();
+  }
 
   net::Endpoint& net_;
   Clock& clock_;

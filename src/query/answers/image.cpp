@@ -8,6 +8,7 @@
 #include <cmath>
 #include <vector>
 
+#include "base/give_way.h"
 #include "dynamics/portable_math.h"
 #include "world/vectorized.h"
 
@@ -106,7 +107,10 @@ Bytes render_png(std::span<const uint8_t> colours, size_t width, const Palette& 
   png_set_filter(writer, PNG_FILTER_TYPE_BASE, PNG_FILTER_NONE);
   png_set_compression_strategy(writer, Z_RLE);
   png_write_info(writer, info);
-  for (size_t row = height; row-- > 0;) png_write_row(writer, &colours[row * width]);
+  for (size_t row = height; row-- > 0;) {
+    give_way();
+    png_write_row(writer, &colours[row * width]);
+  }
   png_write_end(writer, nullptr);
   png_destroy_write_struct(&writer, &info);
   return file;

@@ -221,6 +221,7 @@ class Fetcher {
       result_->model = reader_.pool().mass_models.get(reader_, selection);
     } else {
       place_ = room_.admit_bulk(reader_);
+      reader_.set_scans_ahead(room_.scans_ahead_in_bulk());
     }
     result_->room_for_file = reserve_room(room_, stored);
     if (format_ == "hdf5") {

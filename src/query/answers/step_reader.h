@@ -104,6 +104,8 @@ class StepReader {
 
   // Applies to what follows. Without it a query is small.
   void set_urgency(Urgency urgency) { urgency_ = urgency; }
+  // How many scans `pick` may have under way while `on_packed` takes another. Without it there are none.
+  void set_scans_ahead(size_t scans) { scans_ahead_ = scans; }
   // From here on, only these slices of this version are read. Throws VersionChanged if it is not the map's.
   void restrict_to(const pb::Version& version, const pb::Share& slices);
 
@@ -146,6 +148,7 @@ class StepReader {
   PoolAccess pool_;
   Asker asker_;
   Urgency urgency_ = pb::QueryTask::SMALL;
+  size_t scans_ahead_ = 0;
   ViewPtr view_;
   bool is_latest_;  // The pool chose the step, so the asker is not charged for keeping it.
   bool is_newest_;  // Nobody was promised the step, so it is refused if there is no room for it.

@@ -1,5 +1,6 @@
 #include "query/engine/scan.h"
 
+#include <list>
 #include <numeric>
 
 #include "query/engine/step_map.h"
@@ -26,9 +27,12 @@ class Scan : public std::enable_shared_from_this<Scan> {
         done_(std::move(done)) {
     for (const StepMapPtr& map : maps_) *task_.add_versions() = map->version();
     if (!maps_.empty()) task_.mutable_selection()->set_sample_salt(maps_.front()->tally().identity());
+    for (const pb::Part& part : missing_) unanswered_.insert(key_of(part));
   }
 
   void advance() {
+    if (!done_) return;
+    std::erase_if(missing_, [&](const pb::Part& part) { return !unanswered_.contains(key_of(part)); });
     if (missing_.empty() || has_found_every_id()) return finish(std::move(result_));
     if (rounds_ == kScanRounds || net_.overlay.clock().now() >= deadline_) return give_up();
     const auto has_no_holder_left = [&](const pb::Part& part) {
@@ -40,10 +44,33 @@ class Scan : public std::enable_shared_from_this<Scan> {
 
   void cancel() {
     done_ = {};
-    reduction_ = {};
+    round_.reduction = {};
+    hedges_.clear();
+  }
+
+  void hedge_later(int times) {
+    if (!is_hedged() || times == 0) return;
+    net_.overlay.clock().after(kHedgeAfter, [weak = weak_from_this(), times] {
+      const auto self = weak.lock();
+      if (!self || !self->done_) return;
+      self->hedge();
+      self->hedge_later(times - 1);
+    });
   }
 
  private:
+  using PartKey = std::tuple<uint32_t, uint32_t, uint32_t>;
+  // One tree reduction.
+  struct Round {
+    std::map<ServerId, pb::Share> shares;  // Of the holders that have yet to answer.
+    std::set<ServerId> heard;
+    net::Handle reduction;
+  };
+
+  static PartKey key_of(const pb::Part& part) { return {part.version(), part.slice(), part.first_block()}; }
+
+  // Sums are merged on their way, so a part that came twice could not be taken out of them.
+  bool is_hedged() const { return task_.urgency() == pb::QueryTask::SMALL && task_.has_pick(); }
   bool is_bulk() const { return task_.urgency() == pb::QueryTask::BULK || task_.urgency() == pb::QueryTask::UNMETERED; }
 
   const pb::StepMap::Slice& slice_of(const pb::Part& part) const {
@@ -59,59 +86,112 @@ class Scan : public std::enable_shared_from_this<Scan> {
     return found > 0 && found == task_.selection().ids_size() * maps_.size();
   }
 
+  // Less is better.
+  std::tuple<bool, bool, bool> doubt(ServerId server) const {
+    return {failed_.contains(server), net_.overlay.health().is_suspect(server), !is_working(*view_, server)};
+  }
+  bool is_doubtful(ServerId server) const { return doubt(server) != std::tuple(false, false, false); }
+
   void ask_holders() {
     ++rounds_;
-    const auto doubt = [&](ServerId server) {
-      return std::tuple(failed_.contains(server), net_.overlay.health().is_suspect(server),
-                        !is_working(*view_, server));
-    };
-    // The IDs may all be elsewhere, so their first round does not wait for holders that are probably dead.
-    const bool skips_doubtful = rounds_ == 1 && !task_.selection().ids().empty();
-    const auto no_doubt = std::tuple(false, false, false);
+    round_.heard.clear();
     for (pb::Part& part : std::exchange(missing_, {})) {
       std::vector<ServerId> holders(slice_of(part).holders().begin(), slice_of(part).holders().end());
       std::stable_sort(holders.begin(), holders.end(), [&](ServerId a, ServerId b) { return doubt(a) < doubt(b); });
-      if (skips_doubtful && doubt(holders[0]) != no_doubt) {
-        missing_.push_back(std::move(part));
-        continue;
-      }
-      const bool has_other = holders.size() > 1 && doubt(holders[1]) == no_doubt;
+      const bool has_other = holders.size() > 1 && !is_doubtful(holders[1]);
       part.set_other_holder(has_other && !task_.has_publish() ? holders[1] : 0);
-      *shares_[holders[0]].add_parts() = std::move(part);
+      *round_.shares[holders[0]].add_parts() = std::move(part);
     }
+    ask(round_, [self = shared_from_this()](const net::TreeResult& result) { self->end_round(result); });
+  }
+
+  // Whether the server's answer comes through a relay, from which nothing has come. It may then be well itself.
+  bool may_be_behind_a_late_relay(ServerId server) const {
+    const net::Group& group = net_.overlay.topology().group_of(server);
+    const auto is_late = [&](ServerId other) { return round_.shares.contains(other); };
+    const auto is_heard = [&](ServerId other) { return other == net_.overlay.self() || round_.heard.contains(other); };
+    return std::ranges::count_if(group, is_late) > 1 && std::ranges::none_of(group, is_heard);
+  }
+
+  // A hedge can only bring answers sooner. Its failures mean nothing, since the round goes on.
+  void hedge() {
+    const auto late = static_cast<double>(round_.shares.size());
+    if (late > std::max(2.0, kMaxShareToHedge * (late + static_cast<double>(round_.heard.size())))) return;
+    std::map<ServerId, pb::Share> shares;
+    for (const auto& [server, share] : round_.shares) {
+      const bool asks_again = hedges_.empty() && !is_doubtful(server) && may_be_behind_a_late_relay(server);
+      for (const pb::Part& part : share.parts()) {
+        const ServerId holder = asks_again ? server : part.other_holder();
+        if (holder == 0 || !unanswered_.contains(key_of(part))) continue;
+        shares[holder].set_only_if_free(true);
+        (*shares[holder].add_parts() = part).clear_other_holder();
+      }
+    }
+    if (shares.empty()) return;
+    net_.overlay.event("hedged a scan");
+    ask(hedges_.emplace_back(Round{std::move(shares)}), [](const net::TreeResult&) {});
+  }
+
+  void ask(Round& round, std::function<void(net::TreeResult)> ended) {
+    const bool is_hedge = &round != &round_;
     net::TreeTargets targets;
-    for (const auto& [server, share] : shares_) {
-      targets[server] = {.task = share.SerializeAsString(), .suspected = !is_working(*view_, server)};
+    for (const auto& [server, share] : round.shares) {
+      // Nobody relays a hedge.
+      targets[server] = {.task = share.SerializeAsString(), .suspected = is_hedge || !is_working(*view_, server)};
     }
     // Each round is more patient than the last, in case it is this server or the network that is slow.
     const int patience = rounds_ * (is_bulk() ? 4 : 1);
-    const net::TreeOptions options{.call = {.lane = is_bulk() ? Lane::background : Lane::query,
-                                            .timeout = deadline_ - net_.overlay.clock().now(),
-                                            .max_silence = net::kDefaultMaxSilence * patience,
-                                            .max_silence_unconnected = kMaxSilenceOfDoubtful * patience},
-                                   .adds_up = task_.has_binning() || task_.has_field_at()};
-    reduction_ = net_.tree.run(pb::METHOD_SCAN, task_.SerializeAsString(), targets, options,
-                               [self = shared_from_this()](const net::TreeResult& result) { self->take(result); });
+    net::TreeOptions options{.call = {.lane = is_bulk() ? Lane::background : Lane::query,
+                                      .timeout = deadline_ - net_.overlay.clock().now(),
+                                      .max_silence = net::kDefaultMaxSilence * patience,
+                                      .max_silence_unconnected = kMaxSilenceOfDoubtful * patience},
+                             .adds_up = task_.has_binning() || task_.has_field_at()};
+    if (is_hedged()) {
+      options.partial_after = kRelayPatience;
+      options.on_answer = [this, &round](const Bytes& answer, std::span<const ServerId> servers) {
+        take_answer(round, answer, servers);
+        if (is_sound_ && !unanswered_.empty() && !has_found_every_id()) return;
+        net_.overlay.clock().after({}, [self = shared_from_this()] { self->finish(std::move(self->result_)); });
+      };
+    }
+    round.reduction = net_.tree.run(pb::METHOD_SCAN, task_.SerializeAsString(), targets, options, std::move(ended));
   }
 
-  void take(const net::TreeResult& reduced) {
+  void take_answer(Round& round, const Bytes& answer, std::span<const ServerId> servers) {
+    uint64_t expected = 0;
+    std::set<PartKey> news;
+    for (const ServerId server : servers) {
+      const auto share = round.shares.extract(server);
+      if (!share) continue;
+      round.heard.insert(server);
+      for (const pb::Part& part : share.mapped().parts()) {
+        expected += slice_of(part).count();
+        if (unanswered_.erase(key_of(part)) > 0) news.insert(key_of(part));
+      }
+    }
+    pb::PartialResult taken;
+    const bool is_readable = taken.ParseFromString(answer);
+    const uint64_t scanned = std::accumulate(taken.scanned().begin(), taken.scanned().end(), uint64_t{0});
+    if (!is_readable || scanned != expected) is_sound_ = false;
+    for (pb::PartialResult::Picked& picked : *taken.mutable_picked()) {
+      if (!is_hedged() || news.contains(key_of(picked.part()))) *result_.add_picked() = std::move(picked);
+    }
+    for (Bytes& sums : *taken.mutable_sums()) result_.add_sums(std::move(sums));
+  }
+
+  void end_round(const net::TreeResult& reduced) {
     if (!reduced.failed.empty()) net_.overlay.event("a holder failed a scan");
     failed_.insert(reduced.failed.begin(), reduced.failed.end());
     for (const std::vector<ServerId>* servers : {&reduced.failed, &reduced.unasked}) {
       for (const ServerId server : *servers) {
-        const auto share = shares_.extract(server);
+        const auto share = round_.shares.extract(server);
         if (share) missing_.insert(missing_.end(), share.mapped().parts().begin(), share.mapped().parts().end());
       }
     }
-    for (const auto& [server, share] : std::exchange(shares_, {})) {
-      for (const pb::Part& part : share.parts()) expected_particles_ += slice_of(part).count();
-    }
-    const bool is_readable = !reduced.answer || result_.MergeFromString(*reduced.answer);
-    const uint64_t scanned = std::accumulate(result_.scanned().begin(), result_.scanned().end(), uint64_t{0});
-    if (!is_readable || scanned != expected_particles_) {
-      return finish(QueryFailure{.why = "the holders' answers do not add up to the slices that they were asked about"});
-    }
-    advance();
+    std::vector<ServerId> others;
+    for (const auto& [server, share] : round_.shares) others.push_back(server);
+    take_answer(round_, *(reduced.answer ? reduced.answer : share({})), others);
+    is_sound_ ? advance() : finish({});
   }
 
   void refresh_maps() {
@@ -150,7 +230,12 @@ class Scan : public std::enable_shared_from_this<Scan> {
   }
 
   void finish(QueryOutcome<pb::PartialResult> outcome) {
-    if (done_) std::exchange(done_, {})(std::move(outcome));
+    if (!done_) return;
+    if (!is_sound_)
+      outcome = QueryFailure{.why = "the holders' answers do not add up to the slices that they were asked about"};
+    const auto done = std::move(done_);
+    cancel();
+    done(std::move(outcome));
   }
 
   net::Endpoint& net_;
@@ -161,14 +246,15 @@ class Scan : public std::enable_shared_from_this<Scan> {
 
   // Each part is missing, or in the share of a holder that is being asked, or in the result.
   std::vector<pb::Part> missing_;
-  std::map<ServerId, pb::Share> shares_;
+  Round round_;
+  std::list<Round> hedges_;
+  std::set<PartKey> unanswered_;  // The parts that are not in the result.
   pb::PartialResult result_;
-  uint64_t expected_particles_ = 0;  // In the slices of the parts that are in the result.
+  bool is_sound_ = true;  // Each answer has covered just the slices that its holders were asked about.
 
   const Instant deadline_;
   int rounds_ = 0;
   std::set<ServerId> failed_;
-  net::Handle reduction_;
   QueryCallback<pb::PartialResult> done_;  // Empty once the scan has ended.
 };
 
@@ -191,6 +277,7 @@ net::Handle start_scan(net::Endpoint& net, Locator& locator, const ViewPtr& view
                        QueryCallback<pb::PartialResult> done) {
   const auto scan = std::make_shared<Scan>(net, locator, view, std::move(request), std::move(done));
   scan->advance();
+  scan->hedge_later(kHedges);
   return net::Handle([scan] { scan->cancel(); });
 }
 

@@ -2,7 +2,10 @@
 //
 // The task goes to one holder of each slice through a tree reduction that starts at this server, so no server merges
 // the answers of all queries. The parts of a holder that fails go to another. A scan succeeds only if every part has
-// been scanned exactly once, in the very version that its map names.
+// been scanned in the very version that its map names, and each is in the result exactly once.
+//
+// A small scan for particles takes the answers as they come, and ends as soon as it has all that it needs. If a few
+// holders are late, it hedges: it asks for their parts elsewhere too, and the first answer for each part counts.
 #pragma once
 
 #include "query/engine/locator.h"

@@ -1,6 +1,6 @@
 // Does this server's share of a scan, on the slices in its own store, and merges the answers that pass through it.
 //
-// Each part of a share is a piece of work for the scheduler. If a part is late or fails here, its other holder is
+// The parts of a share are pieces of work for the scheduler. If a part is late or fails here, its other holder is
 // asked to scan it too, and the first result counts. So a slow CPU or disk holds up a query only briefly, and every
 // part is in the answer exactly once.
 #pragma once
@@ -28,7 +28,6 @@ class Holder {
     SliceKey key;
     Physics physics;
     std::string user;
-    WorkClass work_class = WorkClass::indexing;
     bool is_metered = true;
     bool is_published = false;  // Then it is needed whether or not anybody goes on waiting for it.
   };
@@ -40,6 +39,9 @@ class Holder {
 
   // Indexes the slice once, however many jobs need it. `done` gets null if that fails.
   void build(const SliceKey& key, const ParsedTask& task, const std::shared_ptr<Job>& job, SliceCallback done);
+  // A query now waits for a slice that is being built, and needs it in that class.
+  void hurry(const SliceKey& key, WorkClass work_class);
+  void hurry_copy(const SliceKey& key, WorkClass work_class);
   bool may_be_in_memory(const SliceKey& key) const;
   void copy_next_slice();
   // `ended` runs when the work is done or has been dropped.
@@ -57,7 +59,12 @@ class Holder {
     std::shared_ptr<Job> job;
     SliceCallback done;
   };
-  std::map<SliceKey, std::vector<Waiter>> building_;
+  struct Building {
+    std::vector<Waiter> waiters;
+    std::optional<WorkClass> awaited_as;  // Empty while only the publisher wants it.
+    QueryScheduler::WorkId work = 0;      // Once the scheduler has it.
+  };
+  std::map<SliceKey, Building> building_;
   // A copy from the step's memory is large, so only the first of these has one at any time.
   std::deque<Build> to_copy_;
   // Zeroed room for the cells of a reduction. Only wide work uses it, and that runs one piece at a time.

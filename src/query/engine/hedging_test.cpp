@@ -1,0 +1,113 @@
+// No small query waits for one server, or for other work on it.
+#include <gtest/gtest.h>
+
+#include "query/engine/test_engines.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kParticles = 20000;
+
+pb::QueryTask picking(const std::vector<uint64_t>& ids = {}) {
+  pb::QueryTask task;
+  task.mutable_pick()->set_max_per_part(UINT64_MAX);
+  task.mutable_selection()->mutable_ids()->Assign(ids.begin(), ids.end());
+  return task;
+}
+
+struct Timed {
+  Tally found;
+  Duration took{};
+};
+
+Timed ask(TestEngines& pool, const pb::QueryTask& task, uint64_t step = 0) {
+  const Instant before = pool.now();
+  const pb::PartialResult result = pool.scan(0, step, task).value();
+  Timed timed{.took = pool.now() - before};
+  for (const auto& part : result.picked()) timed.found += tally(unpack(part.particles()));
+  return timed;
+}
+
+void occupy(TestEngines::Host& host, WorkClass work_class, bool is_awaited = true) {
+  host.executor.job_time = 10s;
+  host.engine.scheduler().submit({.work_class = work_class, .is_awaited = is_awaited, .run = [] { return 0; }});
+  host.executor.job_time = 1ms;
+}
+
+// One of each lab's ten servers is its relay.
+TEST(Hedging, ASilentHolderOrRelayIsNotWaitedForAndNoPartCountsTwice) {
+  TestEngines pool(80, kParticles);
+  const Tally whole = ask(pool, picking()).found;
+  for (size_t silent = 30; silent < 40; ++silent) {
+    pool.cut_off({silent});
+    const Timed timed = ask(pool, picking());
+    EXPECT_EQ(timed.found, whole);
+    EXPECT_LT(timed.took, 450ms) << silent;
+    pool.cut_off({});
+    pool.run(12s);
+  }
+}
+
+TEST(Hedging, AHolderThatAnswersAfterAllChangesNothing) {
+  TestEngines pool(80, kParticles);
+  const Tally whole = ask(pool, picking()).found;
+  // Nobody can help with slice 50, so the scan is still under way when server 33 is heard again.
+  pool.hosts[50].executor.job_time = pool.hosts[51].executor.job_time = 2s;
+  pool.cut_off({33});
+  pool.after(400ms, [&] { pool.cut_off({}); });
+  EXPECT_EQ(ask(pool, picking()).found, whole);
+}
+
+TEST(Hedging, AListOfIdsEndsOnceAllAreFoundEvenBesideASilentServer) {
+  TestEngines pool(600, kParticles);
+  const pb::QueryTask task = picking({pool.sample.particles(315).id[0], pool.sample.particles(77).id[0]});
+  ask(pool, picking());
+  pool.cut_off({313});
+  const Timed timed = ask(pool, task);
+  EXPECT_EQ(timed.found.count, 2U);
+  EXPECT_LT(timed.took, 150ms);
+}
+
+TEST(Hedging, NobodyHedgesWhenAllAreLate) {
+  TestEngines pool(20, kParticles);
+  ask(pool, picking());
+  for (TestEngines::Host& host : pool.hosts) host.executor.job_time = 1s;
+  size_t requests = 0;
+  pool.filter = [&](ServerId, ServerId, const pb::Frame& frame, const SharedBytes&) {
+    requests += frame.rpc().method() == pb::METHOD_SCAN ? 1 : 0;
+    return true;
+  };
+  ask(pool, picking());
+  EXPECT_EQ(requests, 19U);
+}
+
+TEST(Hedging, ASmallScanDoesNotWaitBehindAReplayOrALookup) {
+  TestEngines pool(3, kParticles);
+  ask(pool, picking());
+  for (TestEngines::Host& host : pool.hosts) {
+    occupy(host, WorkClass::preparing);
+    occupy(host, WorkClass::lookup);
+  }
+  EXPECT_LT(ask(pool, picking()).took, 20ms);
+}
+
+TEST(Hedging, ASmallQueryDoesNotWaitBehindThePublisher) {
+  TestEngines pool(3, kParticles);
+  pool.step();
+  pool.show(0, 3);
+  for (TestEngines::Host& host : pool.hosts) occupy(host, WorkClass::indexing, false);
+  pb::QueryTask publishing;
+  publishing.set_publish(true);
+  publishing.set_urgency(pb::QueryTask::WIDE);
+  const StepMaps maps = pool.locate(0, 1).value();
+  const net::Handle published = pool.hosts[0].engine.scan({maps, publishing, parts_touched(maps, {})}, [](auto) {});
+  pool.run(100ms);
+  const Timed timed = ask(pool, picking(), 1);
+  EXPECT_EQ(timed.found.count, kParticles);
+  EXPECT_LT(timed.took, 20ms);
+}
+
+}  // namespace
+}  // namespace driftwell
