@@ -44,12 +44,13 @@ std::string first_times(const Steps& steps) {
 
 std::string summary(const Steps& steps) {
   return fmt::format(
-      "{:.3f} of ideal, at worst {:.2f}; {:.2f}% moved, {:.2f}% copied; {:.2f} stretches, at most {}; "
-      "{:.1f} new pairs, {:.2f} new parents",
-      mean(steps, &ModelStep::time_s), most(steps, &ModelStep::time_s), 100 * mean(steps, &ModelStep::moved),
-      100 * mean(steps, &ModelStep::copied), mean(steps, &ModelStep::stretches),
-      most(steps, &ModelStep::most_stretches), mean(steps, &ModelStep::new_pairs),
-      mean(steps, &ModelStep::new_parents));
+      "{:.3f} of ideal, at worst {:.2f}; slowest {:.2f} of the mean; {:.2f}% moved, {:.2f}% copied, {:.2f}% promoted; "
+      "{:.2f} stretches, at most {}; {:.1f} new pairs, {:.2f} new parents; {:.2f} idle, {:.2f} slow owners",
+      mean(steps, &ModelStep::time_s), most(steps, &ModelStep::time_s), mean(steps, &ModelStep::slowest),
+      100 * mean(steps, &ModelStep::moved), 100 * mean(steps, &ModelStep::copied),
+      100 * mean(steps, &ModelStep::promoted), mean(steps, &ModelStep::stretches),
+      most(steps, &ModelStep::most_stretches), mean(steps, &ModelStep::new_pairs), mean(steps, &ModelStep::new_parents),
+      mean(steps, &ModelStep::idle), mean(steps, &ModelStep::slow_owners));
 }
 
 // A pool whose steps are given over the ideal. Even a perfect plan waits for the unluckiest server, so the ideal is the
@@ -60,6 +61,7 @@ class Trial : public PoolModel {
     ModelSettings even = settings;
     even.speed_spread = even.hot_factor = 1;
     even.working_day_speeds = false;
+    even.drift = even.long_stalls = 0;
     even.mode = BalanceMode::fixed;
     even.landscape = Landscape::flat;
     PoolModel pool(even);
@@ -128,12 +130,19 @@ std::string third_slows(Trial& pool) {
   return pool.transient();
 }
 
-// Ten minutes of the working day of docs/performance.md, at 1.3 s a step. About every 35 s a random server pauses, is
-// killed, loses power, or has its CPU slowed. The fifth kind of fault, a slow disk, changes nothing in this model. The
-// time that it takes to notice a failure is not the balancer's, and is left out.
-std::string working_day(Trial& pool) {
-  constexpr double kStepS = 1.3;
+// The leader limits what a slow disk stores to about a third of what it can write.
+void notice_slow_disk(ModelServer& server, double step_s) {
+  if (server.disk_bytes_per_s < HUGE_VAL) server.traits.store_limit_bytes = 0.35 * server.disk_bytes_per_s * step_s;
+}
+
+// The working day of docs/performance.md. About every 35 s a random server pauses, is killed, loses
+// power, or has its CPU or its disk slowed. A server that falls under a quarter of its speed causes a new epoch, and
+// one new epoch in eight has a new leader. The time that it takes to notice a failure is not the balancer's, and is
+// left out.
+std::string working_day(Trial& pool, double seconds) {
+  constexpr double kStepS = 2;
   struct Fault {
+    double start_s;
     double end_s;
     double speed;  // Before it.
   };
@@ -141,22 +150,31 @@ std::string working_day(Trial& pool) {
   std::mt19937_64 random(std::bit_cast<uint64_t>(pool.servers()[1].speed));
   std::map<size_t, Fault> faults;
   double next_s = 0;
-  for (double now_s = 0; now_s < 600; now_s += kStepS) {
+  for (double now_s = 0; now_s < seconds; now_s += kStepS) {
     std::erase_if(faults, [&](const auto& fault) {
       if (fault.second.end_s > now_s) return false;
-      pool.servers()[fault.first].present = true;
-      pool.servers()[fault.first].speed = fault.second.speed;
+      ModelServer& server = pool.servers()[fault.first];
+      server.present = true;
+      server.speed = fault.second.speed;
+      server.disk_bytes_per_s = HUGE_VAL;
+      server.traits.store_limit_bytes = 0;
       return true;
     });
+    for (const auto& [server, fault] : faults) {
+      if (now_s > fault.start_s + kStepS) notice_slow_disk(pool.servers()[server], kStepS);
+    }
     const size_t victim = 1 + random() % (pool.servers().size() - 1);
     if (now_s >= next_s && !faults.contains(victim)) {
       ModelServer& server = pool.servers()[victim];
       const uint64_t kind = random() % 5;
+      const double factor = kind == 3 ? uniform(random, 0.1, 0.5) : 1;
       next_s = now_s + uniform(random, 17.5, 52.5);
-      faults[victim] = {now_s + (kind == 0 ? uniform(random, 1, 60) : uniform(random, 20, 150)), server.speed};
-      if (kind == 3) server.speed *= uniform(random, 0.1, 0.5);
+      faults[victim] = {now_s, now_s + (kind == 0 ? uniform(random, 1, 60) : uniform(random, 20, 150)), server.speed};
+      server.speed *= factor;
       server.present = kind >= 3;
-      if (!server.present) pool.recover();
+      if (kind == 4) server.disk_bytes_per_s = 10e6;
+      if (factor < 0.25) pool.balancer().slowed(server.traits.id, 0.1);
+      if (!server.present || factor < 0.25) pool.recover(random() % 8 == 0);
     }
     pool.run(1);
   }
@@ -258,7 +276,7 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   ModelSettings real = quiet;
   real.speed_spread = 1.8;
   real.moved_ns = 600;
-  real.load_ns = 170;
+  real.load_ns = 450;
   real.jitter = 0.08;
   real.wander = 0.05;
   real.landscape = Landscape::galaxies;
@@ -274,11 +292,25 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   mixed.speed_spread = 1.2;
   mixed.working_day_speeds = true;
   ModelSettings noisy = mixed;  // As 80 one-core virtual machines were while they answered queries.
-  noisy.jitter = 0.14;
-  noisy.wander = 0.1;
-  noisy.stalls = 0.004;
-  return {{"day", mixed, working_day},
-          {"noisy-day", noisy, working_day},
+  noisy.speed_spread = 1.8;
+  noisy.jitter = 0.08;
+  noisy.early_jitter = 0.2;
+  noisy.wander = 0.105;
+  noisy.crowding = 0.18;
+  noisy.drift = 0.008;
+  noisy.stalls = 0.001;
+  noisy.long_stalls = 5e-5;
+  noisy.misstatements = 0.01;
+  ModelSettings crowded = noisy;
+  crowded.working_day_speeds = false;
+  ModelSettings drifting = real;
+  drifting.drift = noisy.drift;
+  const auto day = [](Trial& pool) { return working_day(pool, 600); };
+  return {{"day", mixed, day},
+          {"noisy-day", noisy, day},
+          {"noisy-hour", noisy, [](Trial& pool) { return working_day(pool, 3600); }},
+          {"drifting-day", drifting, day},
+          {"crowded", crowded, start},
           {"mixed", mixed, start},
           {"third", real, third_slows},
           {"start", real, start},

@@ -67,7 +67,7 @@ void Core::run(const Task& job, Task done, Timeline::Actor& actor) {
   job();
   current_ = nullptr;
   const double luck = 1 + kNoise * (2 * timeline_.chance.fraction() - 1);
-  const double cpu_s = kShortestJobS + luck * std::exchange(owed_s_, 0);
+  const double cpu_s = kShortestJobS + luck * slowness * std::exchange(owed_s_, 0);
   used_s_ += cpu_s;
   const auto end = [this, done = std::move(done), on_end = std::exchange(on_job_end, {})] {
     uses_new_memory_ = false;

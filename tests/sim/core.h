@@ -33,6 +33,7 @@ class Core {
   Duration cpu_time() const;
 
   double speed = 1;
+  double slowness = 1;  // Jobs take this many times their CPU time, as on a crowded host.
   // Before Linux 6.12 a server cannot ask that its loop runs first, and a slow one stands still for much longer.
   bool has_old_scheduler = false;
   // Runs once, when the present compute job ends.

@@ -22,7 +22,16 @@ constexpr double kChildNs = 0.5;  // The same, for each child of a relay.
 constexpr double kSurfaceNs = 25;
 constexpr double kStretchNs = 2;  // And it has peers of its own, however short it is.
 
+constexpr double kLoadedBytes = 160;  // Read for each particle of a slice that is taken over: a base and its changes.
+constexpr double kLateLoad = 0.25;    // The share of the work of loading that is left for the step itself.
+
+// These are fitted to a working day on 80 one-core virtual machines. See journal/balancing-noisy-machines.md.
 constexpr double kLingering = 0.5;
+constexpr double kCrowdingChance = 0.16;  // That it changes in a step.
+constexpr double kCrowdingKept = 0.75;    // In a change.
+constexpr double kCrowdingSkew = 0.2;
+constexpr double kDriftKept = 0.92;    // Of its rate, from one step to the next.
+constexpr double kDriftUndone = 0.01;  // In each step. This is a guess, which keeps the costs of a long run bounded.
 
 double normal(std::mt19937_64& random) {
   const double radius = std::sqrt(-2 * std::log(uniform(random, 1e-12, 1)));
@@ -35,10 +44,24 @@ double seconds_since(std::chrono::steady_clock::time_point start) {
 
 }  // namespace
 
+void HostLoad::advance(const ModelSettings& settings, std::mt19937_64& random) {
+  if (settings.wander > 0) {
+    const double reach = settings.wander * std::sqrt(3 * (1 - kLingering * kLingering));
+    wander = kLingering * wander + uniform(random, -reach, reach);
+  }
+  if (settings.crowding > 0 && uniform(random, 0, 1) < kCrowdingChance) {
+    const double draw = normal(random);
+    const double spread = settings.crowding * std::sqrt(1 - kCrowdingKept * kCrowdingKept);
+    crowding = kCrowdingKept * crowding + spread * (draw + kCrowdingSkew * (draw * draw - 1));
+  }
+  if (settings.jitter > 0) jitter = settings.jitter * normal(random);
+}
+
 PoolModel::PoolModel(const ModelSettings& settings)
     : settings_(settings), random_(settings.seed), balancer_(std::make_unique<Balancer>(settings.mode, settings.seed)) {
   for (size_t i = 0; i < settings.servers; ++i) {
-    add_server(i % settings.labs).speed = std::pow(settings.speed_spread, uniform(random_, -1, 0));
+    ModelServer& server = add_server(i % settings.labs);
+    server.speed = server.unthrottled_speed = std::pow(settings.speed_spread, uniform(random_, -1, 0));
   }
   if (settings.working_day_speeds) mix_speeds();
   const double count = settings.particles_each * static_cast<double>(settings.servers);
@@ -70,8 +93,8 @@ ModelServer& PoolModel::add_server(size_t lab) {
 WorkerSet PoolModel::worker_set() const {
   WorkerSet worker_set{.copies = settings_.copies};
   for (const ModelServer& server : servers_) {
-    if (server.present)
-      worker_set.servers.emplace_back(server.traits).force_speed = plan_.slices.empty() ? 0 : server.speed;
+    const double speed = server.speed * std::exp(-server.host_load.wander - server.host_load.crowding);
+    if (server.present) worker_set.servers.emplace_back(server.traits).force_speed = plan_.slices.empty() ? 0 : speed;
   }
   worker_set.leader = worker_set.servers.front().id;
   return worker_set;
@@ -121,12 +144,17 @@ void PoolModel::recover(bool new_leader) {
     std::erase_if(found.back().holders, [&](ServerId holder) { return !present.contains(holder); });
   }
   if (new_leader) balancer_ = std::make_unique<Balancer>(settings_.mode, random_());
-  coming_ = {balancer_->recover(worker_set(), found, coming_.back())};
+  WorkerSet stated = worker_set();
+  for (ServerTraits& server : stated.servers) {
+    if (settings_.misstatements > 0 && uniform(random_, 0, 1) < settings_.misstatements) server.force_speed /= 5;
+  }
+  coming_ = {balancer_->recover(stated, found, coming_.back())};
   check(coming_.back());
   for (size_t i = 0; i < found.size(); ++i) {
     const SlicePlan& slice = coming_.back().slices.at(i);
     if (slice.id != found[i].id || !holds(plan_.slices[i], slice.owner)) throw DataError("a slice was not kept");
   }
+  notice_s_ = 0;
   plan_ahead();
 }
 
@@ -156,18 +184,38 @@ void PoolModel::meet_backups() {
   }
 }
 
+void PoolModel::drift_costs() {
+  drifts_.resize(settings_.servers);
+  const auto regions = static_cast<double>(drifts_.size());
+  for (size_t i = 0; i < drifts_.size(); ++i) {
+    Drift& drift = drifts_[i];
+    drift.rate = kDriftKept * drift.rate + settings_.drift * std::sqrt(1 - kDriftKept * kDriftKept) * normal(random_);
+    const double change = drift.rate - kDriftUndone * drift.so_far;
+    drift.so_far += change;
+    curve_.scale_cost(static_cast<double>(i) / regions, static_cast<double>(i + 1) / regions, std::exp(change));
+  }
+}
+
 // Seconds for a nanosecond's work, in this step.
 double PoolModel::draw_slowness(size_t index) {
   ModelServer& server = servers_[index];
   const double noise = settings_.noise * (index % 12 == 11 ? 4 : 1) * uniform(random_, -1, 1);
-  if (settings_.wander > 0) {
-    const double reach = settings_.wander * std::sqrt(3 * (1 - kLingering * kLingering));
-    server.hindrance = kLingering * server.hindrance + uniform(random_, -reach, reach);
-  }
-  const double jitter = settings_.jitter > 0 ? settings_.jitter * normal(random_) : 0;
-  const bool stalled = settings_.stalls > 0 && uniform(random_, 0, 1) < settings_.stalls;
-  return (stalled ? uniform(random_, 2, 3) : 1) * (1 + noise) * std::exp(server.hindrance + jitter) / server.speed /
-         1e9;
+  server.host_load.advance(settings_, random_);
+  return (1 + noise) * server.host_load.slowness() / server.speed / 1e9;
+}
+
+// The factor by which a step is longer because the server stood still, using no CPU time.
+double PoolModel::draw_stall() {
+  const auto happens = [&](double chance) { return chance > 0 && uniform(random_, 0, 1) < chance; };
+  if (happens(settings_.stalls)) return uniform(random_, 2, 3);
+  return happens(settings_.long_stalls) ? uniform(random_, 4, 8) : 1;
+}
+
+// By how much a server's step is delayed because it takes over this many particles.
+double PoolModel::load_s(const ModelServer& server, double count, double slowness) const {
+  const double work_s = count * settings_.load_ns * slowness;
+  const double done_early_s = std::min({(1 - kLateLoad) * work_s, server.idle_s, notice_s_});
+  return work_s - done_early_s + std::max(0.0, count * kLoadedBytes / server.disk_bytes_per_s - notice_s_);
 }
 
 ModelStep PoolModel::step() {
@@ -180,6 +228,7 @@ ModelStep PoolModel::step() {
   plan_ = std::move(coming_.front());
   coming_.pop_front();
   curve_.move_hot_region();
+  if (settings_.drift > 0) drift_costs();
 
   std::map<ServerId, Work> work;
   std::map<SliceId, double> migrants = curve_.migrate(plan_);
@@ -204,7 +253,7 @@ ModelStep PoolModel::step() {
     const auto old = before.extract(slice.id);
     if (old && old.mapped().owner != slice.owner) {
       last_.promoted += count / curve_.count();
-      work[slice.owner].late += count * settings_.load_ns * (just_copied.contains({slice.id, slice.owner}) ? 0.1 : 1);
+      work[slice.owner].loaded += count * (just_copied.contains({slice.id, slice.owner}) ? 0.1 : 1);
     }
     for (const ServerId backup : slice.backups) {
       const double copied = old && !holds(old.mapped(), backup) ? count : 0;
@@ -226,26 +275,38 @@ ModelStep PoolModel::step() {
 // Turns work into times, and lets the balancer see them and plan the step after the next.
 void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work) {
   std::vector<ServerLoad> loads;
+  std::vector<double> busy_times(servers_.size());
   double total_speed = 0;
   double longest_early_s = 0;
   double longest_late_s = 0;
   for (size_t i = 0; i < servers_.size(); ++i) {
     ModelServer& server = servers_[i];
+    // Drawn even if it is not needed, so that different plans meet the same noise.
+    const double running_slowness = draw_slowness(i);
+    const double stall = draw_stall();
+    const double slowness = stall * running_slowness;
+    const double early_noise = settings_.early_jitter > 0 ? std::exp(settings_.early_jitter * normal(random_)) : 1;
     if (!server.present) continue;
     const auto own_work = work.find(server.traits.id);
     const auto load = loads_.find(server.traits.id);
     const double step_work = kStepNs * even_share();
+    const bool is_very_slow = server.core_share() <= 0.25;
+    if (is_very_slow && load != loads_.end()) ++last_.slow_owners;
+    if (!is_very_slow && load == loads_.end()) ++last_.idle;
     total_speed += server.speed;
     total_work += (step_work + (kSurfaceNs + kStretchNs) * even_share()) * server.speed;
     if (own_work == work.end()) continue;
-    const double slowness = draw_slowness(i);
-    const double early_s = own_work->second.early * slowness;
+    const double early_s =
+        own_work->second.early * slowness * early_noise + load_s(server, own_work->second.loaded, slowness);
     const double late_s = (own_work->second.late + (load == loads_.end() ? 0 : step_work)) * slowness;
+    busy_times[i] = early_s + late_s;
     longest_early_s = std::max(longest_early_s, early_s);
     longest_late_s = std::max(longest_late_s, late_s + server.traits.other_cpu_s);
-    if (load != loads_.end()) loads.push_back({server.traits.id, early_s + late_s, std::move(load->second.slices)});
+    const double cpu_s = busy_times[i] / stall * server.core_share();
+    if (load != loads_.end()) loads.push_back({server.traits.id, busy_times[i], std::move(load->second.slices), cpu_s});
   }
-  last_.time_s = longest_early_s + longest_late_s;
+  notice_s_ = last_.time_s = longest_early_s + longest_late_s;
+  for (size_t i = 0; i < servers_.size(); ++i) servers_[i].idle_s = last_.time_s - busy_times[i];
   last_.ideal_s = total_work / total_speed / 1e9;
   double busy_s = 0;
   for (const ServerLoad& load : loads) busy_s += load.busy_s / static_cast<double>(loads.size());

@@ -2,6 +2,8 @@
 // arithmetic in place of time. It drives a Balancer as the leader does, and checks every plan that it is given.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <deque>
 #include <map>
 #include <set>
@@ -27,15 +29,40 @@ struct ModelSettings {
   uint64_t seed = 1;
   bool working_day_speeds = false;  // Half of the servers run at full speed, 30% at 0.5, 15% at 0.4 and 5% at 0.1.
   int lag = 2;                      // The loads of a step shape the plan that is this many steps later.
-  // For each particle of a slice whose backup becomes its owner, and must replay the changes since the last base.
+  // For each particle of a slice whose backup becomes its owner, and must replay the changes since the last base. Most
+  // of that is done in the idle time of the step before, if there is any.
   double load_ns = 0;
+  // The load of other machines on the same host: the spread of the logarithm of speed, which changes in jumps, lasts
+  // for about 25 steps, and is more often very bad than very good.
+  double crowding = 0;
+  double early_jitter = 0;  // More jitter, for the short part of a step that comes before its barrier.
+  // The galaxies move: the spread of the change in one step of the logarithm of each server-sized region's cost.
+  double drift = 0;
+  double long_stalls = 0;    // The chance that a server's step takes four to eight times as long as it should.
+  double misstatements = 0;  // The chance that a server states a fifth of its speed when an epoch opens.
+};
+
+// What others on the same host add to the logarithm of a machine's slowness.
+struct HostLoad {
+  // Goes on by one step, with the settings' `wander`, `crowding` and `jitter`.
+  void advance(const ModelSettings& settings, std::mt19937_64& random);
+  double slowness() const { return std::exp(wander + crowding + jitter); }
+
+  double wander = 0;
+  double crowding = 0;
+  double jitter = 0;
 };
 
 struct ModelServer {
   ServerTraits traits;
   double speed = 1;  // Over a fast core's.
   bool present = true;
-  double hindrance = 0;  // The present value of its wander.
+  double disk_bytes_per_s = HUGE_VAL;
+  double unthrottled_speed = 1;  // Any `speed` below this comes from getting only a share of the core.
+  HostLoad host_load;
+  double idle_s = 0;  // In the last step.
+
+  double core_share() const { return std::min(speed / unthrottled_speed, 1.0); }
 };
 
 struct ModelStep {
@@ -50,6 +77,8 @@ struct ModelStep {
   double most_stretches = 0;  // and the most.
   double new_pairs = 0;       // Owners and backups that have never been paired before, either way round.
   double new_parents = 0;     // Servers whose relay has changed.
+  double idle = 0;            // Present servers with over a quarter of a core that own no slice.
+  double slow_owners = 0;     // Servers with less that own one.
 };
 
 class PoolModel {
@@ -78,6 +107,13 @@ class PoolModel {
   struct Work {
     double early = 0;
     double late = 0;
+    double loaded = 0;  // The particles of the slices that it takes over.
+  };
+
+  // Of the logarithm of a region's cost.
+  struct Drift {
+    double so_far = 0;
+    double rate = 0;
   };
 
   double even_share() const { return curve_.count() / static_cast<double>(servers_.size()); }
@@ -89,13 +125,17 @@ class PoolModel {
   double count_of(size_t slice) const { return static_cast<double>(curve_.count_of(plan_, slice)); }
   void charge_stretches(std::map<ServerId, Work>& work);
   void meet_backups();
+  void drift_costs();
   double draw_slowness(size_t index);
+  double draw_stall();
+  double load_s(const ModelServer& server, double count, double slowness) const;
   void finish(const std::map<ServerId, Work>& work, double total_work);
 
   ModelSettings settings_;
   std::mt19937_64 random_;
   std::deque<ModelServer> servers_;
   ModelCurve curve_;
+  std::vector<Drift> drifts_;
   std::unique_ptr<Balancer> balancer_;
   Plan plan_;
   std::deque<Plan> coming_;
@@ -103,6 +143,7 @@ class PoolModel {
   std::set<std::pair<ServerId, ServerId>> pairs_;
   std::set<std::pair<SliceId, ServerId>> just_copied_;  // The new backups of the last step.
   ModelStep last_;
+  double notice_s_ = 0;  // For how long the servers have known the plan of the coming step.
 };
 
 }  // namespace driftwell::balance

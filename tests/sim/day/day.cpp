@@ -74,6 +74,7 @@ Day::Day(const DayOptions& options)
 
 size_t Day::play() {
   double mean_speed = options_.slow_from_start ? mix_speeds() : 1;
+  if (options_.wander) wander();
   operator_.found_pool();
   timeline_.run(world_.scenario.submit_after);
   size_t uncaused = pass("From the submission", options_.healthy_s, mean_speed);
@@ -139,6 +140,16 @@ double Day::mix_speeds() {
   for (size_t i = 0; i < speeds.size(); ++i) sum += world_.hosts[i].core->speed = speeds[i];
   fmt::print("{:8.1f} * Half the servers slow down\n", seconds(now()));
   return sum / static_cast<double>(speeds.size());
+}
+
+// journal/parts-of-the-day.md has the fit.
+void Day::wander() {
+  for (Host& host : world_.hosts) {
+    balance::HostLoad& load = host_loads_[host.id];
+    load.advance({.wander = 0.095, .jitter = 0.072, .crowding = 0.162}, wander_random_);
+    host.core->slowness = load.slowness();
+  }
+  timeline_.after(1500ms, [this] { wander(); });
 }
 
 // They come in bursts, and take 7% of a fast core.

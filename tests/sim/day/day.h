@@ -2,6 +2,7 @@
 // come the researchers and the faults.
 #pragma once
 
+#include "support/pool_model.h"
 #include "tests/sim/day/timetable.h"
 #include "tests/sim/operator.h"
 
@@ -15,6 +16,7 @@ struct DayOptions {
   int day_s = 300;
   bool slow_from_start = false;  // The servers have their mixed speeds before the run is submitted.
   bool old_scheduler = false;    // See Core.
+  bool wander = false;           // Speeds wander as those of virtual machines on shared hosts do.
   bool print_steps = false;
 };
 
@@ -37,6 +39,7 @@ class Day {
   void take_plan(Host& host, const Version& version, const Plan& plan);
   void take_kick(ServerId server);
   double mix_speeds();
+  void wander();
   void send_queries(Host& host);
   void strike();
   size_t pass(const std::string& name, int span_s, double mean_speed);
@@ -51,6 +54,8 @@ class Day {
   Timetable timetable_;
   std::map<ServerId, Duties> duties_;
   std::set<ServerId> struck_;
+  std::mt19937_64 wander_random_{options_.seed};
+  std::map<ServerId, balance::HostLoad> host_loads_;
 };
 
 }  // namespace driftwell::sim

@@ -20,7 +20,7 @@ double quantile(std::vector<double> values, double share) {
 void Timetable::planned(const Version& version, size_t owners) {
   const Instant now = timeline_.now();
   const auto [entry, is_new] = epochs_.try_emplace(version.epoch, EpochRecord{now, version.step});
-  entry->second.steps.try_emplace(version.step, Attempt{owners});
+  if (entry->second.steps.try_emplace(version.step, Attempt{owners}).second) newest_owners_ = owners;
   if (!is_new) return;
   std::erase_if(excuses_, [&](Instant when) { return now - when > kExcuseLasts; });
   entry->second.is_excused = epochs_.size() == 1 || !excuses_.empty();
@@ -74,6 +74,7 @@ size_t Timetable::summarize(const std::string& name, Instant from, double ideal_
       "  gaps between commits              median {:.2f} s, most {:.1f} s; {:.0f}% of the time in gaps of {} s\n",
       quantile(gaps_s, 0.5), quantile(gaps_s, 1), 100 * long_gaps_s / span_s, kLongGapS);
   print_first_steps(from);
+  fmt::print("  owners of slices at the end       {}\n", newest_owners_);
   fmt::print("  steps computed twice              {}\n", repeats);
   fmt::print("  epochs that no fault caused       {} of {}\n", uncaused, epochs);
   return uncaused;

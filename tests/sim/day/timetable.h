@@ -49,6 +49,7 @@ class Timetable {
   std::multimap<Step, Instant> ends_;  // A step that was computed twice has two.
   std::vector<Instant> commits_;
   std::vector<Instant> excuses_;
+  size_t newest_owners_ = 0;
 };
 
 }  // namespace driftwell::sim
