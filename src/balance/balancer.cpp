@@ -6,6 +6,7 @@
 
 #include "balance/estimate/hot_regions.h"
 #include "balance/partition/hot_bins.h"
+#include "balance/partition/loans.h"
 #include "balance/partition/opening.h"
 #include "balance/partition/partition.h"
 #include "balance/partition/sampled_partition.h"
@@ -41,7 +42,8 @@ struct Balancer::State {
     return sum;
   }
 
-  bool knows_loads() const { return mode == BalanceMode::adaptive && speeds.measured() && costs.measured(); }
+  bool knows_costs() const { return mode == BalanceMode::adaptive && costs.measured(); }
+  bool knows_loads() const { return knows_costs() && speeds.measured(); }
 
   Draft new_draft(const WorkerSet& worker_set, double particles) const {
     if (mode == BalanceMode::adaptive) return {worker_set, speeds.estimates(worker_set), particles};
@@ -71,7 +73,7 @@ struct Balancer::State {
     split_due = split_due || draft.workers.size() != servers || !partition.loans.empty();
     // A new leader that resized before it knew the speeds would undo its predecessor's work, and then do it again.
     const bool resize = observed && !moving && (mode == BalanceMode::fixed ? split_due : knows_loads());
-    const bool resized = assign_bins(draft, partition, {.lend = knows_loads(), .resize = resize});
+    const bool resized = assign_bins(draft, partition, {.lend = knows_costs(), .resize = resize});
     if (resize) split_due = resized;
     deal_hot_bins(draft);
     moving = !transfer(draft, ids, ++revisions % kTidySteps == 0 ? Tidying::on : Tidying::off);
@@ -92,6 +94,7 @@ struct Balancer::State {
       costs = CostProfile(opening.plan, opening.counts);
       hot_regions = {};
       partition = partition_of(opening.former_plan, draft);
+      partition.basis = opening.basis;
     }
     steps_ahead = 0;  // This plan is for a step that has been taken.
     observed = false;
@@ -100,7 +103,7 @@ struct Balancer::State {
     for (DraftSlice& slice : draft.slices) {
       if (opening.unable.contains(slice.id)) slice.unable = opening.unable.at(slice.id);
     }
-    assign_bins(draft, partition, {.lend = knows_loads()});
+    assign_bins(draft, partition, {.lend = knows_costs()});
     promote_backups(draft);
     for (const DraftSlice& slice : draft.slices) draft.assign(slice, slice.owner);
     return place_replicas(draft, Replace::unsafe_backups, previous);

@@ -29,11 +29,13 @@ struct ServerTraits {
   bool draining = false;   // It takes part, but must soon have no slices and relay for nobody.
   double force_speed = 0;  // As it stated when the epoch opened, or 0. Only its ratio to the others' counts.
   // The most bytes that it should be asked to store in a step, for its own slices and its backups together, or 0 for no
-  // limit. It gives up its backups first, and then its own slices.
+  // limit. A limit marks a slow disk, so the server gives up its backups and takes over no slices. It lends those of
+  // its own that are over the limit.
   double store_limit_bytes = 0;
   // The CPU time a step, summed over its threads, that it spends on other duties such as queries. Count only time that
   // is not part of ServerLoad::busy_s. The plan leaves that much time free.
   double other_cpu_s = 0;
+  double cpu_share = 0;  // Of a core, by its last CPU probe before the epoch opened, or 0.
 };
 
 // The servers that can take part now.
@@ -91,7 +93,8 @@ class Balancer {
   Plan first_plan(const WorkerSet& worker_set, const std::vector<Key>& sample, uint64_t count);
 
   // A plan that keeps exactly the `found` slices (sorted by `from`), each owned by one of its holders, and that copies
-  // as little as it can. `previous` is the last plan known, which may be old or empty.
+  // as little as it can. `previous` is the last plan known, which may be old or empty. Until a step is observed, this
+  // plan and the next ones take slices only from servers that may own none, are over a limit, or have turned very slow.
   Plan recover(const WorkerSet& worker_set, const std::vector<FoundSlice>& found, const Plan& previous);
 
   // The loads of a finished step, and the plan that it ran under. Servers without slices do not report. Call it once
@@ -118,7 +121,7 @@ class Balancer {
 
   // Cost units a second, or 0 if not known.
   double speed(ServerId server) const;
-  // The servers that are too slow to help, and get no duties apart from a trial now and then.
+  // The servers that are too slow to help, or were so in their last step.
   std::set<ServerId> too_slow(const WorkerSet& worker_set) const;
 
  private:

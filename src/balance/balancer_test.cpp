@@ -19,6 +19,8 @@ ModelStep run(PoolModel& pool, int steps) {
     mean.time_s += step.time_s / step.ideal_s / steps;
     mean.moved += step.moved / steps;
     mean.copied += step.copied / steps;
+    mean.promoted += step.promoted / steps;
+    mean.slowest += step.slowest / steps;
     mean.new_pairs += step.new_pairs / steps;
     mean.most_stretches = std::max(mean.most_stretches, step.most_stretches);
   }
@@ -107,6 +109,67 @@ TEST(Balancer, ANewLeaderKeepsThePlanOfTheOld) {
   pool.servers().front().present = false;
   pool.recover(true);
   EXPECT_LT(run(pool, 10).moved, 0.02);
+}
+
+// Like one-core virtual machines, whose speeds wander with the load of their hosts.
+ModelSettings crowded_pool(uint64_t seed) {
+  return {.servers = 80,
+          .labs = 40,
+          .particles_each = 3e5,
+          .speed_spread = 1.8,
+          .wander = 0.1,
+          .jitter = 0.08,
+          .seed = seed,
+          .load_ns = 450,
+          .crowding = 0.18};
+}
+
+TEST(Balancer, LoansFollowWanderingSpeedsAndTheCutsStandStill) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    PoolModel pool(crowded_pool(seed));
+    run(pool, 40);
+    const ModelStep steady = run(pool, 150);
+    EXPECT_LT(steady.slowest, 1.6) << seed;  // Without loans it is about 1.9.
+    EXPECT_LT(steady.moved, 0.001) << seed;
+    EXPECT_LT(steady.copied, 0.005) << seed;
+    EXPECT_LT(pool.runs_each(), 2.5) << seed;
+  }
+}
+
+TEST(Balancer, NoiseThatIsNewInEveryStepIsNotFollowed) {
+  PoolModel pool({.servers = 80, .labs = 40, .particles_each = 3e5, .jitter = 0.13});
+  run(pool, 40);
+  EXPECT_LT(run(pool, 100).promoted, 0.0002);  // Wandering speeds make it 0.01.
+}
+
+TEST(Balancer, ANewLeaderCarriesOnWithTheLoansOfTheOld) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    PoolModel pool(crowded_pool(seed));
+    run(pool, 60);
+    pool.servers().front().present = false;
+    pool.recover(true);
+    run(pool, 2);  // Planned before it has seen a step.
+    EXPECT_GT(run(pool, 1).promoted, 0) << seed;
+    EXPECT_LT(run(pool, 20).moved, 0.002) << seed;
+  }
+}
+
+TEST(Balancer, ASlowDiskBacksUpNothingAndTakesNothingOver) {
+  for (const double share : {0.6, 10.0}) {
+    PoolModel pool(crowded_pool(1));
+    run(pool, 40);
+    const ServerId slow = id_of(pool, 5);
+    pool.servers()[5].traits.store_limit_bytes = share * pool.owned(slow) * kStoredBytes;
+    run(pool, 2);  // Planned already.
+    double moved = 0;
+    for (int step = 0; step < 40; ++step) {
+      const double owned = pool.owned(slow);
+      moved += pool.step().moved;
+      EXPECT_LE(pool.owned(slow), owned) << "in step " << step;
+      EXPECT_EQ(pool.held(slow), pool.owned(slow)) << "in step " << step;
+    }
+    EXPECT_LT(moved, 0.02);
+  }
 }
 
 TEST(Balancer, TheLeaderOfALargePoolIsGivenLessWork) {

@@ -33,6 +33,7 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& spee
     Worker worker{speeds[i], server.id, lab_numbers.at(server.lab), machine_numbers.at(server.machine)};
     worker.voter = server.voter;
     worker.draining = server.draining;
+    worker.slow_disk = server.store_limit_bytes > 0;
     const double in_memory = particles_in(static_cast<double>(server.memory_bytes), kMemoryBytesOwned);
     if (!worker.draining && worker.fitness == Fitness::fit) room_of_the_fit += in_memory;
     const auto disk_bytes = static_cast<double>(server.disk_bytes);
@@ -200,6 +201,13 @@ double Draft::ideal_s() const {
     speed += worker.may_own() ? worker.speed : 0;
   }
   return work / speed;
+}
+
+double Draft::sharpness() const {
+  const auto servers = static_cast<double>(workers.size());
+  double noise = 0;
+  for (const Worker& worker : workers) noise += worker.noise / servers;
+  return std::sqrt(2 * std::log(servers + 1)) / std::max(noise, kMinNoise);
 }
 
 }  // namespace driftwell::balance

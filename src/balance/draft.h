@@ -22,6 +22,7 @@ struct Worker : SpeedEstimate {
   uint32_t machine = 0;
   bool voter = false;
   bool draining = false;
+  bool slow_disk = false;
   double max_owned = 0;   // Particles.
   double max_held = 0;    // Particles, owned and backed up.
   double fixed_work = 0;  // What it has to do even without slices.
@@ -36,6 +37,8 @@ struct Worker : SpeedEstimate {
   std::vector<WorkerIndex> partners;  // Those that it backs up, or that back it up, in the loaded plan or since.
 
   bool may_own() const { return !draining && fitness != Fitness::resting; }
+  // A slice's new owner reads it from its own disk while the pool waits. A stall may be the first sign of a slow disk.
+  bool may_take_over() const { return may_own() && !slow_disk && !has_stalled; }
   bool has_room_for(double count) const { return owned + count <= max_owned; }
   // Its work apart from its bins.
   double overhead() const { return fixed_work + backed_up * kBackupWork; }
@@ -55,6 +58,7 @@ struct DraftSlice {
   double count = 0;
   double work = 0;  // Without hot bins.
   WorkerIndex owner = kNobody;
+  WorkerIndex home = kNobody;  // The worker in whose domain it lies, if that one can work.
   std::vector<WorkerIndex> backups;
   std::vector<ServerId> unable;      // See FoundSlice.
   WorkerIndex next_owner = kNobody;  // A backup beyond the usual number, which is to own it in the next step.
@@ -94,6 +98,8 @@ struct Draft {
 
   // Returns kNobody if the server is not in the worker set.
   WorkerIndex find(ServerId server) const;
+  // The worker to which the middle of the slice is assigned.
+  WorkerIndex assignee_of(const DraftSlice& slice) const { return bins[(slice.begin + slice.end) / 2].assignee; }
   bool are_partners(WorkerIndex a, WorkerIndex b) const;
   // Whether a holder of the slice, other than `except`, is on the worker's machine.
   bool shares_machine(const DraftSlice& slice, WorkerIndex worker, WorkerIndex except = kNobody) const;
@@ -101,6 +107,9 @@ struct Draft {
   bool can_copy(const DraftSlice& slice, WorkerIndex to) const;
   // When all would finish, if the work were perfectly shared.
   double ideal_s() const;
+  // A step waits for the unluckiest server, so every server that is nearly the latest counts. The usual estimate of the
+  // largest of many noisy times is the mean of their p-th powers, to the power of 1/p. This is p.
+  double sharpness() const;
 
   std::vector<Worker> workers;  // Lab by lab.
   std::vector<DraftBin> bins;

@@ -1,5 +1,5 @@
-// The balancer's tuned constants. "The model" is tests/support/pool_model.h, and journal/four-stage-balancer.md has the
-// measurements behind the values that come from it.
+// The balancer's tuned constants. "The model" is tests/support/pool_model.h, and the measurements behind the values
+// that come from it are in journal/four-stage-balancer.md and journal/balancing-noisy-machines.md.
 #pragma once
 
 #include <cstddef>
@@ -47,14 +47,25 @@ inline constexpr size_t kPiecesInAll = 60000;  // In the profiles of one step: a
 inline constexpr size_t kMinPieces = 4;        // For each slice.
 inline constexpr size_t kMaxPieces = 64;
 
-inline constexpr int kSmoothedSteps = 16;      // Noise of 10% then leaves an error of about 2% in a speed.
-inline constexpr double kFirstNoise = 0.1;     // The spread of the logarithm of one step's speed, until it is measured.
-inline constexpr double kPoolGain = 0.25;      // The weight of the newest step in a running mean over the whole pool.
-inline constexpr double kNoiseGain = 0.05;     // The same, for the noise of one server.
-inline constexpr double kJumpOverNoise = 3;    // Two steps that are this far off on average show a new speed,
-inline constexpr double kMinJump = 0.15;       // if that is at least this much in its logarithm.
-inline constexpr double kAlarmingSpeed = 0.3;  // One step is enough if its speed is under this share of the estimate.
+inline constexpr int kSmoothedSteps = 32;    // Noise of 10% then leaves an error of about 2% in a lasting speed.
+inline constexpr double kSwingGain = 0.3;    // The weight of the newest step in a swing. Real traces give 0.25 to 0.5.
+inline constexpr double kAlarmGain = 0.4;    // Added to that, for a step that is slow enough to be half of a jump.
+inline constexpr double kFirstNoise = 0.1;   // The spread of the logarithm of one step's speed, until it is measured.
+inline constexpr double kPoolGain = 0.25;    // The weight of the newest step in a running mean over the whole pool.
+inline constexpr double kNoiseGain = 0.05;   // The same, for the noise of one server.
+inline constexpr double kJumpOverNoise = 3;  // Two steps that are this far off on average show a new speed,
+inline constexpr double kMinJump = 0.15;     // if that is at least this much in its logarithm.
+inline constexpr double kAlarmingSpeed = 0.3;   // One step is enough if its speed is under this share of the estimate.
 inline constexpr double kDisturbedShare = 0.2;  // A step that spends more of its work on moves is a rough measurement.
+
+// After an alarming step a server takes over no slices in so many plans, which gives its disk time to be measured.
+inline constexpr uint64_t kStallSteps = 3;
+
+// A throttled server's speed is multiplied by its share of a core, to the power of this times the pool's noise. On 80
+// virtual machines, those with half a core were the slowest in two steps of three, and did best with three quarters of
+// the work that their speed suggests. In a quiet pool they lose nothing.
+inline constexpr double kThrottlingOverNoise = 3.5;
+inline constexpr double kMinCoreShare = 0.4;
 
 // A server whose threads are slower than this, over the typical thread, adds little and delays its peers. It rests.
 inline constexpr double kRestingSpeed = 0.25;
@@ -89,11 +100,23 @@ inline constexpr double kUsualMiss = 1.25;  // A server's particles, over those 
 
 // ---- Partition ----
 
-// Finishing times, over the ideal. A server that is later than the first lends slices until it meets the second. It
-// takes a slice back if it then still meets the second. The gap keeps slices from going back and forth.
+// A finishing time, over the ideal, below which a server lends none of its own slices. A smaller imbalance is for the
+// cuts to mend. They cannot follow speeds that wander, so the limit falls by a multiple of the wander.
 inline constexpr double kLendAbove = 1.22;
-inline constexpr double kLendUntil = 1.1;
-static_assert(kLendUntil < kLendAbove);
+inline constexpr double kLendForWander = 1.5;
+// The finishing time, over the ideal, at which a server's work delays the pool as much as the mean server's does.
+inline constexpr double kUsualLateness = 1.08;
+static_assert(kUsualLateness < kLendAbove);
+// Times Draft::sharpness, which holds for normal noise. Real noise has a heavier tail.
+inline constexpr double kTradeSharpness = 0.5;
+inline constexpr double kMaxTradeSharpness = 30;
+// Shares of one server's step. A loan costs bytes and peers at both ends. A change of owner costs the loading of a
+// slice, and its price keeps slices from going back and forth.
+inline constexpr double kLoanPrice = 0.08;
+inline constexpr double kTakeoverPrice = 0.02;
+static_assert(kTakeoverPrice < kLoanPrice);
+// A new leader trusts its predecessor's domains if most servers finish within this share of the ideal time.
+inline constexpr double kRoughBalance = 0.15;
 
 // A pause or a restart is usually over within this many steps, so until then domains adjust only roughly to a loan.
 inline constexpr int kYoungLoanSteps = 24;
@@ -154,7 +177,9 @@ static_assert(kMergedSize < kGrownSize && kGrownSize < kSplitSize);
 inline constexpr double kRepeatPenalty = 0.9;    // For each other slice of the same owner that it backs up.
 inline constexpr double kStrangerPenalty = 0.6;  // If it is no partner of the owner yet, both get one more peer.
 inline constexpr double kTakeoverPenalty = 5;    // For each step's time that it would gain by taking the slice over.
+// A backup is replaced if another is this much better. Where speeds wander, loans keep changing who backs up how much.
 inline constexpr double kWorthACopy = 0.35;
+inline constexpr double kCopyForWander = 3;  // Times the wander, in addition.
 // Looking at a few servers at random does nearly as well as looking at all servers of a large pool.
 inline constexpr size_t kRandomCandidates = 32;
 

@@ -94,7 +94,10 @@ WorkerSet PoolModel::worker_set() const {
   WorkerSet worker_set{.copies = settings_.copies};
   for (const ModelServer& server : servers_) {
     const double speed = server.speed * std::exp(-server.host_load.wander - server.host_load.crowding);
-    if (server.present) worker_set.servers.emplace_back(server.traits).force_speed = plan_.slices.empty() ? 0 : speed;
+    if (!server.present) continue;
+    ServerTraits& traits = worker_set.servers.emplace_back(server.traits);
+    traits.force_speed = plan_.slices.empty() ? 0 : speed;
+    traits.cpu_share = server.core_share();
   }
   worker_set.leader = worker_set.servers.front().id;
   return worker_set;

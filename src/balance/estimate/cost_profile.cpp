@@ -97,7 +97,7 @@ std::vector<Sample> CostProfile::observe(const Plan& plan, const std::vector<Ser
     const Sample& sample = samples[load.id];
     if (load.busy_s <= 0 || load.slices.empty()) continue;
     result.push_back({load.id, kStepWork + sample.work + sample.moving_work, sample.moving_work,
-                      std::clamp(load.busy_s, kShortestS, kLongestS)});
+                      std::clamp(load.busy_s, kShortestS, kLongestS), load.cpu_s});
   }
   return result;
 }

@@ -22,6 +22,7 @@ struct Sample {
   double work = 0;
   double moving_work = 0;  // The part of `work` that the balancer caused.
   double busy_s = 0;
+  double cpu_s = 0;  // Of the whole process, or 0 if it is not known.
 };
 
 class CostProfile {

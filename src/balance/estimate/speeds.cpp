@@ -21,30 +21,45 @@ bool states_speed(const ServerTraits& server) { return std::isnormal(server.forc
 
 double Speeds::noise_of(const Record& record) const { return std::max(pool_noise_, std::sqrt(record.variance)); }
 
-void Speeds::update(Record& record, double speed, bool disturbed) const {
-  const double error = std::log(speed / record.mean);
+double Speeds::forecast(const Record& record) const { return record.mean * std::exp(persistence_ * record.swing); }
+
+void Speeds::update(Record& record, double speed, bool disturbed) {
+  const double expected = forecast(record);
+  const double error = std::log(speed / expected);
   const double jump = std::max(disturbed ? -std::log(kAlarmingSpeed) : kMinJump, kJumpOverNoise * noise_of(record));
   const std::optional<double> outlier = std::exchange(record.outlier, std::nullopt);
   if (std::abs(error) > jump / 2) record.outlier = speed;
 
-  const double last_error = std::log(outlier.value_or(record.mean) / record.mean);
+  const double last_error = std::log(outlier.value_or(expected) / expected);
   if (record.outlier && error * last_error > 0 && std::abs(error + last_error) > 2 * jump) {
     // If the two steps disagree, either may have been a stall, so take the milder one. The next step will tell.
     const double milder = std::abs(error) < std::abs(last_error) ? error : last_error;
     const bool agree = std::abs(error - last_error) < jump;
-    record.mean *= std::exp(agree ? (error + last_error) / 2 : milder);
+    record.mean = expected * std::exp(agree ? (error + last_error) / 2 : milder);
+    record.swing = record.earlier_swing = 0;
     record.samples = 2;
     if (agree || milder == error) record.outlier.reset();
   } else if (!disturbed && speed > kAlarmingSpeed * record.mean) {
     const double clamped = std::clamp(error, -jump, jump);
     record.variance += kNoiseGain * (clamped * clamped - record.variance);
     record.samples = std::min(record.samples + 1, kSmoothedSteps);
-    record.mean *= std::exp(clamped / record.samples);
+    const double off_mean = std::log(expected / record.mean) + clamped;
+    ++fit_.count;
+    fit_.squares += record.earlier_swing * record.earlier_swing;
+    fit_.products += record.earlier_swing * off_mean;
+
+    // Believing a sudden slowdown costs a few loans if it is false, and far less than doubting it if it is true.
+    const double alarm = std::pow(std::min(clamped, 0.0) / jump, 2);
+    const double gain = std::max(1.0 / record.samples, kSwingGain + kAlarmGain * alarm);
+    record.earlier_swing = record.swing;
+    record.swing += gain * (off_mean - record.swing) - off_mean / record.samples;
+    record.mean *= std::exp(off_mean / record.samples);
   }
 }
 
 void Speeds::observe(const std::vector<Sample>& samples) {
   ++steps_;
+  for (double* sum : {&fit_.count, &fit_.squares, &fit_.products}) *sum *= 1 - 1.0 / kSmoothedSteps;
   // What slows all servers alike, such as a busy network, says nothing about how to share the work.
   std::vector<double> errors;
   for (const Sample& sample : samples) {
@@ -63,11 +78,20 @@ void Speeds::observe(const std::vector<Sample>& samples) {
     const bool disturbed = steps_ == 1 || sample.moving_work > kDisturbedShare * sample.work;
     Record& record = records_[sample.server];
     if (record.samples > 0) {
+      if (speed < kAlarmingSpeed * record.mean) record.stalled_until = steps_ + kStallSteps;
       update(record, speed, disturbed);
     } else {
       record = {.mean = speed, .samples = disturbed ? 0 : 1};
     }
+    if (sample.cpu_s > 0) {
+      const double share = std::clamp(sample.cpu_s / sample.busy_s, kMinCoreShare, 1.0);
+      record.core_share += (share - record.core_share) / std::max(record.samples, 1);
+    }
   }
+  // The slope is lowered by two standard errors, so that pure noise is not followed.
+  const double significant = fit_.products - 2 * pool_noise_ * std::sqrt(fit_.squares);
+  persistence_ = significant > 0 ? std::min(significant / fit_.squares, 1.0) : 0;
+
   const double shift = std::exp(kPoolGain * common_error);
   for (auto& [server, record] : records_) {
     record.mean *= shift;
@@ -79,14 +103,14 @@ void Speeds::slowed(ServerId server, double factor) {
   const auto entry = records_.find(server);
   if (entry == records_.end() || !(factor > 0 && factor < 1)) return;
   Record& record = entry->second;
-  record.outlier = std::min(record.mean * factor, record.outlier.value_or(HUGE_VAL));
+  record.outlier = std::min(forecast(record) * factor, record.outlier.value_or(HUGE_VAL));
 }
 
 double Speeds::speed(ServerId server) const {
   const auto entry = records_.find(server);
   if (entry == records_.end()) return 0;
   const Record& record = entry->second;
-  return record.outlier && *record.outlier < kAlarmingSpeed * record.mean ? *record.outlier : record.mean;
+  return record.outlier && *record.outlier < kAlarmingSpeed * record.mean ? *record.outlier : forecast(record);
 }
 
 double Speeds::typical_thread_speed(const WorkerSet& worker_set) const {
@@ -127,13 +151,17 @@ std::vector<SpeedEstimate> Speeds::estimates(const WorkerSet& worker_set) const 
     const double guess = measured() ? kNewcomerSpeed * typical : typical;
     SpeedEstimate estimate{.speed = entry == records_.end() ? guess : speed(server.id), .noise = noise_of(record)};
     estimate.error = estimate.noise / std::sqrt(std::max(record.samples, 1));
+    estimate.has_stalled = steps_ < record.stalled_until;
+    estimate.wander = persistence_ * std::sqrt(fit_.squares / std::max(fit_.count, 1.0));
     if (estimate.speed < std::min(kRestingSpeed * typical, spare_speed)) {
       spare_speed -= estimate.speed;
       estimate.speed *= kTrialLoad;
       estimate.fitness = trial ? Fitness::on_trial : Fitness::resting;
     }
     // A step waits for the unluckiest server, so an unsteady one is rated below its mean.
-    estimate.speed *= std::exp(-estimate.noise);
+    // So is one that has only a part of a core, since whatever else wants the CPU then delays it for that much longer.
+    estimate.speed *= std::exp(-estimate.noise) * std::pow(record.core_share, kThrottlingOverNoise * pool_noise_);
+    estimate.lasting_speed = estimate.speed * std::exp(-persistence_ * record.swing);
     result.push_back(estimate);
   }
   return result;

@@ -1,6 +1,7 @@
 // The one estimate of each server's speed, from noisy measurements of its steps.
 #pragma once
 
+#include <cmath>
 #include <map>
 #include <optional>
 #include <vector>
@@ -16,15 +17,26 @@ enum class Fitness {
   on_trial,  // It was too slow, and gets a little work so that it can be measured again.
 };
 
+// Spreads and errors are relative to the speed.
 struct SpeedEstimate {
-  double speed = kThreadSpeed;  // Work a second.
-  double noise = 0;             // The spread of one step's speed, relative to `speed`.
-  double error = 0;             // The standard error of `speed`, likewise.
+  double speed = kThreadSpeed;          // Work a second, in the coming step.
+  double lasting_speed = kThreadSpeed;  // The same, in the long run.
+  double noise = 0;                     // The spread of one step's speed around `speed`.
+  double wander = 0;                    // The spread of `speed` around `lasting_speed`, as time goes by.
+  double error = 0;                     // The standard error of the mean of the steps seen.
   Fitness fitness = Fitness::fit;
+  bool has_stalled = false;  // One of its last few steps was alarmingly slow.
+
+  // How far the speed in a later step may be from what is expected now, apart from noise.
+  double lasting_error() const { return std::hypot(error, wander); }
 };
 
-// A speed is a running mean. Two steps in a row that are far from the mean replace it. One step is enough, until the
-// next is measured, if it is far slower.
+// A server's lasting speed is a running mean of many steps, and its swing is how far its last few steps were from that.
+// The forecast adds as much of the swing as has lately tended to persist, in the whole pool. That is nothing if the
+// noise is new in every step, and nearly all on machines that share a host with others.
+//
+// Two steps in a row that are far from the forecast replace the mean. One step is enough, until the next is measured,
+// if it is far slower.
 class Speeds {
  public:
   // The samples of one step, of which there is at least one.
@@ -44,18 +56,33 @@ class Speeds {
  private:
   struct Record {
     double mean = 0;
-    double variance = 0;            // Of the logarithm of one step's speed.
-    int samples = 0;                // Since the speed last jumped. With none, the mean is one rough measurement.
+    double swing = 0;            // In the logarithm of speed.
+    double earlier_swing = 0;    // A step before. That was the newest when the next step to be seen was planned.
+    double variance = 0;         // Of the logarithm of one step's speed.
+    double core_share = 1;       // Its CPU time over its busy time, up to 1. It is lower if the machine is throttled.
+    int samples = 0;             // Since the speed last jumped. With none, the mean is one rough measurement.
+    uint64_t stalled_until = 0;  // In steps seen.
     std::optional<double> outlier;  // The last step's speed, if it was far from the mean.
   };
 
+  // A least-squares fit, over all servers and the last steps, of how far a step is from the mean against the swing that
+  // was known when it was planned.
+  struct SwingFit {
+    double count = 0;
+    double squares = 0;  // Of the swings.
+    double products = 0;
+  };
+
+  double forecast(const Record& record) const;
   double noise_of(const Record& record) const;
-  void update(Record& record, double speed, bool disturbed) const;
+  void update(Record& record, double speed, bool disturbed);
   double typical_thread_speed(const WorkerSet& worker_set) const;
 
   std::map<ServerId, Record> records_;
   double pool_noise_ = kFirstNoise;  // That of a typical server, which is known long before any one server's own.
   uint64_t steps_ = 0;
+  SwingFit fit_;
+  double persistence_ = 0;  // The share of a swing that is still there when a plan takes effect.
 };
 
 }  // namespace driftwell::balance

@@ -114,7 +114,7 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
         const Worker& worker = draft.workers.at(draft.find(holder));
         const double count = owned[holder] + opening.counts[i];
         const ptrdiff_t nearby = before[i] == 0 ? held_nearby(found, i, holder) : 0;
-        return std::tuple(!worker.may_own(), count > worker.max_owned, -nearby, count / worker.speed);
+        return std::tuple(!worker.may_own(), worker.slow_disk, count > worker.max_owned, -nearby, count / worker.speed);
       };
       DW_CHECK(!slice.backups.empty());
       slice.owner = *std::min_element(slice.backups.begin(), slice.backups.end(),
@@ -127,6 +127,7 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
   for (size_t i = 0; i < found.size(); ++i) {
     if (before[i] != 0) opening.former_plan.slices[i].owner = before[i];
   }
+  opening.basis = Basis::inherited;
   opening.continues = 2 * static_cast<size_t>(std::ranges::count(before, 0)) < found.size();
   return opening;
 }

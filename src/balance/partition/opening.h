@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "balance/draft.h"
+#include "balance/partition/partition.h"
 
 namespace driftwell::balance {
 
@@ -11,7 +11,8 @@ struct Opening {
   Plan plan;
   std::vector<double> counts;                       // Of each slice.
   std::map<SliceId, std::vector<ServerId>> unable;  // See FoundSlice.
-  Plan former_plan;        // The same slices with the owners that they had, even those that have left.
+  Plan former_plan;  // The same slices with the owners that they had, even those that have left.
+  Basis basis = Basis::guessed;
   bool continues = false;  // Most of the slices are those of the previous plan.
 };
 

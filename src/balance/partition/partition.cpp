@@ -1,9 +1,9 @@
 #include "balance/partition/partition.h"
 
 #include <cmath>
-#include <queue>
 
 #include "balance/keys.h"
+#include "balance/partition/loans.h"
 #include "balance/partition/resize.h"
 
 namespace driftwell::balance {
@@ -41,106 +41,79 @@ std::vector<WorkerIndex> homes_of(const Draft& draft, const std::vector<Domain>&
   return homes;
 }
 
-// Assigns every bin to its domain's server, unless it is hot or lent. A loan returns if that server has time for it.
+// Assigns every bin to its domain's server, unless it is hot or lent.
 void assign_homes(Draft& draft, const Partition& partition) {
   const std::vector<WorkerIndex> homes = homes_of(draft, partition.domains);
-  const auto home_of = [&](const DraftSlice& slice) { return homes[(slice.begin + slice.end) / 2]; };
-  const auto send_home = [&](const DraftSlice& slice) {
-    for (size_t b = slice.begin; b < slice.end; ++b) {
+  for (DraftSlice& slice : draft.slices) {
+    slice.home = homes[(slice.begin + slice.end) / 2];
+    slice.lent = slice.home == kNobody || (partition.loans.contains(slice.id) && slice.home != slice.owner);
+    for (size_t b = slice.begin; b < slice.end && !slice.lent; ++b) {
       if (!draft.bins[b].hot && homes[b] != kNobody) draft.assign(draft.bins[b], homes[b]);
     }
-  };
-  for (DraftSlice& slice : draft.slices) {
-    slice.lent = home_of(slice) == kNobody || (partition.loans.contains(slice.id) && home_of(slice) != slice.owner);
-    if (!slice.lent) send_home(slice);
-  }
-  const double limit_s = kLendUntil * draft.ideal_s() + kNegligibleS;
-  for (const DraftSlice& slice : draft.slices) {
-    if (!slice.lent || home_of(slice) == kNobody || partition.provisional) continue;
-    const Worker& home = draft.workers[home_of(slice)];
-    if (home.finish_s(slice.work) <= limit_s && home.has_room_for(slice.count / kFullness)) send_home(slice);
   }
 }
 
-// When the worker would finish if it took the slice. One that has no room for it is a last resort.
-std::pair<bool, double> finish_with(const Draft& draft, WorkerIndex taker, const DraftSlice& slice) {
-  const Worker& worker = draft.workers[taker];
-  return {!worker.has_room_for(slice.count), worker.may_own() ? worker.finish_s(slice.work) : HUGE_VAL};
-}
-
-// The backup that would finish first if it owned the slice, or kNobody.
-WorkerIndex best_borrower(const Draft& draft, const DraftSlice& slice) {
-  WorkerIndex best = kNobody;
-  for (const WorkerIndex backup : slice.backups) {
-    if (!draft.workers[backup].may_own()) continue;
-    if (best == kNobody || finish_with(draft, backup, slice) < finish_with(draft, best, slice)) best = backup;
-  }
-  return best;
-}
-
-// Lends the one of the worker's slices that most shortens the later of the two finishing times, if any does.
-bool lend_one(Draft& draft, WorkerIndex lender, const std::vector<DraftSlice*>& slices) {
-  const Worker& late = draft.workers[lender];
-  double best_s = late.has_room_for(0) ? late.finish_s() - kNegligibleS : HUGE_VAL;
-  DraftSlice* best = nullptr;
-  for (DraftSlice* slice : slices) {
-    const WorkerIndex borrower = best_borrower(draft, *slice);
-    if (!stays_with_owner(draft, *slice) || borrower == kNobody) continue;
-    const auto [overfull, borrower_s] = finish_with(draft, borrower, *slice);
-    const double finish_s = std::max(late.finish_s(-slice->work), borrower_s + kLoanOverhead * late.finish_s());
-    if (overfull || finish_s >= best_s) continue;
-    best_s = finish_s;
-    best = slice;
-  }
-  if (best == nullptr) return false;
-  best->lent = true;
-  draft.assign(*best, best_borrower(draft, *best));
-  return true;
-}
-
-// The latest server lends first, one slice at a time, so that it gets the best borrowers.
-void lend_from_late_servers(Draft& draft) {
+// Whether most servers would finish at about the same time, and no large move is under way. The slices that such a move
+// has not reached yet look like loans, but their homes do not back them up.
+bool is_settled(const Draft& draft) {
   const double ideal_s = draft.ideal_s();
-  std::vector<std::vector<DraftSlice*>> slices(draft.workers.size());
-  for (DraftSlice& slice : draft.slices) slices[slice.owner].push_back(&slice);
-  std::priority_queue<std::pair<double, WorkerIndex>> latest;
-  const auto queue_if_later = [&](WorkerIndex i, double limit) {
-    const Worker& worker = draft.workers[i];
-    const double finish_s = worker.has_room_for(0) ? worker.finish_s() : HUGE_VAL;
-    if (finish_s > limit * ideal_s + kNegligibleS) latest.emplace(finish_s, i);
+  const auto is_on_time = [&](const Worker& worker) {
+    return worker.may_own() && std::abs(std::log(worker.finish_s() / ideal_s)) < kRoughBalance;
   };
-  for (WorkerIndex i = 0; i < draft.workers.size(); ++i) queue_if_later(i, kLendAbove + draft.workers[i].error);
-  while (!latest.empty()) {
-    const WorkerIndex lender = latest.top().second;
-    latest.pop();
-    if (lend_one(draft, lender, slices[lender])) queue_if_later(lender, kLendUntil);
-  }
+  const auto is_stray = [](const DraftSlice& slice) {
+    return slice.lent && slice.home != kNobody && std::ranges::count(slice.backups, slice.home) == 0;
+  };
+  const ptrdiff_t owners = std::ranges::count_if(draft.workers, &Worker::may_own);
+  return 2 * std::ranges::count_if(draft.workers, is_on_time) > owners &&
+         2 * std::ranges::count_if(draft.slices, is_stray) < owners;
 }
 
 void age_loans(const Draft& draft, Partition& partition) {
+  // A partition that may be wrong is not worth waiting for, so its loans are never young.
+  const int min_age = partition.basis == Basis::measured ? 0 : kYoungLoanSteps;
   std::map<SliceId, int> loans;
   for (const DraftSlice& slice : draft.slices) {
-    // A provisional partition is not worth waiting for, so its loans are never young.
-    if (slice.lent)
-      loans[slice.id] = std::max(partition.loans[slice.id] + 1, partition.provisional ? kYoungLoanSteps : 0);
+    if (slice.lent) loans[slice.id] = std::max(partition.loans[slice.id] + 1, min_age);
   }
   partition.loans = std::move(loans);
+}
+
+// For each server in `owners`, the first index of its longest run, and the index after that run.
+std::map<ServerId, std::pair<size_t, size_t>> longest_runs(const std::vector<ServerId>& owners) {
+  std::map<ServerId, std::pair<size_t, size_t>> runs;
+  for (size_t begin = 0, end = 0; begin < owners.size(); begin = end) {
+    while (end < owners.size() && owners[end] == owners[begin]) ++end;
+    auto& run = runs[owners[begin]];
+    if (end - begin > run.second - run.first) run = {begin, end};
+  }
+  return runs;
+}
+
+// Who would own each slice without loans. A slice that lies apart from its owner's longest run, and beside a slice of
+// one of its backups, was most likely lent by that backup.
+std::vector<ServerId> likely_homes(const Plan& plan) {
+  std::vector<ServerId> homes;
+  for (const SlicePlan& slice : plan.slices) homes.push_back(slice.owner);
+  const auto runs = longest_runs(homes);
+  const auto follow = [&](size_t i, size_t neighbour) {
+    const auto [begin, end] = runs.at(plan.slices[i].owner);
+    const bool is_apart = i < begin || i >= end;
+    if (is_apart && std::ranges::count(plan.slices[i].backups, homes[neighbour]) > 0) homes[i] = homes[neighbour];
+  };
+  for (size_t i = 1; i < homes.size(); ++i) follow(i, i - 1);
+  for (size_t i = homes.size() - 1; i > 0; --i) follow(i - 1, i);
+  return homes;
 }
 
 }  // namespace
 
 Partition partition_of(const Plan& plan, const Draft& draft) {
   Partition partition;
-  std::map<ServerId, std::pair<size_t, Key>> longest;
-  for (size_t begin = 0, end = 0; begin < plan.slices.size(); begin = end) {
-    const SlicePlan& first = plan.slices[begin];
-    for (; end < plan.slices.size() && plan.slices[end].owner == first.owner; ++end) {
-      partition.loans[plan.slices[end].id] = kYoungLoanSteps;  // `assign_homes` forgets those that are at home.
-    }
-    if (end - begin > longest[first.owner].first) longest[first.owner] = {end - begin, first.from};
-  }
+  // `assign_homes` forgets those that are at home.
+  for (const SlicePlan& slice : plan.slices) partition.loans[slice.id] = kYoungLoanSteps;
   std::vector<Domain>& domains = partition.domains;
-  for (const auto& [server, run] : longest) domains.push_back({server, run.second});
+  for (const auto& [server, run] : longest_runs(likely_homes(plan)))
+    domains.push_back({server, plan.slices[run.first].from});
   std::ranges::sort(domains, {}, &Domain::from);
   domains.front().from = Key{};
 
@@ -158,28 +131,19 @@ Partition partition_of(const Plan& plan, const Draft& draft) {
   return partition;
 }
 
-void evacuate(Draft& draft) {
-  for (DraftSlice& slice : draft.slices) {
-    if (draft.workers[slice.owner].may_own()) continue;
-    WorkerIndex taker = best_borrower(draft, slice);
-    const bool has_backup = taker != kNobody;
-    for (WorkerIndex other = 0; other < draft.workers.size() && !has_backup; ++other) {
-      if (!draft.workers[other].may_own()) continue;
-      if (taker == kNobody || finish_with(draft, other, slice) < finish_with(draft, taker, slice)) taker = other;
-    }
-    slice.lent = true;
-    draft.assign(slice, taker);
-  }
-}
-
 bool assign_bins(Draft& draft, Partition& partition, Freedom freedom) {
   update_members(draft, partition.domains);
   assign_homes(draft, partition);
   evacuate(draft);
-  if (freedom.lend && !partition.provisional) lend_from_late_servers(draft);
+  if (freedom.lend && partition.basis == Basis::inherited && is_settled(draft)) {
+    partition.basis = Basis::measured;
+    // Young loans keep the cuts nearly still, until this leader has seen which differences in speed last.
+    for (auto& [slice, age] : partition.loans) age = 0;
+  }
+  if (partition.basis == Basis::measured) trade_slices(draft, freedom.lend ? NewLoans::allowed : NewLoans::forbidden);
   age_loans(draft, partition);
   if (!freedom.resize) return false;
-  partition.provisional = false;
+  partition.basis = Basis::measured;
   return resize_domains(draft, partition);
 }
 

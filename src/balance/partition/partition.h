@@ -1,8 +1,8 @@
 // The second stage: decides which server should own each bin. It only sets the bins' assignees, and moves nothing.
 //
 // Each server has one unbroken stretch of the curve, its domain. Domains lie lab by lab, and their sizes change only
-// when the steps to come repay the move. A server that is absent or suddenly late lends slices to their backups, which
-// needs no transfer, and takes them back when it has time again. The bins of hot regions belong to no domain.
+// when the steps to come repay the move. A server that is absent or late lends slices to their backups, which needs no
+// transfer, and takes them back when it has time again. The bins of hot regions belong to no domain.
 #pragma once
 
 #include <map>
@@ -17,12 +17,19 @@ struct Domain {
   Key from;             // Domains never fall, and one may be empty.
 };
 
+// What the sizes of the domains rest on.
+enum class Basis {
+  guessed,    // They will be cut afresh as soon as the speeds are known, so nothing is lent before.
+  inherited,  // They are a former leader's. They count as measured once most servers are seen to finish together.
+  measured,
+};
+
 // All that this stage remembers from one plan to the next.
 struct Partition {
   std::vector<Domain> domains;
   std::map<SliceId, int> loans;          // The slices that are lent, and for how many steps they have been.
   int horizon_steps = kMaxHorizonSteps;  // The time in which a move must be repaid.
-  bool provisional = true;               // The domains were not sized from measurements.
+  Basis basis = Basis::guessed;
 };
 
 // What the stage may change, besides relieving the servers that may not own slices.
@@ -31,13 +38,11 @@ struct Freedom {
   bool resize = false;  // Domains may change size.
 };
 
-// A partition with each owner's longest run of slices in `plan` as its domain. All other slices count as lent.
+// A partition with each owner's longest run of slices in `plan` as its domain, counting those that it seems to have
+// lent. All slices outside their owner's domain count as lent.
 Partition partition_of(const Plan& plan, const Draft& draft);
 
 // Assigns the draft's bins. Each domain must start a bin. Returns whether any domain changed size.
 bool assign_bins(Draft& draft, Partition& partition, Freedom freedom);
-
-// Lends all slices of the servers that may not own any. `assign_bins` includes this.
-void evacuate(Draft& draft);
 
 }  // namespace driftwell::balance

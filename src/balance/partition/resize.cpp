@@ -38,8 +38,15 @@ struct Capacity {
   double speed = 0;
   double other_work = 0;  // Its overhead, and the slices that it has borrowed.
   double max_count = 0;
-  double max_work = 0;  // What `max_count` allows, at the present work a particle.
+  double max_work = 0;    // What `max_count` allows, at the present work a particle.
+  double borrowed = 0;    // The part of `other_work` that is on loan.
+  double error = 0;       // Of its lasting speed.
+  bool may_grow = false;  // If not, it is idle only until it may take its slices back.
 
+  // Whether a domain of `work` is too small beyond doubt, if `share` would be right.
+  bool is_idle(double work, double share) const {
+    return may_grow && work + borrowed < kIdleShare * std::exp(-2 * error) * (share + borrowed);
+  }
   double work_by(double time_s) const { return std::clamp(time_s * speed - other_work, 0.0, max_work); }
 };
 
@@ -49,6 +56,12 @@ struct Option {
   bool ends_loans = false;
   double cost_s = 0;  // The steps up to the horizon, and the move.
 };
+
+// Whether a loan of this age ends when the domains are cut afresh. A young one waits for a lender that is absent or has
+// a slow disk, since such faults are soon over.
+bool can_end(const Draft& draft, const DraftSlice& slice, int age) {
+  return age >= kYoungLoanSteps || (slice.home != kNobody && draft.workers[slice.home].may_take_over());
+}
 
 // Finds new bounds for the domains, either around all loans or with the old ones ended. The bins that stay lent, and
 // the hot ones, are "fixed": they keep their assignee and count for no domain.
@@ -62,7 +75,7 @@ class Resizer {
     for (const Worker& worker : draft.workers) others_.push_back({worker.overhead(), 0});
     for (const DraftSlice& slice : draft.slices) {
       const auto loan = partition.loans.find(slice.id);
-      const bool stays_lent = loan != partition.loans.end() && !(ends_loans && loan->second >= kYoungLoanSteps);
+      const bool stays_lent = loan != partition.loans.end() && !(ends_loans && can_end(draft, slice, loan->second));
       add_slice(slice, stays_lent && !is_returning(slice, partition));
       if (stays_lent) loan_steps_ += kLoanOutlook * loan->second;
     }
@@ -122,8 +135,12 @@ class Resizer {
     const double count = count_[present_[domain + 1]] - count_[present_[domain]];
     const double work = work_[present_[domain + 1]] - work_[present_[domain]];
     const double density = count >= 1 ? work / count : work_.back() / std::max(count_.back(), 1.0);
-    capacity.speed = draft_.workers[index].speed;
+    // Loans make up for the present swings of the speeds, so domains around them must allow for those too.
+    capacity.speed = ends_loans_ ? draft_.workers[index].lasting_speed : draft_.workers[index].speed;
     capacity.other_work = others_[index].work;
+    capacity.borrowed = others_[index].work - draft_.workers[index].overhead();
+    capacity.may_grow = draft_.workers[index].may_take_over();
+    capacity.error = draft_.workers[index].lasting_error();
     capacity.max_count = std::max(draft_.workers[index].max_owned - others_[index].count, 0.0);
     // A server that is nearly full is left alone until it is over its limit.
     capacity.max_work = std::max(kFullness * capacity.max_count * std::max(density, kOwnerWork),
@@ -152,7 +169,7 @@ class Resizer {
     for (size_t i = 0; i < row.size(); ++i) {
       const double work = places[i + 1] - places[i];
       const double share = row[i].work_by(even_s);
-      const double growth = work < kIdleShare * share ? kIdleGrowth * draft_.mean_work : 0;
+      const double growth = row[i].is_idle(work, share) ? kIdleGrowth * draft_.mean_work : 0;
       least.push_back(std::min(work + growth, (1 + kIdleShare) / 2 * share));
       most.push_back(std::min(row[i].work_by(limit_s), total));
     }
@@ -190,13 +207,11 @@ class Resizer {
     std::vector<double> times(draft_.workers.size(), -work_.back() / static_cast<double>(fixed_.size()) / 2);
     for (size_t b = 0; b < assignees.size(); ++b) times[assignees[b]] += work_[b + 1] - work_[b];
     const auto servers = static_cast<double>(times.size());
-    double noise = 0;
     for (size_t i = 0; i < times.size(); ++i) {
       const Worker& worker = draft_.workers[i];
       times[i] = worker.may_own() ? (std::max(times[i], 0.0) + others_[i].work) / worker.speed : 0;
-      noise += worker.noise / servers;
     }
-    const double sharpness = std::sqrt(2 * std::log(servers + 1)) / std::max(noise, kMinNoise);
+    const double sharpness = draft_.sharpness();
     const double latest_s = std::ranges::max(times);
     double sum = 0;
     for (const double time_s : times) sum += std::pow(time_s / latest_s, sharpness);
@@ -229,13 +244,13 @@ class Resizer {
   std::vector<Capacity> capacities_;  // For each domain.
 };
 
-// The share of a step that a move must gain. Errors in the speeds look like an imbalance, but mending that gains
-// nothing.
+// The share of a step that a move must gain. Errors and passing swings in the speeds look like an imbalance, but
+// mending that gains nothing.
 double min_gain(const Draft& draft) {
   const auto servers = static_cast<double>(draft.workers.size());
   double feigned = 0;
   for (const Worker& worker : draft.workers) {
-    feigned += worker.error * worker.error / std::max(worker.noise, kMinNoise) / servers;
+    feigned += std::pow(worker.lasting_error(), 2) / std::max(worker.noise, kMinNoise) / servers;
   }
   return kMinGain + kDoubtWeight * std::sqrt(2 * std::log(servers + 1)) * feigned;
 }
@@ -266,7 +281,10 @@ bool resize_domains(Draft& draft, Partition& partition) {
   for (size_t i = 0; i < partition.domains.size(); ++i) {
     partition.domains[i].from = best.bounds[i] < draft.bins.size() ? draft.bins[best.bounds[i]].from : kLastKey;
   }
-  if (best.ends_loans) std::erase_if(partition.loans, is_old);
+  for (const DraftSlice& slice : draft.slices) {
+    if (best.ends_loans && slice.lent && can_end(draft, slice, partition.loans.at(slice.id)))
+      partition.loans.erase(slice.id);
+  }
   for (DraftSlice& slice : draft.slices) slice.lent = partition.loans.contains(slice.id);
   double moved = 0;
   for (size_t b = 0; b < draft.bins.size(); ++b) {
@@ -291,10 +309,6 @@ std::vector<size_t> bounds_of(const std::vector<Domain>& domains, const Draft& d
   }
   bounds.push_back(draft.bins.size());
   return bounds;
-}
-
-bool stays_with_owner(const Draft& draft, const DraftSlice& slice) {
-  return draft.bins[(slice.begin + slice.end) / 2].assignee == slice.owner;
 }
 
 }  // namespace driftwell::balance

@@ -17,7 +17,4 @@ WorkerIndex worker_of(const Domain& domain, const Draft& draft);
 // The first bin of each domain, and then the number of bins.
 std::vector<size_t> bounds_of(const std::vector<Domain>& domains, const Draft& draft);
 
-// Whether the middle of the slice is assigned to its present owner.
-bool stays_with_owner(const Draft& draft, const DraftSlice& slice);
-
 }  // namespace driftwell::balance

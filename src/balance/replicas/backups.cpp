@@ -19,7 +19,7 @@ class Matcher {
     double speed = 0;
     double count = 0;
     for (const Worker& worker : draft.workers) {
-      speed += worker.may_own() ? worker.speed : 0;
+      speed += worker.may_own() ? worker.lasting_speed : 0;
       count += std::max(worker.owned, kMinSliceCount);  // Fewer particles are not worth sharing out more fairly.
     }
     fair_count_per_speed_ = count * (draft.copies - 1) / speed;
@@ -57,7 +57,8 @@ class Matcher {
       const bool settled = replace == Replace::poor_backups && slice.next_owner == kNobody && !slice.fresh;
       if (worst.worker == kNobody || !(unsafe || settled)) continue;
       const Choice best = best_of(likely_candidates(slice), slice, worst.worker);
-      if (best.penalty + kWorthACopy > worst.penalty) continue;
+      const double worth = kWorthACopy + kCopyForWander * draft_.workers[slice.owner].wander;
+      if (best.penalty + worth > worst.penalty) continue;
       if (unsafe && best.penalty + kTooSlow < worst.penalty && urgent_copies > 0) {
         --urgent_copies;
       } else if (!settled || !draft_.can_copy(slice, best.worker)) {
@@ -82,16 +83,18 @@ class Matcher {
     const bool is_backup = candidate == replaced;
     const double backed_up = worker.backed_up + (is_backup ? 0 : slice.count);
     const auto repeats = std::ranges::count(backups_of_[slice.owner], candidate) - (is_backup ? 1 : 0);
-    const double takeover_s = slice.work / worker.speed - ideal_s_ / kSlicesPerServer;
-    double sum = backed_up / (worker.speed * fair_count_per_speed_) + kRepeatPenalty * static_cast<double>(repeats) +
+    const double takeover_s = slice.work / worker.lasting_speed - ideal_s_ / kSlicesPerServer;
+    double sum = backed_up / (worker.lasting_speed * fair_count_per_speed_) +
+                 kRepeatPenalty * static_cast<double>(repeats) +
                  kTakeoverPenalty * std::max(takeover_s, 0.0) / ideal_s_;
     if (!draft_.are_partners(slice.owner, candidate)) sum += kStrangerPenalty;
-    sum = std::min(sum, kTooSlow / 2);
+    // A lender that stays a backup can take its slice back without a copy.
+    sum = slice.lent && candidate == slice.home ? 0 : std::min(sum, kTooSlow / 2);
 
     const auto same_lab = [&](WorkerIndex other) {
       return other != replaced && draft_.workers[other].lab == worker.lab;
     };
-    if (worker.fitness != Fitness::fit) sum += kTooSlow;
+    if (worker.fitness != Fitness::fit || worker.slow_disk) sum += kTooSlow;
     if (draft_.labs > 1 && (same_lab(slice.owner) || std::ranges::any_of(slice.backups, same_lab))) sum += kSameLab;
     if (worker.owned + backed_up > (is_backup ? 1 : kFullness) * worker.max_held) sum += kFull;
     return worker.draining ? sum + kLeaving : sum;

@@ -81,6 +81,7 @@ WorkerSet WorkerChoice::worker_set() const {
     worker_set.servers.push_back({id, server.lab(), server.machine(), threads, memory.at(id),
                                   disk ? disk->usable_bytes() : server.disk_bytes(), is_voter(lead_.config(), id),
                                   departures_.contains(id) || faulty.contains(id) || disks_.is_relieved(id), speed});
+    worker_set.servers.back().cpu_share = node_status.cpu_share();
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
     if (!worker_set.servers.back().draining) machines.insert(server.machine());
   }

@@ -1,0 +1,17 @@
+// Which slices are lent. A backup holds a slice already, so a loan costs little and can follow the speeds step by step.
+#pragma once
+
+#include "balance/draft.h"
+
+namespace driftwell::balance {
+
+// Lends all slices of the servers that may not own any.
+void evacuate(Draft& draft);
+
+enum class NewLoans { allowed, forbidden };
+
+// Lends slices, passes loans on and returns them, for as long as that shortens the expected step by more than it costs.
+// A server that is over one of its limits lends whatever the cost.
+void trade_slices(Draft& draft, NewLoans new_loans);
+
+}  // namespace driftwell::balance
