@@ -115,16 +115,20 @@ Balancer::Balancer(BalanceMode mode, uint64_t seed) : state_(new State{mode, std
 Balancer::~Balancer() = default;
 
 Plan Balancer::first_plan(const WorkerSet& worker_set, const std::vector<Key>& sample, uint64_t count) {
-  state_->speeds.adopt_stated_speeds(worker_set);
+  state_->speeds.adopt_stated_speeds(worker_set, {});
   Draft draft = state_->new_draft(worker_set, static_cast<double>(count));
   return state_->open_epoch(draft, divide_sample(draft, sample, count, state_->ids), {});
 }
 
 Plan Balancer::recover(const WorkerSet& worker_set, const std::vector<FoundSlice>& found, const Plan& previous) {
   for (const SlicePlan& slice : previous.slices) state_->ids.note(slice.id);
-  state_->speeds.adopt_stated_speeds(worker_set);
   double particles = 0;
-  for (const FoundSlice& slice : found) particles += static_cast<double>(slice.count);
+  std::set<ServerId> holders;
+  for (const FoundSlice& slice : found) {
+    particles += static_cast<double>(slice.count);
+    holders.insert(slice.holders.begin(), slice.holders.end());
+  }
+  state_->speeds.adopt_stated_speeds(worker_set, holders);
   Draft draft = state_->new_draft(worker_set, particles);
   return state_->open_epoch(draft, adopt_found(draft, found, previous), previous);
 }
@@ -145,6 +149,7 @@ void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
 Plan Balancer::revise(const WorkerSet& worker_set, const Plan& current) {
   State& state = *state_;
   ++state.steps_ahead;
+  state.speeds.review_rests(worker_set);
   Draft draft = state.new_draft(worker_set, state.count());
   if (current.slices.empty()) return {{}, relay_tree(draft, current.parents)};
   DW_CHECK(!state.partition.domains.empty());
@@ -163,6 +168,7 @@ Plan Balancer::revise(const WorkerSet& worker_set, const Plan& current) {
 Plan Balancer::revise_with_preview(const WorkerSet& worker_set, const Plan& current, const std::vector<Key>& preview) {
   State& state = *state_;
   ++state.steps_ahead;
+  state.speeds.review_rests(worker_set);
   state.preview_steps = std::max(state.preview_steps - 1, 0);
   for (const SlicePlan& slice : current.slices) state.ids.note(slice.id);
   Draft draft = state.new_draft(worker_set, state.count());
@@ -197,7 +203,7 @@ std::set<ServerId> Balancer::too_slow(const WorkerSet& worker_set) const {
   const std::vector<SpeedEstimate> estimates = state_->speeds.estimates(worker_set);
   std::set<ServerId> slow;
   for (size_t i = 0; i < estimates.size(); ++i) {
-    if (estimates[i].fitness != Fitness::fit) slow.insert(worker_set.servers[i].id);
+    if (estimates[i].is_very_slow) slow.insert(worker_set.servers[i].id);
   }
   return slow;
 }

@@ -20,6 +20,8 @@ ModelStep run(PoolModel& pool, int steps) {
     mean.moved += step.moved / steps;
     mean.copied += step.copied / steps;
     mean.promoted += step.promoted / steps;
+    mean.idle += step.idle / steps;
+    mean.slow_owners += step.slow_owners / steps;
     mean.slowest += step.slowest / steps;
     mean.new_pairs += step.new_pairs / steps;
     mean.most_stretches = std::max(mean.most_stretches, step.most_stretches);
@@ -225,6 +227,39 @@ TEST(Balancer, AFalseAlarmMovesFewParticles) {
   pool.servers()[3].speed = 1;
   EXPECT_LT(run(pool, 6).moved, 0.0005);  // Out and back by cuts would be 0.02.
   EXPECT_NEAR(pool.owned(id_of(pool, 3)), owned, 0.05 * owned);
+}
+
+TEST(Balancer, AServerWithCpuTimeDoesNotRestForItsSlowSteps) {
+  for (const int slow_steps : {0, 1, 2}) {
+    PoolModel pool({.servers = 80, .labs = 40, .particles_each = 3e5});
+    run(pool, 30);
+    ModelServer& server = pool.servers()[3];
+    const double owned = pool.owned(server.traits.id);
+    server.speed = server.unthrottled_speed = 0.1;
+    run(pool, slow_steps);
+    server.speed = server.unthrottled_speed = 1;
+    if (slow_steps == 0) pool.balancer().slowed(server.traits.id, 0.1);
+    pool.recover();
+    run(pool, 50);  // A rest would last for 130 more.
+    EXPECT_GT(pool.owned(server.traits.id), 0.7 * owned) << slow_steps;
+  }
+}
+
+TEST(Balancer, OnANoisyDayAllButTheSlowestServersOwnSlices) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    ModelSettings settings = crowded_pool(seed);
+    settings.working_day_speeds = true;
+    settings.long_stalls = 0.001;
+    settings.misstatements = 0.03;
+    PoolModel pool(settings);
+    run(pool, 30);
+    for (int epoch = 0; epoch < 8; ++epoch) {
+      pool.recover(epoch == 4);
+      const ModelStep mean = run(pool, 15);
+      EXPECT_LT(mean.idle, 1) << seed << " in epoch " << epoch;
+      EXPECT_EQ(mean.slow_owners, 0) << seed << " in epoch " << epoch;
+    }
+  }
 }
 
 TEST(Balancer, NewsOfASlowServerIsActedOnInTheNextPlan) {

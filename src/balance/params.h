@@ -60,6 +60,8 @@ inline constexpr double kDisturbedShare = 0.2;  // A step that spends more of it
 
 // After an alarming step a server takes over no slices in so many plans, which gives its disk time to be measured.
 inline constexpr uint64_t kStallSteps = 3;
+// If it is not measured again by then, it is tried at this share of its former speed, which is enough for one slice.
+inline constexpr double kRetrySpeed = 0.25;
 
 // A throttled server's speed is multiplied by its share of a core, to the power of this times the pool's noise. On 80
 // virtual machines, those with half a core were the slowest in two steps of three, and did best with three quarters of
@@ -67,8 +69,10 @@ inline constexpr uint64_t kStallSteps = 3;
 inline constexpr double kThrottlingOverNoise = 3.5;
 inline constexpr double kMinCoreShare = 0.4;
 
-// A server whose threads are slower than this, over the typical thread, adds little and delays its peers. It rests.
+// A server whose threads are slower than this, over the typical thread, adds little and delays its peers.
 inline constexpr double kRestingSpeed = 0.25;
+// A thread lacks CPU time if it gets less than this, over the typical thread's. The working day has 0.1 and 0.4.
+inline constexpr double kStarvedShare = 1.0 / 3;
 // A newcomer with a full share would hold the pool up for several steps if it were slow. So it is assumed to be.
 inline constexpr double kNewcomerSpeed = 0.3;
 static_assert(kNewcomerSpeed > kRestingSpeed);

@@ -81,8 +81,10 @@ void Speeds::observe(const std::vector<Sample>& samples) {
       if (speed < kAlarmingSpeed * record.mean) record.stalled_until = steps_ + kStallSteps;
       update(record, speed, disturbed);
     } else {
-      record = {.mean = speed, .samples = disturbed ? 0 : 1};
+      record = {.mean = speed, .samples = disturbed ? 0 : 1, .cores = record.cores, .rests = record.rests};
     }
+    record.cores = {record.cores[1], sample.cpu_s > 0 ? sample.cpu_s / sample.busy_s : HUGE_VAL};
+    record.unmeasured_plans = 0;
     if (sample.cpu_s > 0) {
       const double share = std::clamp(sample.cpu_s / sample.busy_s, kMinCoreShare, 1.0);
       record.core_share += (share - record.core_share) / std::max(record.samples, 1);
@@ -104,13 +106,16 @@ void Speeds::slowed(ServerId server, double factor) {
   if (entry == records_.end() || !(factor > 0 && factor < 1)) return;
   Record& record = entry->second;
   record.outlier = std::min(forecast(record) * factor, record.outlier.value_or(HUGE_VAL));
+  if (*record.outlier < kAlarmingSpeed * record.mean) record.stalled_until = steps_ + kStallSteps;
 }
 
 double Speeds::speed(ServerId server) const {
   const auto entry = records_.find(server);
   if (entry == records_.end()) return 0;
   const Record& record = entry->second;
-  return record.outlier && *record.outlier < kAlarmingSpeed * record.mean ? *record.outlier : forecast(record);
+  if (!record.outlier || *record.outlier >= kAlarmingSpeed * record.mean) return forecast(record);
+  const bool is_retried = !record.rests && steps_ >= record.stalled_until;
+  return std::max(*record.outlier, is_retried ? kRetrySpeed * record.mean : 0);
 }
 
 double Speeds::typical_thread_speed(const WorkerSet& worker_set) const {
@@ -121,7 +126,7 @@ double Speeds::typical_thread_speed(const WorkerSet& worker_set) const {
   return median(thread_speeds, kThreadSpeed);
 }
 
-void Speeds::adopt_stated_speeds(const WorkerSet& worker_set) {
+void Speeds::adopt_stated_speeds(const WorkerSet& worker_set, const std::set<ServerId>& holders) {
   std::vector<double> stated;
   for (const ServerTraits& server : worker_set.servers) {
     if (states_speed(server)) stated.push_back(server.force_speed / threads_of(server));
@@ -131,8 +136,36 @@ void Speeds::adopt_stated_speeds(const WorkerSet& worker_set) {
     if (!states_speed(server)) continue;
     const double speed = scale * server.force_speed;
     const double known = records_.try_emplace(server.id, Record{.mean = speed, .samples = 1}).first->second.mean;
-    // A stated speed covers only a part of one step, so only a large drop counts.
-    if (speed < 2 * kAlarmingSpeed * known) slowed(server.id, speed / known);
+    // A stated speed covers only a part of one step, so only a large drop counts. A probe uses one core, and so can
+    // rule out a drop only for a single thread.
+    const bool has_cpu = server.threads <= 1 && server.cpu_share >= kStarvedShare;
+    if (speed < 2 * kAlarmingSpeed * known && !has_cpu) slowed(server.id, speed / known);
+  }
+
+  const double resting_speed = kRestingSpeed * typical_thread_speed(worker_set);
+  for (const ServerTraits& server : worker_set.servers) {
+    if (!states_speed(server) || speed(server.id) >= resting_speed * threads_of(server)) continue;
+    const bool is_starved = server.cpu_share > 0 && server.cpu_share < kRestingSpeed;
+    if (is_starved || !holders.contains(server.id)) records_.at(server.id).rests = true;
+  }
+}
+
+void Speeds::review_rests(const WorkerSet& worker_set) {
+  std::vector<const ServerTraits*> known;
+  std::vector<double> shares;
+  for (const ServerTraits& server : worker_set.servers) {
+    if (!records_.contains(server.id)) continue;
+    known.push_back(&server);
+    shares.push_back(std::min(std::ranges::max(records_.at(server.id).cores) / threads_of(server), 1.0));
+  }
+  const double starved_share = kStarvedShare * median(shares, 1);
+  const double resting_speed = kRestingSpeed * typical_thread_speed(worker_set);
+  for (size_t i = 0; i < known.size(); ++i) {
+    Record& record = records_.at(known[i]->id);
+    const bool is_slow = speed(known[i]->id) < resting_speed * threads_of(*known[i]);
+    const bool is_starved = shares[i] < starved_share;
+    const bool gets_no_work = ++record.unmeasured_plans > kMinRestSteps;
+    record.rests = record.rests ? is_slow || is_starved : is_slow && (is_starved || gets_no_work);
   }
 }
 
@@ -153,7 +186,8 @@ std::vector<SpeedEstimate> Speeds::estimates(const WorkerSet& worker_set) const 
     estimate.error = estimate.noise / std::sqrt(std::max(record.samples, 1));
     estimate.has_stalled = steps_ < record.stalled_until;
     estimate.wander = persistence_ * std::sqrt(fit_.squares / std::max(fit_.count, 1.0));
-    if (estimate.speed < std::min(kRestingSpeed * typical, spare_speed)) {
+    estimate.is_very_slow = (record.rests || estimate.speed < kRestingSpeed * typical) && estimate.speed < spare_speed;
+    if (record.rests && estimate.is_very_slow) {
       spare_speed -= estimate.speed;
       estimate.speed *= kTrialLoad;
       estimate.fitness = trial ? Fitness::on_trial : Fitness::resting;

@@ -1,9 +1,11 @@
 // The one estimate of each server's speed, from noisy measurements of its steps.
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "balance/estimate/cost_profile.h"
@@ -25,7 +27,8 @@ struct SpeedEstimate {
   double wander = 0;                    // The spread of `speed` around `lasting_speed`, as time goes by.
   double error = 0;                     // The standard error of the mean of the steps seen.
   Fitness fitness = Fitness::fit;
-  bool has_stalled = false;  // One of its last few steps was alarmingly slow.
+  bool is_very_slow = false;  // It rests, or its speed is low enough for that.
+  bool has_stalled = false;   // One of its last few steps was alarmingly slow.
 
   // How far the speed in a later step may be from what is expected now, apart from noise.
   double lasting_error() const { return std::hypot(error, wander); }
@@ -37,6 +40,9 @@ struct SpeedEstimate {
 //
 // Two steps in a row that are far from the forecast replace the mean. One step is enough, until the next is measured,
 // if it is far slower.
+//
+// A resting server is seldom measured, so a wrong rest lasts long. Slow steps alone may come from a stall or from
+// queries, and only make a server lend. It rests if it also lacks CPU time, or is too slow to be given any work.
 class Speeds {
  public:
   // The samples of one step, of which there is at least one.
@@ -44,7 +50,10 @@ class Speeds {
   // Counts as one step at `factor` times the server's speed.
   void slowed(ServerId server, double factor);
   // Takes the speeds that the servers state themselves, where nothing is known or they are slower than was known.
-  void adopt_stated_speeds(const WorkerSet& worker_set);
+  // `holders` are the servers that hold any slice.
+  void adopt_stated_speeds(const WorkerSet& worker_set, const std::set<ServerId>& holders);
+  // Decides who rests. Call it once for each plan after an epoch's first.
+  void review_rests(const WorkerSet& worker_set);
 
   // One for each server of the worker set. One that joins a measured pool counts as slow until it is measured too.
   std::vector<SpeedEstimate> estimates(const WorkerSet& worker_set) const;
@@ -62,7 +71,10 @@ class Speeds {
     double core_share = 1;       // Its CPU time over its busy time, up to 1. It is lower if the machine is throttled.
     int samples = 0;             // Since the speed last jumped. With none, the mean is one rough measurement.
     uint64_t stalled_until = 0;  // In steps seen.
-    std::optional<double> outlier;  // The last step's speed, if it was far from the mean.
+    std::optional<double> outlier;                    // The last step's speed, if it was far from the mean.
+    std::array<double, 2> cores{HUGE_VAL, HUGE_VAL};  // Its CPU time over its busy time, in its last two steps.
+    uint64_t unmeasured_plans = 0;
+    bool rests = false;
   };
 
   // A least-squares fit, over all servers and the last steps, of how far a step is from the mean against the swing that
