@@ -28,12 +28,13 @@ struct Balancer::State {
   Partition partition;
   SliceIds ids;
   uint64_t revisions = 0;
-  int steps_ahead = 0;     // Of the newest plan, beyond the newest step observed.
-  int preview_steps = 0;   // For which previews are still wanted.
-  bool observed = false;   // The costs are those of this epoch's latest observed step.
-  bool moving = false;     // Particles are still on their way to the domains, which must stand still meanwhile.
-  bool split_due = false;  // In the fixed mode, the domains have not been sized for the present servers.
-  size_t servers = 0;      // In the newest plan.
+  int steps_ahead = 0;      // Of the newest plan, beyond the newest step observed.
+  int preview_steps = 0;    // For which previews are still wanted.
+  bool observed = false;    // The costs are those of this epoch's latest observed step.
+  bool is_opening = false;  // No step of this epoch has been observed.
+  bool moving = false;      // Particles are still on their way to the domains, which must stand still meanwhile.
+  bool split_due = false;   // In the fixed mode, the domains have not been sized for the present servers.
+  size_t servers = 0;       // In the newest plan.
   std::map<ServerId, double> planned_counts;
 
   double count() const {
@@ -44,6 +45,12 @@ struct Balancer::State {
 
   bool knows_costs() const { return mode == BalanceMode::adaptive && costs.measured(); }
   bool knows_loads() const { return knows_costs() && speeds.measured(); }
+
+  // An epoch's first steps are long enough without loading slices for the sake of speed.
+  Trades trades() const {
+    if (!knows_costs()) return Trades::old_loans;
+    return is_opening ? Trades::urgent : Trades::all;
+  }
 
   Draft new_draft(const WorkerSet& worker_set, double particles) const {
     if (mode == BalanceMode::adaptive) return {worker_set, speeds.estimates(worker_set), particles};
@@ -73,10 +80,12 @@ struct Balancer::State {
     split_due = split_due || draft.workers.size() != servers || !partition.loans.empty();
     // A new leader that resized before it knew the speeds would undo its predecessor's work, and then do it again.
     const bool resize = observed && !moving && (mode == BalanceMode::fixed ? split_due : knows_loads());
-    const bool resized = assign_bins(draft, partition, {.lend = knows_costs(), .resize = resize});
+    const bool resized = assign_bins(draft, partition, {.trades = trades(), .resize = resize});
     if (resize) split_due = resized;
+    const bool is_put_off = is_opening && mode == BalanceMode::adaptive && put_off_moves(draft);
     deal_hot_bins(draft);
-    moving = !transfer(draft, ids, ++revisions % kTidySteps == 0 ? Tidying::on : Tidying::off);
+    const bool tidies = !is_opening && ++revisions % kTidySteps == 0;
+    moving = !transfer(draft, ids, tidies ? Tidying::on : Tidying::off) || is_put_off;
   }
 
   // The fourth stage.
@@ -98,12 +107,14 @@ struct Balancer::State {
     }
     steps_ahead = 0;  // This plan is for a step that has been taken.
     observed = false;
+    is_opening = true;
     split_due = true;
     estimate(draft, opening.plan);
     for (DraftSlice& slice : draft.slices) {
       if (opening.unable.contains(slice.id)) slice.unable = opening.unable.at(slice.id);
     }
-    assign_bins(draft, partition, {.lend = knows_costs()});
+    assign_bins(draft, partition, {.trades = trades()});
+    if (knows_costs()) put_off_moves(draft);
     promote_backups(draft);
     for (const DraftSlice& slice : draft.slices) draft.assign(slice, slice.owner);
     return place_replicas(draft, Replace::unsafe_backups, previous);
@@ -130,12 +141,17 @@ Plan Balancer::recover(const WorkerSet& worker_set, const std::vector<FoundSlice
   }
   state_->speeds.adopt_stated_speeds(worker_set, holders);
   Draft draft = state_->new_draft(worker_set, particles);
-  return state_->open_epoch(draft, adopt_found(draft, found, previous), previous);
+  Opening opening = adopt_found(draft, found, previous);
+  if (opening.continues && state_->observed && state_->knows_costs()) {
+    keep_owners(draft, state_->costs.last_plan(), opening.plan);
+  }
+  return state_->open_epoch(draft, opening, previous);
 }
 
 void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
   State& state = *state_;
   state.steps_ahead = std::max(state.steps_ahead - 1, 0);
+  state.is_opening = false;
   const std::vector<Bin> before = state.costs.bins();
   const std::vector<Sample> samples = state.costs.observe(plan, loads);
   const bool consecutive = std::exchange(state.observed, !samples.empty());
@@ -162,7 +178,7 @@ Plan Balancer::revise(const WorkerSet& worker_set, const Plan& current) {
     promote_backups(draft);
     if (state.mode == BalanceMode::scrambled) scramble(draft, state.ids, state.random);
   }
-  return state.place_replicas(draft, Replace::poor_backups, current);
+  return state.place_replicas(draft, state.is_opening ? Replace::unsafe_backups : Replace::poor_backups, current);
 }
 
 Plan Balancer::revise_with_preview(const WorkerSet& worker_set, const Plan& current, const std::vector<Key>& preview) {

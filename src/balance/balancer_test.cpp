@@ -262,6 +262,19 @@ TEST(Balancer, OnANoisyDayAllButTheSlowestServersOwnSlices) {
   }
 }
 
+// After six steps the first large move is under way, and after 60 the loans follow the speeds.
+TEST(Balancer, ANewEpochMakesNoLoansOrMovesForSpeed) {
+  for (const int steps : {6, 60}) {
+    PoolModel pool(crowded_pool(1));
+    run(pool, steps);
+    pool.recover();
+    const ModelStep opening = run(pool, 2);
+    EXPECT_EQ(opening.moved + opening.promoted + opening.copied, 0) << steps;
+    const ModelStep later = run(pool, 5);
+    EXPECT_GT(later.moved + later.promoted, 0) << steps;
+  }
+}
+
 TEST(Balancer, NewsOfASlowServerIsActedOnInTheNextPlan) {
   PoolModel pool({.servers = 16, .labs = 4});
   run(pool, 30);

@@ -34,6 +34,8 @@ class CostProfile {
   // Takes the bins from the profiles of a step. Ignores the step unless every slice is reported.
   std::vector<Sample> observe(const Plan& plan, const std::vector<ServerLoad>& loads);
 
+  // Of the last step observed.
+  const Plan& last_plan() const { return last_plan_; }
   bool measured() const { return measured_; }
   const std::vector<Bin>& bins() const { return bins_; }
 

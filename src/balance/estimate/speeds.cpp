@@ -164,8 +164,12 @@ void Speeds::review_rests(const WorkerSet& worker_set) {
     Record& record = records_.at(known[i]->id);
     const bool is_slow = speed(known[i]->id) < resting_speed * threads_of(*known[i]);
     const bool is_starved = shares[i] < starved_share;
-    const bool gets_no_work = ++record.unmeasured_plans > kMinRestSteps;
-    record.rests = record.rests ? is_slow || is_starved : is_slow && (is_starved || gets_no_work);
+    const uint64_t unmeasured_plans = record.unmeasured_plans++;
+    if (!record.rests) {
+      record.rests = is_slow && (is_starved || unmeasured_plans >= kMinRestSteps);
+    } else if (unmeasured_plans == 0) {
+      record.rests = is_slow || is_starved;
+    }
   }
 }
 

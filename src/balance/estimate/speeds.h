@@ -73,7 +73,7 @@ class Speeds {
     uint64_t stalled_until = 0;  // In steps seen.
     std::optional<double> outlier;                    // The last step's speed, if it was far from the mean.
     std::array<double, 2> cores{HUGE_VAL, HUGE_VAL};  // Its CPU time over its busy time, in its last two steps.
-    uint64_t unmeasured_plans = 0;
+    uint64_t unmeasured_plans = 1;                    // Made since it was last measured.
     bool rests = false;
   };
 

@@ -25,15 +25,16 @@ WorkerIndex best_taker(const Draft& draft, const DraftSlice& slice, const std::v
 // in units of the mean server's step.
 class Trader {
  public:
-  Trader(Draft& draft, NewLoans new_loans)
+  Trader(Draft& draft, Trades trades)
       : draft_(draft),
+        trades_(trades),
         ideal_s_(draft.ideal_s()),
         sharpness_(std::min(kTradeSharpness * draft.sharpness(), kMaxTradeSharpness)),
         slices_(draft.workers.size()) {
     for (const Worker& worker : draft.workers) {
       const double limit = kLendAbove + worker.error - kLendForWander * worker.wander;
       const bool is_late = worker.finish_s() > limit * ideal_s_ + kNegligibleS;
-      may_lend_.push_back(new_loans == NewLoans::allowed && (is_late || !worker.has_room_for(0)));
+      may_lend_.push_back(trades != Trades::old_loans && (is_late || !worker.has_room_for(0)));
     }
     for (DraftSlice& slice : draft.slices) {
       const WorkerIndex assignee = draft.assignee_of(slice);
@@ -63,6 +64,7 @@ class Trader {
  private:
   void enqueue(WorkerIndex i) {
     const Worker& worker = draft_.workers[i];
+    if (trades_ == Trades::urgent && !worker.has_stalled && worker.has_room_for(0)) return;
     latest_.emplace(worker.has_room_for(0) ? worker.finish_s() : HUGE_VAL, i);
   }
 
@@ -106,6 +108,7 @@ class Trader {
   }
 
   Draft& draft_;
+  Trades trades_;
   double ideal_s_;
   double sharpness_;
   std::vector<bool> may_lend_;                    // For each worker, whether it may give away slices of its domain.
@@ -128,6 +131,6 @@ void evacuate(Draft& draft) {
   }
 }
 
-void trade_slices(Draft& draft, NewLoans new_loans) { Trader(draft, new_loans).run(); }
+void trade_slices(Draft& draft, Trades trades) { Trader(draft, trades).run(); }
 
 }  // namespace driftwell::balance

@@ -8,10 +8,14 @@ namespace driftwell::balance {
 // Lends all slices of the servers that may not own any.
 void evacuate(Draft& draft);
 
-enum class NewLoans { allowed, forbidden };
+enum class Trades {
+  urgent,     // Only servers that have just turned very slow, or are over a limit, give slices away.
+  old_loans,  // Loans are passed on and returned, and no new ones are made.
+  all,
+};
 
 // Lends slices, passes loans on and returns them, for as long as that shortens the expected step by more than it costs.
 // A server that is over one of its limits lends whatever the cost.
-void trade_slices(Draft& draft, NewLoans new_loans);
+void trade_slices(Draft& draft, Trades trades);
 
 }  // namespace driftwell::balance

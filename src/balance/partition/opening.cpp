@@ -132,4 +132,15 @@ Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, co
   return opening;
 }
 
+void keep_owners(const Draft& draft, const Plan& observed, Plan& plan) {
+  std::unordered_map<SliceId, ServerId> owners;
+  for (const SlicePlan& slice : observed.slices) owners[slice.id] = slice.owner;
+  for (SlicePlan& slice : plan.slices) {
+    const auto former = std::ranges::find(slice.backups, owners[slice.id]);
+    if (former != slice.backups.end() && draft.workers.at(draft.find(*former)).may_own()) {
+      std::swap(*former, slice.owner);
+    }
+  }
+}
+
 }  // namespace driftwell::balance

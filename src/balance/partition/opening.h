@@ -27,4 +27,8 @@ Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64
 // to the holder that also holds its neighbours, which was most likely its owner.
 Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, const Plan& previous);
 
+// Gives each slice back to its owner in `observed`, which has it in memory, if that server is a holder and may own it.
+// This undoes the loans and returns that were planned for the steps that have been given up.
+void keep_owners(const Draft& draft, const Plan& observed, Plan& plan);
+
 }  // namespace driftwell::balance

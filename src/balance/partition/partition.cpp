@@ -135,12 +135,12 @@ bool assign_bins(Draft& draft, Partition& partition, Freedom freedom) {
   update_members(draft, partition.domains);
   assign_homes(draft, partition);
   evacuate(draft);
-  if (freedom.lend && partition.basis == Basis::inherited && is_settled(draft)) {
+  if (freedom.trades == Trades::all && partition.basis == Basis::inherited && is_settled(draft)) {
     partition.basis = Basis::measured;
     // Young loans keep the cuts nearly still, until this leader has seen which differences in speed last.
     for (auto& [slice, age] : partition.loans) age = 0;
   }
-  if (partition.basis == Basis::measured) trade_slices(draft, freedom.lend ? NewLoans::allowed : NewLoans::forbidden);
+  if (partition.basis == Basis::measured) trade_slices(draft, freedom.trades);
   age_loans(draft, partition);
   if (!freedom.resize) return false;
   partition.basis = Basis::measured;

@@ -8,7 +8,7 @@
 #include <map>
 #include <vector>
 
-#include "balance/draft.h"
+#include "balance/partition/loans.h"
 
 namespace driftwell::balance {
 
@@ -34,7 +34,7 @@ struct Partition {
 
 // What the stage may change, besides relieving the servers that may not own slices.
 struct Freedom {
-  bool lend = false;    // Late servers may lend slices.
+  Trades trades = Trades::old_loans;
   bool resize = false;  // Domains may change size.
 };
 

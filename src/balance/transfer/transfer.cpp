@@ -124,6 +124,20 @@ void promote_backups(Draft& draft) {
   }
 }
 
+bool put_off_moves(Draft& draft) {
+  std::vector<double> owned(draft.workers.size());
+  for (const DraftSlice& slice : draft.slices)
+    owned[slice.lent ? draft.assignee_of(slice) : slice.owner] += slice.count;
+  bool is_any = false;
+  for (const DraftSlice& slice : draft.slices) {
+    const Worker& owner = draft.workers[slice.owner];
+    if (slice.lent || !owner.may_own() || owned[slice.owner] > owner.max_owned) continue;
+    for (size_t b = slice.begin; b < slice.end; ++b) is_any = is_any || draft.bins[b].assignee != slice.owner;
+    draft.assign(slice, slice.owner);
+  }
+  return is_any;
+}
+
 bool transfer(Draft& draft, SliceIds& ids, Tidying tidying) {
   promote_backups(draft);
   copy_lent_slices(draft);

@@ -12,6 +12,10 @@ namespace driftwell::balance {
 // Makes only the changes of the first kind. This is all that the first plan of an epoch may do.
 void promote_backups(Draft& draft);
 
+// Leaves the bins that are on their way to another domain with their owners, as far as those may keep them. Returns
+// whether there were any.
+bool put_off_moves(Draft& draft);
+
 // Afterwards every bin is assigned to the owner of its slice, and new slices have no backups yet. Returns whether the
 // budget was enough for all cuts to move the whole way.
 bool transfer(Draft& draft, SliceIds& ids, Tidying tidying);
