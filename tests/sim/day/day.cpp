@@ -14,7 +14,7 @@ constexpr double kBareStepS = 0.36;
 
 // For each particle, as measured on one-core virtual machines.
 constexpr double kWholeBytes = 33, kChangeBytes = 3;
-constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9;
+constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9, kHotLoadS = 45e-9;
 
 Options simulation_options(const DayOptions& options) {
   return {.servers = options.servers, .particles = kParticlesPerServer * options.servers, .calm = true, .day = true};
@@ -65,6 +65,10 @@ Day::Day(const DayOptions& options)
   world_.fabric.handling_time = [cores](ServerId server, Lane lane, const Packet& packet) {
     return cores.at(server)->carry(lane, modelled_size(lane, packet));
   };
+  world_.on_start = [this, referee = world_.on_start](Host& host) {
+    if (referee) referee(host);
+    duties_[host.id].plans = 0;
+  };
   world_.on_plan = std::bind_front(&Day::take_plan, this);
   world_.on_view = [this, referee = world_.on_view](Host& host, const PoolView& view) {
     referee(host, view);
@@ -102,9 +106,13 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
   std::set<ServerId> owners;
   double owned = 0;
   double taken_over = 0;
+  size_t stretches = 0;
   for (size_t i = 0; i < plan.slices.size(); ++i) {
     const SlicePlan& slice = plan.slices[i];
-    if (i == 0 || slice.owner != plan.slices[i - 1].owner) owners.insert(slice.owner);
+    if (i == 0 || slice.owner != plan.slices[i - 1].owner) {
+      owners.insert(slice.owner);
+      ++stretches;
+    }
     if (std::ranges::count(slice.backups, host.id) > 0) duties.backed_up.insert(slice.id);
     if (slice.owner != host.id) continue;
     const double count =
@@ -113,18 +121,25 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
     if (backed_up.contains(slice.id)) taken_over += count;
   }
   timetable_.planned(version, owners.size());
-  if (!timetable_.is_start(version) && owners.contains(host.id)) duties.steps.push_back(version);
+  if (!timetable_.is_start(version) && owners.contains(host.id)) {
+    duties.steps.emplace_back(version, fmt::format("{:.1f}M particles and {} backups. The pool has {} stretches",
+                                                   owned / 1e6, duties.backed_up.size(), stretches));
+  }
   if (timetable_.is_start(version)) {
     host.core->spend(owned * (timetable_.end() == Step{} ? kGenerateS : kRewindS));
     host.core->hold(owned);
   }
-  host.core->spend(kLoadS * taken_over);
+  host.core->spend((++duties.plans > kSlicesPerServer ? kHotLoadS : kLoadS) * taken_over);
 }
 
 void Day::take_kick(ServerId server) {
-  std::deque<Version>& steps = duties_.at(server).steps;
+  auto& steps = duties_.at(server).steps;
   if (steps.empty()) return;  // The job is left over from an earlier epoch.
-  Core::current()->on_job_end = [this, version = steps.front()] { timetable_.computed(version); };
+  const Host& host = *std::ranges::find(world_.hosts, server, &Host::id);
+  host.core->on_job_end = [this, &host, step = steps.front()] {
+    timetable_.computed(step.first, fmt::format("{}, of speed {:.2f} over {:.2f}, with {}", host.name(),
+                                                host.core->speed, host.core->slowness, step.second));
+  };
   steps.pop_front();
 }
 

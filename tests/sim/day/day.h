@@ -32,8 +32,9 @@ class Day {
   // What a server has been told to do.
   struct Duties {
     Epoch epoch;
+    size_t plans = 0;  // Since it started. One of the slices that it backs up becomes hot in each step.
     std::set<SliceId> backed_up;
-    std::deque<Version> steps;
+    std::deque<std::pair<Version, std::string>> steps;  // With a description of its work.
   };
 
   void take_plan(Host& host, const Version& version, const Plan& plan);

@@ -27,7 +27,7 @@ void Timetable::planned(const Version& version, size_t owners) {
   if (!excuses_.empty()) excuses_.erase(excuses_.begin());
 }
 
-void Timetable::computed(const Version& version) {
+void Timetable::computed(const Version& version, const std::string& description) {
   EpochRecord& epoch = epochs_.at(version.epoch);
   Attempt& attempt = epoch.steps.at(version.step);
   if (--attempt.owners_left > 0) return;
@@ -36,7 +36,8 @@ void Timetable::computed(const Version& version) {
   ends_.emplace(version.step, now);
   const Instant before = epoch.steps.at(version.step - 1).ended.value_or(epoch.opened);
   if (verbose_)
-    fmt::print("{:8.1f}   step {} took {:.2f} s\n", seconds(now), version.step.value, seconds(now - before));
+    fmt::print("{:8.1f}   step {} took {:.2f} s. Last was {}\n", seconds(now), version.step.value,
+               seconds(now - before), description);
 }
 
 void Timetable::shown(Step end) {

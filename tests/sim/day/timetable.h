@@ -18,8 +18,8 @@ class Timetable {
   // A plan has reached some server. An epoch's first is for the step that it starts from, which is not computed.
   void planned(const Version& version, size_t owners);
   bool is_start(const Version& version) const { return epochs_.at(version.epoch).start == version.step; }
-  // One owner has computed its part.
-  void computed(const Version& version);
+  // One owner has computed its part. The last one's `description` is printed with the step.
+  void computed(const Version& version, const std::string& description);
   // Some server shows all steps before this one.
   void shown(Step end);
   Step end() const { return {commits_.size()}; }
