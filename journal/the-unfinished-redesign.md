@@ -36,6 +36,6 @@ An independent review read the whole of its journal and the parts of its code th
 ## What is left
 
 - The new consensus, with its tests of the simulated etcd against the real one, and its model for the checker Spin.
-- The work on speed: balancing for machines whose speed wanders, cheaper indexing, other priorities for queries, and sending records earlier.
+- The work on speed: balancing for machines whose speed wanders ([since adopted](balancing-noisy-machines.md)), cheaper indexing, other priorities for queries, and sending records earlier.
 - The rules that spare throttled servers from false alarms. They cost epochs, but no data and no answer.
 - The checker's excuse for early 410s. The promise stands as it was.

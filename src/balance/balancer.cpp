@@ -48,7 +48,8 @@ struct Balancer::State {
 
   // An epoch's first steps are long enough without loading slices for the sake of speed.
   Trades trades() const {
-    if (!knows_costs()) return Trades::old_loans;
+    if (mode != BalanceMode::adaptive) return Trades::old_loans;
+    if (!knows_costs()) return Trades::stalled;
     return is_opening ? Trades::urgent : Trades::all;
   }
 

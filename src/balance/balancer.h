@@ -94,7 +94,7 @@ class Balancer {
 
   // A plan that keeps exactly the `found` slices (sorted by `from`), each owned by one of its holders, and that copies
   // as little as it can. `previous` is the last plan known, which may be old or empty. Until a step is observed, this
-  // plan and the next ones take slices only from servers that may own none, are over a limit, or have turned very slow.
+  // plan and the next ones take slices only from servers that may own none, are over a limit, or would be very late.
   Plan recover(const WorkerSet& worker_set, const std::vector<FoundSlice>& found, const Plan& previous);
 
   // The loads of a finished step, and the plan that it ran under. Servers without slices do not report. Call it once

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "balance/params.h"
+#include "balance/partition/partition.h"
 #include "support/pool_model.h"
 
 namespace driftwell::balance {
@@ -262,14 +263,52 @@ TEST(Balancer, OnANoisyDayAllButTheSlowestServersOwnSlices) {
   }
 }
 
+TEST(Balancer, ANewLeaderRelievesAStragglerAtOnce) {
+  PoolModel pool(crowded_pool(1));
+  run(pool, 40);
+  const double owned = pool.owned(id_of(pool, 7));
+  pool.servers()[7].speed *= 0.28;
+  pool.recover(true);
+  run(pool, 1);
+  EXPECT_LT(pool.owned(id_of(pool, 7)), 0.5 * owned);
+}
+
+TEST(Balancer, ANewLeaderLeavesTheDomainsInPlaceThoughAServerOwnsOnlyLoans) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    PoolModel pool(crowded_pool(seed));
+    run(pool, 40);
+    Plan plan = pool.plan();
+    const ServerId stray = plan.slices.front().owner;
+    for (SlicePlan& slice : plan.slices) {
+      if (slice.owner == stray) slice = {slice.id, slice.from, slice.backups.front()};
+    }
+    plan.slices.back().owner = stray;
+    plan.slices.back().backups.clear();
+    WorkerSet worker_set{.leader = id_of(pool, 0)};
+    for (const ModelServer& server : pool.servers()) worker_set.servers.push_back(server.traits);
+    const Draft draft(worker_set, std::vector<SpeedEstimate>(worker_set.servers.size()), 0);
+    EXPECT_EQ(partition_of(plan, draft).domains.back().server, stray);
+  }
+}
+
+TEST(Balancer, OneStepShowsThatAServerHasBeenThrottled) {
+  PoolModel pool({.servers = 40, .labs = 4});
+  run(pool, 30);
+  const double owned = pool.owned(id_of(pool, 7));
+  pool.servers()[7].speed = 0.45;
+  run(pool, 3);  // Two were planned already.
+  EXPECT_LT(pool.owned(id_of(pool, 7)), 0.65 * owned);
+}
+
 // After six steps the first large move is under way, and after 60 the loans follow the speeds.
-TEST(Balancer, ANewEpochMakesNoLoansOrMovesForSpeed) {
+TEST(Balancer, ANewEpochMovesNoCutsAndMakesOnlyUrgentLoans) {
   for (const int steps : {6, 60}) {
     PoolModel pool(crowded_pool(1));
     run(pool, steps);
     pool.recover();
     const ModelStep opening = run(pool, 2);
-    EXPECT_EQ(opening.moved + opening.promoted + opening.copied, 0) << steps;
+    EXPECT_EQ(opening.moved + opening.copied, 0) << steps;
+    EXPECT_LT(opening.promoted, 0.002) << steps;  // A server that would be very late still lends. Later it is 0.01.
     const ModelStep later = run(pool, 5);
     EXPECT_GT(later.moved + later.promoted, 0) << steps;
   }

@@ -58,6 +58,9 @@ inline constexpr double kMinJump = 0.15;     // if that is at least this much in
 inline constexpr double kAlarmingSpeed = 0.3;   // One step is enough if its speed is under this share of the estimate.
 inline constexpr double kDisturbedShare = 0.2;  // A step that spends more of its work on moves is a rough measurement.
 
+// One step is also enough if both the speed and the share of a core have fallen below this share of what they were.
+inline constexpr double kThrottledSpeed = 0.7;
+
 // After an alarming step a server takes over no slices in so many plans, which gives its disk time to be measured.
 inline constexpr uint64_t kStallSteps = 3;
 // If it is not measured again by then, it is tried at this share of its former speed, which is enough for one slice.
@@ -65,8 +68,9 @@ inline constexpr double kRetrySpeed = 0.25;
 
 // A throttled server's speed is multiplied by its share of a core, to the power of this times the pool's noise. On 80
 // virtual machines, those with half a core were the slowest in two steps of three, and did best with three quarters of
-// the work that their speed suggests. In a quiet pool they lose nothing.
-inline constexpr double kThrottlingOverNoise = 3.5;
+// the work that their speed suggests. The simulator prefers all of it, so they get four fifths. In a quiet pool they
+// lose nothing.
+inline constexpr double kThrottlingOverNoise = 2.5;
 inline constexpr double kMinCoreShare = 0.4;
 
 // A server whose threads are slower than this, over the typical thread, adds little and delays its peers.
@@ -108,6 +112,8 @@ inline constexpr double kUsualMiss = 1.25;  // A server's particles, over those 
 // cuts to mend. They cannot follow speeds that wander, so the limit falls by a multiple of the wander.
 inline constexpr double kLendAbove = 1.22;
 inline constexpr double kLendForWander = 1.5;
+// The same, in an epoch's first steps.
+inline constexpr double kUrgentLateness = 1.4;
 // The finishing time, over the ideal, at which a server's work delays the pool as much as the mean server's does.
 inline constexpr double kUsualLateness = 1.08;
 static_assert(kUsualLateness < kLendAbove);
@@ -121,6 +127,10 @@ inline constexpr double kTakeoverPrice = 0.02;
 static_assert(kTakeoverPrice < kLoanPrice);
 // A new leader trusts its predecessor's domains if most servers finish within this share of the ideal time.
 inline constexpr double kRoughBalance = 0.15;
+
+// It puts the domains in the order of their labs only if over this share of them lie apart from their lab, since that
+// moves every domain between the old place and the new.
+inline constexpr double kMaxStrayDomains = 0.25;
 
 // A pause or a restart is usually over within this many steps, so until then domains adjust only roughly to a loan.
 inline constexpr int kYoungLoanSteps = 24;

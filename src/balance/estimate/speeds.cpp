@@ -23,6 +23,17 @@ double Speeds::noise_of(const Record& record) const { return std::max(pool_noise
 
 double Speeds::forecast(const Record& record) const { return record.mean * std::exp(persistence_ * record.swing); }
 
+bool Speeds::take_throttling(Record& record, double drop, double core_share) const {
+  const double factor = std::max(drop, core_share / record.core_share);
+  if (!(factor >= kAlarmingSpeed && factor < kThrottledSpeed)) return false;
+  record.mean = forecast(record) * factor;
+  record.swing = record.earlier_swing = 0;
+  record.core_share = std::max(core_share, kMinCoreShare);
+  record.samples = 1;
+  record.outlier.reset();
+  return true;
+}
+
 void Speeds::update(Record& record, double speed, bool disturbed) {
   const double expected = forecast(record);
   const double error = std::log(speed / expected);
@@ -79,7 +90,10 @@ void Speeds::observe(const std::vector<Sample>& samples) {
     Record& record = records_[sample.server];
     if (record.samples > 0) {
       if (speed < kAlarmingSpeed * record.mean) record.stalled_until = steps_ + kStallSteps;
-      update(record, speed, disturbed);
+      const bool may_be_throttled = !disturbed && sample.cpu_s > 0 && speed >= kAlarmingSpeed * record.mean;
+      if (!may_be_throttled || !take_throttling(record, speed / forecast(record), sample.cpu_s / sample.busy_s)) {
+        update(record, speed, disturbed);
+      }
     } else {
       record = {.mean = speed, .samples = disturbed ? 0 : 1, .cores = record.cores, .rests = record.rests};
     }
@@ -128,18 +142,31 @@ double Speeds::typical_thread_speed(const WorkerSet& worker_set) const {
 
 void Speeds::adopt_stated_speeds(const WorkerSet& worker_set, const std::set<ServerId>& holders) {
   std::vector<double> stated;
-  for (const ServerTraits& server : worker_set.servers) {
-    if (states_speed(server)) stated.push_back(server.force_speed / threads_of(server));
-  }
-  const double scale = typical_thread_speed(worker_set) / median(stated, 1);
+  std::vector<double> scales;  // Of those with a whole core, as half of the pool may just have slowed down.
   for (const ServerTraits& server : worker_set.servers) {
     if (!states_speed(server)) continue;
-    const double speed = scale * server.force_speed;
-    const double known = records_.try_emplace(server.id, Record{.mean = speed, .samples = 1}).first->second.mean;
-    // A stated speed covers only a part of one step, so only a large drop counts. A probe uses one core, and so can
-    // rule out a drop only for a single thread.
-    const bool has_cpu = server.threads <= 1 && server.cpu_share >= kStarvedShare;
-    if (speed < 2 * kAlarmingSpeed * known && !has_cpu) slowed(server.id, speed / known);
+    stated.push_back(server.force_speed / threads_of(server));
+    if (server.cpu_share >= 1 && speed(server.id) > 0) scales.push_back(speed(server.id) / server.force_speed);
+  }
+  const double scale = median(scales, typical_thread_speed(worker_set) / median(stated, 1));
+  for (const ServerTraits& server : worker_set.servers) {
+    if (!states_speed(server)) continue;
+    const auto [entry, is_new] =
+        records_.try_emplace(server.id, Record{.mean = scale * server.force_speed, .samples = 1});
+    Record& record = entry->second;
+    // A probe uses one core, and so says little about several threads.
+    const bool is_probed = server.threads <= 1 && server.cpu_share > 0;
+    if (is_new) {
+      if (is_probed) record.core_share = std::clamp(server.cpu_share, kMinCoreShare, 1.0);
+      // The last leader may have given it work for a far higher speed.
+      if (server.cpu_share > 0 && server.cpu_share < kStarvedShare && holders.contains(server.id))
+        record.stalled_until = steps_ + 1;
+      continue;
+    }
+    // A stated speed covers only a part of one step, so only a large drop counts, or one that the probe bears out.
+    const double drop = scale * server.force_speed / record.mean;
+    if (is_probed && take_throttling(record, drop, server.cpu_share)) continue;
+    if (drop < 2 * kAlarmingSpeed && !(is_probed && server.cpu_share >= kStarvedShare)) slowed(server.id, drop);
   }
 
   const double resting_speed = kRestingSpeed * typical_thread_speed(worker_set);

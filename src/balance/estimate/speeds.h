@@ -39,7 +39,7 @@ struct SpeedEstimate {
 // noise is new in every step, and nearly all on machines that share a host with others.
 //
 // Two steps in a row that are far from the forecast replace the mean. One step is enough, until the next is measured,
-// if it is far slower.
+// if it is far slower. It is also enough if the server has lost as much of its CPU time as of its speed.
 //
 // A resting server is seldom measured, so a wrong rest lasts long. Slow steps alone may come from a stall or from
 // queries, and only make a server lend. It rests if it also lacks CPU time, or is too slow to be given any work.
@@ -87,6 +87,8 @@ class Speeds {
 
   double forecast(const Record& record) const;
   double noise_of(const Record& record) const;
+  // If a lower share of a core explains that the speed has fallen by `drop`, this takes the new speed and returns true.
+  bool take_throttling(Record& record, double drop, double core_share) const;
   void update(Record& record, double speed, bool disturbed);
   double typical_thread_speed(const WorkerSet& worker_set) const;
 

@@ -64,7 +64,9 @@ class Trader {
  private:
   void enqueue(WorkerIndex i) {
     const Worker& worker = draft_.workers[i];
-    if (trades_ == Trades::urgent && !worker.has_stalled && worker.has_room_for(0)) return;
+    const bool can_wait = trades_ == Trades::stalled ||
+                          (trades_ == Trades::urgent && worker.finish_s() < kUrgentLateness * ideal_s_ + kNegligibleS);
+    if (can_wait && !worker.has_stalled && worker.has_room_for(0)) return;
     latest_.emplace(worker.has_room_for(0) ? worker.finish_s() : HUGE_VAL, i);
   }
 

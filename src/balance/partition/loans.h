@@ -9,7 +9,8 @@ namespace driftwell::balance {
 void evacuate(Draft& draft);
 
 enum class Trades {
-  urgent,     // Only servers that have just turned very slow, or are over a limit, give slices away.
+  stalled,    // Only servers that have just turned very slow, or are over a limit, give slices away.
+  urgent,     // So do those that would be very late.
   old_loans,  // Loans are passed on and returned, and no new ones are made.
   all,
 };

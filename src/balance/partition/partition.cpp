@@ -1,6 +1,7 @@
 #include "balance/partition/partition.h"
 
 #include <cmath>
+#include <utility>
 
 #include "balance/keys.h"
 #include "balance/partition/loans.h"
@@ -105,6 +106,25 @@ std::vector<ServerId> likely_homes(const Plan& plan) {
   return homes;
 }
 
+// If many servers lie apart from their labs, all change places so that each lab is together. An absent one, whose lab
+// is unknown, follows its neighbour.
+void gather_labs(const Draft& draft, std::vector<Domain>& domains) {
+  std::map<uint32_t, size_t> lab_ranks;
+  std::multimap<size_t, ServerId> by_lab;
+  size_t rank = 0;
+  double strays = 0;
+  for (const Domain& domain : domains) {
+    if (const WorkerIndex worker = draft.find(domain.server); worker != kNobody) {
+      const auto [lab, is_new] = lab_ranks.try_emplace(draft.workers[worker].lab, lab_ranks.size());
+      if (std::exchange(rank, lab->second) != lab->second && !is_new) ++strays;
+    }
+    by_lab.emplace(rank, domain.server);
+  }
+  if (strays <= kMaxStrayDomains * static_cast<double>(domains.size())) return;
+  auto next = by_lab.begin();
+  for (Domain& domain : domains) domain.server = (next++)->second;
+}
+
 }  // namespace
 
 Partition partition_of(const Plan& plan, const Draft& draft) {
@@ -116,18 +136,7 @@ Partition partition_of(const Plan& plan, const Draft& draft) {
     domains.push_back({server, plan.slices[run.first].from});
   std::ranges::sort(domains, {}, &Domain::from);
   domains.front().from = Key{};
-
-  // The servers change places so that each lab is together. An absent one, whose lab is unknown, follows its neighbour.
-  std::map<uint32_t, size_t> lab_ranks;
-  std::multimap<size_t, ServerId> by_lab;
-  size_t rank = 0;
-  for (const Domain& domain : domains) {
-    const WorkerIndex worker = draft.find(domain.server);
-    if (worker != kNobody) rank = lab_ranks.try_emplace(draft.workers[worker].lab, lab_ranks.size()).first->second;
-    by_lab.emplace(rank, domain.server);
-  }
-  auto next = by_lab.begin();
-  for (Domain& domain : domains) domain.server = (next++)->second;
+  gather_labs(draft, domains);
   return partition;
 }
 
@@ -140,7 +149,11 @@ bool assign_bins(Draft& draft, Partition& partition, Freedom freedom) {
     // Young loans keep the cuts nearly still, until this leader has seen which differences in speed last.
     for (auto& [slice, age] : partition.loans) age = 0;
   }
-  if (partition.basis == Basis::measured) trade_slices(draft, freedom.trades);
+  if (partition.basis == Basis::measured) {
+    trade_slices(draft, freedom.trades);
+  } else if (partition.basis == Basis::inherited && freedom.trades != Trades::old_loans) {
+    trade_slices(draft, Trades::stalled);  // More loans would only stand in for the new cuts that are needed.
+  }
   age_loans(draft, partition);
   if (!freedom.resize) return false;
   partition.basis = Basis::measured;
