@@ -201,7 +201,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A key that a revoked lab had vouched for kept the lead](bug-vouching-outlasts-a-revocation.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
-- [A late append ends its epoch if a poll has brought its configuration first (open)](bug-append-overtaken-by-a-poll.md)
+- [A late append ends its epoch if a poll has brought its configuration first](bug-append-overtaken-by-a-poll.md)
 - [A late release ended a newer pin](bug-late-release-of-a-pin.md)
 - [A leader whose etcd could not commit kept the lead](bug-leader-without-etcd.md)
 - [A leader's fast clock made a newcomer exit for good](bug-fast-clock-turns-newcomers-away.md)
@@ -311,7 +311,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stranger's idle connections used up a server's open files](bug-strangers-use-up-files.md)
 - [A stranger's unfinished TLS greetings took 465 MB](bug-greetings-take-memory.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
-- [A thread that hangs while the pool changes runs costs 7 s (open)](bug-hang-at-a-change-of-run.md)
+- [A thread that hangs while the pool changes runs cost 7 s](bug-hang-at-a-change-of-run.md)
 - [A token that read its replayed steps again kept all others from replaying](bug-reread-replays-keep-others-out.md)
 - [A valid cutout got a final 413 while others were downloading](bug-busy-server-calls-a-cutout-too-large.md)
 - [A write-protected snapshot could not be downloaded](bug-write-protected-snapshot.md)

@@ -1,4 +1,4 @@
-# A late append ends its epoch if a poll has brought its configuration first (open)
+# A late append ends its epoch if a poll has brought its configuration first
 
 **Found by.** The simulator, with seed 73703. Version 0.4.0 fails with the same seed.
 
@@ -7,8 +7,6 @@
 **The cause.** By the trace, the server had received the epoch's first append, but had not yet applied it. It took the leader for lost, and learned the same revision of the configuration from a poll.
 `Session::take_append` then refused the append, as it must after a forged revision. It does not tell the same configuration from another with the same number.
 
-**What was tried.** Nothing. It was found after the last change to the code. A fix would accept an append whose configuration equals the one that the server has.
+**The fix.** An append whose configuration, or list of holds, equals the one that the server has is accepted. Any other with an old number is still refused.
 
-**The test.** `tests/known_issues/test_append_overtaken_by_a_poll.py`, which is expected to fail.
-
-Since etcd was deleted, seed 73703 has another history and passes. The bug is not fixed, and its test needs a staged situation.
+**The test.** Seed 73703 has had another history since etcd was deleted, so the situation `overtaken-append` stages it. With the old check, three of its first four seeds reported the error. The fourth had not staged it, which we then mended.

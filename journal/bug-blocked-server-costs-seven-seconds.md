@@ -14,4 +14,4 @@ A thread that runs, or waits for a core, is never blocked, so neither crowded co
 
 **The cost.** Two new messages. A single sound disk that stalls for over a second now costs an epoch, and its server rests for 3.6 s or more. Before, the whole pool waited for it.
 
-**Its limit.** A hang that begins before an epoch has stored its first step, or on several servers at once, still costs 7 s. [A thread that spins](bug-gaps-pass-their-bound.md) is not blocked.
+**Its limit.** A hang on several servers at once still costs 7 s. [A hang as an epoch opens](bug-hang-at-a-change-of-run.md) and [a thread that spins](bug-gaps-pass-their-bound.md) were mended later.

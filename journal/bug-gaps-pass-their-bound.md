@@ -2,15 +2,18 @@
 
 **Found by.** An independent review of 951aeee.
 
-**This bug is open.** It loses nothing, and changes no result. Its commonest case, [a blocked thread or disk](bug-blocked-server-costs-seven-seconds.md), is fixed.
+**This bug is open in part.** It loses nothing, and changes no result. [A blocked thread or disk](bug-blocked-server-costs-seven-seconds.md) has its own entry.
 
-**How it shows.** One worker's fault should cost at most two steps and 2 s, and that of the leader or a lab two steps and 5 s. In the simulator a thread that spins costs two minutes, a worker that hangs whole in a pool of 600 just over
-its bound, and a lab of eight whose inner links are all dead 29 s. On real machines a lab whose links failed one by one also passed the bound ([the measurements](../docs/guarantees.md#gaps-between-commits)).
+One worker's fault should cost at most two steps and 2 s, and that of the leader or a lab two steps and 5 s.
 
-**The cause.** A thread that spins looks like a long step. In a large pool the suspicion timeout alone is up to 2.25 s, because sound machines fall silent for a second more often the more there are.
-Dead links inside a lab, and a lab that fades, cost an epoch for each wave of failures.
+| Case | The gap in the simulator | The cause | Now |
+|---|---|---|---|
+| A thread spins | 116 s | It looked like a long step, and a collapse can make a step thirty times longer without any fault | Fixed. Jobs are short even in a long step, and grow only over many steps. So a job that has had a core for 0.45 s more than a usual step, and for four times as long as any recent job, counts as blocked |
+| A worker hangs in a pool of 600 | Up to 0.5 s over the bound, in six seeds of ten | The suspicion timeout alone was 2.25 s, because sound machines fall silent for a second more often the more there are | Fixed. The timeout stops at 1.65 s, since a false alarm costs less than it did. It still grows if false alarms are frequent. This has not run on 600 machines |
+| The links inside a lab of eight are all dead | 29 s | Each wave of failures costs an epoch | Open |
 
-**What was tried.** The leader now has a blocked server give up early. The same cannot be done for a thread that runs, since a collapse can make one server's step thirty times longer without any fault. A real fix lets a step finish without
-its slowest server, by having a backup compute and store the same slices. That is a change of the protocol, and it has not been begun. Nothing new was tried for large pools or for labs.
+On real machines a lab whose links failed one by one also passed the bound ([the measurements](../docs/guarantees.md#gaps-between-commits)). The simulator's fading labs met it in all eight seeds that were tried.
 
-**The test.** `tests/known_issues/test_long_gaps.py`, which is expected to fail. The simulator's fading labs met the bound in all eight seeds that were tried, so they have no test there.
+**The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step of its own still costs two minutes, since loading slices is one long job.
+
+**The tests.** The situations `spinning-thread` and `hang-in-a-large-pool`, and `tests/known_issues/test_long_gaps.py`, which is expected to fail.

@@ -1,4 +1,4 @@
-# A thread that hangs while the pool changes runs costs 7 s (open)
+# A thread that hangs while the pool changes runs cost 7 s
 
 **Found by.** An independent tester's check of the promises, in the campaign with seed 942.
 
@@ -7,6 +7,8 @@
 **The cause.** The leader [tells a blocked server to give up](bug-blocked-server-costs-seven-seconds.md) only once the epoch has stored a step, since that server might otherwise have the only copy of a slice.
 Until then the server's own limit of 7 s applies. Each change of run opens an epoch, and short turns of replays change runs about twice a second. So a hang often meets an epoch that has stored nothing yet, though every slice has its copies.
 
-**The fix that we would make.** The prepare round has found who holds each slice. `Leader::review_block` could spare any server without which that step is still whole. This has not been tried.
+**The fix.** The prepare round has found who holds each slice, so the leader now spares any server that has no slice's only copy. It does so only once until a step is stored again, or a pool whose disks are all slow would lose one server after another.
 
-**The test.** `tests/known_issues/test_hang_at_a_change_of_run.py`, which is expected to fail. It took 7.2 s for the run to go on.
+**Its limit.** A server that hangs while it has the only copy of a slice is still waited for, as it must be.
+
+**The test.** `tests/cluster/test_hang_at_a_change_of_run.py`. Before the fix it took 7.2 s for the run to go on.

@@ -137,6 +137,7 @@ void Member::tick() {
     auditor_.tick(leader());
     if (session_) session_->tick(was_paused);
     if (leader_) leader_->tick(was_paused);
+    own_speed_.tick();
     own_delays_.tick(following().value_or(VoterState::Following{}));
     if (leader_ && in_open_epoch() && session_->confirmed()) {
       forks_.call_roll(*session_->plan(), [this] { return join_request().node_status(); });

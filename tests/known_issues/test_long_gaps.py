@@ -7,8 +7,6 @@ import pytest
 from support.program import BINARY
 
 CASES = {
-    "a thread spins": "--staged spinning-thread --seeds 1..3",
-    "a worker hangs in a large pool": "--staged hang-in-a-large-pool --seeds 1..5",
     "the links inside a lab are dead": "--staged dead-links-inside-a-lab --servers 24 --particles 90 --seeds 1..5",
 }
 

@@ -152,4 +152,41 @@ void split_during_a_change(const Actors& actors) {
   for (const auto& [host, event] : *events) judge(*host, event);
 }
 
+void overtake_an_append(const Actors& actors) {
+  World& world = actors.world;
+  advance(actors, 5);
+  const std::vector<Host*> hosts = await_everyone(world);
+  const Host &leader = *hosts[0], &late = *hosts[1], &witness = *hosts[2];
+  const Epoch last{leader.view()->config->epoch()};
+
+  std::set<ServerId> appended;
+  Epoch appended_in;
+  bool has_acknowledged = false;
+  const MessageTap tap(world.fabric, [&](ServerId from, ServerId to, Epoch epoch, const pb::Message& message) {
+    if (epoch > last && message.has_append() && appended_in == Epoch{}) appended_in = epoch;
+    if (epoch == appended_in && message.has_append()) appended.insert(to);
+    has_acknowledged |= from == late.id && epoch == appended_in && message.report().has_acked();
+  });
+  std::vector<Packet> held_back;
+  const auto listen = world.fabric.tap;
+  world.fabric.tap = [&](ServerId from, ServerId to, Lane lane, Packet& packet) {
+    listen(from, to, lane, packet);
+    const Epoch epoch{parse<pb::Frame>(packet.head).channel().channel()};
+    if (from == leader.id && to == late.id && lane == Lane::step && epoch > last)
+      held_back.push_back(std::exchange(packet, {}));
+  };
+  hosts[3]->restart();
+  await(world, "open an epoch", [&] { return appended.contains(late.id) && appended.contains(witness.id); });
+
+  cut_off(world, {late.id, witness.id});
+  world.timeline.run(20s);
+  world.fabric.tap = listen;
+  world.fabric.mend_all();
+  // Word of a later epoch would end the server's part in this one before it has synced the append.
+  for (const Packet& packet : held_back) world.fabric.arrive(leader.id, late.id, Lane::step, packet);
+  const uint64_t deafness = world.fabric.cut({{leader.id, witness.id, hosts[3]->id, hosts[4]->id}, {late.id}});
+  require(world.timeline.run(5s, [&] { return has_acknowledged; }), "{} does not take the late append", late.name());
+  world.fabric.mend(deafness);
+}
+
 }  // namespace driftwell::sim

@@ -14,4 +14,8 @@ void cut_power_after_a_promise(const Actors& actors);
 // appends. One side is a majority before the change, and the other after it. They must not both commit.
 void split_during_a_change(const Actors& actors);
 
+// A server's first plan and append of an epoch come so late that it has stood for election, and has learned the
+// append's configuration from the answers. It must still take the append.
+void overtake_an_append(const Actors& actors);
+
 }  // namespace driftwell::sim

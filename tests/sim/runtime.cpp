@@ -1,5 +1,7 @@
 #include "tests/sim/runtime.h"
 
+#include <algorithm>
+
 namespace driftwell::sim {
 
 Runtime::Runtime(Timeline& timeline, Duration job_time, Task after_job, bool keeps_true_time, Core* core)
@@ -41,7 +43,13 @@ QueueActivity Runtime::activity(Queue queue) {
   return {is_busy(queue), ended_jobs_[index], works ? static_cast<uint64_t>(now().count()) : 0};
 }
 
+Duration Runtime::time_spun() const {
+  return spun_ + std::ranges::count(hangs_, Hang::spinning) * (now() - hangs_changed_);
+}
+
 void Runtime::set_hang(Queue queue, Hang hang) {
+  spun_ = time_spun();
+  hangs_changed_ = now();
   const auto index = static_cast<size_t>(queue);
   hangs_[index] = hang;
   if (std::exchange(is_held_[index], false)) start_next(index);

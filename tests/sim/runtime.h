@@ -22,7 +22,7 @@ class Runtime final : public Clock, public Executor {
   bool is_busy(Queue queue) const override { return !queues_[static_cast<size_t>(queue)].empty(); }
   QueueActivity activity(Queue queue) override;
   void cpu_probe(Duration span, std::function<void(double)> done) override;
-  Duration process_cpu_time() const override { return core_ ? core_->cpu_time() : cpu_time_; }
+  Duration process_cpu_time() const override { return (core_ ? core_->cpu_time() : cpu_time_) + time_spun(); }
 
   void pause() { actor_.paused = true; }
   void resume() { timeline_.resume(actor_); }
@@ -44,6 +44,7 @@ class Runtime final : public Clock, public Executor {
   void run_when_possible(Task task);
   void start_next(size_t queue);
   Duration duration_of(size_t queue);
+  Duration time_spun() const;
 
   Timeline& timeline_;
   Timeline::Actor actor_;
@@ -51,6 +52,8 @@ class Runtime final : public Clock, public Executor {
   Task after_job_;
   Core* core_;
   Duration cpu_time_{};  // Of the compute jobs that have begun.
+  Duration spun_{};      // Until `hangs_changed_`.
+  Instant hangs_changed_{};
   Duration offset_;
   double rate_;
   std::array<std::deque<Job>, kQueues> queues_;  // The front of each is running.

@@ -21,6 +21,7 @@ class Stage : Actors {
   explicit Stage(const Actors& actors) : Actors(actors), run_(*referee.runs().begin()) {}
 
   void cut_power_after_a_promise() { sim::cut_power_after_a_promise(*this); }
+  void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }
 
   // Both holders of a kept step fall silent again and again, so that they rest for ever longer before they may work.
@@ -660,7 +661,6 @@ class Stage : Actors {
     host.set_hang(queue, Runtime::Hang::none);
   }
 
-  // The next three show known issues (tests/known_issues/test_long_gaps.py).
   void spin_for_good() {
     require_promised_gap([](Host& host) { host.set_hang(Queue::compute, Runtime::Hang::spinning); }, 2s);
   }
@@ -669,6 +669,7 @@ class Stage : Actors {
     require_promised_gap([](Host& host) { host.pause(); }, 2s);
   }
 
+  // This shows a known issue (tests/known_issues/test_long_gaps.py).
   void cut_links_inside_a_lab() {
     const auto cut = [&](Host& host) {
       HostSet lab;
@@ -1395,6 +1396,12 @@ const std::map<std::string, Situation>& situations() {
        {&Stage::restore_disks_in_two_labs, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"power-cut-after-a-promise",
        {&Stage::cut_power_after_a_promise, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
+      {"overtaken-append",
+       {&Stage::overtake_an_append,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 5, 0);
+          scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::fixed));  // For a flat relay tree.
+        }}},
       {"split-during-a-change",
        {&Stage::split_during_a_change, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"restored-founders", {&Stage::restore_founders, found_one_by_one}},

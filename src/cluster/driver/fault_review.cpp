@@ -29,7 +29,11 @@ void FaultReview::take(const net::Path& path, const pb::FailureReport& failure_r
 void FaultReview::take(const net::Path& path, pb::Delays delays) {
   const ServerId from = path.origin;
   if (!lead_.in_epoch() || Epoch{delays.epoch()} != lead_.number() || !lead_.participant(from)) return;
-  if (delays.blocked_ms() > 0) return review_block(from, std::chrono::milliseconds(delays.blocked_ms()));
+  if (delays.blocked_ms() > 0) return review_block(from, delays);
+  if (const Duration busy = std::chrono::milliseconds(delays.busy_ms()); busy > Duration{}) {
+    return overwork_.take_report(from, busy, step_pace_.usual().value_or(busy), context_.now(),
+                                 context_.suspicion_timeout);
+  }
   if (delays.own_link_is_busy()) return slow_links_.take_busy_report(from, context_.now(), context_.suspicion_timeout);
   if (delays.own_link_is_slow()) {
     if (!slow_links_.take_report(from, lead_.participants().size(), context_.now(), context_.suspicion_timeout)) return;
@@ -38,8 +42,9 @@ void FaultReview::take(const net::Path& path, pb::Delays delays) {
     return context_.event("server spared for its slow link");
   }
   const auto is_irrelevant = [&](ServerId id) { return id == from || !lead_.participant(id); };
+  const auto is_no_evidence = [&](ServerId id) { return is_irrelevant(id) || lacks_cpu(id) || lacks_cpu(from); };
   auto& slow = *delays.mutable_slow();
-  slow.erase(std::remove_if(slow.begin(), slow.end(), is_irrelevant), slow.end());
+  slow.erase(std::remove_if(slow.begin(), slow.end(), is_no_evidence), slow.end());
   auto& silent = *delays.mutable_silent();
   silent.erase(std::remove_if(silent.begin(), silent.end(), [&](auto& each) { return is_irrelevant(each.server()); }),
                silent.end());
@@ -49,9 +54,25 @@ void FaultReview::take(const net::Path& path, pb::Delays delays) {
   }
 }
 
+// A server that has just lost much of its CPU time is slow to handle messages, until the balancer has relieved it.
+bool FaultReview::lacks_cpu(ServerId server) const {
+  const bool is_very_slow = lead_.coordinator() && lead_.coordinator()->latest().very_slow.contains(server);
+  const bool is_fresh = context_.now() - lead_.epoch()->opened < health::kEvidenceLasts * context_.suspicion_timeout;
+  return overwork_.is_swamped(server, context_.now()) || (is_fresh && is_very_slow);
+}
+
+// Whether a step that was computed in this epoch has been committed.
+bool FaultReview::has_advanced() const {
+  const std::optional<Version>& committed = lead_.replicator().committed_version();
+  return committed && committed->epoch == lead_.number();
+}
+
 void FaultReview::review_health() {
   const Instant now = context_.now();
-  if (lead_.replicator().committed_version()) has_relieved_in_vain_ = false;
+  if (lead_.replicator().committed_version()) {
+    has_relieved_in_vain_ = false;
+    if (told_to_give_up_in_ != lead_.number()) told_to_give_up_in_.reset();
+  }
   // A relief sends whole slices to new holders. If that holds up the pool as well, whole slices are slow on any link,
   // and each further relief would only begin them anew. Their delays are then held against nobody.
   const bool is_filling = lead_.stepping() && lead_.coordinator()->is_filling();
@@ -66,14 +87,13 @@ void FaultReview::review_health() {
     // Those who were relieved before and are here all the same were needed for their slices. Until a step has been
     // committed without that need, a new epoch would only take them again.
     const auto was_needed = [&](ServerId id) { return lead_.participant(id) && !health_.eligibility().may_work(id); };
-    const std::optional<Version>& committed = lead_.replicator().committed_version();
-    const bool has_advanced = committed && committed->epoch == lead_.number();
     return are_enough(lead_.config(), lead_.participants(), servers) &&
-           (has_advanced || std::none_of(servers.begin(), servers.end(), was_needed));
+           (has_advanced() || std::none_of(servers.begin(), servers.end(), was_needed));
   };
-  const bool is_late = step_pace_.is_late(context_.now());
+  const bool is_late = step_pace_.is_kept_waiting(now, lead_.epoch()->opened, overwork_.delay(now));
   if (const auto verdict =
-          health_.tick(is_late, lead_.stepping() && !is_excused ? can_spare : HealthMonitor::CanSpare())) {
+          health_.tick(is_late, lead_.stepping() && !is_excused ? can_spare : HealthMonitor::CanSpare(),
+                       step_pace_.usual().value_or(Duration{}))) {
     has_relieved_in_vain_ = true;
     lead_.reopen(verdict->why, verdict->suspected);
   }
@@ -108,9 +128,16 @@ void FaultReview::review_stall(bool was_paused) {
   }
 }
 
+bool FaultReview::may_have_an_only_copy(ServerId server) const {
+  if (lead_.replicator().committed_version()) return false;
+  const std::optional<WholeVersion>& found = lead_.epoch()->recovery_point.found;
+  return !found || std::ranges::count(found->slices, std::vector{server}, &FoundSlice::holders) > 0;
+}
+
 // A server whose work is blocked is waited for as long as a silent one. If many are blocked, or the others cannot do
 // without it, leaving it out would not help, and only its own far longer limit applies (health/progress_watch.h).
-void FaultReview::review_block(ServerId server, Duration blocked) {
+void FaultReview::review_block(ServerId server, const pb::Delays& report) {
+  const Duration blocked = std::chrono::milliseconds(report.blocked_ms());
   const Instant now = context_.now();
   const Duration timeout = context_.suspicion_timeout;
   const Participants& participants = lead_.participants();
@@ -119,15 +146,18 @@ void FaultReview::review_block(ServerId server, Duration blocked) {
     return now - entry.second > health::kEvidenceLasts * timeout || !lead_.participant(entry.first);
   });
   const Duration limit = server == context_.self ? health::kLeaderBlockedTimeouts * timeout : timeout;
-  if (!lead_.is_running() || !lead_.steps_under_way() || std::min(blocked, step_pace_.overdue(now)) < limit) return;
+  const Duration overdue = step_pace_.overdue(now) - overwork_.delay(now, server);
+  if (!lead_.is_running() || !lead_.steps_under_way() || std::min(blocked, overdue) < limit) return;
+  if (report.is_spinning() && !has_advanced()) return;  // Loading slices is one long job.
   if (last_blocked_.size() > std::max<size_t>(1, participants.size() / health::kRelievedUpToOneIn)) return;
-  // Until a step of this epoch is stored, the server may have the only copy of a slice.
-  const std::optional<Version>& committed = lead_.replicator().committed_version();
-  if (!committed || !are_enough(lead_.config(), participants, {server})) return;
+  // If leaving out one server has not led to a stored step, leaving out the next will hardly do better.
+  const bool was_in_vain = told_to_give_up_in_.value_or(lead_.number()) != lead_.number();
+  if (was_in_vain || may_have_an_only_copy(server) || !are_enough(lead_.config(), participants, {server})) return;
   std::set<ServerId> without = workers_.draining_among(participants);
   without.insert(server);
   if (!lack_of_memory(lead_.epoch()->recovery_point.particles, participants, without).empty()) return;
   context_.event("blocked server told to give up");
+  told_to_give_up_in_ = lead_.number();
   pb::Datagram datagram;
   datagram.set_give_up(lead_.number().value);
   context_.notify(server, datagram);

@@ -4,6 +4,7 @@
 
 #include "cluster/driver/leadership.h"
 #include "cluster/driver/worker_choice.h"
+#include "cluster/health/overwork.h"
 
 namespace driftwell {
 
@@ -32,7 +33,10 @@ class FaultReview {
   // a step is stored, so a step that is merely long ends.
   static constexpr Duration kFirstStallLimit = std::chrono::minutes(5);
 
-  void review_block(ServerId server, Duration blocked);
+  void review_block(ServerId server, const pb::Delays& report);
+  bool has_advanced() const;
+  bool may_have_an_only_copy(ServerId server) const;
+  bool lacks_cpu(ServerId server) const;
   void overflow(ServerId server, uint64_t count);
 
   Context& context_;
@@ -43,7 +47,9 @@ class FaultReview {
   SlowLinks& slow_links_;
   const StepPace& step_pace_;
   std::shared_ptr<Planner> planner_;
-  bool has_relieved_in_vain_ = false;  // No step has been stored since the last relief for delays.
+  Overwork overwork_;
+  bool has_relieved_in_vain_ = false;        // No step has been stored since the last relief for delays.
+  std::optional<Epoch> told_to_give_up_in_;  // Until a later epoch has stored a step.
   Instant fills_are_slow_until_{};
   std::map<ServerId, Instant> last_blocked_;  // When each server last said that its work was blocked.
   Duration stall_limit_ = kFirstStallLimit;

@@ -1,5 +1,6 @@
 #include "cluster/driver/session.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -33,12 +34,23 @@ bool is_for_earlier_incarnation(const pb::StepPlan& step_plan, const Context& co
   });
 }
 
+// A poll can bring an append's configuration before the append itself has come, so the very same one is not old.
+bool has_old_revision(const pb::Append& append, const pb::ClusterConfig& known) {
+  using google::protobuf::util::MessageDifferencer;
+  if (append.has_config()) {
+    return config_version(append.config()) <= config_version(known) &&
+           !MessageDifferencer::Equals(append.config(), known);
+  }
+  if (!append.has_update() || append.update().revision() > known.revision()) return false;
+  return append.update().revision() < known.revision() ||
+         !MessageDifferencer::Equals(append.update().retention(), known.retention());
+}
+
 // A step is also late if the server's own queries and messages have taken its core. That is over sooner than a new
 // epoch would be. A probe tells the two apart, except among several busy threads, which use a core between them in any
 // case.
 bool may_lack_cpu(const Context& context, const OwnSpeed& speed) {
-  constexpr double kShareOfAStraggler = 1.0 / 3;
-  return context.options.self.threads() > 1 || speed.cpu_share() < kShareOfAStraggler;
+  return context.options.self.threads() > 1 || speed.has_lost_cpu();
 }
 
 }  // namespace
@@ -290,9 +302,7 @@ void Session::take_append(ServerId from, pb::Append append) {
     throw DataError("an append came out of turn");
   }
   // After a forged revision the leader's own would be acknowledged and ignored. A new epoch starts again from 0.
-  const ConfigVersion version(epoch().value,
-                              append.has_config() ? append.config().revision() : append.update().revision());
-  if ((append.has_config() || append.has_update()) && version <= config_version(*parts_.metadata.config())) {
+  if (has_old_revision(append, *parts_.metadata.config())) {
     throw DataError("an append has an old revision of the cluster configuration");
   }
   mark_committed(append.number() - 1, false);

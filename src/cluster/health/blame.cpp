@@ -75,6 +75,7 @@ std::optional<Culprit> blame(const Evidence& evidence, const ServerPlaces& place
       const auto own = cases.find({.server = leader});
       const bool involves_leader =
           own != cases.end() && own->second.weight >= health::kMinShareBeyondOneMachine * against.weight;
+      if (against.other_labs.empty()) return count_labs(places) > 1 && involves_several_machines(against);
       return against.other_labs.size() >= 2 && (involves_leader || involves_several_machines(against));
     }
     return involves_several_machines(against) && (against.other_labs.size() != 1 || count_labs(places) < 3);
@@ -89,7 +90,7 @@ std::optional<Culprit> blame(const Evidence& evidence, const ServerPlaces& place
   }
   if (!worst || worst->second.weight <= 0) return {};
   const auto& [party, against] = *worst;
-  return Culprit{party, against.servers, against.weight / total_weight};
+  return Culprit{party, against.servers, against.weight / total_weight, against.weight};
 }
 
 // If all links between three labs are equally bad, each lab is at one end of two thirds of them. That proves nothing.

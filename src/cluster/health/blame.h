@@ -44,6 +44,7 @@ struct Culprit {
   Party party;
   std::set<ServerId> servers;  // Those of the party that the evidence names.
   double share = 0;            // Of all the evidence.
+  double weight = 0;           // Of the evidence against it.
 };
 
 // The party that explains the most evidence, or nothing if there is none. If `to_explain` is given, the party includes

@@ -24,24 +24,29 @@ void DelayLedger::report(ServerId accuser, std::vector<ServerId> accused, Instan
   const std::vector<ServerId>& before = reports_[accuser].accused;
   for (const ServerId server : accused) {
     if (std::find(before.begin(), before.end(), server) != before.end()) continue;
-    evidence_[{accuser, server}] += health::kReportDelayAfter * seconds(suspicion_timeout);
+    (steps_are_late_ ? costly_ : harmless_)[{accuser, server}] +=
+        health::kReportDelayAfter * seconds(suspicion_timeout);
   }
   reports_[accuser] = {std::move(accused), now + times(2 * health::kReportEvery, suspicion_timeout)};
 }
 
-void DelayLedger::tick(Instant now, Duration suspicion_timeout, bool steps_are_late, const ServerPlaces& places) {
+void DelayLedger::tick(Instant now, Duration suspicion_timeout, bool steps_are_late, const ServerPlaces& places,
+                       Duration usual_step) {
+  steps_are_late_ = steps_are_late;
+  usual_step_ = usual_step;
   // If the leader itself has stood still, nobody is charged for that time.
   const Duration longest_tick = times(health::kReportEvery, suspicion_timeout);
   const double elapsed_s = seconds(std::min(now - std::exchange(ticked_, now), longest_tick));
-  const double kept = 1 - elapsed_s / (health::kEvidenceLasts * seconds(suspicion_timeout));
-  decay(evidence_, kept);
+  const double kept = 1 - elapsed_s / (health::kEvidenceLasts * seconds(std::max(suspicion_timeout, usual_step)));
+  decay(harmless_, 1 - elapsed_s / (health::kHarmlessEvidenceLasts * seconds(suspicion_timeout)));
+  decay(costly_, kept);
   decay(held_up_s_, kept);
 
   std::erase_if(reports_, [&](const auto& entry) { return now >= entry.second.expires; });
   std::set<Party> involved;
   for (const auto& [accuser, report] : reports_) {
     for (const ServerId accused : report.accused) {
-      evidence_[{accuser, accused}] += elapsed_s;
+      (steps_are_late ? costly_ : harmless_)[{accuser, accused}] += elapsed_s;
       for (const ServerId server : {accuser, accused}) {
         if (places.contains(server)) involved.insert({{.server = server}, {.lab = places.at(server).lab}});
       }
@@ -51,12 +56,18 @@ void DelayLedger::tick(Instant now, Duration suspicion_timeout, bool steps_are_l
   for (const Party& party : involved) held_up_s_[party] += elapsed_s;
 }
 
+Evidence DelayLedger::evidence() const {
+  Evidence all = costly_;
+  for (const auto& [accusation, weight] : harmless_) all[accusation] += weight;
+  return all;
+}
+
 std::optional<Culprit> DelayLedger::worth_relieving(const ServerPlaces& places, ServerId leader,
                                                     Duration suspicion_timeout) const {
-  const double limit_s = health::kDelayWorthARecovery * seconds(suspicion_timeout);
+  const double limit_s = health::kDelayWorthARecovery * seconds(std::max(suspicion_timeout, usual_step_));
   const auto is_over_limit = [&](const auto& entry) { return entry.second > limit_s; };
   if (std::none_of(held_up_s_.begin(), held_up_s_.end(), is_over_limit)) return {};
-  const std::optional<Culprit> culprit = blame(evidence_, places, leader);
+  const std::optional<Culprit> culprit = blame(evidence(), places, leader);
   if (!culprit || !is_clearly_at_fault(*culprit, places)) return {};
   const auto held_up = held_up_s_.find(culprit->party);
   return held_up != held_up_s_.end() && is_over_limit(*held_up) ? culprit : std::nullopt;

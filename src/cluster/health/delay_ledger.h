@@ -1,5 +1,5 @@
 // The leader's account of who holds up the steps. Servers report the peers that keep them waiting. The ledger adds up
-// for how long each accusation stands while steps are late, and forgets it slowly.
+// for how long each accusation stands while steps are late, and forgets it slowly. Other delays are soon forgotten.
 //
 // One rule follows from it, for dead links, lossy links and stalling machines alike: a party is relieved of its work
 // once it has cost the pool more time than a recovery would.
@@ -19,10 +19,12 @@ class DelayLedger {
 
   // Replaces the server's last report.
   void report(ServerId accuser, std::vector<ServerId> accused, Instant now, Duration suspicion_timeout);
-  void tick(Instant now, Duration suspicion_timeout, bool steps_are_late, const ServerPlaces& places);
+  // `usual_step` is 0 if it is not known.
+  void tick(Instant now, Duration suspicion_timeout, bool steps_are_late, const ServerPlaces& places,
+            Duration usual_step = {});
 
   // The weights are in seconds.
-  const Evidence& evidence() const { return evidence_; }
+  Evidence evidence() const;
   // The party that is worth a recovery, if there is one.
   std::optional<Culprit> worth_relieving(const ServerPlaces& places, ServerId leader, Duration suspicion_timeout) const;
 
@@ -33,9 +35,12 @@ class DelayLedger {
   };
 
   std::map<ServerId, Report> reports_;
-  Evidence evidence_;
+  Evidence costly_;  // From while steps were late.
+  Evidence harmless_;
   std::map<Party, double> held_up_s_;  // For how long at least one link of the party has stalled while steps were late.
   Instant ticked_;
+  Duration usual_step_{};
+  bool steps_are_late_ = false;
 };
 
 }  // namespace driftwell

@@ -126,11 +126,12 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
   return verdict.why.empty() ? std::nullopt : std::optional(verdict);
 }
 
-std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, const CanSpare& can_spare) {
+std::optional<HealthMonitor::Verdict> HealthMonitor::tick(bool steps_are_late, const CanSpare& can_spare,
+                                                          Duration usual_step) {
   const Instant now = context_.now();
-  context_.suspicion_timeout = timeout_.after_tick(context_.suspicion_timeout, places_.size(), now);
+  context_.suspicion_timeout = timeout_.after_tick(context_.suspicion_timeout, places_.size(), now, usual_step);
   eligibility_.forget_old_strikes(now);
-  ledger_.tick(now, context_.suspicion_timeout, steps_are_late && can_spare, places_);
+  ledger_.tick(now, context_.suspicion_timeout, steps_are_late && can_spare, places_, usual_step);
   if (!can_spare) return {};
 
   const std::optional<Culprit> culprit =
@@ -155,6 +156,8 @@ std::set<ServerId> HealthMonitor::servers_of_stalling_lab() const {
 std::optional<pb::Relief> HealthMonitor::own_lab_at_fault() const {
   const std::optional<Culprit> culprit = blame(ledger_.evidence(), places_, context_.self);
   if (!culprit || !is_own_lab(culprit->party) || !is_clearly_at_fault(*culprit, places_)) return {};
+  // This is asked whenever an epoch ends, and a few short delays are not worth a change of leader.
+  if (culprit->weight < seconds(context_.suspicion_timeout)) return {};
   return relief_of_own_lab(*culprit);
 }
 

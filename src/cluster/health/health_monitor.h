@@ -34,7 +34,7 @@ class HealthMonitor {
   // The reporter, and all that the report names, must be participants.
   std::optional<Verdict> take_report(ServerId from, const pb::Delays& delays);
   // Call this at every tick. `can_spare` is unset while the epoch is not stepping.
-  std::optional<Verdict> tick(bool steps_are_late, const CanSpare& can_spare);
+  std::optional<Verdict> tick(bool steps_are_late, const CanSpare& can_spare, Duration usual_step = {});
   // Set if the evidence points at the leader's own lab. The leader should then hand over the lead, with this message.
   std::optional<pb::Relief> own_lab_at_fault() const;
   // The same, judged by the answers to a prepare round.

@@ -7,6 +7,7 @@ namespace driftwell {
 void OwnDelays::tick(const VoterState::Following& following) {
   report_slow_link(following);
   report_block(following);
+  report_overwork(following);
 }
 
 void OwnDelays::report_slow_link(const VoterState::Following& following) {
@@ -27,13 +28,29 @@ void OwnDelays::report_slow_link(const VoterState::Following& following) {
 
 // Only the leader knows whether the steps wait for this server alone, and whether the others can do without it.
 void OwnDelays::report_block(const VoterState::Following& following) {
-  const Duration blocked = progress_watch_.longest_block();
+  const Duration computed = progress_watch_.longest_spin();
+  const bool is_spinning = step_pace_.usual() && computed > *step_pace_.usual() + context_.options.timing.suspicion / 2;
+  const Duration spun = is_spinning ? computed : Duration{};
+  const Duration blocked = std::max(progress_watch_.longest_block(), spun);
   if (blocked < times(health::kReportDelayAfter, context_.suspicion_timeout)) return;
   if (!following.has_plan || context_.now() < next_block_report_) return;
   next_block_report_ = context_.now() + times(health::kReportBlockEvery, context_.suspicion_timeout);
   pb::Datagram datagram;
   datagram.mutable_delays()->set_epoch(following.epoch.value);
   datagram.mutable_delays()->set_blocked_ms(static_cast<uint32_t>(blocked / std::chrono::milliseconds(1)));
+  datagram.mutable_delays()->set_is_spinning(blocked == spun);
+  context_.notify(following.leader, datagram);
+}
+
+void OwnDelays::report_overwork(const VoterState::Following& following) {
+  const Duration busy = times(detector_.busy_s(), std::chrono::seconds(1));
+  const Duration report_every = times(health::kReportEvery, context_.suspicion_timeout);
+  if (!step_pace_.usual() || busy < *step_pace_.usual() + report_every) return;
+  if (!following.has_plan || context_.now() < next_overwork_report_) return;
+  next_overwork_report_ = context_.now() + report_every;
+  pb::Datagram datagram;
+  datagram.mutable_delays()->set_epoch(following.epoch.value);
+  datagram.mutable_delays()->set_busy_ms(static_cast<uint32_t>(busy / std::chrono::milliseconds(1)));
   context_.notify(following.leader, datagram);
 }
 

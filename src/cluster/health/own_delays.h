@@ -1,17 +1,19 @@
-// Tells the leader when this server's own link or its own blocked work may be holding up the steps.
+// Tells the leader when this server's own link, or its own blocked or long work, may be holding up the steps.
 #pragma once
 
 #include "cluster/consensus/vote.h"
 #include "cluster/health/progress_watch.h"
 #include "cluster/health/slow_links.h"
 #include "cluster/health/step_pace.h"
+#include "cluster/health/stragglers.h"
 
 namespace driftwell {
 
 class OwnDelays {
  public:
-  OwnDelays(Context& context, const StepPace& step_pace, const ProgressWatch& progress_watch)
-      : context_(context), step_pace_(step_pace), progress_watch_(progress_watch) {}
+  OwnDelays(Context& context, const StepPace& step_pace, const ProgressWatch& progress_watch,
+            const StragglerDetector& detector)
+      : context_(context), step_pace_(step_pace), progress_watch_(progress_watch), detector_(detector) {}
 
   void tick(const VoterState::Following& following);
   bool was_lately_congested() const { return congestion_watch_.was_lately_congested(context_.now()); }
@@ -19,11 +21,14 @@ class OwnDelays {
  private:
   void report_slow_link(const VoterState::Following& following);
   void report_block(const VoterState::Following& following);
+  void report_overwork(const VoterState::Following& following);
 
   Context& context_;
   const StepPace& step_pace_;
   const ProgressWatch& progress_watch_;
+  const StragglerDetector& detector_;
   CongestionWatch congestion_watch_;
+  Instant next_overwork_report_{};
   Instant next_block_report_{};
   Instant next_link_report_{};
 };

@@ -8,13 +8,25 @@ namespace driftwell {
 namespace {
 
 // A server that measures at least this share of a core counts as having all of it, since the measurement is rough.
-constexpr double kNearlyWholeCore = 0.7;
+// On one-core virtual machines the kernel and the host take about a fifth.
+constexpr double kNearlyWholeCore = 0.6;
+constexpr Duration kProbeAgainAfter = std::chrono::seconds(15);
+
+double rounded(double share) { return share < kNearlyWholeCore ? share : 1; }
 
 }  // namespace
 
+void OwnSpeed::tick() {
+  if (cpu_share_ < 1 && detector_.busy_s() > 0 && context_.now() >= next_probe_) {
+    next_probe_ = context_.now() + kProbeAgainAfter;
+    context_.executor.cpu_probe(kCpuProbeSpan, [this](double share) { cpu_share_ = rounded(share); });
+  }
+}
+
 void OwnSpeed::probe(Task done) {
+  next_probe_ = context_.now() + kProbeAgainAfter;
   context_.executor.cpu_probe(kCpuProbeSpan, [this, began = context_.now(), done = std::move(done)](double share) {
-    cpu_share_ = share < kNearlyWholeCore ? share : 1;
+    cpu_share_ = rounded(share);
     if (cpu_share_ < 1) spdlog::info("This server gets only {:.0f}% of a core", 100 * share);
     detector_.cpu_probed(share, context_.now() - began);
     done();

@@ -13,8 +13,12 @@ class OwnSpeed {
 
   // Measures `cpu_share`, which takes kCpuProbeSpan. `done` runs on the loop.
   void probe(Task done);
+  // A server that lacks a whole core measures again now and then, since that is often soon over.
+  void tick();
   // Of a core, when this server last measured that, or 0 if it never has.
   double cpu_share() const { return cpu_share_; }
+  // Whether that is far less than it usually gets.
+  bool has_lost_cpu() const { return detector_.has_lost_cpu(cpu_share_); }
   StragglerDetector& detector() { return detector_; }
   void describe(pb::NodeStatus& status) const;
 
@@ -22,6 +26,7 @@ class OwnSpeed {
   Context& context_;
   StragglerDetector detector_;
   double cpu_share_ = 0;
+  Instant next_probe_{};
 };
 
 }  // namespace driftwell

@@ -16,7 +16,10 @@ using namespace std::chrono_literals;
 // Among 64 virtual machines, one fell silent for over a second about twice a minute. Such hiccups come more often the
 // more servers there are, so the timeout grows by Timing::suspicion for each so many servers.
 constexpr size_t kServersPerTimeoutUnit = 300;
-constexpr size_t kServersForFullTimeout = 450;  // It stops at 2.25 s, so that a recovery takes less than 5 s.
+constexpr size_t kServersForFullTimeout = 250;  // It stops at 1.65 s, so that a hang costs under two steps and 2 s.
+// A recovery costs about a step, so a silent server is also waited for that long, up to this many times
+// Timing::suspicion. That is 1.5 s, which lets a pause of a second pass.
+constexpr double kMostUnitsForAStep = 5.0 / 3;
 // One false alarm in this time is tolerated. Each further one makes the timeout grow, and it takes as long to shrink
 // back. So there are two in this time on a noisy network. Each costs about 1.5 s, which makes 0.7% of the time.
 constexpr Duration kFalseAlarmEvery = 420s;
@@ -48,8 +51,11 @@ constexpr double kLateStep = 1.4;  // Times the usual step. Healthy steps on vir
 // Evidence loses a factor e in this many timeouts. The stalls of a link that loses a tenth of its packets then add up,
 // and the hiccups of a healthy server do not.
 constexpr int kEvidenceLasts = 10;
-// A server or lab is relieved once it has held up late steps for this many timeouts, which is about what a recovery
-// costs. Waiting longer would cost more than acting.
+// The same for delays while no step was late. Servers with part of a core cause them all the time, and they must not
+// outweigh the evidence of a true fault.
+constexpr int kHarmlessEvidenceLasts = 2;
+// A server or lab is relieved once it has held up late steps for this many timeouts, or steps if those are longer.
+// That is about what a recovery costs. Waiting longer would cost more than acting.
 constexpr double kDelayWorthARecovery = 1.5;
 // With less of the evidence against one party, the whole pool is overloaded, and relieving somebody would not help.
 constexpr double kClearShare = 0.6;
@@ -79,6 +85,10 @@ constexpr int kRaisedLimitLasts = 16;
 // alone. It allows itself longer, since an election costs more than a new epoch.
 constexpr double kReportBlockEvery = 1.0 / 10;
 constexpr int kLeaderBlockedTimeouts = 3;
+// A job counts as spinning once it has computed for over a usual step, and for this many times as long as any recent
+// job of its queue. A collapse makes jobs far longer, but over many steps.
+constexpr int kMarginOverJobs = 4;
+constexpr Duration kJobsRemembered = 1min;
 
 // ---- Slow links (slow_links.h) ----
 

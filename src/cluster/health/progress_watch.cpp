@@ -23,7 +23,8 @@ ProgressWatch::ProgressWatch(Context& context, const MetadataLog& metadata)
 void ProgressWatch::tick(Duration elapsed) {
   note_advance();
   why_stuck_.clear();
-  for (WatchedQueue& watched : queues_) watch(watched, elapsed);
+  const Duration cpu_before = std::exchange(process_cpu_time_, context_.executor.process_cpu_time());
+  for (WatchedQueue& watched : queues_) watch(watched, elapsed, process_cpu_time_ - cpu_before);
   if (measure(disk_, context_.disk.oldest_operation(), elapsed, for_waiting_)) {
     why_stuck_ = fmt::format("its disk fails: it has not answered in {:.0f} s", seconds(disk_.length));
   }
@@ -36,24 +37,40 @@ void ProgressWatch::tick(Duration elapsed) {
 }
 
 Duration ProgressWatch::longest_block() const {
-  Duration longest = disk_.length;
+  Duration longest{};
   for (const WatchedQueue& watched : queues_) {
-    if (watched.is_urgent) longest = std::max(longest, watched.blocked.length);
+    if (!watched.is_urgent) continue;
+    longest = std::max({longest, watched.blocked.length, std::min(watched.running.length, disk_.length)});
   }
   return longest;
 }
 
-void ProgressWatch::call_overdue(Duration blocked) {
-  disk_.is_overdue |= disk_.length >= blocked;
-  for (WatchedQueue& watched : queues_)
-    watched.blocked.is_overdue |= watched.is_urgent && watched.blocked.length >= blocked;
+Duration ProgressWatch::WatchedQueue::spin() const {
+  return computed > health::kMarginOverJobs * longest_computed ? computed : Duration{};
 }
 
-void ProgressWatch::watch(WatchedQueue& watched, Duration elapsed) {
+Duration ProgressWatch::longest_spin() const { return std::ranges::max(queues_, {}, &WatchedQueue::spin).spin(); }
+
+void ProgressWatch::call_overdue(Duration blocked) {
+  disk_.is_overdue |= disk_.length >= blocked;
+  for (WatchedQueue& watched : queues_) {
+    watched.blocked.is_overdue |= watched.is_urgent && watched.blocked.length >= blocked;
+    watched.running.is_overdue |= watched.spin() >= blocked;
+  }
+}
+
+void ProgressWatch::watch(WatchedQueue& watched, Duration elapsed, Duration cpu_time) {
   const QueueActivity activity = context_.executor.activity(watched.queue);
   const bool has_worked = std::exchange(watched.effort, activity.effort) != activity.effort;
   const uint64_t job = activity.has_job ? activity.ended_jobs + 1 : 0;
   const uint64_t waiting_job = has_worked && !watched.is_urgent ? 0 : job;
+  watched.longest_computed -=
+      times(std::min(seconds(elapsed) / seconds(health::kJobsRemembered), 1.0), watched.longest_computed);
+  if (watched.running.subject != job) {
+    watched.longest_computed = std::max(watched.longest_computed, std::exchange(watched.computed, {}));
+  } else if (job != 0 && has_worked && (watched.queue == Queue::compute || disk_.subject == 0)) {
+    watched.computed += std::min(elapsed, cpu_time);
+  }
   if (measure(watched.running, watched.is_urgent ? job : 0, elapsed, for_computing_)) {
     why_stuck_ =
         fmt::format("its {} thread has not finished a job in {:.0f} s", watched.name, seconds(watched.running.length));

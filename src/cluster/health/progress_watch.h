@@ -24,9 +24,11 @@ class ProgressWatch {
   // An append has been committed with this server, so it now knows what the pool did in its absence.
   void rejoined();
 
-  // How long the disk, or a job for which the steps wait, has been blocked.
+  // How long a job for which the steps wait has been blocked, or the disk beneath it.
   Duration longest_block() const;
-  // The leader will wait no longer. Whatever of those has been blocked for so long is overdue from now until it ends.
+  // How long such a job has computed, if that is far longer than any before it.
+  Duration longest_spin() const;
+  // The leader will wait no longer. Whatever of those has lasted for so long is overdue from now until it ends.
   void call_overdue(Duration blocked);
 
   // What is overdue at this moment, in words that follow "because", or nothing.
@@ -55,9 +57,14 @@ class ProgressWatch {
     uint64_t effort = 0;
     Delay blocked{};
     Delay running{};
+    Duration computed{};          // The part of `running` in which it had a core.
+    Duration longest_computed{};  // Of recent jobs.
+
+    Duration spin() const;
   };
 
-  void watch(WatchedQueue& watched, Duration elapsed);
+  // `cpu_time` is what the whole process has used in the `elapsed` time.
+  void watch(WatchedQueue& watched, Duration elapsed, Duration cpu_time);
   // Adds `elapsed` to the delay of `subject`, which is 0 if nothing is under way. Returns whether that is overdue.
   bool measure(Delay& delay, uint64_t subject, Duration elapsed, Patience& patience);
   void raise(Patience& patience, Duration limit);
@@ -69,6 +76,7 @@ class ProgressWatch {
   Patience for_computing_;
   std::vector<WatchedQueue> queues_;
   Delay disk_;
+  Duration process_cpu_time_{};
   std::string why_stuck_;
 
   std::pair<RunId, Step> newest_{};

@@ -1,21 +1,28 @@
 #include "cluster/health/step_pace.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "cluster/consensus/timing.h"
 #include "cluster/health/params.h"
 
 namespace driftwell {
+namespace {
+
+// Returns 0 for a time that no step can have taken.
+Duration checked(double time_s) {
+  constexpr double kLongestStepS = 86400;
+  return time_s > 0 && time_s < kLongestStepS ? times(time_s, std::chrono::seconds(1)) : Duration{};
+}
+
+}  // namespace
 
 void StepPace::observe(const History& history, Instant now) {
   if (std::exchange(end_, history.end()) == history.end()) return;
   last_commit_ = now;
   std::vector<Duration> intervals;
   for (const pb::Commit* commit : history.since(end_ - std::min<uint64_t>(end_.value, health::kStepsForPace))) {
-    constexpr double kLongestStepS = 86400;
-    if (commit->interval_s() > 0 && commit->interval_s() < kLongestStepS) {
-      intervals.push_back(times(commit->interval_s(), std::chrono::seconds(1)));
-    }
+    if (const Duration interval = checked(commit->interval_s()); interval > Duration{}) intervals.push_back(interval);
   }
   usual_.reset();
   if (intervals.size() < health::kMinStepsForPace) return;
@@ -23,6 +30,19 @@ void StepPace::observe(const History& history, Instant now) {
   const auto middle = intervals.begin() + std::ssize(intervals) / 2;
   std::nth_element(intervals.begin(), middle, intervals.end());
   usual_ = *middle;
+
+  longest_recent_unexplained_ = {};
+  for (const Step step : {end_ - 1, end_ - 2}) {
+    const pb::Commit *commit = history.find(step), *before = history.find(step - 1);
+    if (!commit || !before || commit->epoch() != before->epoch()) continue;  // An epoch's first step is always long.
+    const Duration overwork = std::max(checked(commit->costs().slowest_busy_s()) - *usual_, Duration{});
+    longest_recent_unexplained_ = std::max(longest_recent_unexplained_, checked(commit->interval_s()) - overwork);
+  }
+}
+
+bool StepPace::is_kept_waiting(Instant now, Instant since, Duration overwork) const {
+  const Duration under_way = now - std::max(last_commit_, since) - overwork;
+  return usual_ && std::max(under_way, longest_recent_unexplained_) > times(health::kLateStep, *usual_);
 }
 
 bool StepPace::is_late(Instant now) const {

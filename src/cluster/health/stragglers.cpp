@@ -22,6 +22,7 @@ constexpr double kSlowedSpeed = 0.2;
 constexpr double kHopelessSpeed = 0.25;
 // Of its usual speed. If a CPU probe leaves it less than this, its earlier steps say nothing about its next ones.
 constexpr double kChangedSpeed = 0.7;
+constexpr double kLostCpuShare = 0.5;     // A straggler gets less than this share of its usual CPU time.
 constexpr double kUsualSpeedGain = 0.25;  // The weight of the newest step.
 // A CPU probe that ends later than this has met a pause. At a tenth of its speed, a busy loop has been 0.7 s late.
 constexpr Duration kLongestCpuProbe = std::chrono::milliseconds(1500);
@@ -51,6 +52,14 @@ void StragglerDetector::end_step(Instant now, double cost) {
   if (cost > 0) usual_speed_ += (usual_speed_ > 0 ? kUsualSpeedGain : 1) * (force_speed() - usual_speed_);
 }
 
+void StragglerDetector::had_cpu(double share) {
+  if (share > 0) usual_cpu_share_ += kUsualSpeedGain * (std::min(share, 1.0) - usual_cpu_share_);
+}
+
+bool StragglerDetector::has_lost_cpu(double share) const {
+  return share < std::min(kShareOfAStraggler, kLostCpuShare * usual_cpu_share_);
+}
+
 void StragglerDetector::worked(double cost, double busy_s) {
   if (cost < kMinStretchCost || busy_s <= 0) return;
   const double counted_s = std::min(busy_s, kLongestStretchS);
@@ -72,10 +81,12 @@ bool StragglerDetector::has_slowed() const { return force_speed() < kSlowedSpeed
 
 void StragglerDetector::tick(Instant now, bool was_paused) {
   const Instant before = std::exchange(ticked_, now);
+  busy_s_ = 0;
   if (was_paused) paused_s_ += seconds(now - before);
 }
 
 bool StragglerDetector::overdue(double busy_s, double cost_so_far) {
+  busy_s_ = busy_s;
   if (opening_ || steps_ < step_s_.size() || cost_ <= 0) return false;
   std::array sorted = step_s_;
   std::sort(sorted.begin(), sorted.end());

@@ -13,6 +13,7 @@ namespace driftwell {
 
 // How long a server measures its share of a core. Operating systems ration a core in periods of up to 0.1 s.
 constexpr Duration kCpuProbeSpan = std::chrono::milliseconds(120);
+constexpr double kShareOfAStraggler = 1.0 / 3;  // Of a core, at most.
 
 // Each server watches itself, since only it can tell its own slowness from waiting for others, or from more expensive
 // work.
@@ -22,6 +23,8 @@ class StragglerDetector {
   void begin_epoch(RunId run);
   // A step has ended, whose forces cost this server `cost`.
   void end_step(Instant now, double cost);
+  // In that step the process had this much CPU time for each second that the step kept it busy.
+  void had_cpu(double share);
   // A stretch of force work has ended.
   void worked(double cost, double busy_s);
   // The process has just run for this share of `span`. That shows a slowdown which began while it had nothing to do.
@@ -35,10 +38,14 @@ class StragglerDetector {
   // Called at every tick. Time for which the process stood still is not held against it. The rest of that step is, as
   // a very slow server also seems to stand still now and then.
   void tick(Instant now, bool was_paused);
+  // Whether a CPU probe's share is that of a straggler. A server that always has little CPU time is none.
+  bool has_lost_cpu(double share) const;
   // This server had many particles to move, which says nothing about its speed.
   void forgive() { is_forgiven_ = true; }
   // Whether the step has kept this server busy for far too long, or is sure to. True at most once a step.
   bool overdue(double busy_s, double cost_so_far);
+  // What `overdue` was told since the last tick, or 0 if the server is not computing.
+  double busy_s() const { return busy_s_; }
 
  private:
   void rest();
@@ -50,7 +57,9 @@ class StragglerDetector {
   Instant ended_{};
   Instant ticked_{};
   double paused_s_ = 0;  // In this step.
+  double busy_s_ = 0;
   double cost_ = 0;
+  double usual_cpu_share_ = 1;
   double weighted_speed_ = 0;  // These two fade together.
   double weight_ = 0;
   double best_speed_ = 0;

@@ -129,6 +129,14 @@ TEST(StragglerDetector, KnowsThatItHasSlowedAfterOnlyMomentsOfWork) {
   EXPECT_TRUE(straggler_detector.has_slowed());
 }
 
+TEST(StragglerDetector, AServerThatAlwaysHasLittleCpuTimeHasNotLostAny) {
+  StragglerDetector straggler_detector;
+  EXPECT_TRUE(straggler_detector.has_lost_cpu(0.3));
+  for (int step = 0; step < 10; ++step) straggler_detector.had_cpu(0.35);
+  EXPECT_FALSE(straggler_detector.has_lost_cpu(0.3));
+  EXPECT_TRUE(straggler_detector.has_lost_cpu(0.1));
+}
+
 TEST(Stragglers, AreGatheredAndActedOnOnlyIfThatHelps) {
   const Instant start = Instant{} + 1h;
   const auto two_late_in_step_7 = [&] {

@@ -15,7 +15,7 @@ class TimeoutController {
 
   // Both return the timeout that is to follow `current`.
   Duration after_false_alarm(Duration current);
-  Duration after_tick(Duration current, size_t pool_size, Instant now);
+  Duration after_tick(Duration current, size_t pool_size, Instant now, Duration usual_step = {});
 
  private:
   const Duration unit_;
