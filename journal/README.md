@@ -50,7 +50,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Balancing
 
 - [The balancer in four stages](four-stage-balancer.md): which of the old passes mattered, and why slices are lent.
-- [Noisy machines](balancing-noisy-machines.md): quick loans won in the model and lost in the simulator, so they were not adopted.
+- [Noisy machines](balancing-noisy-machines.md): quick loans, which lost until backups kept their slices in memory.
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
 - [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap and are followed in strides.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
@@ -141,6 +141,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [The baseline](baseline.md): the commit that later work is timed against, and its figures.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
+- [Epochs without a fault](epochs-without-a-fault.md): what the long gaps of a real day were, and why slow servers were blamed for their links.
 - [The parts of the day](parts-of-the-day.md): where a day's time goes, and the noise of real machines on one machine.
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.

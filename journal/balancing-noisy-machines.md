@@ -1,12 +1,12 @@
-# Balancing noisy machines: an attempt that was not adopted
+# Balancing noisy machines
 
-A new balancer made steps 8 to 14% shorter in the balancer's own model, but was slower in all four simulated days. So the product keeps the old one.
-The code, its tests and the changes to both models are in 092034ff, whose version of this file also has the design and the options that lost.
+A new balancer made steps 8 to 14% shorter in the balancer's own model, but was slower in all four simulated days. It was [adopted later](#the-second-attempt), once backups kept their slices in memory.
+The version of this file in 092034ff has the design and the options that lost.
 
 ## The problem
 
 On 600 machines, 488c0e0 had 559 owners at best and 522 at the end, although only 30 servers were very slow. One very slow step, or one speed stated at an
-opening, becomes a server's speed. The server then rests, and is not measured again for up to 256 steps. Large moves of the cuts cost 9% of that day. Both faults remain.
+opening, becomes a server's speed. The server then rests, and is not measured again for up to 256 steps. Large moves of the cuts cost 9% of that day.
 
 ## The three changes
 
@@ -44,8 +44,17 @@ So the loss comes with change 1, and most of it goes when takeovers are cheap. I
 loading a slice makes the taker look slow, that looks like wander, and more wander lowers the margin for lending.
 1fb9f6d's loans had at first gained nothing on real machines either, against a tenth in the same model. We were wrong to trust that model again, and ran the simulator last.
 
-## What to try next
+## The second attempt
 
-- Change 2 on the old balancer. It needs nothing of change 1, but was not measured without it. The simulator has not run any of this on 600 servers.
-- Only that part of change 1 which holds the cuts still.
-- Quick loans once backups keep their slices in memory, with the time for loading left out of a server's measured speed.
+A hot slice costs about 45 ns a particle to take over. These are the steps of `driftwell_day --servers 80 --wander --healthy 30 --slowdown 40 --day 200` at about that cost, for the seeds 102, 103 and 104.
+
+| | In the 40 s after half the pool slows down | In 200 s of the day |
+|---|---|---|
+| The old balancer | 24, 29, 23 | 146, 143, 147 |
+| All three changes | 33, 30, 28 | 147, 141, 145 |
+| With [quicker relief and a longer timeout](epochs-without-a-fault.md) | 33, 29 | 139, 139 |
+| The same with hot slices' kept forecast, and full shares for throttled servers | 35, 31 | 146, 145 |
+
+So the simulator shows a gain after a slowdown, and none in the day. Our suspicion of a feedback was not needed: at least part of the first loss was the smaller share of throttled servers.
+That rule cannot win in the simulator, where they are no noisier than others, but it won 5 to 7% on real machines. We kept five sevenths of its strength.
+We adopted the changes because the real day's losses are those that they address: it had 19 steps with large moves, and slow servers that stayed the slowest for four steps.
