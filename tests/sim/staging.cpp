@@ -137,7 +137,7 @@ class Stage : Actors {
     const std::vector<Host*> leavers = followers(2);
     for (Host* host : leavers) {
       admin.remove(*host);
-      admin.ask(removal_of(*host), [this, host] {
+      admin.ask(removal_of(*host), [&referee = referee, host] {
         require(!referee.is_member(*host), "the removal of {} is confirmed, but it is a member", host->name());
       });
     }
