@@ -6,6 +6,7 @@
 #include "query/answers/answers.h"
 #include "query/answers/embedded.h"
 #include "query/answers/files.h"
+#include "query/answers/mass_models.h"
 #include "query/answers/replay_answers.h"
 #include "query/answers/run_answers.h"
 #include "query/answers/snapshots.h"
@@ -66,6 +67,7 @@ struct QueryService::Parts {
             .cpu_share = config.cpu_share,
             .memory_bytes = config.memory_bytes / kMemoryParts * (kMemoryParts - kAnswerParts - kAssemblyParts),
             .small_run_particles_per_server = config.small_run_particles_per_server,
+            .sorted_steps = config.sorted_steps,
             .hold = [this](const StepKey& step) { commands.pin_in_background(step); },
             .copy_slice = config.copy_slice};
   }
@@ -136,7 +138,8 @@ struct QueryService::Parts {
     if (sweep_due.exchange(true)) return;
     clock.after(kSweepEvery, [this] {
       sweep_due = false;
-      if (answers.sweep()) sweep_later();
+      const bool has_models = mass_models.sweep();
+      if (answers.sweep() || has_models) sweep_later();
     });
   }
 
@@ -146,7 +149,8 @@ struct QueryService::Parts {
   QueryEngine engine;
   EngineClient client;
   DigestLog digests;
-  const PoolAccess pool{watch, client, commands, digests};
+  MassModels mass_models{watch};
+  const PoolAccess pool{watch, client, commands, digests, mass_models};
   Snapshots snapshots;
   Room room;
   AnswerExchange answers;

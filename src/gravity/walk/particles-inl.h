@@ -8,7 +8,7 @@
 #endif
 
 #include "gravity/walk/expansion-inl.h"
-#include "gravity/walk/pairs-inl.h"
+#include "gravity/walk/rough_pairs-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
@@ -123,8 +123,9 @@ class LeafTarget {
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
       add_far_cells(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
-      is_clear &=
-          rules_.mixed ? add_pairs<true>(sources, offset, lane, pull) : add_pairs<false>(sources, offset, lane, pull);
+      is_clear &= rules_.has_shortcuts ? add_rough_pairs(sources, offset, lane, pull)
+                  : rules_.mixed       ? add_pairs<true>(sources, offset, lane, pull)
+                                       : add_pairs<false>(sources, offset, lane, pull);
       if (rules_.keeps_remainders) {
         add_exact_leaves(sources, lane, pull);
       } else {
@@ -226,6 +227,8 @@ class LeafTarget {
 
  private:
   static constexpr float kGreatestStiffness = 32.F / 3;  // The gradient of a kernel's force, for unit mass and size.
+
+  static constexpr float kRadiusForNewton = 4;  // In kernel sizes. Few pairs of a wider leaf lie inside the spline.
 
   static List part_of(const List& list, int first) {
     const int begin = std::min(first, list.size);
@@ -348,11 +351,60 @@ class LeafTarget {
       const Floats blur = all(clear_of_blur(2 * target_.radius));
       is_close = hn::Or(is_close, own.is_within(own.add<true>(target_, offset, lane, pull), blur));
     }
+    add_in_true_units(pull, total);
+    return hn::AllFalse(kFloats, is_close);
+  }
+
+  // The same, with a rough kernel for each source that allows one.
+  HWY_NOINLINE bool add_rough_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
+    const float size = rules_.kernel_size[target_.widest];
+    const bool is_sparse = rules_.plummer || target_.radius > kRadiusForNewton * size;
+    const RoughNewton newton(rules_, size, tolerance_);
+    const RoughSpline spline(size, tolerance_);
+    Pull pull{all(0), {all(0), all(0), all(0)}};
+    bool is_clear = true;
+    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
+      const Cell& cell = *sources.cell[i];
+      const Floats3 from_source = sources.separation(i, offset, kGridStep);
+      if (cell.widest > target_.widest || !(is_sparse || spline.suits(target_, cell))) {
+        pull += fast_pull_of<false>(cell, from_source, lane, is_clear);
+      } else if (is_sparse) {
+        Mask too_close;
+        Pull part = newton.pull_of(cell, from_source, clear_of_blur(target_.radius + cell.radius), too_close);
+        if (!hn::AllFalse(kFloats, too_close)) [[unlikely]]
+          part.replace(too_close, fast_pull_of<false>(cell, from_source, lane, is_clear, too_close));
+        pull += part;
+      } else {
+        pull += spline.pull_of(cell, from_source);
+      }
+    }
+    if (fast_self_ && !is_sparse && spline.suits(target_, target_)) {
+      pull += spline.pull_of(target_, offset);
+      pull.psi -= spline.own_psi(target_, lane);
+    } else if (fast_self_) {
+      pull += fast_pull_of<true>(target_, offset, lane, is_clear);
+    }
+    add_in_true_units(pull, total);
+    return is_clear;
+  }
+
+  // Lowers `is_clear` if one of these lanes may have a blurred pair.
+  template <bool kSelf>
+  HWY_NOINLINE Pull fast_pull_of(const Cell& source, const Floats3 offset, int lane, bool& is_clear,
+                                 Mask lanes = mask_of(~0U)) const {
+    const FastKernel kernel(rules_, rules_.kernel_size[std::max(target_.widest, source.widest)]);
+    Pull pull{all(0), {all(0), all(0), all(0)}};
+    const Floats nearest = kernel.add<kSelf>(source, offset, lane, pull);
+    const Floats blur = all(clear_of_blur(target_.radius + source.radius));
+    is_clear &= hn::AllFalse(kFloats, hn::And(lanes, kernel.is_within(nearest, blur)));
+    return pull;
+  }
+
+  static HWY_INLINE void add_in_true_units(const Pull& pull, Pull& total) {
     total.psi = fma(pull.psi, kInverseRootCubedUnit, total.psi);
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
       total.outward[axis] = fma(pull.outward[axis], kInverseRootCubedUnit, total.outward[axis]);
     }
-    return hn::AllFalse(kFloats, is_close);
   }
 
   const Rules& rules_;
