@@ -155,7 +155,7 @@ class ThreadWorkers::ComputePool final : tbb::task_scheduler_observer {
 ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads, double others_share)
     : clock_(clock),
       pool_(std::make_unique<ComputePool>(threads)),
-      gate_(clock, std::max(others_share * threads, available_cpu_time() - threads)) {
+      gate_(clock, std::max(others_share * threads, static_cast<double>(available_cores()) - threads)) {
   const auto start = [this](Queue queue, const char* name, int niceness) {
     const auto index = static_cast<size_t>(queue);
     activities_[index] = std::make_unique<ThreadActivity>();

@@ -10,10 +10,8 @@ namespace driftwell {
 // containers have their own host names and cloned disks share their machine ID. So it changes when the machine reboots.
 std::string machine_identity();
 
-// The cores that this process may use.
+// The cores that this process may use, or fewer if its control group has less CPU time.
 unsigned available_cores();
-// In CPU seconds a second: those cores, or less if a control group of this process has a quota.
-double available_cpu_time();
 
 uint64_t physical_memory_bytes();
 // The machine's memory, or less if a control group of this process has a limit.

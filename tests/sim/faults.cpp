@@ -52,6 +52,7 @@ Faults::Faults(World& world, Referee& referee) : world_(world), chance_(world.ti
 
 void Faults::strike() {
   back_up();
+  if (!waylays_helpers_ && chance_.happens(0.5)) waylay_helpers();
   const Kind kind = chance_.among(kinds_);
   if (!(this->*kind.strike)()) return;
   world_.timeline.count("fault", fmt::format("(fault) {}", kind.name));
@@ -219,6 +220,29 @@ bool Faults::cut_power_inside_a_job() {
   host.cut_power_after(chance_.below(8));
   later(1s, [this, &host] { restart_later(host); });
   return host.up();
+}
+
+// From now on, a server may crash or be paused while it walks a slice for another.
+void Faults::waylay_helpers() {
+  waylays_helpers_ = true;
+  world_.on_event = [this, before = world_.on_event](Host& host, std::string_view event) {
+    before(host, event);
+    if (event != "guest taken in" || !chance_.happens(0.5)) return;
+    later(chance_.between(0ms, 3 * world_.scenario.job_time), [this, &host] { strike_helper(host); });
+  };
+}
+
+void Faults::strike_helper(Host& host) {
+  if (!host.wanted) return;
+  referee_.note_fault();
+  if (chance_.happens(0.5)) {
+    world_.timeline.count(host.name(), "(fault) a helper crashes");
+    host.crash();
+    return restart_later(host);
+  }
+  world_.timeline.count(host.name(), "(fault) a helper is paused");
+  host.pause();
+  later(spell(), [&host] { host.resume(); });
 }
 
 bool Faults::pause() {

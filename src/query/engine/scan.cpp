@@ -145,7 +145,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
                                       .timeout = deadline_ - net_.overlay.clock().now(),
                                       .max_silence = net::kDefaultMaxSilence * patience,
                                       .max_silence_unconnected = kMaxSilenceOfDoubtful * patience},
-                             .adds_up = task_.has_binning() || task_.has_field_at()};
+                             .adds_up = task_.has_binning() || task_.has_field_at() || task_.has_expansion()};
     if (is_hedged()) {
       options.partial_after = kRelayPatience;
       options.on_answer = [this, &round](const Bytes& answer, std::span<const ServerId> servers) {

@@ -20,14 +20,14 @@ double quantile(std::vector<double> values, double share) {
 void Timetable::planned(const Version& version, size_t owners) {
   const Instant now = timeline_.now();
   const auto [entry, is_new] = epochs_.try_emplace(version.epoch, EpochRecord{now, version.step});
-  entry->second.steps.try_emplace(version.step, Attempt{owners});
+  if (entry->second.steps.try_emplace(version.step, Attempt{owners}).second) newest_owners_ = owners;
   if (!is_new) return;
   std::erase_if(excuses_, [&](Instant when) { return now - when > kExcuseLasts; });
   entry->second.is_excused = epochs_.size() == 1 || !excuses_.empty();
   if (!excuses_.empty()) excuses_.erase(excuses_.begin());
 }
 
-void Timetable::computed(const Version& version) {
+void Timetable::computed(const Version& version, const std::string& description) {
   EpochRecord& epoch = epochs_.at(version.epoch);
   Attempt& attempt = epoch.steps.at(version.step);
   if (--attempt.owners_left > 0) return;
@@ -36,7 +36,8 @@ void Timetable::computed(const Version& version) {
   ends_.emplace(version.step, now);
   const Instant before = epoch.steps.at(version.step - 1).ended.value_or(epoch.opened);
   if (verbose_)
-    fmt::print("{:8.1f}   step {} took {:.2f} s\n", seconds(now), version.step.value, seconds(now - before));
+    fmt::print("{:8.1f}   step {} took {:.2f} s. Last was {}\n", seconds(now), version.step.value,
+               seconds(now - before), description);
 }
 
 void Timetable::shown(Step end) {
@@ -74,6 +75,7 @@ size_t Timetable::summarize(const std::string& name, Instant from, double ideal_
       "  gaps between commits              median {:.2f} s, most {:.1f} s; {:.0f}% of the time in gaps of {} s\n",
       quantile(gaps_s, 0.5), quantile(gaps_s, 1), 100 * long_gaps_s / span_s, kLongGapS);
   print_first_steps(from);
+  fmt::print("  owners of slices at the end       {}\n", newest_owners_);
   fmt::print("  steps computed twice              {}\n", repeats);
   fmt::print("  epochs that no fault caused       {} of {}\n", uncaused, epochs);
   return uncaused;

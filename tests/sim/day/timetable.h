@@ -18,8 +18,8 @@ class Timetable {
   // A plan has reached some server. An epoch's first is for the step that it starts from, which is not computed.
   void planned(const Version& version, size_t owners);
   bool is_start(const Version& version) const { return epochs_.at(version.epoch).start == version.step; }
-  // One owner has computed its part.
-  void computed(const Version& version);
+  // One owner has computed its part. The last one's `description` is printed with the step.
+  void computed(const Version& version, const std::string& description);
   // Some server shows all steps before this one.
   void shown(Step end);
   Step end() const { return {commits_.size()}; }
@@ -49,6 +49,7 @@ class Timetable {
   std::multimap<Step, Instant> ends_;  // A step that was computed twice has two.
   std::vector<Instant> commits_;
   std::vector<Instant> excuses_;
+  size_t newest_owners_ = 0;
 };
 
 }  // namespace driftwell::sim
