@@ -19,3 +19,13 @@ Such a day has only about 35 steps, so one step is 3%. It shows a direction, and
 Every run passed the checks of N, of the first digests and of about 55 answers. With seed 9312, one of the new program's 1,693 queries timed out. With 9313, it opened an epoch without a fault during the warm-up. Neither was traced.
 
 We had expected the fixes to cost a little. They cost nothing that shows, but the gain is not proven: the same old `evolve` took from 0.71 to 0.96 s a step in these six runs.
+
+## 3f26a60: physics 10, and backups that answer from their logs
+
+| Seed | Steps an hour, old and new | Longest gap, s | Small queries at the 99th percentile, s | Queries never answered | Bytes written a particle-step |
+|---|---|---|---|---|---|
+| 9421 | 1,360 and 1,400 | 6.1 and 9.9 | 2.7 and 12.3 | 0 and 1 | 17.2 and 19.1 |
+| 9422, on a busy host | 1,400 and 840 | 6.0 and 9.8 | 2.1 and 3.8 | 0 and 5 | 19.5 and 26.8 |
+| 9423 | 1,120 and 1,360 | 10.5 and 9.1 | 1.8 and 3.6 | 0 and 0 | 23.1 and 21.6 |
+
+**These days show no gain in steps, and queries were worse in every pair.** A trial on three servers had led us to expect the opposite. `evolve` took 12% less time in the two quiet pairs, and every check passed.
