@@ -64,7 +64,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The log's layout](log-layout.md): one sync a step, and old steps go by deleting whole files.
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
-- [Hot slices and warm epochs](hot-slices.md): a trial in which backups keep their slices in memory, and an epoch keeps the forecast.
+- [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
@@ -340,6 +340,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`export` called a replayed and pinned step "no longer kept"](bug-replayed-step-of-a-stopped-folder.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
+- [Forces at the inner edge of a shell missed their accuracy](bug-forces-at-the-edge-of-a-hollow.md)
 - [Forces that all but cancel missed their accuracy](bug-forces-that-all-but-vanish.md)
 - [Forces that cancel below the rounding missed their accuracy (open for the strongest cancellation)](bug-forces-below-the-rounding.md)
 - [Forces that cancel missed their accuracy](bug-forces-that-cancel.md)
@@ -472,6 +473,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [Units and masses were changed in silence](bug-units-changed-in-silence.md)
 - [A cosmological snapshot was evolved as an isolated system](bug-cosmological-input.md)
+- [Whole files of other codes were refused](bug-files-of-other-codes.md)
 - [yt and GADGET-4 misread some of our files](bug-other-tools-misread-our-files.md)
 - [The upgrade from version 0.1 dropped kept steps](bug-upgrade-drops-kept-steps.md)
 - [The whole pool hung while it recomputed a lost newest step](bug-recomputation-hangs-on-tight-disks.md)
