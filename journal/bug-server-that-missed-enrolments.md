@@ -14,6 +14,10 @@ absent server knows, so no chain of references is needed.
 The review of this code found a second fault. A server compared a new configuration only with the last that it had accepted. If an honest leader gave up a removal that was
 accepted but not committed, the old member looked new, and its invitation had expired. The committed configuration now counts too.
 
+A third fault showed once on a loaded machine. A restored server found the fork before the fork's first epoch had committed. It then counted the next epoch as news of the pool,
+and refused the true members for good. Now no commit counts as news while a server knows that it is in a fork, and a cold start is recognised in whichever epoch first commits it.
+We inferred this from the logs, and a case of `MetadataLog` stages only the second half.
+
 **Test.** `test_a_server_that_was_away_forms_a_majority_with_members_whose_invitations_have_expired_since`, `test_a_fork_also_ends_when_the_invitations_of_the_others_have_expired`,
 and new cases of `PeerAuthorizerTest` and `ConfigCheckTest`.
 

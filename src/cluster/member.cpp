@@ -493,7 +493,7 @@ void Member::committed(const pb::Append& append) {
   DW_CHECK(session_ && session_->confirmed());  // Rule 5 of consensus/quorum.h: only a commit makes a witness.
   log_is_current_ = true;
   trust_.end(pb::Reply::DONE, "");
-  metadata_.note_date(append.date());
+  if (!forks_.is_in_fork()) metadata_.note_date(append.date());
   if (append.median_date() > 0) told_median_date_.emplace(append.median_date(), context_.now());
   metadata_.mark_committed();
   progress_watch_.rejoined();
@@ -597,7 +597,7 @@ void Member::publish() {
     if (status.blocked_reason.why.empty())
       status.blocked_reason.why = "this server's disk is full, so it can store no steps";
   }
-  if (status.last_heard != Instant{}) metadata_.note_up_to_date(status.last_heard);
+  if (status.last_heard != Instant{} && !forks_.is_in_fork()) metadata_.note_up_to_date(status.last_heard);
   // It may have learned of members in an election, and must link to them before anything can be committed.
   if (metadata_.config() != publisher_.draft().config && !in_open_epoch() && context_.options.on_member_keys) {
     context_.options.on_member_keys(keys_of(*metadata_.config()), {});

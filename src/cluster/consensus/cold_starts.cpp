@@ -35,10 +35,14 @@ void add_cold_start(pb::ClusterConfig& config, const pb::ColdStart& start) {
   if (starts.size() > kMaxColdStarts) starts.DeleteSubrange(0, starts.size() - kMaxColdStarts);
 }
 
+uint64_t last_cold_start(const pb::ClusterConfig& config) {
+  return config.cold_starts().empty() ? 0 : config.cold_starts().rbegin()->epoch();
+}
+
 void describe_committed(const pb::ClusterConfig& committed, pb::NodeStatus& status) {
   status.set_committed_epoch(committed.epoch());
   status.set_committed_revision(committed.revision());
-  status.set_last_cold_start(committed.cold_starts().empty() ? 0 : committed.cold_starts().rbegin()->epoch());
+  status.set_last_cold_start(last_cold_start(committed));
   status.set_disks_trusted_at(committed.disks_trusted().signed_at());
 }
 

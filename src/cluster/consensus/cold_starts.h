@@ -10,6 +10,9 @@ namespace driftwell {
 // Appends it, and forgets the oldest if the list is full.
 void add_cold_start(pb::ClusterConfig& config, const pb::ColdStart& start);
 
+// The epoch of the newest, or 0.
+uint64_t last_cold_start(const pb::ClusterConfig& config);
+
 // Fills in what the two functions below need to know of a server.
 void describe_committed(const pb::ClusterConfig& committed, pb::NodeStatus& status);
 

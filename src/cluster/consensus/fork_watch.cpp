@@ -28,7 +28,7 @@ void ForkWatch::call_roll(const Plan& plan, const std::function<pb::NodeStatus()
 }
 
 bool ForkWatch::note(const pb::NodeStatus& status) {
-  if (forgotten_ && is_forgotten(*forgotten_)) return false;
+  if (is_in_fork()) return false;
   forgotten_ = status;
   return true;
 }
@@ -42,7 +42,7 @@ void ForkWatch::tell_members(const pb::NodeStatus& status) {
 }
 
 void ForkWatch::describe(pb::NodeStatus& status) const {
-  if (forgotten_ && is_forgotten(*forgotten_)) status.set_forgotten_member(forgotten_->server().name());
+  if (is_in_fork()) status.set_forgotten_member(forgotten_->server().name());
   if (status.caught_up()) return;
   status.set_seen_config_epoch(context_.options.seen_config.first);
   status.set_seen_config_revision(context_.options.seen_config.second);

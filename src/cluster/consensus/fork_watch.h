@@ -13,6 +13,8 @@ class ForkWatch {
 
   // Only a server that the pool would take in, or has once taken in, is believed. A revocation ends that.
   bool is_forgotten(const pb::NodeStatus& status) const;
+  // Whether this server has learned of a member that its configuration still lacks.
+  bool is_in_fork() const { return forgotten_ && is_forgotten(*forgotten_); }
   // For the leader of a confirmed epoch.
   // Absent members may have been restored together, and lead a pool of their own. They would never ask for this one.
   void call_roll(const Plan& plan, const std::function<pb::NodeStatus()>& own_status);

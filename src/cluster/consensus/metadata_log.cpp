@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/disputes.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/consensus/revocations.h"
@@ -181,8 +182,8 @@ std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
 // A date that is too late would make this server refuse true members after a restart, so it takes two clocks to advance
 // it. A leader cannot put it back.
 void MetadataLog::note_date(int64_t date) {
-  const auto& starts = state_.config->cold_starts();
-  const bool is_cold_start = !starts.empty() && starts.rbegin()->epoch() == state_.config->epoch();
+  // The epoch of the cold start may have ended before it committed anything.
+  const bool is_cold_start = last_cold_start(*state_.config) != last_cold_start(*state_.committed);
   if (is_cold_start && !up_to_date_at_ && !date_before_cold_start_) date_before_cold_start_ = state_.up_to_date_on;
   date = std::min(context_.options.date(), std::max(date, state_.up_to_date_on));
   if (date <= 0 || std::exchange(state_.up_to_date_on, date) == date) return;

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr uint64_t kShownDigest = 100;
 constexpr uint64_t kSpoiledDigest = 666;
 
-struct NoRules final : LogRules {
+struct NoRules : LogRules {
   using Config = pb::ClusterConfig;
   Config upgraded(Config config, Step) const override { return config; }
   std::string objection_to(const Config&, const Config&, Signatures&) const override { return ""; }
@@ -70,6 +70,41 @@ TEST(MetadataLog, ThatHasForgottenItsHistoriesLendsItsEpochToNoOtherHistory) {
   log.save([] {});
   pool.run(3s);
   EXPECT_EQ(digest_after_poll(MetadataLog(context, rules, {})), kShownDigest) << "after a restart";
+}
+
+struct RulesThatNoteTheAge final : NoRules {
+  std::string doubt_about(const KnownHistory& known, const Config&, const Config*, const Commits&,
+                          Signatures&) const override {
+    age = known.age;
+    return "";
+  }
+  mutable std::optional<Duration> age;
+};
+
+TEST(MetadataLog, WasNotUpToDateInAForkWhoseFirstEpochCommittedNothing) {
+  constexpr int64_t kToday = 1'000'000;
+  net::TestPool pool{{1}};
+  SlowExecutor executor{pool};
+  NoSignatures signatures;
+  MemoryDisk disk;
+  Store store{disk, {}};
+  Context context{{pool, executor, pool[1], disk, store, signatures}, {.date = [] { return kToday; }}};
+  const RulesThatNoteTheAge rules;
+  MetadataLog::write_state(disk, {Epoch{7}, std::make_shared<pb::ClusterConfig>()});
+  MetadataLog log(context, rules, {});
+  log.note_date(kToday - 3600);
+
+  pb::MetadataRecord news;
+  news.mutable_config()->add_cold_starts()->set_epoch(8);
+  news.mutable_config()->set_epoch(9);
+  log.learn(news);
+  log.note_date(kToday);
+  log.mark_committed();
+  log.note_up_to_date(context.now());
+  log.note_fork();
+
+  log.doubt_about(nullptr, {});
+  EXPECT_GE(rules.age, 1h);
 }
 
 }  // namespace
