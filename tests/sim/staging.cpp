@@ -386,9 +386,15 @@ class Stage : Actors {
     advance(other, 3);
     const auto has_doubts = [&] { return referee.config().retention().shortfall().unchecked_steps() > 0; };
     await("check every step", [&] { return !has_doubts(); });
+    const uint64_t checked_in = referee.config().epoch();
     for (int turn = 0; turn < 10 && referee.is_member(leaver); ++turn) {
       admin.focus_on(turn % 2 == 0 ? &run_ : &other);
       const bool has_forgotten = world.timeline.run(1s, has_doubts);
+      // Steps are rightly checked again when the server loses its work. That happens within an epoch.
+      if (has_forgotten && referee.config().epoch() == checked_in) {
+        await("check every step again", [&] { return !has_doubts(); });
+        continue;
+      }
       require(!has_forgotten || !referee.is_member(leaver), "a new epoch voids the inventories during a removal");
     }
   }
