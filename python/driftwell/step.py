@@ -9,14 +9,15 @@ import threading
 import time
 import weakref
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
-from .answers import Answer, Picture
+from .answers import Answer, Expansion, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
 from .files import whole_file
 from .servers import BeingRecomputed, ForkSafeLock, decoded
-from .units import AXES, NUMBER
+from .units import ANGLES, AXES, NUMBER
 
 # A pin is short and renewed: a script that dies holds the pool's disks for a minute.
 PIN_S = 60
@@ -63,6 +64,8 @@ class Step:
 
     The quantities are x, y, z, vx, vy, vz, lx, ly, lz, r, vr, speed, the cylindrical R, phi, vR and vphi, and vlos along
     the line of sight. They refer to the frame given by the keywords `centre`, `velocity` and `pole`: see `frame`.
+    `potential` and `energy` are for each unit of mass. With observer=(x, y, z, vx, vy, vz) in that frame, there are also
+    l and b in degrees, distance, and pm_l (with cos b) and pm_b in mas/yr, and vlos is seen from there.
     """
 
     def __init__(self, servers, step, replay=False, pinned=False):
@@ -154,8 +157,9 @@ class Step:
     def histogram(self, x, xrange, y=None, yrange=None, **options):
         """`mass` and `count`, indexed [x, y], with `x_edges` and `y_edges`. `x` and `y` name quantities. Also takes
         xbins, ybins, xscale="log", yscale, mean, centre, velocity and pole."""
+        units = {**AXES, **ANGLES}
         return self._arrays("/histogram", dict(options, x=x, xrange=xrange, y=y, yrange=yrange),
-                            x_edges=AXES.get(x, NUMBER), y_edges=AXES.get(y, NUMBER))
+                            x_edges=units.get(x, NUMBER), y_edges=units.get(y, NUMBER))
 
     def projection(self, axis="z", centre=None, width=None, pixels=512, weight="mass", **selection):
         """Surface `density`, bottom row first, seen along "x", "y", "z" or any direction, with its `centre`, `width`,
@@ -197,6 +201,23 @@ class Step:
     def rotation_curve(self, centre, rmax, count=16, velocity=None, pole=None):
         """The `circular_speed` at `count` evenly spaced `radii` in the frame's plane, from the force of all particles."""
         return self._arrays("/rotation-curve", dict(centre=centre, rmax=rmax, count=count, velocity=velocity, pole=pole))
+
+    def field(self, points: Any) -> Answer:
+        """The `acceleration` and the `potential` at up to 10,000 points, given as an array of shape (n, 3). They are
+        direct sums over all particles, and include external potentials."""
+        array = np.asarray(points, np.float64)
+        if array.ndim not in (1, 2) or array.shape[-1] != 3:
+            raise BadRequest(f"points must have the shape (n, 3), not {array.shape}")
+        with tempfile.TemporaryFile() as file:
+            self._fetch(file, "/field", dict(format="npz"), body=" ".join(map(repr, array.ravel().tolist())))
+            return Answer.from_archive(file)
+
+    def expansion(self, scale: float, nmax: int = 14, lmax: int = 6, **selection: Any) -> Expansion:
+        """The selected particles' potential in the basis of Hernquist and Ostriker, with that scale radius, in the frame
+        of `centre` and `pole`. Its `to_galpy()` gives a potential in which to integrate orbits."""
+        with tempfile.TemporaryFile() as file:
+            self._fetch(file, "/expansion", dict(selection, scale=scale, nmax=nmax, lmax=lmax, format="npz"))
+            return Expansion.from_archive(file)
 
     def force_check(self, count=None, **selection):
         """For operators: the forces that took this step to the next, beside direct summation."""
@@ -266,8 +287,8 @@ class Step:
             self._fetch(file, query, dict(parameters, format="npz"))
             return Answer.from_archive(file, **dimensions)
 
-    def _fetch(self, file, query, parameters, method="GET"):
-        body = id_list(parameters.pop("ids", None))
+    def _fetch(self, file, query, parameters, method="GET", body=None):
+        body = body or id_list(parameters.pop("ids", None))
         if isinstance(parameters.get("cut"), dict):
             parameters["cut"] = cut_list(parameters["cut"])
 

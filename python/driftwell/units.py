@@ -16,27 +16,34 @@ TIME, DENSITY, ENERGY, ACCELERATION = (1, 0, -1), (-3, 1, 0), (0, 1, 2), (-1, 0,
 # By the name of an array. Those whose unit depends on the query are named where it is asked.
 DIMENSIONS = {
     **dict.fromkeys(["coordinates", "centre", "centres", "centre_of_mass", "edges", "radii"], LENGTH),
-    **dict.fromkeys(["width", "height", "distances"], LENGTH),
+    **dict.fromkeys(["width", "height", "distances", "scale"], LENGTH),
     **dict.fromkeys(["mass", "masses", "type_masses", "selected_mass", "resolution_mass"], MASS),
+    **dict.fromkeys(["cos_coefficients", "sin_coefficients"], MASS),
     **dict.fromkeys(["velocities", "mean_velocity", "velocity", "circular_speed"], VELOCITY),
     **dict.fromkeys(["radial_velocity", "radial_dispersion", "tangential_speed"], VELOCITY),
     **dict.fromkeys(["time", "times"], TIME),
     **dict.fromkeys(["density", "densities"], DENSITY),
     **dict.fromkeys(["kinetic_energy", "potential_energy", "energy"], ENERGY),
-    **dict.fromkeys(["exact", "applied", "inward_acceleration"], ACCELERATION),
+    **dict.fromkeys(["exact", "applied", "acceleration", "inward_acceleration"], ACCELERATION),
     "surface_density": (-2, 1, 0),
     "potential": (0, 0, 2),
+    "G": (1, -1, 2),
     "momentum": (0, 1, 1),
     "angular_momentum": (1, 1, 1),
 }
 
 # By the quantity along a histogram's axis.
 AXES = {
-    **dict.fromkeys(["x", "y", "z", "r", "R"], LENGTH),
+    **dict.fromkeys(["x", "y", "z", "r", "R", "distance"], LENGTH),
     **dict.fromkeys(["vx", "vy", "vz", "vr", "speed", "vR", "vphi", "vlos"], VELOCITY),
     **dict.fromkeys(["lx", "ly", "lz"], (1, 0, 1)),
+    **dict.fromkeys(["potential", "energy"], (0, 0, 2)),
 }
 DIMENSIONS.update({f"{kind}_{name}": AXES[name] for kind in ("mean", "dispersion") for name in AXES})
+
+# These quantities and arrays have the same units in every run.
+ANGLES = {prefix + name: unit for prefix in ("", "mean_", "dispersion_")
+          for name, unit in dict(l="degree", b="degree", pm_l="mas/yr", pm_b="mas/yr").items()}
 
 
 def _name_of(size, known):
@@ -53,6 +60,8 @@ class Units:
 
     def name(self, dimensions):
         """Such as "kpc", or "(1e10*Msun)/kpc**3". A pure number has the empty name."""
+        if isinstance(dimensions, str):  # One of ANGLES.
+            return dimensions
         factors = [(base, power) for base, power in zip(self._bases, dimensions) if power]
         if len(factors) == 1 and factors[0][1] == 1:
             return factors[0][0]

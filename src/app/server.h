@@ -8,6 +8,7 @@
 
 #include "platform/address.h"
 #include "platform/trust/credentials.h"
+#include "query/sorted_steps.h"
 
 namespace driftwell {
 
@@ -34,12 +35,18 @@ struct ServerConfig {
   uint64_t disk_bytes = 0;
   uint64_t bytes_per_second = 0;
   std::optional<double> query_share;  // Of the threads.
+  SortedSteps sorted_steps = SortedSteps::disk;
 
   // The one that was given, or else the one kept from an earlier start. Throws InputError if there is neither.
   pb::Invitation invitation_in_force() const;
   uint64_t pool() const;
+  // Those for which its certificate should be valid.
+  std::vector<std::string> hosts() const;
   bool https(const Address& listener) const { return tls && !listener.loopback(); }
 };
+
+// The warning for a server whose invitation reserves its host for another lab.
+std::string describe_reserved_host(const std::string& host);
 
 // The file that names the process of a running server.
 inline std::filesystem::path pid_file(const std::filesystem::path& server_dir) { return server_dir / "pid"; }

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "balance/params.h"
+#include "balance/partition/partition.h"
 #include "support/pool_model.h"
 
 namespace driftwell::balance {
@@ -19,6 +20,10 @@ ModelStep run(PoolModel& pool, int steps) {
     mean.time_s += step.time_s / step.ideal_s / steps;
     mean.moved += step.moved / steps;
     mean.copied += step.copied / steps;
+    mean.promoted += step.promoted / steps;
+    mean.idle += step.idle / steps;
+    mean.slow_owners += step.slow_owners / steps;
+    mean.slowest += step.slowest / steps;
     mean.new_pairs += step.new_pairs / steps;
     mean.most_stretches = std::max(mean.most_stretches, step.most_stretches);
   }
@@ -109,6 +114,67 @@ TEST(Balancer, ANewLeaderKeepsThePlanOfTheOld) {
   EXPECT_LT(run(pool, 10).moved, 0.02);
 }
 
+// Like one-core virtual machines, whose speeds wander with the load of their hosts.
+ModelSettings crowded_pool(uint64_t seed) {
+  return {.servers = 80,
+          .labs = 40,
+          .particles_each = 3e5,
+          .speed_spread = 1.8,
+          .wander = 0.1,
+          .jitter = 0.08,
+          .seed = seed,
+          .load_ns = 450,
+          .crowding = 0.18};
+}
+
+TEST(Balancer, LoansFollowWanderingSpeedsAndTheCutsStandStill) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    PoolModel pool(crowded_pool(seed));
+    run(pool, 40);
+    const ModelStep steady = run(pool, 150);
+    EXPECT_LT(steady.slowest, 1.6) << seed;  // Without loans it is about 1.9.
+    EXPECT_LT(steady.moved, 0.001) << seed;
+    EXPECT_LT(steady.copied, 0.005) << seed;
+    EXPECT_LT(pool.runs_each(), 2.5) << seed;
+  }
+}
+
+TEST(Balancer, NoiseThatIsNewInEveryStepIsNotFollowed) {
+  PoolModel pool({.servers = 80, .labs = 40, .particles_each = 3e5, .jitter = 0.13});
+  run(pool, 40);
+  EXPECT_LT(run(pool, 100).promoted, 0.0002);  // Wandering speeds make it 0.01.
+}
+
+TEST(Balancer, ANewLeaderCarriesOnWithTheLoansOfTheOld) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    PoolModel pool(crowded_pool(seed));
+    run(pool, 60);
+    pool.servers().front().present = false;
+    pool.recover(true);
+    run(pool, 2);  // Planned before it has seen a step.
+    EXPECT_GT(run(pool, 1).promoted, 0) << seed;
+    EXPECT_LT(run(pool, 20).moved, 0.002) << seed;
+  }
+}
+
+TEST(Balancer, ASlowDiskBacksUpNothingAndTakesNothingOver) {
+  for (const double share : {0.6, 10.0}) {
+    PoolModel pool(crowded_pool(1));
+    run(pool, 40);
+    const ServerId slow = id_of(pool, 5);
+    pool.servers()[5].traits.store_limit_bytes = share * pool.owned(slow) * kStoredBytes;
+    run(pool, 2);  // Planned already.
+    double moved = 0;
+    for (int step = 0; step < 40; ++step) {
+      const double owned = pool.owned(slow);
+      moved += pool.step().moved;
+      EXPECT_LE(pool.owned(slow), owned) << "in step " << step;
+      EXPECT_EQ(pool.held(slow), pool.owned(slow)) << "in step " << step;
+    }
+    EXPECT_LT(moved, 0.02);
+  }
+}
+
 TEST(Balancer, TheLeaderOfALargePoolIsGivenLessWork) {
   PoolModel pool({.servers = 400, .labs = 20, .particles_each = 2e5});
   run(pool, 30);
@@ -162,6 +228,90 @@ TEST(Balancer, AFalseAlarmMovesFewParticles) {
   pool.servers()[3].speed = 1;
   EXPECT_LT(run(pool, 6).moved, 0.0005);  // Out and back by cuts would be 0.02.
   EXPECT_NEAR(pool.owned(id_of(pool, 3)), owned, 0.05 * owned);
+}
+
+TEST(Balancer, AServerWithCpuTimeDoesNotRestForItsSlowSteps) {
+  for (const int slow_steps : {0, 1, 2}) {
+    PoolModel pool({.servers = 80, .labs = 40, .particles_each = 3e5});
+    run(pool, 30);
+    ModelServer& server = pool.servers()[3];
+    const double owned = pool.owned(server.traits.id);
+    server.speed = server.unthrottled_speed = 0.1;
+    run(pool, slow_steps);
+    server.speed = server.unthrottled_speed = 1;
+    if (slow_steps == 0) pool.balancer().slowed(server.traits.id, 0.1);
+    pool.recover();
+    run(pool, 50);  // A rest would last for 130 more.
+    EXPECT_GT(pool.owned(server.traits.id), 0.7 * owned) << slow_steps;
+  }
+}
+
+TEST(Balancer, OnANoisyDayAllButTheSlowestServersOwnSlices) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    ModelSettings settings = crowded_pool(seed);
+    settings.working_day_speeds = true;
+    settings.long_stalls = 0.001;
+    settings.misstatements = 0.03;
+    PoolModel pool(settings);
+    run(pool, 30);
+    for (int epoch = 0; epoch < 8; ++epoch) {
+      pool.recover(epoch == 4);
+      const ModelStep mean = run(pool, 15);
+      EXPECT_LT(mean.idle, 1) << seed << " in epoch " << epoch;
+      EXPECT_EQ(mean.slow_owners, 0) << seed << " in epoch " << epoch;
+    }
+  }
+}
+
+TEST(Balancer, ANewLeaderRelievesAStragglerAtOnce) {
+  PoolModel pool(crowded_pool(1));
+  run(pool, 40);
+  const double owned = pool.owned(id_of(pool, 7));
+  pool.servers()[7].speed *= 0.28;
+  pool.recover(true);
+  run(pool, 1);
+  EXPECT_LT(pool.owned(id_of(pool, 7)), 0.5 * owned);
+}
+
+TEST(Balancer, ANewLeaderLeavesTheDomainsInPlaceThoughAServerOwnsOnlyLoans) {
+  for (const uint64_t seed : {1, 2, 3}) {
+    PoolModel pool(crowded_pool(seed));
+    run(pool, 40);
+    Plan plan = pool.plan();
+    const ServerId stray = plan.slices.front().owner;
+    for (SlicePlan& slice : plan.slices) {
+      if (slice.owner == stray) slice = {slice.id, slice.from, slice.backups.front()};
+    }
+    plan.slices.back().owner = stray;
+    plan.slices.back().backups.clear();
+    WorkerSet worker_set{.leader = id_of(pool, 0)};
+    for (const ModelServer& server : pool.servers()) worker_set.servers.push_back(server.traits);
+    const Draft draft(worker_set, std::vector<SpeedEstimate>(worker_set.servers.size()), 0);
+    EXPECT_EQ(partition_of(plan, draft).domains.back().server, stray);
+  }
+}
+
+TEST(Balancer, OneStepShowsThatAServerHasBeenThrottled) {
+  PoolModel pool({.servers = 40, .labs = 4});
+  run(pool, 30);
+  const double owned = pool.owned(id_of(pool, 7));
+  pool.servers()[7].speed = 0.45;
+  run(pool, 3);  // Two were planned already.
+  EXPECT_LT(pool.owned(id_of(pool, 7)), 0.65 * owned);
+}
+
+// After six steps the first large move is under way, and after 60 the loans follow the speeds.
+TEST(Balancer, ANewEpochMovesNoCutsAndMakesOnlyUrgentLoans) {
+  for (const int steps : {6, 60}) {
+    PoolModel pool(crowded_pool(1));
+    run(pool, steps);
+    pool.recover();
+    const ModelStep opening = run(pool, 2);
+    EXPECT_EQ(opening.moved + opening.copied, 0) << steps;
+    EXPECT_LT(opening.promoted, 0.002) << steps;  // A server that would be very late still lends. Later it is 0.01.
+    const ModelStep later = run(pool, 5);
+    EXPECT_GT(later.moved + later.promoted, 0) << steps;
+  }
 }
 
 TEST(Balancer, NewsOfASlowServerIsActedOnInTheNextPlan) {

@@ -13,6 +13,7 @@
 
 #include <cmath>
 
+#include "gravity/software_fma.h"
 #include "gravity/tree/cell.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -45,7 +46,7 @@ HWY_INLINE Floats fma(Floats a, Floats b, Floats c) {
 #else
   float x[kWidth], y[kWidth], z[kWidth];
   store(a, x), store(b, y), store(c, z);
-  for (int i = 0; i < kWidth; ++i) z[i] = std::fma(x[i], y[i], z[i]);
+  for (int i = 0; i < kWidth; ++i) z[i] = fma_in_software(x[i], y[i], z[i]);
   return load(z);
 #endif
 }
@@ -98,6 +99,9 @@ HWY_INLINE Ints counting_from(int first) {
   alignas(64) static constexpr Lanes<int32_t> kCounting{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
   return load(kCounting.data()) + all_ints(first);
 }
+
+// Operations on vectors take some cycles each, so a loop whose steps are long chains takes this many steps abreast.
+constexpr int kAbreast = kWidth == kLanes ? 4 : 2;
 
 // A first guess y at 1/sqrt(x), from the bits of x alone: the CPUs' own estimates differ. Then x y^2 is in
 // [3/4, 27/32], and the polynomials below are minimax fits of its powers over that range.

@@ -21,6 +21,7 @@ class Stage : Actors {
   explicit Stage(const Actors& actors) : Actors(actors), run_(*referee.runs().begin()) {}
 
   void cut_power_after_a_promise() { sim::cut_power_after_a_promise(*this); }
+  void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }
 
   // Both holders of a kept step fall silent again and again, so that they rest for ever longer before they may work.
@@ -136,7 +137,7 @@ class Stage : Actors {
     const std::vector<Host*> leavers = followers(2);
     for (Host* host : leavers) {
       admin.remove(*host);
-      admin.ask(removal_of(*host), [this, host] {
+      admin.ask(removal_of(*host), [&referee = referee, host] {
         require(!referee.is_member(*host), "the removal of {} is confirmed, but it is a member", host->name());
       });
     }
@@ -385,9 +386,15 @@ class Stage : Actors {
     advance(other, 3);
     const auto has_doubts = [&] { return referee.config().retention().shortfall().unchecked_steps() > 0; };
     await("check every step", [&] { return !has_doubts(); });
+    const uint64_t checked_in = referee.config().epoch();
     for (int turn = 0; turn < 10 && referee.is_member(leaver); ++turn) {
       admin.focus_on(turn % 2 == 0 ? &run_ : &other);
       const bool has_forgotten = world.timeline.run(1s, has_doubts);
+      // Steps are rightly checked again when the server loses its work. That happens within an epoch.
+      if (has_forgotten && referee.config().epoch() == checked_in) {
+        await("check every step again", [&] { return !has_doubts(); });
+        continue;
+      }
       require(!has_forgotten || !referee.is_member(leaver), "a new epoch voids the inventories during a removal");
     }
   }
@@ -660,7 +667,6 @@ class Stage : Actors {
     host.set_hang(queue, Runtime::Hang::none);
   }
 
-  // The next three show known issues (tests/known_issues/test_long_gaps.py).
   void spin_for_good() {
     require_promised_gap([](Host& host) { host.set_hang(Queue::compute, Runtime::Hang::spinning); }, 2s);
   }
@@ -669,6 +675,7 @@ class Stage : Actors {
     require_promised_gap([](Host& host) { host.pause(); }, 2s);
   }
 
+  // This shows a known issue (tests/known_issues/test_long_gaps.py).
   void cut_links_inside_a_lab() {
     const auto cut = [&](Host& host) {
       HostSet lab;
@@ -1395,6 +1402,12 @@ const std::map<std::string, Situation>& situations() {
        {&Stage::restore_disks_in_two_labs, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"power-cut-after-a-promise",
        {&Stage::cut_power_after_a_promise, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
+      {"overtaken-append",
+       {&Stage::overtake_an_append,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 5, 0);
+          scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::fixed));  // For a flat relay tree.
+        }}},
       {"split-during-a-change",
        {&Stage::split_during_a_change, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"restored-founders", {&Stage::restore_founders, found_one_by_one}},

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "balance/draft.h"
+#include "balance/partition/partition.h"
 
 namespace driftwell::balance {
 
@@ -11,7 +11,8 @@ struct Opening {
   Plan plan;
   std::vector<double> counts;                       // Of each slice.
   std::map<SliceId, std::vector<ServerId>> unable;  // See FoundSlice.
-  Plan former_plan;        // The same slices with the owners that they had, even those that have left.
+  Plan former_plan;  // The same slices with the owners that they had, even those that have left.
+  Basis basis = Basis::guessed;
   bool continues = false;  // Most of the slices are those of the previous plan.
 };
 
@@ -25,5 +26,9 @@ Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64
 // the holder that would finish first. `previous` may be of a later step, or empty. A slice that it does not know goes
 // to the holder that also holds its neighbours, which was most likely its owner.
 Opening adopt_found(const Draft& draft, const std::vector<FoundSlice>& found, const Plan& previous);
+
+// Gives each slice back to its owner in `observed`, which has it in memory, if that server is a holder and may own it.
+// This undoes the loans and returns that were planned for the steps that have been given up.
+void keep_owners(const Draft& draft, const Plan& observed, Plan& plan);
 
 }  // namespace driftwell::balance

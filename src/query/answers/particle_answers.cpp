@@ -6,7 +6,9 @@
 #include "proto/query.pb.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
+#include "query/answers/mass_models.h"
 #include "query/holder/fields.h"
+#include "query/holder/smooth_potential.h"
 #include "query/params.h"
 
 namespace driftwell {
@@ -35,7 +37,8 @@ constexpr const char* kHdf5 = "application/x-hdf5";
 struct Batch {
   const Physics& physics;
   const Particles& particles;
-  std::span<const Force> forces;  // Empty unless potentials are wanted.
+  std::span<const Force> forces;         // Empty unless potentials are wanted.
+  const pb::MassModel* model = nullptr;  // Gives the potentials of a large cutout, in place of those.
 };
 
 struct Column {
@@ -48,9 +51,10 @@ struct Column {
 Bytes potentials_of(const Batch& batch) {
   const double unit = force_units(batch.physics).potential;
   std::vector<double> potentials;
-  for (size_t i = 0; i < batch.forces.size(); ++i) {
-    potentials.push_back(unit * batch.forces[i].potential +
-                         external_force(batch.physics, batch.particles, i).potential);
+  const std::vector<Force> forces = batch.model ? smooth_potentials(*batch.model, batch.particles)
+                                                : std::vector(batch.forces.begin(), batch.forces.end());
+  for (size_t i = 0; i < forces.size(); ++i) {
+    potentials.push_back(unit * forces[i].potential + external_force(batch.physics, batch.particles, i).potential);
   }
   return Bytes(bytes_of(potentials));
 }
@@ -95,13 +99,14 @@ struct ResultSet {
     if (!file) return visit({physics, few, forces});
     uint64_t offset = 0;
     for (const size_t size : part_bytes)
-      visit({physics, unpack(file->read(std::exchange(offset, offset + size), size))});
+      visit({physics, unpack(file->read(std::exchange(offset, offset + size), size)), {}, model.get()});
   }
 
   Physics physics;
   uint64_t count = 0;
   Particles few;
   std::vector<Force> forces;
+  std::shared_ptr<const pb::MassModel> model;
   std::shared_ptr<OpenFile> file;
   std::vector<size_t> part_bytes;  // Of the packed parts in the file. There are none if it is the finished HDF5.
   Admission::Ticket transfer;      // For the file.
@@ -176,7 +181,8 @@ class Fetcher {
     pick.set_without_velocities(!has(fields_, "velocities"));
     if (selection.ids().empty()) first_scan_ = room_.allow_first_scan(reader_.asker());
     pick.set_max_per_part(reader_.share_of_first_scan(selection, first_scan_.particles));
-    reader_.pick(selection, pick, std::bind_front(&Fetcher::make_room, this), std::bind_front(&Fetcher::store, this));
+    reader_.pick(selection, pick, std::bind_front(&Fetcher::make_room, this, std::cref(selection)),
+                 std::bind_front(&Fetcher::store, this));
 
     if (writer_) {
       reader_.compute(kMaxInMemory, [&] { writer_->finish(); });
@@ -184,7 +190,7 @@ class Fetcher {
       std::filesystem::remove(path_);
     }
     reader_.compute(result_->few.size(), [&] { result_->few = sorted_by_id(result_->few); });
-    if (has(fields_, "potential")) add_potentials();
+    if (has(fields_, "potential") && !result_->model) add_potentials();
     return result_;
   }
 
@@ -195,7 +201,7 @@ class Fetcher {
   }
 
   // The count is the first good estimate of a cutout's cost. Little has been spent on it so far.
-  void make_room(uint64_t total) {
+  void make_room(const pb::Selection& selection, uint64_t total) {
     result_->count = total;
     if (total <= kMaxInMemory) {
       reserve_answer(total);
@@ -205,18 +211,18 @@ class Fetcher {
       }
       return result_->few.reserve(total);
     }
-    if (has(fields_, "potential")) {
-      throw HttpError(413,
-                      "that is {} particles, and potentials come for {} at a time; choose fewer, or use `driftwell "
-                      "export --forces`",
-                      total, kMaxInMemory);
-    }
-    check_room(room_, total);
+    // A potential adds an eighth to a particle's bytes.
+    const uint64_t stored = total + (has(fields_, "potential") && format_ == "hdf5" ? total / 8 : 0);
+    check_room(room_, stored);
     place_.reset();
     reader_.asker().reserve_answer(kStreamBytes);
-    result_->transfer = room_.admit_transfer(reader_.asker(), total * kScratchBytesPerParticle);
-    place_ = room_.admit_bulk(reader_);
-    result_->room_for_file = reserve_room(room_, total);
+    result_->transfer = room_.admit_transfer(reader_.asker(), stored * kScratchBytesPerParticle);
+    if (has(fields_, "potential")) {
+      result_->model = reader_.pool().mass_models.get(reader_, selection);
+    } else {
+      place_ = room_.admit_bulk(reader_);
+    }
+    result_->room_for_file = reserve_room(room_, stored);
     if (format_ == "hdf5") {
       path_ = unused_name(room_.scratch_folder());
       writer_.emplace(path_, hdf5_options(reader_, fields_, total));
@@ -232,7 +238,8 @@ class Fetcher {
     reader_.compute(bytes / kPackedBytesPerParticle, [&] {
       for (const Bytes& packed : batch) {
         if (writer_) {
-          writer_->append(unpack(packed));
+          const Particles part = unpack(packed);
+          writer_->append(part, result_->model ? smooth_potentials(*result_->model, part) : std::vector<Force>());
         } else if (result_->file) {
           result_->file->append(packed);
           result_->part_bytes.push_back(packed.size());
@@ -319,6 +326,31 @@ void send_frame(const BodySink& sink, ByteView frame) {
   sink(frame);
 }
 
+// A download is sent in sections of whole slices. Each ends with a bookmark, from which any server can go on.
+struct Section {
+  pb::Share slices;
+  uint64_t particles = 0;
+  uint64_t bookmark = 0;  // A hash of the step's version, and of all slices up to here.
+};
+
+std::vector<Section> sections_after(uint64_t bookmark, const pb::StepMap& map) {
+  constexpr uint64_t kParticlesInASection = 500'000;  // Or one slice more. The client holds a section in memory.
+  std::vector<Section> sections(1);
+  uint64_t hash = checksum(map.version().SerializeAsString());
+  for (const pb::StepMap::Slice& slice : map.slices()) {
+    if (slice.count() == 0) continue;
+    if (sections.back().particles >= kParticlesInASection) sections.emplace_back();
+    Section& section = sections.back();
+    section.slices.add_parts()->set_slice(slice.id());
+    section.particles += slice.count();
+    section.bookmark = hash = checksum(fmt::format("{} {} {}", hash, slice.id(), slice.count()));
+  }
+  if (bookmark == 0) return sections;
+  const auto last_sent = std::ranges::find(sections, bookmark, &Section::bookmark);
+  if (last_sent == sections.end()) throw HttpError(409, "the step is now stored in other slices; give bookmark=0");
+  return {last_sent + 1, sections.end()};
+}
+
 }  // namespace
 
 Answerer ask_particles(Parameters& parameters) {
@@ -348,27 +380,36 @@ Answerer ask_particles(Parameters& parameters) {
 }
 
 // A whole step would not fit on one server's disk, so this alone is sent while it is fetched. It proves itself whole.
-Answerer ask_download(Parameters&) {
-  return [](StepReader& reader, Room& room) {
+Answerer ask_download(Parameters& parameters) {
+  return [bookmark = parameters.whole("bookmark", 0, UINT64_MAX)](StepReader& reader, Room& room) {
     reader.asker().reserve_answer(kStreamBytes);
     const Admission::Ticket transfer = room.admit_transfer(reader.asker(), 0);
     const Admission::Ticket place = room.admit_bulk(reader);
-    pb::Pick pick;
-    pick.set_max_per_part(reader.share_of_first_scan({}, query_params::kParticlesInLaterScan));
     pb::StepHeader header;
     *header.mutable_run() = reader.run();
     *header.mutable_commit() = reader.commit();
     if (!is_sound(reader.standing())) *header.mutable_standing() = reader.standing();
     for (const uint64_t count : reader.count_types()) header.add_type_counts(count);
-    return HttpResponse{.content_type = "application/octet-stream",
-                        .stream = [reader, header, pick, transfer](const BodySink& sink) {
-                          send_frame(sink, header.SerializeAsString());
-                          const auto send_batch = [&](std::span<const Bytes> batch) {
-                            for (const Bytes& packed : batch) send_frame(sink, packed);
-                          };
-                          StepReader(reader).pick(
-                              {}, pick, [](uint64_t) {}, send_batch);
-                        }};
+    const std::vector<Section> sections = sections_after(bookmark.value_or(0), reader.map());
+    const auto send_all = [reader, header, sections, bookmark, transfer](const BodySink& sink) {
+      send_frame(sink, header.SerializeAsString());
+      const auto send_batch = [&](std::span<const Bytes> batch) {
+        for (const Bytes& packed : batch) send_frame(sink, packed);
+      };
+      StepReader section_reader = reader;
+      const pb::Version version = section_reader.map().version();
+      for (const Section& section : sections) {
+        section_reader.restrict_to(version, section.slices);
+        pb::Pick pick;
+        pick.set_max_per_part(section_reader.share_of_first_scan({}, query_params::kParticlesInLaterScan));
+        section_reader.pick(
+            {}, pick, [](uint64_t) {}, send_batch);
+        ByteWriter end;
+        end.put(section.bookmark);
+        if (bookmark) send_frame(sink, end.take());
+      }
+    };
+    return HttpResponse{.content_type = "application/octet-stream", .stream = send_all};
   };
 }
 

@@ -20,12 +20,15 @@ namespace driftwell {
 // Names the step of every answer that is about one.
 constexpr const char* kStepHeader = "Driftwell-Step";
 
+class MassModels;
+
 // The parts of the service through which a request reaches the pool.
 struct PoolAccess {
   const ViewWatch& watch;
   EngineClient& engine;
   Commands& commands;
   DigestLog& digests;
+  MassModels& mass_models;
   RunId run = 0;  // The run that the request is about (run_routes.h), or 0 if the pool has none.
 
   // The newest view, with that run selected. Throws a 503 if this server may not answer for the pool.
@@ -115,6 +118,8 @@ class StepReader {
   std::array<uint64_t, kTypes> count_types();
   // query/holder/census.h says what the sums are.
   Sums take_census(const pb::Selection& selection, const pb::Census& census);
+  // query/holder/expansion.h says what the sums are.
+  Sums expand(const pb::Selection& selection, const pb::Expansion& expansion);
   // query/holder/fields.h says what the sums are.
   Sums field_at(Particles targets, pb::FieldAt::Method method);
 

@@ -13,8 +13,7 @@ constexpr size_t kParticlesPerServer = 256;
 constexpr double kBareStepS = 0.36;
 
 // For each particle, as measured on one-core virtual machines.
-constexpr double kWholeBytes = 33, kChangeBytes = 3;
-constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9;
+constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9, kHotLoadS = 45e-9;
 
 Options simulation_options(const DayOptions& options) {
   return {.servers = options.servers, .particles = kParticlesPerServer * options.servers, .calm = true, .day = true};
@@ -34,8 +33,11 @@ double modelled_size(Lane lane, const Packet& packet) {
   }
   const auto message = parse<pb::Message>(*packet.body);
   const pb::StepMessage& step = message.step();
-  return actual + weight * kWholeBytes * static_cast<double>(step.migrants().count()) + modelled_bytes(step.cells()) +
-         modelled_bytes(step.member_summary().summaries()) + modelled_bytes(step.group_summary().summaries());
+  const pb::Hedge& hedge = step.hedge();
+  return actual + modelled_bytes(hedge.request().brief()) + modelled_bytes(hedge.cell_reply().cells()) +
+         modelled_bytes(hedge.result().costs()) + weight * kWholeBytes * static_cast<double>(step.migrants().count()) +
+         modelled_bytes(step.cells()) + modelled_bytes(step.member_summary().summaries()) +
+         modelled_bytes(step.group_summary().summaries());
 }
 
 }  // namespace
@@ -65,6 +67,10 @@ Day::Day(const DayOptions& options)
   world_.fabric.handling_time = [cores](ServerId server, Lane lane, const Packet& packet) {
     return cores.at(server)->carry(lane, modelled_size(lane, packet));
   };
+  world_.on_start = [this, referee = world_.on_start](Host& host) {
+    if (referee) referee(host);
+    duties_[host.id].plans = 0;
+  };
   world_.on_plan = std::bind_front(&Day::take_plan, this);
   world_.on_view = [this, referee = world_.on_view](Host& host, const PoolView& view) {
     referee(host, view);
@@ -74,6 +80,7 @@ Day::Day(const DayOptions& options)
 
 size_t Day::play() {
   double mean_speed = options_.slow_from_start ? mix_speeds() : 1;
+  if (options_.wander) wander();
   operator_.found_pool();
   timeline_.run(world_.scenario.submit_after);
   size_t uncaused = pass("From the submission", options_.healthy_s, mean_speed);
@@ -87,8 +94,14 @@ size_t Day::play() {
 size_t Day::pass(const std::string& name, int span_s, double mean_speed) {
   if (span_s == 0) return 0;
   const Instant from = timeline_.now();
+  auto before = timeline_.counts();
   timeline_.run(std::chrono::seconds(span_s));
-  return timetable_.summarize(name, from, kBareStepS / mean_speed);
+  const size_t uncaused = timetable_.summarize(name, from, kBareStepS / mean_speed);
+  auto after = timeline_.counts();
+  const auto count = [&](const char* event) { return after[event] - before[event]; };
+  fmt::print("  hedged walks                      {} asked for, {} declined, {} delivered\n", count("help asked for"),
+             count("help declined"), count("slice walked for its owner"));
+  return uncaused;
 }
 
 // The force pass charges for itself. This adds what it costs to get slices into memory.
@@ -101,9 +114,13 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
   std::set<ServerId> owners;
   double owned = 0;
   double taken_over = 0;
+  size_t stretches = 0;
   for (size_t i = 0; i < plan.slices.size(); ++i) {
     const SlicePlan& slice = plan.slices[i];
-    if (i == 0 || slice.owner != plan.slices[i - 1].owner) owners.insert(slice.owner);
+    if (i == 0 || slice.owner != plan.slices[i - 1].owner) {
+      owners.insert(slice.owner);
+      ++stretches;
+    }
     if (std::ranges::count(slice.backups, host.id) > 0) duties.backed_up.insert(slice.id);
     if (slice.owner != host.id) continue;
     const double count =
@@ -112,18 +129,25 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
     if (backed_up.contains(slice.id)) taken_over += count;
   }
   timetable_.planned(version, owners.size());
-  if (!timetable_.is_start(version) && owners.contains(host.id)) duties.steps.push_back(version);
+  if (!timetable_.is_start(version) && owners.contains(host.id)) {
+    duties.steps.emplace_back(version, fmt::format("{:.1f}M particles and {} backups. The pool has {} stretches",
+                                                   owned / 1e6, duties.backed_up.size(), stretches));
+  }
   if (timetable_.is_start(version)) {
     host.core->spend(owned * (timetable_.end() == Step{} ? kGenerateS : kRewindS));
     host.core->hold(owned);
   }
-  host.core->spend(kLoadS * taken_over);
+  host.core->spend((++duties.plans > kSlicesPerServer ? kHotLoadS : kLoadS) * taken_over);
 }
 
 void Day::take_kick(ServerId server) {
-  std::deque<Version>& steps = duties_.at(server).steps;
+  auto& steps = duties_.at(server).steps;
   if (steps.empty()) return;  // The job is left over from an earlier epoch.
-  Core::current()->on_job_end = [this, version = steps.front()] { timetable_.computed(version); };
+  const Host& host = *std::ranges::find(world_.hosts, server, &Host::id);
+  host.core->on_job_end = [this, &host, step = steps.front()] {
+    timetable_.computed(step.first, fmt::format("{}, of speed {:.2f} over {:.2f}, with {}", host.name(),
+                                                host.core->speed, host.core->slowness, step.second));
+  };
   steps.pop_front();
 }
 
@@ -139,6 +163,16 @@ double Day::mix_speeds() {
   for (size_t i = 0; i < speeds.size(); ++i) sum += world_.hosts[i].core->speed = speeds[i];
   fmt::print("{:8.1f} * Half the servers slow down\n", seconds(now()));
   return sum / static_cast<double>(speeds.size());
+}
+
+// journal/parts-of-the-day.md has the fit.
+void Day::wander() {
+  for (Host& host : world_.hosts) {
+    balance::HostLoad& load = host_loads_[host.id];
+    load.advance({.wander = 0.095, .jitter = 0.072, .crowding = 0.162}, wander_random_);
+    host.core->slowness = load.slowness();
+  }
+  timeline_.after(1500ms, [this] { wander(); });
 }
 
 // They come in bursts, and take 7% of a fast core.
