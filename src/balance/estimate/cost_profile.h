@@ -22,6 +22,7 @@ struct Sample {
   double work = 0;
   double moving_work = 0;  // The part of `work` that the balancer caused.
   double busy_s = 0;
+  double cpu_s = 0;  // Of the whole process, or 0 if it is not known.
 };
 
 class CostProfile {
@@ -33,6 +34,8 @@ class CostProfile {
   // Takes the bins from the profiles of a step. Ignores the step unless every slice is reported.
   std::vector<Sample> observe(const Plan& plan, const std::vector<ServerLoad>& loads);
 
+  // Of the last step observed.
+  const Plan& last_plan() const { return last_plan_; }
   bool measured() const { return measured_; }
   const std::vector<Bin>& bins() const { return bins_; }
 
