@@ -52,7 +52,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Balancing
 
 - [The balancer in four stages](four-stage-balancer.md): which of the old passes mattered, and why slices are lent.
-- [Noisy machines](balancing-noisy-machines.md): quick loans won in the model and lost in the simulator, so they were not adopted.
+- [Noisy machines](balancing-noisy-machines.md): quick loans, which lost until backups kept their slices in memory.
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
 - [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap and are followed in strides.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
@@ -149,6 +149,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [The baseline](baseline.md): the commit that later work is timed against, and its figures.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
+- [Epochs without a fault](epochs-without-a-fault.md): what the long gaps of a real day were, and why slow servers were blamed for their links.
 - [The parts of the day](parts-of-the-day.md): where a day's time goes, and the noise of real machines on one machine.
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
@@ -209,7 +210,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A key that a revoked lab had vouched for kept the lead](bug-vouching-outlasts-a-revocation.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
-- [A late append ends its epoch if a poll has brought its configuration first (open)](bug-append-overtaken-by-a-poll.md)
+- [A late append ends its epoch if a poll has brought its configuration first](bug-append-overtaken-by-a-poll.md)
 - [A late release ended a newer pin](bug-late-release-of-a-pin.md)
 - [A leader whose etcd could not commit kept the lead](bug-leader-without-etcd.md)
 - [A leader's fast clock made a newcomer exit for good](bug-fast-clock-turns-newcomers-away.md)
@@ -319,7 +320,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stranger's idle connections used up a server's open files](bug-strangers-use-up-files.md)
 - [A stranger's unfinished TLS greetings took 465 MB](bug-greetings-take-memory.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
-- [A thread that hangs while the pool changes runs costs 7 s (open)](bug-hang-at-a-change-of-run.md)
+- [A thread that hangs while the pool changes runs cost 7 s](bug-hang-at-a-change-of-run.md)
 - [A token that read its replayed steps again kept all others from replaying](bug-reread-replays-keep-others-out.md)
 - [A valid cutout got a final 413 while others were downloading](bug-busy-server-calls-a-cutout-too-large.md)
 - [A write-protected snapshot could not be downloaded](bug-write-protected-snapshot.md)
