@@ -62,9 +62,11 @@ pb::StepReport report_newest_step(const PoolView& view) {
   if (!view.caught_up) throw HttpError(503, "this server has not caught up with the pool");
   pb::StepReport report;
   // A replay needs no check, because its result is compared with a digest.
-  const pb::Run& active = active_run(*view.config);
-  const pb::Run* run = active.has_replay() ? find_run(*view.config, view.config->turn().interrupted()) : &active;
-  if (run == nullptr) return report;
+  const pb::Run* run = &active_run(*view.config);
+  for (const pb::Run& other : view.config->runs()) {
+    const bool is_at_work = !other.has_suspended_at() && !other.hidden();
+    if (is_at_work && !wants_steps(*run, history_of(view.histories, run->id()))) run = &other;
+  }
   const History& history = history_of(view.histories, run->id());
   if (history.empty() || history.newest().step() <= run->first_step()) return report;
   report.mutable_facts()->set_run(run->id());
@@ -126,8 +128,9 @@ void OwnerLog::add(const Version& version, const Plan& plan) {
   Owners owners;
   for (const SlicePlan& slice : plan.slices) owners.emplace_back(slice.id, slice.owner);
   const std::lock_guard lock(mutex_);
-  if (!stretches_.empty()) {
-    Stretch& newest = stretches_.back();
+  const auto is_of_run = [&](const Stretch& stretch) { return stretch.first.run == version.run; };
+  if (const auto found = std::find_if(stretches_.rbegin(), stretches_.rend(), is_of_run); found != stretches_.rend()) {
+    Stretch& newest = *found;
     if (version == Version{newest.first.run, newest.last + 1, newest.first.epoch} && owners == newest.owners) {
       newest.last = version.step;
       return;

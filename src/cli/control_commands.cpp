@@ -88,8 +88,8 @@ void resume(const Options& options) {
     pool.command(command);
   }
   set_state(pool, run, pb::Run::RUNNING);
-  const ListedRun* ahead = runs.at_work();
-  if (ahead && ahead->id != run.id) return spdlog::info("run {} waits for its turn after {}", run.name, ahead->name);
+  const ListedRun* ahead = runs.ahead_of(run.id);
+  if (ahead) return spdlog::info("run {} waits for its turn after {}", run.name, ahead->name);
   spdlog::info("run {} is resumed", run.name);
 }
 

@@ -29,7 +29,8 @@ RunList::RunList(const Json& list) {
                      .is_default = run.at("default"),
                      .step = number_or_none(run.at("step")),
                      .last_step = number_or_none(run.at("last_step")),
-                     .kept_steps = run.at("kept_steps")});
+                     .kept_steps = run.at("kept_steps"),
+                     .has_share = !run.value("share", Json()).is_null()});
   }
 }
 
@@ -48,10 +49,20 @@ std::string RunList::names() const {
 }
 
 const ListedRun* RunList::at_work() const {
-  for (const char* stage : {"advancing", "queued", "blocked"}) {
-    if (const auto found = at_stage(stage); !found.empty()) return found.front();
+  for (const bool has_share : {false, true}) {
+    for (const char* stage : {"advancing", "queued", "blocked"}) {
+      for (const ListedRun* run : at_stage(stage)) {
+        if (run->has_share == has_share) return run;
+      }
+    }
   }
   return nullptr;
+}
+
+const ListedRun* RunList::ahead_of(RunId id) const {
+  const auto run = std::ranges::find(runs_, id, &ListedRun::id);
+  const ListedRun* ahead = at_work();
+  return run != runs_.end() && !run->has_share && ahead && !ahead->has_share && ahead->id != id ? ahead : nullptr;
 }
 
 const ListedRun& RunList::to_read(const std::string& name) const {
@@ -65,6 +76,8 @@ const ListedRun& RunList::to_read(const std::string& name) const {
 
 const ListedRun& RunList::to_halt(const std::string& name) const {
   if (!name.empty()) return to_read(name);
+  if (at_stage("advancing").size() > 1)
+    throw InputError("several runs advance, so choose one with --run; the pool has {}", names());
   return at_work() ? *at_work() : to_resume("");
 }
 

@@ -24,6 +24,7 @@ struct ListedRun {
   std::optional<uint64_t> step;  // The newest committed one.
   std::optional<uint64_t> last_step;
   uint64_t kept_steps = 0;
+  bool has_share = false;
 };
 
 // The methods that return a run throw InputError if none fits, or if the user has to choose.
@@ -44,7 +45,10 @@ class RunList {
   const ListedRun& to_discard(const std::string& name) const;
 
   // The run that advances, or else the first that waits for its turn. Null if there is none.
+  // One that has only a share of the pool comes last.
   const ListedRun* at_work() const;
+  // The run that must end before this one can advance, or null.
+  const ListedRun* ahead_of(RunId id) const;
   std::vector<const ListedRun*> at_stage(std::string_view stage) const;
 
  private:

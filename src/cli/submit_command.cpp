@@ -30,6 +30,7 @@ struct Options {
   PhysicsOptions physics;
   RunOptions run;
   std::optional<uint64_t> branch;
+  std::optional<double> share;
   bool replace = false;
   std::string other_run;  // To branch from, or to replace.
   bool json = false;
@@ -95,6 +96,7 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   if (!parent) throw InputError("the run to branch from has been deleted");
   pb::Run settings = branch_settings(*parent, step);
   options.run.apply(settings);
+  settings.set_share(options.share.value_or(0));
   settings.set_replaces(makes_room);
   // The last step is inherited too, unless the branch would have nothing to compute.
   if (!options.run.steps && parent->last_step() > step.value) settings.set_last_step(parent->last_step());
@@ -182,6 +184,7 @@ RunId add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, 
     run = branch_from(pool, parent.id, makes_room, options);
   } else {
     pb::Run settings = options.run.new_run();
+    settings.set_share(options.share.value_or(0));
     settings.set_replaces(makes_room);
     const InitialConditions ic = options.physics.resolve();
     run = start_from(pool, ic, settings, options);
@@ -205,6 +208,8 @@ void submit(const Options& options) {
   if (!options.other_run.empty() && !options.branch && !options.replace) {
     throw InputError("--run names the run to branch from or to replace; the new run is named with --name");
   }
+  if (options.share && !(*options.share > 0 && *options.share <= 1))
+    throw InputError("--share is a fraction of the pool, above 0 and at most 1, such as 0.25");
   RemotePool pool(options.pool);
   pool.key();
   const RunList runs = pool.runs();
@@ -217,7 +222,7 @@ void submit(const Options& options) {
   if (replaced) delete_superseded_runs(pool, superseded, replaced->id);
 
   const RunList after = pool.runs();
-  if (const ListedRun* ahead = after.at_work(); ahead && ahead->id != id && (!replaced || ahead->id != replaced->id)) {
+  if (const ListedRun* ahead = after.ahead_of(id); ahead && (!replaced || ahead->id != replaced->id)) {
     spdlog::info("it waits for its turn while the pool works on run {}", ahead->name);
   }
   if (options.json) {
@@ -240,6 +245,10 @@ void add_submit_command(CLI::App& app) {
   options->run.add_to(command);
   command.add_option("--branch", options->branch, "Start from this kept step of a run, and not from --ic")
       ->check(whole_number(0, INT64_MAX));
+  // Off by default, since it slows the run that has the pool. Turn it on for a run that should not wait for that one to
+  // end. See journal/runs-side-by-side.md.
+  command.add_option("--share", options->share,
+                     "Advance at once, beside the other runs, on about this fraction of the pool");
   // Off by default, since it deletes a run. Turn it on to correct a run: the new one can take its name, and its room is
   // freed. The gain was not measured. See journal/deleting-and-replacing-runs.md.
   command.add_flag("--replace", options->replace, "Stop a run, and delete it once the new one has computed a step");

@@ -4,7 +4,6 @@
 
 #include "cluster/catalog/member_rules.h"
 #include "cluster/catalog/standing.h"
-#include "cluster/catalog/turns.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/driver/start_search.h"
 #include "cluster/repair/config_rebuild.h"
@@ -46,10 +45,6 @@ void Leader::open(Campaign::Outcome won) {
   const Duration waited = context_.now() - lacking_since_.value_or(context_.now());
   leader_epoch->participants =
       workers_.choose_participants(std::move(won.present), *last_plan_, waited, leader_epoch->recovery_point);
-  // A fault ends a short turn, or the run would wait for the two one after the other, however long the replay needs.
-  leader_epoch->cuts_turn_short =
-      !ended_as_planned_ && leader_epoch->recovery_point.steps && is_short_turn(config(), metadata_.histories());
-  if (leader_epoch->cuts_turn_short) leader_epoch->recovery_point = {};
   adopt_finished_steps(leader_epoch->recovery_point, active_run(config()), metadata_.history(),
                        metadata_.finished_steps(), leader_epoch->participants);
   for (auto& entry : leader_epoch->participants) entry.second.clear_slices();
@@ -95,15 +90,12 @@ void Leader::announce(Planned planned) {
   const Version start =
       recovery_point.found ? recovery_point.found->version : Version{active_run(config()).id(), {}, epoch_};
 
-  pb::Message message;
-  pb::StepPlan& step_plan = *message.mutable_step_plan() = std::move(planned.step_plan);
-  step_plan.set_step(start.step.value);
+  const pb::Run* run = recovery_point.steps ? &active_run(config()) : nullptr;
+  pb::Message message = opening_message(config(), run, start, std::move(planned.step_plan));
+  pb::StepPlan& step_plan = *message.mutable_step_plan();
   step_plan.set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
   for (const auto& entry : leader_epoch.participants) *step_plan.add_contacts() = contact_of(entry.second);
   pb::StepPlan::Start& wire = *step_plan.mutable_start();
-  if (recovery_point.steps) *wire.mutable_run() = active_run(config());
-  if (const pb::Run* replayed = find_run(config(), wire.run().replay().run())) *wire.mutable_replayed_run() = *replayed;
-  *wire.mutable_version() = to_wire(start);
   wire.set_waiting(recovery_point.blocked_reason.why);
   wire.mutable_waiting_for()->Add(recovery_point.blocked_reason.servers.begin(),
                                   recovery_point.blocked_reason.servers.end());
@@ -124,16 +116,9 @@ void Leader::announce(Planned planned) {
   for (const auto& entry : leader_epoch.participants) joins_.note_missing_changes(entry.second);
   joins_.note_newcomers();
   if (recovery_point.steps) {
-    // A run that keeps the pool for an inventory (`EpochReview`) goes on meanwhile, one step at a time.
-    const auto is_beyond_its_turn = [this](Step step) {
-      const bool keeps_the_pool = !active_run(config()).has_replay() && !leader_epoch_->storage->has_taken_inventory();
-      return !(keeps_the_pool && step <= metadata_.history().end()) &&
-             is_beyond_the_turn(config(), metadata_.histories(), step, metadata_.clock_ms());
-    };
     leader_epoch.coordinator = std::make_unique<StepCoordinator>(
         StepCoordinator::Parts{context_, metadata_, session, *leader_epoch.replicator, leader_epoch.participants,
-                               planner_, [this](const Plan& current) { return workers_.next_worker_set(current); },
-                               is_beyond_its_turn},
+                               planner_, [this](const Plan& current) { return workers_.next_worker_set(current); }},
         start, std::move(planned), recovery_point.adopted);
   }
   // This may suspend the epoch's run, so it comes after the coordinator has read that run's physics.
@@ -190,7 +175,6 @@ void Leader::prepare_next_epoch() {
   campaign_options.newcomers = ids_of(participants());
   campaign_options.newcomers.merge(std::exchange(joins_.pending(), {}));
 
-  ended_as_planned_ = leader_epoch_->ends_as_planned;
   leader_epoch_.reset();
   campaign_ = begin_campaign(context_, metadata_, parts_.polls, std::move(campaign_options),
                              [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
@@ -207,9 +191,11 @@ void Leader::resign(Campaign::Outcome lost, bool retires) {
   if (stage_ != Stage::stopped) parts_.resign(std::move(lost), retires);
 }
 
-void Leader::take(pb::Report report) {
+void Leader::take(uint32_t stint, pb::Report report) {
   if (!is_running()) return;
-  if (report.has_acked()) {
+  if (stint != 0) {
+    if (const Stint* found = find_stint(stint)) found->coordinator->take(std::move(report));
+  } else if (report.has_acked()) {
     for (const pb::DiskReport& disk : report.acked().disks()) disks_.take(disk);
     replicator().acked(report.acked().number());
   } else if (leader_epoch_->coordinator) {
@@ -248,6 +234,7 @@ AuditJudge::Handlers Leader::audit_handlers() {
 
 void Leader::committed() {
   if (leader_epoch_->coordinator) leader_epoch_->coordinator->proceed();
+  sides_.review();
   dismissals_.dismiss_departed();
   review_.review_epoch();
 }
@@ -264,6 +251,7 @@ void Leader::tick(bool was_paused) {
   // This comes first, or each new epoch would seem to change who is leaving, and void all inventories.
   dismissals_.review_departures();
   leader_epoch_->storage->tick(steps_under_way());
+  sides_.review();
   joins_.welcome();
   dismissals_.dismiss_departed();
   review_.review_epoch();

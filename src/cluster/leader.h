@@ -36,7 +36,7 @@ class Leader final : private Leadership {
   void take(const net::Path& path, const pb::FailureReport& report) { faults_.take(path, report); }
   void take(const net::Path& path, pb::Delays delays) { faults_.take(path, std::move(delays)); }
   void take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation);
-  void take(pb::Report report);
+  void take(uint32_t stint, pb::Report report);
   void take(const net::Path& path, pb::Audit audit) { audits_.take(path, std::move(audit)); }
   void tick(bool was_paused);
   // From now on it does nothing. Commands that it has not answered are turned away, so that they go to the next leader.
@@ -74,7 +74,8 @@ class Leader final : private Leadership {
   FaultReview faults_{context_, metadata_, *this, workers_, health_, slow_links_, parts_.step_pace, planner_};
   Dismissals dismissals_{context_, metadata_, *this, departures_, disks_, health_, pending_};
   Joins joins_{context_, metadata_, *this, parts_.polls, departures_, dismissals_, health_, slow_links_};
-  EpochReview review_{context_, metadata_, *this, departures_, disks_, workers_, joins_};
+  SideRuns sides_{context_, metadata_, *this, parts_.polls, departures_, disks_, workers_};
+  EpochReview review_{context_, metadata_, *this, departures_, disks_, workers_, joins_, sides_};
   CommandRunner commands_{context_, metadata_, *this, pending_, dismissals_, workers_};
   StatusReporter status_{context_, *this, departures_, disks_, health_, slow_links_, joins_};
 
@@ -83,7 +84,6 @@ class Leader final : private Leadership {
   std::shared_ptr<const Plan> last_plan_;
   std::set<ServerId> suspected_;
   std::optional<Instant> lacking_since_;
-  bool ended_as_planned_ = false;
   Lifetime lifetime_;
 };
 

@@ -28,7 +28,6 @@ Member::Member(Environment environment, NodeOptions options)
                                  if (session_) session_->stored();
                                },
                                [this](const std::exception_ptr& failure) { store_worker_failed(failure); }}),
-      local_domain_(context_.self, context_.store),
       polls_(context_, metadata_, std::bind_front(&Voter::answer, &voter_)),
       finder_(context_, metadata_, [this] { return join_request(); }) {
   context_.suspicion_timeout =
@@ -382,8 +381,10 @@ void Member::fetch_histories_anew() {
 
 void Member::copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done) {
   const auto copy = std::make_shared<SliceCopy>();
+  const Domains::Slot* slot = domains_.find(version.run);
+  if (!slot) return context_.clock.after({}, [done = std::move(done)] { done({}); });
   context_.attempt(
-      Queue::compute, [this, copy, slice, version] { *copy = local_domain_.copy(slice, version); },
+      slot->queue, [&domain = *slot->domain, copy, slice, version] { *copy = domain.copy(slice, version); },
       [copy, done = std::move(done)](const std::exception_ptr&) { done(std::move(*copy)); });
 }
 
@@ -469,14 +470,14 @@ void Member::follow(ServerId leader, Epoch epoch) {
   if (backlog_.source() != leader) backlog_.reset();
   former_leader_.reset();  // It refers to the session that is about to go.
   Session::Handlers handlers{[this] { accepted(); }, [this](const pb::Append& append) { committed(append); },
-                             [this](pb::Report report) {
-                               if (leader_) leader_->take(std::move(report));
+                             [this](uint32_t stint, pb::Report report) {
+                               if (leader_) leader_->take(stint, std::move(report));
                              },
                              [this](const std::exception_ptr& failure) { disk_failed(failure); },
                              [this] { refused(); }};
   session_ = std::make_unique<Session>(
-      Session::Parts{context_, metadata_, backlog_, store_worker_, local_domain_, auditor_, own_speed_, step_pace_},
-      epoch, leader, std::move(handlers));
+      Session::Parts{context_, metadata_, backlog_, store_worker_, domains_, auditor_, own_speed_, step_pace_}, epoch,
+      leader, std::move(handlers));
 }
 
 // ---- What the session and the disk report ----
@@ -495,10 +496,13 @@ void Member::committed(const pb::Append& append) {
   metadata_.mark_committed();
   progress_watch_.rejoined();
   auditor_.committed();
-  publisher_.take_commit(append.number(), {append.history_end()});
+  domains_.review();
   const pb::ClusterConfig& config = *metadata_.config();
-  const RunId active = active_run(config).id();
-  retention_window_.shown(active, publisher_.draft().histories.at(active), context_.now());
+  const std::map<RunId, Step> ends = history_ends(append, config);
+  publisher_.take_commit(append.number(), ends);
+  retention_window_.keep_only(ends, context_.now());
+  for (const auto& [run, end] : ends)
+    retention_window_.shown(run, publisher_.draft().histories.at(run), context_.now());
   retain(config, from_wire(append.stored()));
   if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
   publish();

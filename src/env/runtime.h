@@ -36,8 +36,11 @@ enum class Queue {
   wide_queries,   // Longer ones, which give way to the step.
   bulk_queries,   // Pieces of large downloads, which give way to everything.
   indexing,       // Laying slices out for queries.
+  side,           // The first of kSideQueues. Each is to one side run what `compute` is to the active run.
 };
-constexpr size_t kQueues = 9;
+constexpr size_t kSideQueues = 16;
+constexpr size_t kQueues = static_cast<size_t>(Queue::side) + kSideQueues;
+inline Queue side_queue(size_t index) { return static_cast<Queue>(static_cast<size_t>(Queue::side) + index); }
 
 // What a queue is doing. The two numbers mean something only by whether they change.
 struct QueueActivity {
@@ -57,6 +60,9 @@ class Executor {
   virtual bool is_busy(Queue queue) const = 0;
   // On the loop.
   virtual QueueActivity activity(Queue) { return {}; }
+  // While both have work, a side queue gets about `weight` times as much CPU as Queue::compute. Side queues are used
+  // only from the loop.
+  virtual void set_weight(Queue, double /*weight*/) {}
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
   virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;

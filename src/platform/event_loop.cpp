@@ -1,6 +1,8 @@
 #include "platform/event_loop.h"
 
 #include <tbb/global_control.h>
+#include <tbb/parallel_for.h>
+#include <tbb/task_arena.h>
 #include <tbb/task_scheduler_observer.h>
 
 #include <algorithm>
@@ -9,6 +11,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <cmath>
 #include <ctime>
 #include <list>
 
@@ -24,6 +27,29 @@ namespace {
 // another program uses too. journal/priority-of-queries.md has the figures.
 constexpr int kComputeNiceness = 5;
 constexpr int kBackgroundNiceness = 15;
+
+// Each level of niceness takes a fifth off a thread's weight. No computing may rank with the loop.
+int niceness_for(double weight) {
+  return static_cast<int>(std::clamp(std::round(kComputeNiceness - std::log(weight) / std::log(1.25)), 1.0, 19.0));
+}
+
+int threads_allowed() {
+  const size_t limit = tbb::global_control::active_value(tbb::global_control::max_allowed_parallelism);
+  return std::min(static_cast<int>(limit), tbb::this_task_arena::max_concurrency());
+}
+
+// A new thread inherits its parent's niceness for good. So oneTBB must start its threads before a side queue needs
+// them.
+void start_helper_threads() {
+  const int threads = threads_allowed();
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(100);
+  std::atomic<int> started = 0;
+  const auto await_others = [&](int) {
+    for (++started; started < threads && std::chrono::steady_clock::now() < deadline;)
+      std::this_thread::sleep_for(std::chrono::microseconds(100));
+  };
+  tbb::parallel_for(0, threads, await_others, tbb::simple_partitioner());
+}
 
 double process_cpu_s() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
@@ -146,12 +172,6 @@ class ThreadWorkers::ComputePool final : tbb::task_scheduler_observer {
 
 ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
     : clock_(clock), pool_(std::make_unique<ComputePool>(threads)) {
-  const auto start = [this](Queue queue, const char* name, int niceness) {
-    const auto index = static_cast<size_t>(queue);
-    activities_[index] = std::make_unique<ThreadActivity>();
-    threads_[index] = std::make_unique<JobThread>(name, niceness);
-    threads_[index]->submit([this, index] { activities_[index]->watch_this_thread(); });
-  };
   start(Queue::compute, "compute", kComputeNiceness);
   start(Queue::plan, "plan", 0);
   start(Queue::store, "store", 0);
@@ -162,12 +182,46 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads)
   start(Queue::bulk_queries, "bulk queries", kBackgroundNiceness);
   start(Queue::indexing, "indexing", kBackgroundNiceness);
   threads_[static_cast<size_t>(Queue::compute)]->submit([this] { pool_->watch_this_threads_arena(); });
+  threads_[static_cast<size_t>(Queue::compute)]->submit(start_helper_threads);
+}
+
+void ThreadWorkers::start(Queue queue, const char* name, int niceness) {
+  const auto index = static_cast<size_t>(queue);
+  activities_[index] = std::make_unique<ThreadActivity>();
+  threads_[index] = std::make_unique<JobThread>(name, niceness);
+  threads_[index]->submit([activity = activities_[index].get()] { activity->watch_this_thread(); });
+}
+
+// The weight decides the niceness of the queue's thread, and how many helpers it gets while another run computes too.
+Task ThreadWorkers::as_side_job(Queue queue, Task job) {
+  const auto index = static_cast<size_t>(queue);
+  Weight& weight = weights_[index];
+  if (weight.of_thread != weight.wanted && !is_busy(queue)) {
+    // A thread cannot lower its niceness, so a new one takes over. The loop must not wait for the old one to end.
+    const auto old = std::make_shared<std::pair<std::unique_ptr<ThreadActivity>, std::unique_ptr<JobThread>>>(
+        std::move(activities_[index]), std::move(threads_[index]));
+    start(queue, "side run", niceness_for(weight.wanted));
+    threads_[index]->submit([old] {
+      old->second.reset();
+      old->first.reset();
+    });
+    weight.of_thread = weight.wanted;
+  }
+  return [this, queue, weight = weight.of_thread, job = std::move(job)] {
+    if (weight >= 1) return job();
+    thread_local tbb::task_arena narrow(std::max(1, static_cast<int>(std::lround(weight * threads_allowed()))));
+    thread_local tbb::task_arena wide(threads_allowed(), 1, tbb::task_arena::priority::low);
+    bool is_alone = !is_busy(Queue::compute);
+    for (size_t i = 0; i < kSideQueues; ++i) is_alone &= side_queue(i) == queue || !is_busy(side_queue(i));
+    (is_alone ? wide : narrow).execute(job);
+  };
 }
 
 ThreadWorkers::~ThreadWorkers() = default;
 
 void ThreadWorkers::submit(Queue queue, Task job, Task done) {
   const auto index = static_cast<size_t>(queue);
+  if (queue >= Queue::side) job = as_side_job(queue, std::move(job));
   ++unfinished_[index];
   threads_[index]->submit([this, index, job = std::move(job), done = std::move(done)]() mutable {
     if (job) std::exchange(job, nullptr)();

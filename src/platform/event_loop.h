@@ -68,14 +68,23 @@ class ThreadWorkers final : public Executor {
   void submit(Queue queue, Task job, Task done) override;
   bool is_busy(Queue queue) const override { return unfinished_[static_cast<size_t>(queue)] > 0; }
   QueueActivity activity(Queue queue) override;
+  void set_weight(Queue queue, double weight) override { weights_[static_cast<size_t>(queue)].wanted = weight; }
   void cpu_probe(Duration span, std::function<void(double)> done) override;
   Duration process_cpu_time() const override;
 
  private:
   class ComputePool;
+  struct Weight {
+    double wanted = 1;
+    double of_thread = 0;
+  };
+
+  void start(Queue queue, const char* name, int niceness);
+  Task as_side_job(Queue queue, Task job);
 
   Clock& clock_;
   std::unique_ptr<ComputePool> pool_;
+  std::array<Weight, kQueues> weights_{};
   std::array<std::atomic<size_t>, kQueues> unfinished_{};
   std::array<std::atomic<uint64_t>, kQueues> ended_{};
   std::array<std::unique_ptr<ThreadActivity>, kQueues> activities_;

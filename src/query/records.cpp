@@ -39,7 +39,7 @@ std::string stage_text(const pb::ClusterConfig& config, const pb::Run& run, cons
   if (run.state() != pb::Run::RUNNING) return state_text(run);
   if (!wants_steps(run, history)) return "finished";
   if (is_blocked(config, run.id())) return "blocked";
-  return run.has_suspended_at() && config.turn().interrupted() != run.id() ? "queued" : "advancing";
+  return run.has_suspended_at() ? "queued" : "advancing";
 }
 
 Json parent_json(const pb::ClusterConfig& config, const pb::Run& run) {
@@ -175,6 +175,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
           {"keep_every", run.keep_every()},
           {"keep_bytes", run.keep_bytes()},
           {"snapshot_every", snapshot_period(run)},
+          {"share", is_side_run(run) ? Json(run.share()) : Json()},
           {"audit_share", run.audit_share()},
           {"units", units_json(units_of(run))}};
 }

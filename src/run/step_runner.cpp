@@ -59,6 +59,7 @@ void StepRunner::handle(const Action& action) {
 
 StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan, SharedLayout layout)
     : executor_(parts.executor),
+      queue_(parts.queue),
       store_(parts.store),
       epoch_(epoch),
       run_(plan.start().run()),
@@ -97,7 +98,8 @@ Job StepRunner::open_epoch(const pb::StepPlan::Start& start) {
   for (const auto& fill : start.fills()) fills.emplace(fill.slice(), fill.backup());
   return make_job(
       "load",
-      [&domain = context_.domain, run = run_, assignment = assignments_.at(step_), generate = start_.epoch == epoch_,
+      [&domain = context_.domain, run = run_, assignment = assignments_.at(step_),
+       generate = start_.epoch == epoch_ && !start.is_stored(),
        fills = std::move(fills)] { return domain.open(run, *assignment, generate, fills); },
       [this](StepOutput output) {
         // The first round of the next step carries them, so that its second has pruned summaries already.
@@ -135,7 +137,7 @@ void StepRunner::prepare_takeover(SliceId slice, Step step) {
   executor_.submit(Queue::plan, load, lifetime_.guard([this, state, step] {
     if (!*state || step_ > step || (step_ == step && task_)) return;
     executor_.submit(
-        Queue::compute, [&domain = context_.domain, state] { domain.prepare(std::move(**state)); }, [] {});
+        queue_, [&domain = context_.domain, state] { domain.prepare(std::move(**state)); }, [] {});
   }));
 }
 
@@ -199,7 +201,7 @@ void StepRunner::run(Job job) {
       awaited_ = task_ ? task_->awaited() : "wait_plan";
     });
   };
-  executor_.submit(Queue::compute, std::move(work), lifetime_.guard(std::move(done)));
+  executor_.submit(queue_, std::move(work), lifetime_.guard(std::move(done)));
 }
 
 std::optional<Job> StepRunner::next_job() {

@@ -31,6 +31,7 @@ class StepRunner {
     RunHost& host;
     uint64_t seed;
     double reach_margin = kReachMargin;
+    Queue queue = Queue::compute;  // The one on which `domain` is used. A side run has its own.
   };
   // `plan` is the first that this server gets in the epoch, and has a `start` with a run. Throws DataError.
   StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan, SharedLayout layout);
@@ -91,6 +92,7 @@ class StepRunner {
   void report_stored_steps();
 
   Executor& executor_;
+  const Queue queue_;
   Store& store_;
   const Epoch epoch_;
   const pb::Run run_;

@@ -42,13 +42,12 @@ REFUSED = [hidden_run_with_unknown_physics, hidden_run_that_replaces_the_real_on
 
 # ---- Forgeries that an honest leader might have made, as far as a server can tell ----
 
-def endless_replay_with_an_endless_turn(leader):
+def endless_replay_with_the_whole_pool(leader):
     leader.run.suspended_at = leader.end
-    replay = leader.invent_run(model=leader.run.model, last_step=2**50,
+    replay = leader.invent_run(model=leader.run.model, last_step=2**50, share=1,
                                replay={"run": leader.run.id, "awaited_pins": [{"owner": "nobody", "seconds": 1}]})
     replay.ClearField("suspended_at")
     leader.config.retention.holds.add(reason="RECENT", run=replay.id)
-    leader.config.turn.history_end = 2**60
 
 
 def short_replay_that_stalls(leader):
@@ -109,7 +108,7 @@ def configuration_just_within_the_limits(leader):
         leader.config.retention.holds.add(reason="PIN", run=leader.run.id, last=0, expires_ms=2**60)
 
 
-ACCEPTED = [endless_replay_with_an_endless_turn, short_replay_that_stalls, empty_replay_of_a_kept_step,
+ACCEPTED = [endless_replay_with_the_whole_pool, short_replay_that_stalls, empty_replay_of_a_kept_step,
             pinned_empty_replay_of_a_kept_step, holds_that_end_with_a_replay, everything_stopped,
             swollen_configuration, configuration_just_within_the_limits]
 

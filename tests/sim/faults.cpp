@@ -235,7 +235,7 @@ bool Faults::pause() {
 
 bool Faults::slow_down() {
   Host& host = victim();
-  const auto queue = chance_.happens(0.4) ? Queue::compute : static_cast<Queue>(chance_.below(kQueues));
+  const auto queue = chance_.happens(0.4) ? Queue::compute : static_cast<Queue>(chance_.below(kQueuesInUse));
   world_.timeline.trace("{}: queue {} is slow", host.name(), static_cast<int>(queue));
   host.slow_down(queue, chance_.among({10, 40, queue == Queue::compute ? 20 : 1000}));
   later(spell() + 2s, [&host, queue] { host.slow_down(queue, 1); });

@@ -147,6 +147,7 @@ void Operator::submit_later_job() {
   if (!live.empty() && chance_.happens(0.5)) run.replaces = chance_.among(live)->id();
   world_.timeline.count("operator", "(operator) submits another run");
   to_upload_[run.id()] = slices_of(run.job);
+  run.job.run.set_share(chance_.among({0.0, 0.0, 0.1, 0.5}));
   submit(run);
 }
 
@@ -161,6 +162,7 @@ void Operator::branch() {
   RunRecord& run = add_branch(*parent, step);
   if (chance_.happens(0.5)) run.replaces = parent->id();
   world_.timeline.count("operator", "(operator) branches a run");
+  run.job.run.set_share(chance_.among({0.0, 0.0, 0.1, 0.5}));
   // Chance alone seldom deletes a parent. The branch's random ID decides, so that other seeds keep their draws.
   if (run.replaces == 0 && (run.id() & 2) != 0) {
     world_.timeline.after(3s, [this, parent] { is_meddling_ ? delete_unless_last(*parent) : void(); });

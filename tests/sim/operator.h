@@ -34,6 +34,7 @@ class Operator {
   RunRecord& add_branch(const RunRecord& parent, uint64_t step);
   void submit(RunRecord& run);
   void delete_unless_last(RunRecord& run);
+  void set_state(RunId run, pb::Run::State state);
   void remove(Host& host);
   // Asks once. `on_done` runs if the pool confirms the command.
   void ask(
@@ -56,7 +57,6 @@ class Operator {
   void delete_run();
   void ask_deletion(const RunRecord& run);
   void interrupt_run();
-  void set_state(RunId run, pb::Run::State state);
   void pin();
   void unpin();
   void add_server();

@@ -109,7 +109,7 @@ BUGS = {
     ],
     "uncommitted-step-shown": [
         ("cluster/member.cpp", "void Member::accepted() {",
-         "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, metadata_.history().end()); publish(); }"),
+         "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, {}); publish(); }"),
     ],
     "pins-ignored": [
         ("cluster/catalog/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
@@ -128,8 +128,8 @@ BUGS = {
          "    if (!plan.complete.contains(step)) continue;"),
     ],
     "suspended-run-not-repaired": [
-        ("cluster/repair/repair_goals.cpp", "at_rest = run->has_suspended_at() || !epoch.is_stepping;",
-         "at_rest = !run->has_suspended_at() && !epoch.is_stepping;"),
+        ("cluster/repair/repair_goals.cpp", "at_rest = run->has_suspended_at() || !is_stepping;",
+         "at_rest = !run->has_suspended_at() && !is_stepping;"),
     ],
     "third-copy-ignored": [("cluster/repair/repair_plan.cpp", "machines = std::min<size_t>(wanted.copies,",
                             "machines = std::min<size_t>(2,"),

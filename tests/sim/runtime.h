@@ -8,6 +8,9 @@
 
 namespace driftwell::sim {
 
+// Faults choose among these, since the later side queues seldom have work.
+constexpr size_t kQueuesInUse = static_cast<size_t>(Queue::side) + 1;
+
 class Runtime final : public Clock, public Executor {
  public:
   // A compute job takes up to `job_time`. `after_job` runs straight after each job, before its `done`.

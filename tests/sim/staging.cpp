@@ -444,21 +444,48 @@ class Stage : Actors {
     }
   }
 
-  // A worker dies just as a restoring replay has its turn. The run must get the pool back before the replay goes on.
-  void crash_during_a_short_turn() {
-    for (int i = 0; i < 3; ++i) advance(run_, 40);
-    await("have its copies", [&] { return faults.empty_disks_if_covered(holders_of_a_slice(run_.end() / 16 * 8)); });
-    const auto is_restoring_now = [&] { return is_restoring(active_run(referee.config())); };
-    require(world.timeline.run(150s, is_restoring_now), "the pool does not restore its steps");
-    const RunId replay = active_run(referee.config()).id();
+  // A client's replay and two runs with a share start, pause and end. None of that may cost the first run its epoch.
+  void advance_side_by_side() {
+    advance(run_, 40);
+    const Step step{run_.end() / 2};
+    await("let a step go", [&] { return !is_held(referee.config(), run_.id(), step); });
     const uint64_t epoch = referee.config().epoch();
-    world.timeline.run(10s, [&] { return referee.config().epoch() != epoch; });
-    Host& leading = leader();
-    followers(1).front()->crash();
-    world.timeline.run(20s, [&] { return !is_restoring_now(); });
-    const History& history = history_of(leading.view()->histories, replay);
-    require(history.empty() || history.newest().epoch() >> kEpochRandomBits <= (epoch >> kEpochRandomBits) + 1,
-            "a replay goes on after a fault while the run waits");
+    replayer.ask_for(run_, step.value);
+    std::vector<RunRecord*> runs{&run_, &submit_side_run(), &submit_side_run()};
+    advance_all(runs, 6);
+    admin.set_state(runs.back()->id(), pb::Run::PAUSED);
+    await("suspend a side run", [&] { return find_run(referee.config(), runs.back()->id())->has_suspended_at(); });
+    admin.set_state(runs.back()->id(), pb::Run::RUNNING);
+    advance_all(runs, 6);
+    admin.delete_unless_last(*runs.back());
+    await("delete a side run", [&] { return !find_run(referee.config(), runs.back()->id()); });
+    await("replay the step", [&] { return replayer.outstanding().empty(); });
+    require(referee.config().epoch() == epoch, "a side run has ended the epoch");
+  }
+
+  // Three runs advance at once while faults strike. The referee checks the promises for each of them.
+  void strike_side_by_side() {
+    advance(run_, 8);
+    const std::vector<RunRecord*> runs{&run_, &submit_side_run(), &submit_side_run()};
+    advance_all(runs, 3);
+    for (int round = 0; round < 8; ++round) {
+      faults.strike();
+      world.timeline.run(world.timeline.chance.skewed(0s, 4s));
+    }
+  }
+
+  RunRecord& submit_side_run() {
+    RunRecord& branch = admin.add_branch(run_, 0);
+    branch.job.run.set_share(0.3);
+    admin.submit(branch);
+    return branch;
+  }
+
+  void advance_all(const std::vector<RunRecord*>& runs, uint64_t steps) {
+    for (const RunRecord* run : runs) {
+      const uint64_t goal = run->end() + steps;
+      await("advance all of its runs", [&] { return run->end() >= goal; });
+    }
   }
 
   // Kept steps are recomputed on the way to the newest, on disks so full that repair drops spare copies. The next step
@@ -716,7 +743,7 @@ class Stage : Actors {
     for (const Instant end = world.timeline.now() + 40s; world.timeline.now() < end;) {
       Host& host = world.hosts[chance.below(world.scenario.members)];
       const auto hang = chance.among({Runtime::Hang::blocked, Runtime::Hang::spinning});
-      chance.happens(0.4) ? host.set_hang(static_cast<Queue>(chance.below(kQueues)), hang) : faults.strike();
+      chance.happens(0.4) ? host.set_hang(static_cast<Queue>(chance.below(kQueuesInUse)), hang) : faults.strike();
       world.timeline.run(chance.between(0s, 6s));
     }
     for (Host& host : world.hosts) {
@@ -779,8 +806,9 @@ class Stage : Actors {
     const Step step{run_.end() / 2 - 1};
     await("let a step go", [&] { return !is_held(referee.config(), run_.id(), step); });
     replayer.ask_for(run_, step.value);
-    const auto has_its_turn = [&] { return active_run(referee.config()).has_replay(); };
-    await("begin the replay", [&] { return replayer.outstanding().empty() || world.timeline.run(5s, has_its_turn); });
+    const auto is_at_work = [](const pb::Run& run) { return run.has_replay() && !run.has_suspended_at(); };
+    const auto has_begun = [&] { return std::ranges::any_of(referee.config().runs(), is_at_work); };
+    await("begin the replay", [&] { return replayer.outstanding().empty() || world.timeline.run(5s, has_begun); });
     admin.revoke_stranger([] {});
     world.timeline.run(5s);
   }
@@ -1445,7 +1473,8 @@ const std::map<std::string, Situation>& situations() {
       {"pause-while-recomputing", {&Stage::pause_during_recomputation, keep_no_checkpoint}},
       {"many-kept-steps-lost", {&Stage::lose_many_kept_steps, keep_every_step}},
       {"many-steps-restored", {&Stage::restore_many_steps, scramble_kept_steps}},
-      {"fault-in-a-short-turn", {&Stage::crash_during_a_short_turn, scramble_kept_steps}},
+      {"side-by-side", {&Stage::advance_side_by_side, keep_only_recent_steps}},
+      {"side-by-side-in-a-storm", {&Stage::strike_side_by_side}},
       {"recomputing-on-tight-disks", {&Stage::recompute_on_tight_disks, scramble_every_step}},
       {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
       {"promise-at-the-ceiling", {&Stage::promise_at_the_ceiling}},

@@ -70,6 +70,7 @@ pb::Run settings_of(const pb::Run& run) {
   settings.set_keep_bytes(run.keep_bytes());
   settings.set_audit_share(run.audit_share());
   settings.set_balance_mode(run.balance_mode());
+  settings.set_share(run.share());
   *settings.mutable_labels() = run.labels();
   settings.set_parent(run.parent());
   if (run.has_parent_tally()) *settings.mutable_parent_tally() = run.parent_tally();
@@ -83,6 +84,7 @@ bool has_only_a_replays_settings(const pb::Run& run) {
   if (rest.ByteSizeLong() > kMaxSettingsBytes || rest.copies() > 2) return false;
   if (rest.balance_mode() > static_cast<uint32_t>(BalanceMode::scrambled)) return false;
   if (rest.audit_share() > 0 && rest.audit_share() <= 1) rest.clear_audit_share();
+  if (rest.share() > 0 && rest.share() <= 1) rest.clear_share();
   rest.clear_id();
   rest.clear_name();
   rest.clear_physics();

@@ -92,9 +92,9 @@ std::optional<Step> newest_checkpoint(const pb::ClusterConfig& config, RunId run
 
 // The version that slices get when they are stored again as a step of another run. A step may return to its own run by
 // way of such copies, without its last kicks. The new epoch keeps it apart from what is left of the version it once
-// was.
+// was, and from a copy that another replay of the same epoch has cut into other slices.
 inline Version version_of_copy(const Version& source, RunId run, Step step) {
-  return {run, step, {source.epoch.value + 1}};
+  return {run, step, {source.epoch.value + 1 + source.run % (1 << 16)}};
 }
 
 // The holds as a store needs them. Throws DataError if a run's physics is senseless.

@@ -9,10 +9,14 @@ namespace driftwell {
 namespace {
 
 constexpr uint64_t kPaceSteps = 31;
+// A replay's messages and writes cost the run time too. With these shares it loses less than two thirds of its pace to
+// lost steps, and less than a fifth to other replays (journal/runs-side-by-side.md).
+constexpr double kShareOfRestoring = 0.5, kShareOfClients = 0.1, kShareOfRechecks = 0.04;
+constexpr double kIdleShare = 0.2;  // Of a step, in which a server waits for others.
 
 }  // namespace
 
-// The median of the last few, since one step may have waited through a fault or through another run's turn.
+// The median of the last few, since one step may have waited through a fault.
 double seconds_a_step(const History& history) {
   if (history.empty()) return 0;
   const uint64_t newest = history.newest().step();
@@ -150,9 +154,7 @@ double seconds_left(const pb::Run& replay, const Histories& histories) {
 }
 
 double seconds_for_steps(const pb::Run& replay, const Histories& histories, uint64_t steps) {
-  const bool has_own_pace = steps_to_replay(replay) - steps_left(replay, histories) >= kPaceSteps;
-  const History& history = history_of(histories, has_own_pace ? replay.id() : replay.replay().run());
-  return static_cast<double>(steps) * seconds_a_step(history);
+  return static_cast<double>(steps) * seconds_a_step(history_of(histories, replay.replay().run()));
 }
 
 bool is_worth_starting_again(const pb::Run& replay, const Histories& histories, uint64_t length) {
@@ -190,8 +192,12 @@ std::set<std::pair<RunId, Step>> steps_in_demand(const pb::ClusterConfig& config
   return wanted;
 }
 
-double run_time_per_time_of(const pb::Run& replay) {
-  return is_restoring(replay) ? kRunTimePerRestoringTime : kRunTimePerReplayTime;
+double share_of_its_kind(const pb::Run& replay) {
+  return is_restoring(replay) ? kShareOfRestoring : is_for_recheck(replay) ? kShareOfRechecks : kShareOfClients;
+}
+
+double slowdown_beside_a_run(bool is_restoring) {
+  return 1 / (kIdleShare + (1 - kIdleShare) * (is_restoring ? kShareOfRestoring : kShareOfClients));
 }
 
 bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step) {

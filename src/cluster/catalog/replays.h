@@ -80,14 +80,12 @@ std::optional<Step> better_start(const pb::Run& replay, const Histories& histori
 std::set<std::pair<RunId, Step>> steps_in_demand(const pb::ClusterConfig& config, const Histories& histories,
                                                  const std::set<std::pair<RunId, Step>>& lost);
 
-// About what the inventories and the changes of run cost, which another replay would need.
+// About what the inventories and the loading cost, which another replay would need.
 constexpr std::chrono::seconds kTimeToBeginAReplay(3);
-// While both have work, ordinary runs get this many times as much of the pool's time as clients' replays do.
-constexpr double kRunTimePerReplayTime = 2;
-// Lost steps outrank the run. Their restoration costs it the same time whenever it is done, and then ends. The run's
-// turns are in fact longer, since each lasts for at least a step and an inventory.
-constexpr double kRunTimePerRestoringTime = 0.1;
-// The one of those two that applies to this replay.
-double run_time_per_time_of(const pb::Run& replay);
+// The share of the cores that the replays of this one's kind have between them while a run advances. They also get the
+// time in which the run waits.
+double share_of_its_kind(const pb::Run& replay);
+// How much longer than in the run a replay's steps are expected to take meanwhile.
+double slowdown_beside_a_run(bool is_restoring);
 
 }  // namespace driftwell

@@ -148,6 +148,15 @@ const pb::Tally* tally_of(const pb::Run& run, const History& history, Step step)
   return step.value == run.first_step() && run.has_initial() ? &run.initial() : nullptr;
 }
 
+uint64_t particles_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  const History& history = history_of(histories, run.has_replay() ? run.replay().run() : run.id());
+  if (!history.empty()) return history.newest().tally().count();
+  for (const pb::Hold& hold : config.retention().holds()) {
+    if (hold.run() == run.id() && hold.particles() > 0) return hold.particles();
+  }
+  return run.initial().count();
+}
+
 bool wants_steps(const pb::Run& run, const History& history) {
   if (run.id() == 0 || is_deleted(run) || run.state() == pb::Run::FAILED) return false;
   if (history.empty()) return run.state() != pb::Run::STOPPED;

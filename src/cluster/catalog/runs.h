@@ -1,5 +1,5 @@
-// Questions about the runs in a cluster configuration. A pool holds many runs and works on one of them at a time, the
-// active run. The others are suspended: they wait for their turn or have ended, and go on answering queries.
+// Questions about the runs in a cluster configuration. A pool holds many runs, and works on the active run and on
+// some side runs (run_queue.h). The others are suspended: they wait or have ended, and go on answering queries.
 #pragma once
 
 #include <string_view>
@@ -67,6 +67,9 @@ bool is_blocked(const pb::ClusterConfig& config, RunId run);
 
 // What the step's slices must add up to: by its commit, or by the submission if it is the run's first. Null if unknown.
 const pb::Tally* tally_of(const pb::Run& run, const History& history, Step step);
+
+// How many particles the run has, even if it has not begun. 0 if that is not known.
+uint64_t particles_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
 
 // The run's newest committed step, or else its first.
 inline Step newest_or_first(const pb::Run& run, const History& history) {

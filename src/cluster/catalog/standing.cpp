@@ -6,6 +6,7 @@
 
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/holds.h"
+#include "run/params.h"
 
 namespace driftwell {
 namespace {
@@ -166,7 +167,8 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
     const auto joined = run.joined_after().find(server_id(name));
     const Step first_doubtful{joined == run.joined_after().end() ? 1 : joined->second + 1};
     const Step newest = newest_or_first(run, history_of(histories, run.id()));
-    const Step last = run.has_suspended_at() ? newest : std::max(newest, last_begun);
+    const Step begun = is_side_run(run) ? newest + kRunAheadSteps : last_begun;
+    const Step last = run.has_suspended_at() ? newest : std::max(newest, begun);
     if (last < first_doubtful) continue;
     add_doubt(run, {first_doubtful.value, last.value});
     if (run.hidden()) continue;  // It has no stored steps, and shows its doubt if it is brought back.

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "cluster/catalog/holds.h"
-#include "cluster/catalog/runs.h"
+#include "cluster/catalog/replays.h"
 
 namespace driftwell {
 namespace {
@@ -95,7 +95,9 @@ pb::ClusterConfig upgrade_config(pb::ClusterConfig config, Step legacy_floor) {
   drop_reserved_fields(config);
   if (config.has_succession()) config.mutable_succession()->DiscardUnknownFields();
   for (pb::Run& run : *config.mutable_runs()) {
-    if (run.has_replay()) list_awaited_pins(*run.mutable_replay());
+    if (!run.has_replay()) continue;
+    list_awaited_pins(*run.mutable_replay());
+    if (!is_side_run(run)) run.set_share(share_of_its_kind(run));  // Up to 0.5, replays took turns as the active run.
   }
   return config;
 }

@@ -48,5 +48,14 @@ TEST(Upgrade, DeletedFieldsGoAndThoseOfALaterReleaseStay) {
   expect_upgrade(stored, expected);
 }
 
+TEST(Upgrade, AReplayThatHadThePoolBecomesASideRun) {
+  pb::ClusterConfig config;
+  pb::Run& replay = *config.add_runs();
+  replay.set_id(2);
+  replay.mutable_replay()->set_run(1);
+  config = upgrade_config(config, {});
+  EXPECT_GT(config.runs(0).share(), 0);
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -16,8 +16,10 @@ PoolView PoolView::for_run(RunId run) const {
 Duration PoolView::available_for(Step step, Instant now) const {
   using std::chrono::milliseconds;
   Instant last_newest = step + 1 >= history().end() ? last_heard : Instant::min();
-  for (const Sighting& sighting : sightings) {
-    if (!run().has_suspended_at() && sighting.newest <= step) last_newest = std::max(last_newest, sighting.time);
+  if (const auto seen = sightings.find(selected); seen != sightings.end()) {
+    for (const Sighting& sighting : seen->second) {
+      if (sighting.newest <= step) last_newest = std::max(last_newest, sighting.time);
+    }
   }
 
   Instant until = now;

@@ -23,7 +23,7 @@ constexpr std::chrono::seconds kViewLasts(20);
 
 // A snapshot that never changes. It knows all the pool's runs, and its methods are about the selected one.
 struct PoolView {
-  // At `time` this server was in touch with the leader, and knew no newer step of the active run than `newest`.
+  // At `time` this server was in touch with the leader, and knew no newer step of a run than `newest`.
   struct Sighting {
     Instant time{};
     Step newest;
@@ -44,10 +44,12 @@ struct PoolView {
 
   ServerId leader = 0;                   // 0 while there is none.
   Instant last_heard{};                  // From a leader with a majority.
-  std::vector<Sighting> sightings;       // Of the last few seconds, oldest first.
   std::shared_ptr<const Plan> plan;      // The newest known, of the active run. Never null, but may be empty.
   std::string waiting;                   // Why the active run cannot advance, in words; empty if it can.
   std::vector<std::string> waiting_for;  // The servers whose return would help.
+
+  // For each run that is not suspended, those of the last few seconds, oldest first.
+  std::map<RunId, std::vector<Sighting>> sightings;
 
   bool has_heard_within(Duration time, Instant now) const { return caught_up && now - last_heard <= time; }
   // Whether this server may answer for the pool at all.

@@ -14,16 +14,18 @@ std::shared_ptr<const PoolView> ViewPublisher::view() const {
   return view_;
 }
 
-void ViewPublisher::take_commit(uint64_t append_number, Step end) {
+void ViewPublisher::take_commit(uint64_t append_number, const std::map<RunId, Step>& ends) {
   if (!std::exchange(draft_.caught_up, true)) context_.event("caught up");
   draft_.config = metadata_.config();
   draft_.last_append = {draft_.config->epoch(), append_number};
   draft_.config_received = metadata_.config_received();
   draft_.histories = metadata_.histories();
-  const RunId active = active_run(*draft_.config).id();
   // This server may know of a later commit, from an epoch that ended before a majority had it.
-  draft_.histories[active] = metadata_.history().before(end);
-  if (std::exchange(sighted_run_, active) != active) draft_.sightings.clear();
+  for (const auto& [run, end] : ends) {
+    draft_.histories[run] = metadata_.history(run).before(end);
+    draft_.sightings.try_emplace(run);
+  }
+  std::erase_if(draft_.sightings, [&](const auto& entry) { return !ends.contains(entry.first); });
 }
 
 std::map<RunId, Step> ViewPublisher::logged_ends() const {
@@ -32,14 +34,15 @@ std::map<RunId, Step> ViewPublisher::logged_ends() const {
   return ends;
 }
 
-void ViewPublisher::note_sighting() {
+void ViewPublisher::note_sightings() {
   constexpr int kSightingsKept = 64;
-  const History& history = history_of(draft_.histories, sighted_run_);
-  std::vector<PoolView::Sighting>& sightings = draft_.sightings;
   const Duration interval = context_.options.timing.retention / (4 * kSightingsKept);
-  if (history.empty() || (!sightings.empty() && draft_.last_heard < sightings.back().time + interval)) return;
-  if (sightings.size() >= kSightingsKept) sightings.erase(sightings.begin());
-  sightings.push_back({draft_.last_heard, history.end() - 1});
+  for (auto& [run, sightings] : draft_.sightings) {
+    const History& history = history_of(draft_.histories, run);
+    if (history.empty() || (!sightings.empty() && draft_.last_heard < sightings.back().time + interval)) continue;
+    if (sightings.size() >= kSightingsKept) sightings.erase(sightings.begin());
+    sightings.push_back({draft_.last_heard, history.end() - 1});
+  }
 }
 
 void ViewPublisher::publish(Status status) {
@@ -49,7 +52,7 @@ void ViewPublisher::publish(Status status) {
   draft_.leader = status.leader;
   if (status.plan) draft_.plan = std::move(status.plan);
   draft_.last_heard = std::max(draft_.last_heard, status.last_heard);
-  note_sighting();
+  note_sightings();
   draft_.selected = default_run(*draft_.config, draft_.histories).id();
   draft_.waiting = std::move(status.blocked_reason.why);
   draft_.waiting_for = std::move(status.blocked_reason.servers);

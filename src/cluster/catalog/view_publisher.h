@@ -28,8 +28,8 @@ class ViewPublisher {
   // The next view, as far as it is known.
   const PoolView& draft() const { return draft_; }
 
-  // An append has been committed. It vouches for the log's configuration, and for the active run's steps before `end`.
-  void take_commit(uint64_t append_number, Step end);
+  // An append has been committed. It vouches for the log's configuration, and for the runs' steps before `ends`.
+  void take_commit(uint64_t append_number, const std::map<RunId, Step>& ends);
   bool is_due() const { return context_.now() - published_ >= context_.repeat_every(); }
   // Whether the log has changed from what `PoolView::logged_ends` says.
   bool has_new_commits() const { return logged_ends() != draft_.logged_ends; }
@@ -37,12 +37,11 @@ class ViewPublisher {
 
  private:
   std::map<RunId, Step> logged_ends() const;
-  void note_sighting();
+  void note_sightings();
 
   Context& context_;
   const MetadataLog& metadata_;
   PoolView draft_;
-  RunId sighted_run_ = 0;
   Instant published_{};
   mutable std::mutex mutex_;
   std::shared_ptr<const PoolView> view_;

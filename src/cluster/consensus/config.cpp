@@ -22,7 +22,8 @@ pb::Run* find_run(pb::ClusterConfig& config, RunId id) {
 }
 
 const pb::Run& active_run(const pb::ClusterConfig& config) {
-  const pb::Run* active = last_run_that(config, [](const pb::Run& run) { return !run.has_suspended_at(); });
+  const pb::Run* active =
+      last_run_that(config, [](const pb::Run& run) { return !run.has_suspended_at() && !is_side_run(run); });
   return active ? *active : pb::Run::default_instance();
 }
 

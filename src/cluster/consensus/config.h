@@ -21,7 +21,9 @@ inline ConfigVersion config_version(const pb::ClusterConfig& config) { return {c
 // These return null if there is no such run.
 const pb::Run* find_run(const pb::ClusterConfig& config, RunId id);
 pb::Run* find_run(pb::ClusterConfig& config, RunId id);
-// The one run whose history may grow. Its ID is 0 if there is none.
+// A history may grow only while its run is not suspended. Any number of side runs may be in that state.
+inline bool is_side_run(const pb::Run& run) { return run.share() > 0; }
+// Of the other runs, only this one may. Its steps carry the appends. Its ID is 0 if there is none.
 const pb::Run& active_run(const pb::ClusterConfig& config);
 
 // Removes the labs' certificates to which no member refers.

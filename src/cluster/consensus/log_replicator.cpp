@@ -12,6 +12,15 @@ constexpr int64_t kLongestSilenceSeconds = 60;
 
 }  // namespace
 
+std::map<RunId, Step> history_ends(const pb::Append& append, const pb::ClusterConfig& config) {
+  std::map<RunId, Step> ends{{active_run(config).id(), {append.history_end()}}};
+  for (const pb::Append::Side& side : append.sides()) {
+    const pb::Run* run = find_run(config, side.run());
+    if (run && !run->has_suspended_at()) ends.try_emplace(side.run(), Step{side.history_end()});
+  }
+  return ends;
+}
+
 LogReplicator::LogReplicator(Context& context, const MetadataLog& metadata, const MemberRules& rules, Epoch epoch,
                              const Participants& participants, Step step, std::shared_ptr<const Plan> plan,
                              Handlers handlers)
@@ -75,17 +84,49 @@ void LogReplicator::enrol_participant(ServerId server) {
   member->set_taken_in_epoch(draft_.epoch());
 }
 
-void LogReplicator::record(StoredStep step) {
-  if (refuses_steps_) return;
-  std::ranges::move(step.commits, std::back_inserter(commits_));
-  tree_step_ = step.version.step;
-  tree_plan_ = std::move(step.plan);
-  stored_ = step.version;
+uint32_t LogReplicator::begin_stint(RunId run) {
+  DW_CHECK(run != run_ && !stints_.contains(run));
+  schedule();
+  return stints_[run] = ++last_stint_;
+}
+
+void LogReplicator::end_stint(RunId run) {
+  DW_CHECK(stored_version(run) == committed_version(run));  // Or the run might be suspended before one of its commits.
+  stints_.erase(run);
+  stored_.erase(run);
+  committed_versions_.erase(run);
   schedule();
 }
 
+void LogReplicator::record(StoredStep step) {
+  const RunId run = step.version.run;
+  DW_CHECK(run == run_ || stints_.contains(run));
+  if (refuses_steps_) return;
+  std::ranges::move(step.commits, std::back_inserter(commits_[run]));
+  stored_[run] = step.version;
+  if (run == run_) {
+    tree_step_ = step.version.step;
+    tree_plan_ = std::move(step.plan);
+  }
+  schedule();
+}
+
+std::optional<Version> LogReplicator::stored_version(RunId run) const {
+  return stored_.contains(run) ? std::optional(stored_.at(run)) : std::nullopt;
+}
+
+std::optional<Version> LogReplicator::committed_version(RunId run) const {
+  return committed_versions_.contains(run) ? std::optional(committed_versions_.at(run)) : std::nullopt;
+}
+
 std::optional<Step> LogReplicator::newest_shown() const {
-  return committed_end_ == Step{} ? std::nullopt : std::optional(committed_end_ - 1);
+  const Step end = committed_end(run_);
+  return end == Step{} ? std::nullopt : std::optional(end - 1);
+}
+
+bool LogReplicator::is_settled() const {
+  if (stints_.empty()) return idle();
+  return !amended_ && !(in_flight_ && in_flight_->amends) && stored_version(run_) == committed_version(run_);
 }
 
 bool LogReplicator::may_release(ServerId server) const {
@@ -171,6 +212,27 @@ void LogReplicator::excuse_slow_disks(std::set<ServerId> tree, pb::Append& appen
   append.mutable_excused()->Add(slow.begin(), slow.end());
 }
 
+void LogReplicator::add_steps(pb::Append& append) {
+  const auto add_commits = [&](RunId run) {
+    uint64_t end = metadata_.history(run).end().value;
+    for (pb::Commit& commit : commits_[run]) end = (*append.add_commits() = std::move(commit)).step() + 1;
+    return end;
+  };
+  // Once another run is active, this epoch's steps are of no more use.
+  const RunId active = active_run(draft_).id();
+  append.set_history_end(add_commits(active));
+  if (const std::optional<Version> stored = stored_version(active)) *append.mutable_stored() = to_wire(*stored);
+  for (const pb::Run& run : draft_.runs()) {
+    if (!is_side_run(run) || run.has_suspended_at()) continue;
+    pb::Append::Side& side = *append.add_sides();
+    side.set_run(run.id());
+    side.set_history_end(add_commits(run.id()));
+    if (stints_.contains(run.id())) side.set_stint(stints_.at(run.id()));
+    if (const std::optional<Version> stored = stored_version(run.id())) side.set_stored(stored->step.value);
+  }
+  commits_.clear();
+}
+
 void LogReplicator::issue() {
   if (in_flight_ || !due_) return;
   const std::set<ServerId> tree = ids_of(tree_plan_->parents);
@@ -190,14 +252,7 @@ void LogReplicator::issue() {
   issued_on_ = context_.options.date();
   catch_up_newcomers(tree, append);
   excuse_slow_disks(tree, append);
-  const RunId active = active_run(draft_).id();
-  append.set_history_end(metadata_.history(active).end().value);
-  // Once another run is active, this epoch's steps are of no more use.
-  if (active == run_) {
-    if (!commits_.empty()) append.set_history_end(commits_.back().step() + 1);
-    for (pb::Commit& commit : commits_) *append.add_commits() = std::move(commit);
-    if (stored_) *append.mutable_stored() = to_wire(*stored_);
-  }
+  add_steps(append);
   if (amended_ || retention_changed_) {
     draft_.set_revision(draft_.revision() + 1);
     draft_.mutable_retention()->set_clock_ms(metadata_.clock_ms());
@@ -209,8 +264,8 @@ void LogReplicator::issue() {
     *append.mutable_update()->mutable_retention() = draft_.retention();
   }
   amended_ = retention_changed_ = false;
-  commits_.clear();
-  in_flight_->history_end = {append.history_end()};
+  in_flight_->history_ends = history_ends(append, draft_);
+  in_flight_->amends = append.has_config();
   in_flight_->waiters = std::exchange(waiters_, {});
   due_ = number_ == 1;
   handlers_.announce(std::move(message));
@@ -223,9 +278,10 @@ void LogReplicator::tick() {
 void LogReplicator::acked(uint64_t number) {
   if (!in_flight_ || number != number_) return;
   const InFlight committed = *std::exchange(in_flight_, std::nullopt);
-  committed_version_ = committed.stored;
+  committed_versions_ = committed.stored;
+  std::erase_if(committed_versions_, [&](const auto& entry) { return !stored_.contains(entry.first); });
   committed_plan_ = committed.plan;
-  committed_end_ = committed.history_end;
+  committed_ends_ = committed.history_ends;
   pb::Message message;
   message.set_committed(number);
   handlers_.announce(std::move(message));

@@ -19,6 +19,10 @@ struct StoredStep {
   std::vector<pb::Commit> commits;  // Its own, after those of any adopted steps. None if it had been committed before.
 };
 
+// Where the append says that the histories of the runs that are not suspended end. `config` is the one that it leads
+// to.
+std::map<RunId, Step> history_ends(const pb::Append& append, const pb::ClusterConfig& config);
+
 class LogReplicator {
  public:
   struct Handlers {
@@ -46,6 +50,10 @@ class LogReplicator {
   // Runs `done` once all amendments so far are committed, or never if the epoch ends first.
   void when_committed(Task done);
 
+  // The appends list a side run's stint (pb::Message) from the one call to the other. The first returns its number.
+  uint32_t begin_stint(RunId run);
+  void end_stint(RunId run);
+  // Takes a step of the epoch's own run or of a stint.
   void record(StoredStep step);
   // From now on `record` does nothing. Amendments are still committed.
   void refuse_further_steps() { refuses_steps_ = true; }
@@ -54,11 +62,12 @@ class LogReplicator {
   void tick();
 
   // The newest version that is on all of its holders, which the next append will name.
-  const std::optional<Version>& stored_version() const { return stored_; }
+  std::optional<Version> stored_version(RunId run) const;
   // Of the last committed append.
-  const std::optional<Version>& committed_version() const { return committed_version_; }
+  std::optional<Version> committed_version(RunId run) const;
+  std::optional<Version> committed_version() const { return committed_version(run_); }
   uint64_t committed_number() const { return in_flight_ ? number_ - 1 : number_; }
-  Step committed_end() const { return committed_end_; }
+  Step committed_end(RunId run) const { return committed_ends_.contains(run) ? committed_ends_.at(run) : Step{}; }
   std::optional<Step> newest_shown() const;
   const Plan* committed_plan() const { return committed_plan_.get(); }
   bool has_caught_up(ServerId server) const { return enrolled_.contains(server); }
@@ -67,6 +76,9 @@ class LogReplicator {
   // Whether the next append will go to this server.
   bool reaches(ServerId server) const { return tree_plan_->parents.contains(server); }
   bool idle() const { return !in_flight_ && !due_; }
+  // Side runs may never leave it idle. This says that all amendments and all steps of the epoch's own run are
+  // committed.
+  bool is_settled() const;
   // The run that the epoch opened with.
   RunId opening_run() const { return run_; }
 
@@ -77,6 +89,7 @@ class LogReplicator {
   void update_membership(const std::set<ServerId>& tree);
   void enrol_participant(ServerId server);
   void catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
+  void add_steps(pb::Append& append);
 
   Context& context_;
   const MetadataLog& metadata_;
@@ -91,25 +104,28 @@ class LogReplicator {
   bool due_ = false;
   bool refuses_steps_ = false;
   std::vector<Task> waiters_;
-  std::vector<pb::Commit> commits_;
+  std::map<RunId, std::vector<pb::Commit>> commits_;
+  std::map<RunId, uint32_t> stints_;
+  uint32_t last_stint_ = 0;
   Step tree_step_;
   std::shared_ptr<const Plan> tree_plan_;
-  std::optional<Version> stored_;
+  std::map<RunId, Version> stored_;
   std::set<ServerId> caught_up_;  // Have been sent the cluster configuration and the commits that they lacked.
   std::set<ServerId> enrolled_;   // Are in the draft as they describe themselves.
 
   struct InFlight {
-    std::optional<Version> stored;
+    std::map<RunId, Version> stored;
     std::shared_ptr<const Plan> plan;
     std::vector<Task> waiters;
-    Step history_end;
+    std::map<RunId, Step> history_ends;
+    bool amends = false;
   };
   uint64_t number_ = 0;
   int64_t issued_on_ = 0;  // The date of the last append, by this server's clock.
   std::optional<InFlight> in_flight_;
-  std::optional<Version> committed_version_;
+  std::map<RunId, Version> committed_versions_;
   std::shared_ptr<const Plan> committed_plan_;
-  Step committed_end_;
+  std::map<RunId, Step> committed_ends_;
   Lifetime lifetime_;
 };
 

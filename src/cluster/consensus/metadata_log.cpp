@@ -278,11 +278,12 @@ void MetadataLog::mark_complete() {
   state_.incomplete = false;
 }
 
-void MetadataLog::drop_given_up_commits(Step active_end) {
+void MetadataLog::drop_given_up_commits(const std::map<RunId, Step>& ends) {
   for (auto& [id, history] : state_.histories) {
     const pb::Run& run = *find_run(*state_.config, id);
-    const bool is_active = id == active_run(*state_.config).id();
-    const Step end = is_active ? active_end : run.has_suspended_at() ? Step{run.suspended_at()} : history.end();
+    const Step end = run.has_suspended_at() ? Step{run.suspended_at()}
+                     : ends.contains(id)    ? ends.at(id)
+                                            : history.end();
     if (history.end() <= end) continue;
     spdlog::warn("This server drops its commits of steps {} to {} of run {}, which `trust-disks` has given up",
                  end.value, history.newest().step(), run.name());

@@ -72,8 +72,8 @@ class MetadataLog {
   // A leader has told this server all that it knows.
   void mark_complete();
   // The operator has given up, with `trust-disks`, whatever this server alone knew. Drops the commits that the pool
-  // lacks. `active_end` is where the pool's history of the active run ends.
-  void drop_given_up_commits(Step active_end);
+  // lacks. `ends` says where the pool's histories of the runs that are not suspended end.
+  void drop_given_up_commits(const std::map<RunId, Step>& ends);
   // Drops all commits, as if that part of the journal had been lost. The next leader fills them in.
   void forget_histories();
 

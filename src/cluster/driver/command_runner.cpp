@@ -250,7 +250,7 @@ pb::Reply CommandRunner::amend_run(const pb::Command& command) {
   // Steps that are under way will be committed, so the run could not stop before them. One more may be in planning.
   if (command.has_set_last_step() && (!found->has_last_step() || command.set_last_step() < found->last_step())) {
     Step begun = newest_or_first(*found, metadata_.history(id));
-    const StepCoordinator* coordinator = id == replicator.opening_run() ? lead_.coordinator() : nullptr;
+    const StepCoordinator* coordinator = lead_.coordinator_of(id);
     if (coordinator) begun = std::max(begun, coordinator->planned() + (coordinator->quiet() ? 0 : 1));
     if (command.set_last_step() < begun.value) {
       return refuse(fmt::format("the run cannot end at step {}, since the steps up to {} are done or under way",
@@ -268,7 +268,8 @@ pb::Reply CommandRunner::amend_run(const pb::Command& command) {
     lead_.epoch()->storage->take_inventory_soon();
   }
   // The failed step is still under way.
-  lead_.epoch()->winding_down |= run.state() == pb::Run::FAILED && id == replicator.opening_run();
+  lead_.epoch()->winding_down |=
+      run.state() == pb::Run::FAILED && (id == replicator.opening_run() || lead_.coordinator_of(id));
   set_ordered_state(run, command.set_state());
   *run.mutable_state_order() = command.signed_request();
   run.clear_failure();

@@ -71,7 +71,8 @@ void Dismissals::review_departures() {
           departures_.observe(id, {.now = context_.now(),
                                    .suspicion_timeout = context_.suspicion_timeout,
                                    .takes_part = lead_.participant(id) != nullptr,
-                                   .has_work = lead_.steps_under_way() && lead_.epoch()->session.has_slices_for(id),
+                                   .has_work = (lead_.steps_under_way() && lead_.epoch()->session.has_slices_for(id)) ||
+                                               lead_.has_side_work(id),
                                    .is_relieved = is_relieved});
     }
   }
@@ -106,7 +107,7 @@ void Dismissals::dismiss_departed() {
   for (const ServerId id : ids_of(departures_.all())) {
     const DepartureList::Entry& departure = *departures_.find(id);
     if (departure.record.has_ended() || !may_go(id)) continue;
-    if (departure.for_good() && !replicator.idle()) continue;
+    if (departure.for_good() && !replicator.is_settled()) continue;
     if (departure.for_good() && find_member(lead_.config(), id)) {
       // The next two appends take it off the list.
       if (why_spent(departure.order).empty()) replicator.when_committed([] {});
@@ -214,7 +215,7 @@ void Dismissals::hand_over() {
     leader_epoch.winding_down = true;  // If the departure is called off after all, only a new epoch takes steps again.
     if (!coordinator->quiet()) return;
   }
-  if (!leader_epoch.replicator->idle()) return;
+  if (!leader_epoch.replicator->is_settled()) return;
   context_.event("leader handed over");
   lead_.retire();
 }

@@ -1,4 +1,4 @@
-// What the parts of a server's session share: the epoch, its plans, and its links.
+// What the parts of a RunSession share: the epoch, its links, and the plans of one run.
 #pragma once
 
 #include <map>
@@ -11,15 +11,23 @@ namespace driftwell {
 struct EpochContext {
   Context& context;
   const Epoch epoch;
-  Links links;
+  const uint32_t stint;  // See pb::Message.
+  Links& links;
   // Tells the leader that the epoch cannot go on, because of this Error.
   std::function<void(const std::exception_ptr&)> fail;
 
   std::map<Step, SharedLayout> layouts;  // Of the steps that are under way, without gaps.
 
+  bool is_side_run() const { return stint != 0; }
   SharedLayout layout(Step step) const {
     const auto found = layouts.find(step);
     return found == layouts.end() ? nullptr : found->second;
+  }
+  // Every message about the run's steps must begin as this one.
+  pb::Message message() const {
+    pb::Message blank;
+    blank.set_stint(stint);
+    return blank;
   }
 };
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/capacity.h"
-#include "cluster/catalog/turns.h"
+#include "cluster/catalog/run_queue.h"
 
 namespace driftwell {
 
@@ -11,8 +11,8 @@ void EpochReview::review_epoch() {
   LeaderEpoch& leader_epoch = *lead_.epoch();
   StepCoordinator* coordinator = leader_epoch.coordinator.get();
   if (!lead_.is_running() || !leader_epoch.replicator->committed_plan()) return;
-  if (leader_epoch.replicator->idle() && active_run(lead_.config()).id() != leader_epoch.replicator->opening_run()) {
-    lead_.epoch()->ends_as_planned = true;
+  if (leader_epoch.replicator->is_settled() &&
+      active_run(lead_.config()).id() != leader_epoch.replicator->opening_run()) {
     return lead_.reopen("there is a new run");
   }
   review_runs();
@@ -50,38 +50,30 @@ void EpochReview::review_epoch() {
   if (!leader_epoch.winding_down) return;
   if (coordinator) coordinator->hold();
   const bool failed = active_run(lead_.config()).state() == pb::Run::FAILED;
-  if (leader_epoch.replicator->idle() && (!coordinator || coordinator->quiet() || failed))
+  if (leader_epoch.replicator->is_settled() && (!coordinator || coordinator->quiet() || failed))
     lead_.reopen("servers come or go");
 }
 
-// Turns to another run when the active one has ended, has had its turn, or has long been unable to go on.
+// Turns to another run when the active one has ended, or has long been unable to go on.
 void EpochReview::review_runs() {
   LogReplicator& replicator = lead_.replicator();
   StepCoordinator* coordinator = lead_.coordinator();
   const pb::Run& active = active_run(lead_.config());
   if (active.id() != replicator.opening_run()) return;
-  // A turn would throw away what has been recomputed so far. That is worth it only if the run is not to go on.
+  // A change of run would throw away what has been recomputed so far. That is worth it only if the run is not to go on.
   const bool is_recomputing = coordinator && coordinator->replaying() && coordinator->wants_more_steps();
   if (is_recomputing && wants_steps(active, metadata_.history())) return;
   const Duration waited = context_.now() - lead_.epoch()->opened;
   const bool has_waited =
       !lead_.epoch()->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;
-  const bool blocked = !coordinator && (has_waited || is_short_turn(lead_.config(), metadata_.histories()));
-  const RunId next = choose_run(lead_.config(), metadata_.histories(), blocked, metadata_.clock_ms());
-  if (next == active.id() && lead_.epoch()->cuts_turn_short) {
-    lead_.epoch()->ends_as_planned = true;
-    return lead_.reopen("no run waits for the replay any more");
-  }
+  const RunId next =
+      choose_run(lead_.config(), metadata_.histories(), !coordinator && has_waited, sides_.lack_memory());
   if (next == active.id()) return;
-  // A change of run gives up the inventory. Repair must go on however short the turns are, and however slow the links.
-  const pb::Run* successor = find_run(lead_.config(), next);
-  const bool is_interrupted = successor && is_restoring(*successor) && !active.hidden() && lead_.stepping();
-  if (is_interrupted && !lead_.epoch()->storage->has_taken_inventory()) return;
   // The steps under way are committed first, unless they never can be.
   lead_.epoch()->winding_down |= coordinator && coordinator->wants_more_steps();
-  if (!replicator.idle() || (coordinator && !coordinator->quiet() && !coordinator->failing())) return;
+  if (!replicator.is_settled() || (coordinator && !coordinator->quiet() && !coordinator->failing())) return;
   context_.event("another run is activated");
-  activate_run(replicator.amend(), metadata_.histories(), next, metadata_.clock_ms());
+  activate_run(replicator.amend(), metadata_.histories(), next);
 }
 
 }  // namespace driftwell

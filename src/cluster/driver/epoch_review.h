@@ -3,6 +3,7 @@
 
 #include "cluster/driver/joins.h"
 #include "cluster/driver/leadership.h"
+#include "cluster/driver/side_runs.h"
 #include "cluster/driver/worker_choice.h"
 
 namespace driftwell {
@@ -10,14 +11,15 @@ namespace driftwell {
 class EpochReview {
  public:
   EpochReview(Context& context, const MetadataLog& metadata, Leadership& lead, const DepartureList& departures,
-              const DiskPlanner& disks, const WorkerChoice& workers, const Joins& joins)
+              const DiskPlanner& disks, const WorkerChoice& workers, const Joins& joins, const SideRuns& sides)
       : context_(context),
         metadata_(metadata),
         lead_(lead),
         departures_(departures),
         disks_(disks),
         workers_(workers),
-        joins_(joins) {}
+        joins_(joins),
+        sides_(sides) {}
 
   // Opens a new epoch for changes that no next step will carry.
   void review_epoch();
@@ -32,6 +34,7 @@ class EpochReview {
   const DiskPlanner& disks_;
   const WorkerChoice& workers_;
   const Joins& joins_;
+  const SideRuns& sides_;
 };
 
 }  // namespace driftwell

@@ -12,7 +12,7 @@ class FailureReports {
  public:
   FailureReports(Context& context, Epoch epoch, ServerId leader) : context_(context), epoch_(epoch), leader_(leader) {}
 
-  // Delivers the report reliably, unless one of the same kind has been made before.
+  // Delivers the report reliably, unless one of the same kind has been made about its stint before.
   void make(pb::FailureReport failure_report);
   // Says that this server has turned slow in a step.
   void mention_overdue(Step step);
@@ -27,7 +27,7 @@ class FailureReports {
   Context& context_;
   const Epoch epoch_;
   const ServerId leader_;
-  std::map<pb::FailureReport::KindCase, net::Handle> made_;
+  std::map<std::pair<pb::FailureReport::KindCase, uint32_t>, net::Handle> made_;
   net::Handle overdue_;
   std::optional<Instant> stuck_since_;
   pb::Delays last_delays_;

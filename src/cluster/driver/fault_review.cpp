@@ -14,10 +14,13 @@ void FaultReview::take(const net::Path& path, const pb::FailureReport& failure_r
   if (!lead_.in_epoch() || Epoch{failure_report.epoch()} != lead_.number() || !lead_.participant(from)) return;
   spdlog::info("The failure report {} came from {}", quote_briefly(failure_report.ShortDebugString()),
                describe(lead_.config(), path));
+  const Stint* stint = lead_.find_stint(failure_report.stint());
   if (failure_report.has_off_grid()) {
-    if (lead_.coordinator()) lead_.coordinator()->fail_at({failure_report.step()}, failure_report.off_grid());
+    StepCoordinator* coordinator = stint ? stint->coordinator.get() : nullptr;
+    if (failure_report.stint() == 0) coordinator = lead_.coordinator();
+    if (coordinator) coordinator->fail_at({failure_report.step()}, failure_report.off_grid());
   } else if (failure_report.has_no_room_for()) {
-    overflow(from, failure_report.no_room_for());
+    overflow(from, failure_report.no_room_for(), stint ? stint->planner : planner_);
   } else if (failure_report.has_overdue()) {
     lead_.epoch()->stragglers.add(from, {failure_report.step()}, context_.now());
   } else if (failure_report.has_stuck()) {
@@ -133,12 +136,10 @@ void FaultReview::review_block(ServerId server, Duration blocked) {
   context_.notify(server, datagram);
 }
 
-void FaultReview::overflow(ServerId server, uint64_t count) {
+void FaultReview::overflow(ServerId server, uint64_t count, const std::shared_ptr<Planner>& planner) {
   context_.event("step given up for lack of memory");
-  lead_.epoch()->ends_as_planned =
-      true;  // The planner learns from this, and would forget it during another run's turn.
   context_.executor.submit(
-      Queue::plan, [planner = planner_] { planner->surprised(); }, [] {});
+      Queue::plan, [planner] { planner->surprised(); }, [] {});
   const pb::NodeStatus* node_status = lead_.participant(server);
   lead_.reopen(fmt::format("{} would get {} particles, which is more than it has memory for",
                            node_status ? node_status->server().name() : "a server", count));

@@ -33,7 +33,7 @@ class FaultReview {
   static constexpr Duration kFirstStallLimit = std::chrono::minutes(5);
 
   void review_block(ServerId server, Duration blocked);
-  void overflow(ServerId server, uint64_t count);
+  void overflow(ServerId server, uint64_t count, const std::shared_ptr<Planner>& planner);
 
   Context& context_;
   const MetadataLog& metadata_;

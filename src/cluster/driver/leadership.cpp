@@ -1,9 +1,34 @@
 #include "cluster/driver/leadership.h"
 
+#include <algorithm>
+
 namespace driftwell {
 
 const pb::ClusterConfig& Leadership::config() const {
   return leader_epoch_ && leader_epoch_->replicator ? leader_epoch_->replicator->config() : *metadata_.config();
+}
+
+StepCoordinator* Leadership::coordinator_of(RunId run) const {
+  if (run == replicator().opening_run()) return coordinator();
+  return leader_epoch_->stints.contains(run) ? leader_epoch_->stints.at(run).coordinator.get() : nullptr;
+}
+
+const Stint* Leadership::find_stint(uint32_t number) const {
+  for (const auto& [run, stint] : leader_epoch_->stints) {
+    if (stint.number == number && stint.coordinator) return &stint;
+  }
+  return nullptr;
+}
+
+bool Leadership::is_in_a_stint(ServerId server) const {
+  return std::ranges::any_of(leader_epoch_->stints,
+                             [&](const auto& entry) { return entry.second.servers.contains(server); });
+}
+
+bool Leadership::has_side_work(ServerId server) const {
+  return std::ranges::any_of(leader_epoch_->stints, [&](const auto& entry) {
+    return entry.second.coordinator && entry.second.coordinator->has_slices_for(server);
+  });
 }
 
 const pb::NodeStatus* Leadership::participant(ServerId server) const {

@@ -13,6 +13,15 @@
 
 namespace driftwell {
 
+// An unbroken series of a side run's steps, on a fixed set of servers (side_runs.h).
+struct Stint {
+  std::set<ServerId> servers;
+  std::shared_ptr<Planner> planner;
+  uint32_t number = 0;                           // 0 until its start has been found.
+  std::unique_ptr<StepCoordinator> coordinator;  // Null until its first plan has been announced.
+  Lifetime lifetime;
+};
+
 // What lasts for one epoch. The step coordinator is absent while there is nothing to compute.
 struct LeaderEpoch {
   explicit LeaderEpoch(Session& own_session) : session(own_session) {}
@@ -29,15 +38,15 @@ struct LeaderEpoch {
   std::unique_ptr<LogReplicator> replicator;
   std::unique_ptr<StorageManager> storage;
   std::unique_ptr<StepCoordinator> coordinator;
+  std::map<RunId, Stint> stints;
+  std::map<RunId, Step> planned_until;  // The last step that the ended stints of each run have planned.
   Stragglers stragglers;
   std::optional<Instant> holders_awaited_until;  // Then the lost slices are recomputed.
   Instant next_succession_review{};
   Instant opened{};
   bool winding_down = false;  // A new epoch follows once the steps under way are committed.
   bool welcoming = false;
-  bool cuts_turn_short = false;  // It computes nothing, and only hands the pool from a replay back to a run.
-  bool held_up = false;          // By a straggler, which is why it ends.
-  bool ends_as_planned = false;  // And not for a fault.
+  bool held_up = false;  // By a straggler, which is why it ends.
   Lifetime lifetime;
 };
 
@@ -57,6 +66,10 @@ class Leadership {
   Participants& participants() const { return leader_epoch_->participants; }
   LogReplicator& replicator() const { return *leader_epoch_->replicator; }
   StepCoordinator* coordinator() const { return leader_epoch_->coordinator.get(); }
+  StepCoordinator* coordinator_of(RunId run) const;  // Of the epoch's own run or of a side run, or null.
+  const Stint* find_stint(uint32_t number) const;    // Null unless it has a coordinator.
+  bool is_in_a_stint(ServerId server) const;
+  bool has_side_work(ServerId server) const;
   // Null unless the epoch depends on this server.
   const pb::NodeStatus* participant(ServerId server) const;
   bool stepping() const;

@@ -57,11 +57,10 @@ Duration time_to_recompute(const History& history, Step from, Duration most) {
 
 }  // namespace
 
-RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,
+RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const pb::Run& run, const History& history,
                                     const Participants& present, const std::set<ServerId>& draining,
                                     const Plan& previous, Duration waited, Duration longest_wait) {
   RecoveryPoint recovery_point;
-  const pb::Run& run = active_run(config);
   if (run.id() == 0) return recovery_point;
 
   for (const pb::MemberEntry& member : config.members()) {

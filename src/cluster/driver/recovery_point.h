@@ -1,4 +1,4 @@
-// Decides what an epoch starts from, given who answered its prepare round.
+// Decides what a run starts from, given who answered the prepare round of an epoch or the poll of a stint.
 #pragma once
 
 #include "cluster/consensus/context.h"
@@ -19,7 +19,7 @@ struct RecoveryPoint {
 
 // `previous` is the last plan known. The holders of lost slices get as long to return as recomputing would take, but at
 // most `longest_wait`, of which `waited` has passed.
-RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const History& history,
+RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const pb::Run& run, const History& history,
                                     const Participants& present, const std::set<ServerId>& draining,
                                     const Plan& previous, Duration waited, Duration longest_wait);
 

@@ -12,7 +12,7 @@ TEST(RecoveryPoint, WaitsForASecondMachineAndNamesWhoCouldBeOne) {
   for (const char* name : {"a", "b", "away"}) config.add_members()->mutable_server()->set_name(name);
   for (const char* name : {"a", "b"}) present[server_id(name)].mutable_server()->set_machine("shared");
 
-  const RecoveryPoint point = choose_recovery_point(config, {}, present, {}, {}, {}, {});
+  const RecoveryPoint point = choose_recovery_point(config, config.runs(0), {}, present, {}, {}, {}, {});
   EXPECT_FALSE(point.steps);
   EXPECT_THAT(point.blocked_reason.why, testing::HasSubstr("two machines"));
   EXPECT_THAT(point.blocked_reason.servers, testing::ElementsAre("away"));

@@ -44,7 +44,7 @@ void Relay::try_to_merge(const Topic& topic) {
   for (auto& report : reports) merge_report(merged, std::move(report.second));
   if (layout->parent == 0) return top_(std::move(merged));
 
-  pb::Message message;
+  pb::Message message = epoch_context_.message();
   *message.mutable_report() = std::move(merged);
   epoch_context_.links.send(layout->parent, Lane::step, message);
 }

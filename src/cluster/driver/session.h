@@ -1,5 +1,5 @@
-// One server's part in one epoch, from its promise until the next one. It follows the leader's plans and appends,
-// passes them down the relay tree, and sorts the epoch's other messages.
+// One server's part in one epoch, from its promise until the next one. It follows the leader's appends, passes them
+// down the active run's relay tree, and gives the epoch's other messages to the RunSession of their run.
 #pragma once
 
 #include <map>
@@ -9,8 +9,7 @@
 #include "cluster/consensus/commit_backlog.h"
 #include "cluster/consensus/metadata_log.h"
 #include "cluster/driver/failure_reports.h"
-#include "cluster/driver/relay.h"
-#include "cluster/driver/worker.h"
+#include "cluster/driver/run_session.h"
 #include "cluster/health/own_speed.h"
 #include "cluster/health/step_pace.h"
 
@@ -19,9 +18,9 @@ namespace driftwell {
 class Session {
  public:
   struct Handlers {
-    Task accepted;                                     // An append is on this server's disk.
-    std::function<void(const pb::Append&)> committed;  // It is on everyone's.
-    std::function<void(pb::Report)> top;               // For the leader.
+    Task accepted;                                        // An append is on this server's disk.
+    std::function<void(const pb::Append&)> committed;     // It is on everyone's.
+    std::function<void(uint32_t stint, pb::Report)> top;  // For the leader.
     std::function<void(const std::exception_ptr&)> disk_failed;
     Task refused;  // The leader has sent something forged, and the session has been closed.
   };
@@ -30,17 +29,17 @@ class Session {
     MetadataLog& metadata;
     CommitBacklog& backlog;
     StoreWorker& store_worker;
-    LocalDomain& local_domain;
+    Domains& domains;
     Auditor& auditor;
     OwnSpeed& own_speed;
     const StepPace& step_pace;
   };
   Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers);
 
-  Epoch epoch() const { return epoch_context_.epoch; }
+  Epoch epoch() const { return epoch_; }
   ServerId leader() const { return leader_; }
   // It is open from its first plan until the way to the leader is lost.
-  bool open() const { return !closed_ && !epoch_context_.layouts.empty(); }
+  bool open() const { return !closed_ && !active_->layouts().empty(); }
   bool closed() const { return closed_; }
   // An append of this epoch has been committed, so its leader had a majority.
   bool confirmed() const { return confirmed_; }
@@ -53,7 +52,7 @@ class Session {
   // The leader's own way in.
   void announce(pb::Message message);
   void stored();
-  void fail(const std::exception_ptr& failure);
+  void fail(const std::exception_ptr& failure) { fail_in(0, failure); }
   void complain(pb::FailureReport failure_report);
   // Tells the servers under this one to close too.
   void close();
@@ -61,16 +60,15 @@ class Session {
   void hangup(ServerId server);
   void tick(bool was_paused);
 
-  // Whether the server holds a slice in any plan that is not done with yet.
+  // Whether the server holds a slice in any plan of the active run that is not done with yet.
   bool has_slices_for(ServerId server) const;
 
  private:
   void dispatch(ServerId from, pb::Message message, SharedBytes payload = nullptr);
-  void take_plans();
-  void take_records();
-  void take_plan(const pb::StepPlan& step_plan);
-  void begin(const pb::StepPlan& step_plan, SharedLayout layout);
-  void pass_on(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
+  std::unique_ptr<RunSession> make_run_session(uint32_t stint);
+  RunSession& run_session(uint32_t stint) const { return stint == 0 ? *active_ : *stints_.at(stint); }
+  bool follow_plan(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
+  void follow_stints(const pb::Append& append);
   void take_append(ServerId from, pb::Append append);
   // Unless `objection` is empty, this closes the session and returns false.
   bool accept(const char* what, ServerId from, const std::string& objection);
@@ -80,22 +78,18 @@ class Session {
   void watch_neighbours();
   bool has_left(ServerId server) const;
   void report_delays(bool was_paused);
-  void report(pb::Report report);
+  void fail_in(uint32_t stint, const std::exception_ptr& failure);
 
   Parts parts_;
   const ServerId leader_;
   Handlers handlers_;
-  EpochContext epoch_context_;
-  Relay relay_;
+  const Epoch epoch_;
+  Links links_;
+  std::unique_ptr<RunSession> active_;  // Even an epoch with no run to compute has a plan, for the sake of its tree.
+  std::map<uint32_t, std::unique_ptr<RunSession>> stints_;
   FailureReports failure_reports_;
-  std::unique_ptr<Worker> worker_;  // Null unless the epoch has a run to compute.
 
-  pb::StepPlan::Start start_;
   BlockedReason blocked_reason_;
-  std::map<ServerId, pb::Contact> contacts_;
-  std::map<Step, pb::StepPlan> early_plans_;
-  std::vector<std::pair<ServerId, pb::StepMessage>> early_work_;  // What came before the first plan.
-  std::vector<std::pair<ServerId, SliceRecord>> early_records_;
   std::optional<pb::Append> uncommitted_;
   std::shared_ptr<const Plan> committed_plan_;
   Instant opened_{};

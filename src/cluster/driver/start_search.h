@@ -6,6 +6,9 @@
 
 namespace driftwell {
 
+// The same search for a side run, whose polls need no promises.
+std::unique_ptr<PrepareSurvey> search_for_start(const MetadataLog& metadata, const pb::Run& side_run);
+
 std::unique_ptr<Campaign> begin_campaign(Context& context, MetadataLog& metadata, Polls& polls,
                                          Campaign::Options options, std::function<void(Campaign::Outcome)> done);
 

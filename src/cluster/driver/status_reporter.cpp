@@ -50,7 +50,12 @@ bool StatusReporter::has_time_for_status() {
 
 pb::Reply StatusReporter::status() const {
   std::map<ServerId, pb::ServerStatus> servers;
-  if (lead_.coordinator()) describe_work(lead_.coordinator()->latest(), servers);
+  // The slices that it lists are those of the active run, unless only a side run advances.
+  const StepCoordinator* coordinator = lead_.coordinator();
+  for (const auto& [run, stint] : lead_.epoch()->stints) {
+    if (stint.coordinator && !lead_.steps_under_way()) coordinator = stint.coordinator.get();
+  }
+  if (coordinator) describe_work(coordinator->latest(), servers);
 
   const std::set<ServerId> slow_links = slow_links_.spared(context_.now());
   pb::Reply reply;
@@ -77,7 +82,8 @@ pb::Reply StatusReporter::status() const {
     } else if (departures_.contains(id)) {
       status.set_state(pb::ServerStatus::DRAINING);
     } else {
-      status.set_state(status.owned() + status.followed() > 0 ? pb::ServerStatus::WORKING : pb::ServerStatus::IDLE);
+      const bool works = status.owned() + status.followed() > 0 || lead_.has_side_work(id);
+      status.set_state(works ? pb::ServerStatus::WORKING : pb::ServerStatus::IDLE);
     }
   }
   return reply;

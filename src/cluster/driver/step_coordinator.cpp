@@ -24,11 +24,23 @@ bool has_new_holder(const Plan& before, const Plan& after) {
 
 }  // namespace
 
+pb::Message opening_message(const pb::ClusterConfig& config, const pb::Run* run, const Version& start,
+                            pb::StepPlan step_plan) {
+  step_plan.set_step(start.step.value);
+  pb::StepPlan::Start& wire = *step_plan.mutable_start();
+  if (run) *wire.mutable_run() = *run;
+  if (const pb::Run* replayed = find_run(config, wire.run().replay().run())) *wire.mutable_replayed_run() = *replayed;
+  *wire.mutable_version() = to_wire(start);
+  pb::Message message;
+  *message.mutable_step_plan() = std::move(step_plan);
+  return message;
+}
+
 StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted)
     : parts_(std::move(parts)),
       start_(start),
-      replay_(start.step + 1 < parts_.metadata.history().end()),
-      physics_(from_wire(active_run(parts_.replicator.config()).physics())),
+      replay_(start.step + 1 < history().end()),
+      physics_(from_wire(run().physics())),
       latest_(std::move(opening)),
       planned_(start.step),
       finished_(adopted.begin(), adopted.end()),
@@ -41,8 +53,21 @@ StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, st
   proceed();
 }
 
+const pb::Run& StepCoordinator::run() const {
+  const pb::Run* run = find_run(parts_.replicator.config(), start_.run);
+  return run && !run->has_suspended_at() ? *run : pb::Run::default_instance();
+}
+
+bool StepCoordinator::has_slices_for(ServerId server) const {
+  const auto has_one = [&](const Plan& plan) {
+    return std::ranges::any_of(plan.slices, [&](const SlicePlan& slice) { return holds(slice, server); });
+  };
+  return has_one(*latest_.plan) ||
+         std::ranges::any_of(plans_, [&](const auto& entry) { return has_one(*entry.second); });
+}
+
 bool StepCoordinator::wants_more_steps() const {
-  const pb::Run& run = active_run(parts_.replicator.config());
+  const pb::Run& run = this->run();
   const Step next = planned_ + 1;
   if (run.id() != start_.run || run.state() == pb::Run::FAILED || (fail_at_ && next >= fail_at_->first)) return false;
   if (is_deleted(run) || waiting_for_room_) return false;
@@ -51,13 +76,12 @@ bool StepCoordinator::wants_more_steps() const {
     return other.replaces() == run.id() && wants_steps(other, parts_.metadata.history(other.id())) &&
            !is_being_branched(parts_.replicator.config(), other.id());
   };
-  if (next < parts_.metadata.history().end())
-    return std::ranges::none_of(parts_.replicator.config().runs(), is_to_replace_it);
+  if (next < history().end()) return std::ranges::none_of(parts_.replicator.config().runs(), is_to_replace_it);
   return run.state() == pb::Run::RUNNING && (!run.has_last_step() || next.value <= run.last_step());
 }
 
 bool StepCoordinator::quiet() const {
-  const std::optional<Version>& committed = parts_.replicator.committed_version();
+  const std::optional<Version> committed = parts_.replicator.committed_version(start_.run);
   return !planning_ && committed && committed->step == planned_;
 }
 
@@ -67,19 +91,18 @@ void StepCoordinator::fail_at(Step step, const std::string& why) {
 }
 
 void StepCoordinator::fail_run(const std::string& why) {
-  const pb::Run& active = active_run(parts_.replicator.config());
-  if (active.id() != start_.run || active.state() == pb::Run::FAILED) return;
+  if (run().id() == 0 || failing()) return;
   parts_.context.event("run failed");
   pb::Run& run = *find_run(parts_.replicator.amend(), start_.run);
   run.set_state(pb::Run::FAILED);
   run.set_failure(why);
   const std::string sequel =
-      has_advanced(run, parts_.metadata.history()) ? "" : describe_failed_replacement(parts_.replicator.config(), run);
+      has_advanced(run, history()) ? "" : describe_failed_replacement(parts_.replicator.config(), run);
   parts_.replicator.set_alert(failure_alert(run.id()), sequel.empty() ? why : why + ". " + sequel, run.id());
 }
 
 void StepCoordinator::proceed() {
-  const std::optional<Version>& committed = parts_.replicator.committed_version();
+  const std::optional<Version> committed = parts_.replicator.committed_version(start_.run);
   if (fail_at_ && committed && committed->step + 1 >= fail_at_->first) fail_run(fail_at_->second);
 
   // A step is planned while the one before it runs, from the loads of the one before that.
@@ -87,7 +110,6 @@ void StepCoordinator::proceed() {
   if (planning_ || held_ || !wants_more_steps() || next > observed_ + 2) return;
   if (next > (committed ? committed->step : start_.step) + kRunAheadSteps) return;
   if (latest_.wants_preview && previews_.empty()) return;
-  if (parts_.is_beyond_the_turn(next)) return;
 
   planning_ = true;
   const auto planned = std::make_shared<Planned>();
@@ -108,6 +130,7 @@ void StepCoordinator::announce(Planned planned) {
   planned_ = planned_ + 1;
   if (has_new_holder(*latest_.plan, *planned.plan)) last_fill_ = planned_;
   pb::Message message;
+  message.set_stint(parts_.stint);
   pb::StepPlan& step_plan = *message.mutable_step_plan() = std::move(planned.step_plan);
   step_plan.set_step(planned_.value);
   step_plan.set_suspicion_timeout_ms(parts_.context.suspicion_timeout_ms());
@@ -117,7 +140,7 @@ void StepCoordinator::announce(Planned planned) {
     *step_plan.add_contacts() = contact_of(parts_.participants.at(entry.first));
   }
   for (const pb::Commit& commit : finished_) {
-    if (Step{commit.step()} > announced_) *step_plan.add_finished() = commit;
+    if (parts_.stint == 0 && Step{commit.step()} > announced_) *step_plan.add_finished() = commit;
   }
   announced_ = observed_;
   add_groups(*planned.plan, step_plan);
@@ -178,12 +201,13 @@ void StepCoordinator::note_finished(const pb::Report::Loads& loads) {
   describe(Diagnostics::decode(loads.diagnostics()).result(physics_), commit);
   const Instant now = parts_.context.now();
   commit.set_interval_s(seconds(now - std::exchange(last_finished_, now)));
-  parts_.metadata.note_finished(finished_.emplace_back(std::move(commit)));
+  if (parts_.stint == 0) parts_.metadata.note_finished(commit);  // A side run computes such a step again.
+  finished_.push_back(std::move(commit));
 }
 
 // A step waits for its loads too, as relays forget its plan once it is committed.
 void StepCoordinator::check_stored() {
-  if (active_run(parts_.replicator.config()).id() != start_.run) return;  // The history is the new run's by now.
+  if (run().id() == 0) return;
   while (checked_ <= observed_ && stored_.contains(checked_)) {
     const Step step = checked_;
     StoredStep stored{step == start_.step ? start_ : Version{start_.run, step, parts_.session.epoch()}};
@@ -198,7 +222,7 @@ void StepCoordinator::check_stored() {
 
 // The marks are committed no later than the step, so nobody sees the step without them.
 void StepCoordinator::judge_accuracy(const pb::Commit& commit) {
-  const pb::Run& run = active_run(parts_.replicator.config());
+  const pb::Run& run = this->run();
   if (run.has_replay()) return;
   if (pb::AccuracyMarks marks = run.accuracy_marks(); add_marks(marks, physics_.dt, commit)) {
     *find_run(parts_.replicator.amend(), run.id())->mutable_accuracy_marks() = std::move(marks);
@@ -222,7 +246,7 @@ bool StepCoordinator::verify(Step step, const pb::Report::Stored& report, std::v
     throw DataError("step {} was not stored as it was computed, and is not committed", step.value);
   }
 
-  const History& history = parts_.metadata.history();
+  const History& history = history();
   if (step < history.end()) {
     const pb::Commit* before = history.find(step);
     if (step != start_.step) parts_.context.event("committed step recomputed");

@@ -1,4 +1,5 @@
-// Drives one epoch's steps from the leader: it gives each its plan, and checks each once it is stored.
+// Drives one run's steps from the leader, for an epoch or a stint: it gives each its plan, and checks each once it is
+// stored.
 #pragma once
 
 #include <deque>
@@ -11,6 +12,10 @@
 
 namespace driftwell {
 
+// Makes the first plan of an epoch or a stint into its message. `run` is null if there is nothing to compute.
+pb::Message opening_message(const pb::ClusterConfig& config, const pb::Run* run, const Version& start,
+                            pb::StepPlan step_plan);
+
 class StepCoordinator {
  public:
   struct Parts {
@@ -22,7 +27,7 @@ class StepCoordinator {
     std::shared_ptr<Planner> planner;
     // The servers for the plan after `current`.
     std::function<WorkerSet(const Plan& current)> worker_set;
-    std::function<bool(Step)> is_beyond_the_turn;  // The step must wait until another run has had the pool.
+    uint32_t stint = 0;  // See pb::Message.
   };
   // The opening plan has been announced. `adopted` is RecoveryPoint::adopted.
   StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted);
@@ -46,9 +51,11 @@ class StepCoordinator {
   // Whether a step that is not stored yet gives some slice a new holder, to which it is sent whole. An opening may.
   bool is_filling() const { return checked_ <= last_fill_; }
   // The run has failed, so the step under way will never be committed.
-  bool failing() const { return active_run(parts_.replicator.config()).state() == pb::Run::FAILED; }
+  bool failing() const { return run().state() == pb::Run::FAILED; }
   // It is computing steps that had been committed before.
-  bool replaying() const { return checked_ < parts_.metadata.history().end() && replay_; }
+  bool replaying() const { return checked_ < history().end() && replay_; }
+  // Whether the server holds a slice of a step that is not stored yet, or will in the next.
+  bool has_slices_for(ServerId server) const;
   uint32_t substeps() const { return physics_.substeps; }
   Step planned() const { return planned_; }
   // Every server has computed the steps up to this one.
@@ -57,6 +64,8 @@ class StepCoordinator {
   Instant last_progress() const { return last_progress_; }
 
  private:
+  const pb::Run& run() const;  // Its ID is 0 once it is suspended or gone.
+  const History& history() const { return parts_.metadata.history(start_.run); }
   void announce(Planned planned);
   void add_groups(const Plan& plan, pb::StepPlan& step_plan) const;
   void check_stored();

@@ -8,9 +8,9 @@ Worker::Worker(Parts parts, const pb::StepPlan& plan, SharedLayout layout)
       bytes_sent_(context_.net.overlay.bytes_sent()),
       bytes_written_(context_.disk.bytes_written()),
       runner_({context_.self, context_.clock, context_.executor, context_.store, parts_.local_domain, *this,
-               context_.random(), context_.options.reach_margin},
+               context_.random(), context_.options.reach_margin, parts_.queue},
               parts_.epoch_context.epoch, plan, std::move(layout)) {
-  parts_.straggler_detector.begin_epoch(plan.start().version().run());
+  if (!is_side_run()) parts_.straggler_detector.begin_epoch(plan.start().version().run());
 }
 
 bool Worker::overdue(bool was_paused) {
@@ -20,7 +20,7 @@ bool Worker::overdue(bool was_paused) {
 }
 
 void Worker::send(std::span<const ServerId> to, pb::StepMessage message) {
-  pb::Message wrapped;
+  pb::Message wrapped = parts_.epoch_context.message();
   *wrapped.mutable_step() = std::move(message);
   parts_.epoch_context.links.send(to, Lane::step, wrapped);
 }
@@ -28,7 +28,7 @@ void Worker::send(std::span<const ServerId> to, pb::StepMessage message) {
 void Worker::store(std::span<const ServerId> holders, const SliceRecord& record) {
   std::vector<ServerId> others(holders.begin(), holders.end());
   if (std::erase(others, context_.self) > 0) parts_.store_worker.store(record);
-  pb::Message message;
+  pb::Message message = parts_.epoch_context.message();
   *message.mutable_record() = describe(record);
   parts_.epoch_context.links.send(others, Lane::store, message, record.payload);
 }
@@ -47,13 +47,20 @@ void Worker::request_audit(ServerId auditor, const Version& version, Bytes sampl
   parts_.auditor.send_sample(auditor, version, std::move(sample));
 }
 
-void Worker::set_idle(bool idle) { idle ? parts_.auditor.idle() : parts_.auditor.busy(); }
+void Worker::set_idle(bool idle) {
+  if (!is_side_run()) idle ? parts_.auditor.idle() : parts_.auditor.busy();
+}
 
-void Worker::worked(double cost, double busy_s) { parts_.straggler_detector.worked(cost, busy_s); }
+void Worker::worked(double cost, double busy_s) {
+  if (!is_side_run()) parts_.straggler_detector.worked(cost, busy_s);
+}
 
-void Worker::moved_many_particles() { parts_.straggler_detector.forgive(); }
+void Worker::moved_many_particles() {
+  if (!is_side_run()) parts_.straggler_detector.forgive();
+}
 
 void Worker::step_ended(double cost, pb::Costs& costs) {
+  if (is_side_run()) return;
   parts_.straggler_detector.end_step(context_.now(), cost);
   Links::Traffic traffic = parts_.epoch_context.links.take_traffic();
   const uint64_t sent = context_.net.overlay.bytes_sent();

@@ -1,5 +1,6 @@
 // Connects the StepRunner of one epoch to the rest of its server: to the epoch's links, the store, the auditor and the
-// watch on this server's own speed.
+// watch on this server's own speed. A side run gives way to other work, so its pace and traffic say nothing about the
+// server.
 #pragma once
 
 #include "cluster/driver/epoch_context.h"
@@ -15,6 +16,7 @@ class Worker final : private RunHost {
   struct Parts {
     EpochContext& epoch_context;
     LocalDomain& local_domain;
+    Queue queue;
     StoreWorker& store_worker;
     Auditor& auditor;
     StragglerDetector& straggler_detector;
@@ -29,6 +31,8 @@ class Worker final : private RunHost {
   bool overdue(bool was_paused);
 
  private:
+  bool is_side_run() const { return parts_.epoch_context.is_side_run(); }
+
   void send(std::span<const ServerId> to, pb::StepMessage message) override;
   void store(std::span<const ServerId> holders, const SliceRecord& record) override;
   void report(pb::Report report) override;

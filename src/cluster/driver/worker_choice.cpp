@@ -32,8 +32,9 @@ double speed_of_a_whole_core(const Participants& participants) {
 Participants WorkerChoice::choose_participants(Participants present, const Plan& last_plan, Duration waited,
                                                RecoveryPoint& recovery_point) {
   const auto recovery_point_for = [&](const Participants& participants) {
-    return choose_recovery_point(lead_.config(), metadata_.history(), participants, draining_among(participants),
-                                 last_plan, waited, context_.options.timing.wait_for_holders);
+    return choose_recovery_point(lead_.config(), active_run(lead_.config()), metadata_.history(), participants,
+                                 draining_among(participants), last_plan, waited,
+                                 context_.options.timing.wait_for_holders);
   };
   const auto start_of = [](const RecoveryPoint& o) {
     return o.found ? std::optional(o.found->version.step) : std::nullopt;
@@ -65,11 +66,11 @@ Participants WorkerChoice::choose_participants(Participants present, const Plan&
   return present;
 }
 
-WorkerSet WorkerChoice::worker_set() const {
-  WorkerSet worker_set{.leader = context_.self, .copies = copies_of(active_run(lead_.config()))};
+WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
+  WorkerSet worker_set{.leader = context_.self, .copies = copies_of(run)};
   std::set<std::string> machines;
   const std::set<ServerId> faulty = faulty_servers(lead_.config());
-  const double step_s = metadata_.history().typical_step_s();
+  const double step_s = metadata_.history(run.id()).typical_step_s();
   const std::map<ServerId, uint64_t> memory = usable_memory(lead_.participants());
   const double core_speed = speed_of_a_whole_core(lead_.participants());
   for (const auto& [id, node_status] : lead_.participants()) {
@@ -118,7 +119,7 @@ WorkerSet WorkerChoice::next_worker_set(const Plan& current) {
     if (id == context_.self || !lead_.participants().contains(id)) continue;
     const auto is_held = [&](const SlicePlan& slice) { return holds(slice, id); };
     const bool relieved = entry.second.is_free && std::none_of(current.slices.begin(), current.slices.end(), is_held) &&
-                          !is_voter(lead_.config(), id);
+                          !is_voter(lead_.config(), id) && !lead_.is_in_a_stint(id);
     if (relieved && are_enough(lead_.config(), lead_.participants(), {id}) && lead_.replicator().may_release(id)) {
       lead_.epoch()->released[id] = {std::move(lead_.participants().extract(id).mapped()),
                                      lead_.coordinator()->planned()};

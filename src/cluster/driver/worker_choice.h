@@ -23,7 +23,8 @@ class WorkerChoice {
   // Also sets where they start. `waited` is how long the holders of lost slices have been waited for.
   Participants choose_participants(Participants present, const Plan& last_plan, Duration waited,
                                    RecoveryPoint& recovery_point);
-  WorkerSet worker_set() const;
+  WorkerSet worker_set() const { return worker_set(active_run(lead_.config())); }
+  WorkerSet worker_set(const pb::Run& run) const;
   // A departing server leaves the worker set once it has held nothing for a step, and is no voter.
   WorkerSet next_worker_set(const Plan& current);
   // Those that are to own no particles. If that would be all, the sound servers must work, even if they are leaving.

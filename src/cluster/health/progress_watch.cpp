@@ -18,7 +18,9 @@ ProgressWatch::ProgressWatch(Context& context, const MetadataLog& metadata)
               {Queue::plan, "planning"},
               {Queue::compute, "compute"},
               {Queue::store, "storing"},
-              {Queue::metadata, "journal"}} {}
+              {Queue::metadata, "journal"}} {
+  for (size_t i = 0; i < kSideQueues; ++i) queues_.push_back({side_queue(i), "side run", false});
+}
 
 void ProgressWatch::tick(Duration elapsed) {
   note_advance();

@@ -154,7 +154,7 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
     run.set_failure(run.state() == pb::Run::FAILED ? shortened(run.failure()) : "");
     run.set_parent_name(shortened(run.parent_name()));
     // The pool turns to another run only when the steps under way have ended, and those of an invented run may not.
-    const bool may_be_active = run.id() == active_run(old).id() && in_use.contains(run.id());
+    const bool may_be_active = is_side_run(run) || (run.id() == active_run(old).id() && in_use.contains(run.id()));
     if (!run.has_suspended_at() && !may_be_active) run.set_suspended_at(history_of(histories, run.id()).end().value);
     // A server that is not listed counts as one that may have worked on every step.
     for (const auto& joined : old_run.joined_after()) {
@@ -165,8 +165,6 @@ std::vector<std::string> copy_runs(const Config& old, Config& config, const Hist
     run.clear_last_step_order();
   }
   restart_rechecks(config);
-  // Only the order of the runs depends on this.
-  if (active_run(old).hidden()) config.mutable_turn()->set_interrupted(old.turn().interrupted());
   return retried;
 }
 

@@ -71,11 +71,12 @@ std::vector<RunLoss> find_losses(const RetentionInputs& inputs) {
   return losses;
 }
 
-// The active run recomputes its newest step by itself (recovery_point.h), and stores other lost steps on the way.
+// A run that is not suspended recomputes its newest step by itself (recovery_point.h), and stores other lost steps on
+// the way.
 bool is_recovering(const RetentionInputs& inputs, const pb::Run& run) {
   if (run.has_suspended_at() || run.state() == pb::Run::FAILED) return false;
   const Step newest = newest_or_first(run, history_of(inputs.histories, run.id()));
-  if (inputs.recovery_step) return *inputs.recovery_step < newest;
+  if (const std::optional<Step> whole = inputs.of(run).recovery_step) return *whole < newest;
   return !run.model().empty() && is_unreadable(inputs, run.id(), newest);
 }
 
@@ -306,7 +307,7 @@ LossReport review_lost_steps(const Amend& amend, const RetentionInputs& inputs, 
     return survey.silent.empty() && survey.missing.contains({loss.run->id(), step});
   };
 
-  // Servers that are absent or left out probably still have their copies, and a replay interrupts the live run.
+  // Servers that are absent or left out probably still have their copies, and a replay slows the live run.
   const pb::Losses& before = config.retention().losses();
   const uint64_t since_ms = before.has_since_ms() ? before.since_ms() : inputs.clock_ms;
   const std::chrono::milliseconds waited(inputs.clock_ms - std::min(inputs.clock_ms, since_ms));

@@ -4,8 +4,8 @@
 
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/repair/test_pool.h"
 #include "cluster/catalog/standing.h"
-#include "cluster/catalog/turns.h"
 #include "cluster/repair/replay_review.h"
 
 namespace driftwell {
@@ -54,10 +54,9 @@ class RecheckTest : public testing::Test {
   void tick() {
     clock_ms += 1000;
     erase_holds(*config.mutable_retention(), [](const pb::Hold& hold) { return hold.reason() == pb::Hold::BRANCH; });
-    const RunId next = choose_run(config, histories, false, clock_ms);
-    if (next != active_run(config).id()) activate_run(config, histories, next, clock_ms);
-    if (const pb::Run& active = active_run(config); wants_steps(active, history_of(histories, next))) {
-      histories[next].add(commit_of(active, std::max(histories[next].end().value, active.first_step())));
+    for (const pb::Run* each : choose_runs(config, histories)) {
+      History& history = histories[each->id()];
+      history.add(commit_of(*each, std::max(history.end().value, each->first_step())));
     }
     const Amend amend = [this]() -> pb::ClusterConfig& { return config; };
     for (const pb::Alert& raised : review_rechecks(amend, inputs())) alerts[raised.run()] = raised.text();

@@ -21,7 +21,6 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
   std::map<RunStep, WantedStep> wanted;
   std::map<RunId, Step> oldest_recent;
   for (const pb::Run& run : config.runs()) oldest_recent[run.id()] = oldest_recent_step(config, run.id());
-  const Step first_in_use = inputs.recovery_step.value_or(Step{UINT64_MAX});
   const auto want = [&](const pb::Run& run, Step step, const Hold& hold, uint32_t copies) {
     const pb::Commit* commit = history_of(inputs.histories, run.id()).find(step);
     const pb::Run* first_of = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : &run;
@@ -39,7 +38,10 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
     entry.is_awaited |= entry.needs_checked_copies || awaits_confirmation(hold) || hold.reason() == Hold::BRANCH ||
                         hold.reason() == Hold::RESTORING;
     // The epoch's plans count on every copy of the step from which it starts, and of those that it is recomputing.
-    const bool is_in_use = run.id() == epoch.run && (step == epoch.start || step >= first_in_use);
+    const RunProgress progress = inputs.of(run);
+    const bool is_in_use =
+        (run.id() == epoch.run || is_side_run(run)) && (step == (is_side_run(run) ? progress.start : epoch.start) ||
+                                                        step >= progress.recovery_step.value_or(Step{UINT64_MAX}));
     const bool is_irreplaceable = step.value == run.first_step() && run.model().empty();  // No store would drop it.
     entry.may_drop_spares = step < oldest_recent.at(run.id()) && !is_in_use && !is_irreplaceable && entry.copies > 1;
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
@@ -58,7 +60,8 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
     if (!run) continue;
     const History& history = history_of(inputs.histories, run->id());
     if (hold.reason() == Hold::RECENT) {
-      const bool at_rest = run->has_suspended_at() || !epoch.is_stepping;
+      const bool is_stepping = is_side_run(*run) ? inputs.of(*run).start.has_value() : epoch.is_stepping;
+      const bool at_rest = run->has_suspended_at() || !is_stepping;
       if (at_rest && !hold.has_expires_ms()) want(*run, newest_or_first(*run, history), hold, copies_of(*run));
     } else if (is_brief(hold) && !epoch.is_anyone_leaving && !is_visited(hold)) {
       if (!hold.charged_to().empty()) want(*run, {hold.first()}, hold, 1);

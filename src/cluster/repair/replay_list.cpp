@@ -40,6 +40,7 @@ pb::Run& begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, 
   state.set_run(run.id());
   state.set_from_step(route.from.value);
   state.set_stage_began_ms(inputs.clock_ms);
+  replay.set_share(share_of_its_kind(replay));
 
   if (const pb::Run* source = route.stored_in) {
     *replay.mutable_initial() = history_of(inputs.histories, source->id()).find(route.from)->tally();

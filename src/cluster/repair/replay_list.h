@@ -1,5 +1,5 @@
 // Begins and ends replays (catalog/replays.h). These are pure functions on the leader's draft of the cluster
-// configuration. catalog/turns.h gives replays their turns, and catalog/run_list.h removes those that have ended.
+// configuration. catalog/run_queue.h says which of them advance, and catalog/run_list.h removes those that have ended.
 #pragma once
 
 #include <functional>

@@ -1,11 +1,11 @@
-// Replays and their turns, on a pool that is only a cluster configuration and a clock.
+// Replays and their queue, on a pool that is only a cluster configuration and a clock.
 #include "cluster/repair/replay_list.h"
 
 #include <gmock/gmock.h>
 
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_list.h"
-#include "cluster/catalog/turns.h"
+#include "cluster/repair/test_pool.h"
 #include "cluster/repair/holdings.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/repair/replay_requests.h"
@@ -43,16 +43,17 @@ class ReplayListTest : public testing::Test {
 
   RetentionInputs inputs() const { return {config, histories, timing, clock_ms, disks, {}, {}, unreadable}; }
 
-  // The active run commits a step each second, and first steps are copied at once unless they are lost.
+  // Each run and each kind of replay commits a step a second, and first steps are copied at once unless they are lost.
   void pass_seconds(int seconds) {
     for (int i = 0; i < seconds; ++i) {
       clock_ms += 1000;
       erase_holds(*config.mutable_retention(), [&](const pb::Hold& hold) {
         return hold.reason() == pb::Hold::BRANCH && !unreadable->contains({hold.run(), {hold.first()}});
       });
-      const RunId next = choose_run(config, histories, false, clock_ms);
-      if (next != active_run(config).id()) activate_run(config, histories, next, clock_ms);
-      if (const pb::Run& run = active_run(config); wants_steps(run, history_of(histories, next))) {
+      for (const pb::Run* each : choose_runs(config, histories)) {
+        const pb::Run& run = *each;
+        const RunId next = run.id();
+        if (run.has_replay() && (time_had[next] += run.share() / share_of_its_kind(run)) < steps[next] + 1) continue;
         pb::Commit commit;
         commit.set_step(std::max(histories[next].end().value, run.first_step()));
         commit.set_interval_s(1);
@@ -125,6 +126,15 @@ class ReplayListTest : public testing::Test {
     (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::BRANCH, kFirst, {step}, 2)).set_branch(kBranch);
   }
 
+  // Of a core on which all have work.
+  double share_of_the_active_run() const {
+    double weights = 1;
+    for (const pb::Run& run : config.runs()) {
+      if (is_side_run(run) && !run.has_suspended_at()) weights += weight_of(config, histories, run);
+    }
+    return 1 / weights;
+  }
+
   bool is_ready(uint64_t step) const { return run_storing(config, config.runs(0), {step}).has_replay(); }
 
   pb::ClusterConfig config;
@@ -138,12 +148,33 @@ class ReplayListTest : public testing::Test {
   uint64_t clock_ms = 0;
   RunId last_id = 100;
   std::map<RunId, int> steps;
+  std::map<RunId, double> time_had;
 };
 
-TEST_F(ReplayListTest, ManyLongReplaysGetAThirdOfThePool) {
+TEST_F(ReplayListTest, ManyLongReplaysGetATenthOfThePool) {
   for (const uint64_t step : {3000, 4000, 6000, 7000}) ASSERT_EQ(ask(step).outcome(), pb::Reply::DONE);
   pass_seconds(900);
-  EXPECT_EQ(steps[kSecond], 600);
+  EXPECT_EQ(steps[kSecond], 900);
+  EXPECT_NEAR(share_of_the_active_run(), 0.9, 1e-9);
+}
+
+TEST_F(ReplayListTest, AReplayThatLacksMemoryWaitsUntilTheRunGivesUpItsOwn) {
+  for (const RunId id : {kFirst, kSecond}) {
+    pb::Commit commit = histories[id].newest();
+    commit.mutable_tally()->set_count(100);
+    (histories[id] = {}).add(commit);
+  }
+  ask(9990);
+  erase_holds(*config.mutable_retention(), [](const pb::Hold& hold) { return hold.reason() == pb::Hold::BRANCH; });
+  const auto choose = [&] {
+    return choose_side_runs(config, histories, {}, [](uint64_t count) { return count > 150 ? "too many" : ""; });
+  };
+  EXPECT_THAT(choose().shares, testing::IsEmpty());
+  EXPECT_THAT(choose().crowded_out[last_id], HasSubstr("Pause a run"));
+  EXPECT_EQ(choose_run(config, histories, false, choose().lacks_memory), kSecond);
+  find_run(config, kSecond)->set_state(pb::Run::PAUSED);
+  activate_run(config, histories, choose_run(config, histories, false, choose().lacks_memory));
+  EXPECT_TRUE(choose().shares.contains(last_id));
 }
 
 TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore) {
@@ -281,7 +312,7 @@ TEST_F(ReplayListTest, ARestartKeepsWhatClientsHaveAndWhatTheyWaitFor) {
   EXPECT_TRUE(is_ready(40));
 }
 
-TEST_F(ReplayListTest, TheInterruptedRunGoesOnThoughAnEarlierOneWaits) {
+TEST_F(ReplayListTest, TheActiveRunGoesOnThoughAnEarlierOneWaits) {
   config.mutable_runs(0)->clear_last_step();
   ask(3);
   pass_seconds(20);
@@ -538,12 +569,13 @@ TEST_F(ReplayListTest, AReplayedStepStaysForAWhileAfterItsRelease) {
   EXPECT_FALSE(is_ready(9995));
 }
 
-TEST_F(ReplayListTest, ALostStepGetsTwoThirdsOfThePoolAndTheRunGoesOn) {
+TEST_F(ReplayListTest, ALostStepGetsHalfOfThePoolAndTheRunGoesOn) {
   keep({5000});
   *unreadable = {{kFirst, {5000}}};
   take_inventory();
   pass_seconds(900);
-  EXPECT_NEAR(steps[kSecond], 300, 15);
+  EXPECT_EQ(steps[kSecond], 900);
+  EXPECT_NEAR(share_of_the_active_run(), 0.5, 1e-9);
 }
 
 TEST_F(ReplayListTest, ClientsShortReplaysCannotHoldBackALostStep) {
@@ -642,7 +674,7 @@ TEST_F(ReplayListTest, RunsThatKeepTakingOverAdvanceAndLeaveALostStepItsShare) {
     pass_seconds(10);
     EXPECT_GT(steps[chosen], before);
   }
-  EXPECT_NEAR(steps[kSecond] + steps[kBranch], 300, 45);
+  EXPECT_EQ(steps[find_restoring_replay(config, kFirst, {5000})->id()], 900);
 }
 
 TEST_F(ReplayListTest, AResumedRunDoesNotWaitForAWholeStretchOfLostSteps) {
@@ -717,7 +749,7 @@ TEST_F(ManyLostStepsTest, AStepThatAClientReadsComesFromTheNearerEndAndFirst) {
   EXPECT_LE(steps_of_replays(), 60);
 }
 
-TEST_F(ManyLostStepsTest, TheRunNeverPausesForMoreThanTwoSeconds) { EXPECT_LE(restore_for(300), 2); }
+TEST_F(ManyLostStepsTest, TheRunNeverPauses) { EXPECT_EQ(restore_for(300), 0); }
 
 TEST_F(ManyLostStepsTest, AClientsReplayWaitsForTheLostStepsOnItsWay) {
   restore_for(5);

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/turns.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/repair/repair_plan.h"
@@ -181,7 +180,8 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
     const double step_s =
         history_of(known.histories, route ? route->run->id() : earlier->replay().run()).typical_step_s();
     const uint64_t steps = route ? route->length() : steps_left(*earlier, known.histories);
-    const double wait_s = seconds(kWaitForSource) + (1 + kRunTimePerReplayTime) * step_s * static_cast<double>(steps);
+    const double wait_s =
+        seconds(kWaitForSource) + 2 * slowdown_beside_a_run(true) * step_s * static_cast<double>(steps);
     pin.set_seconds(static_cast<uint32_t>(std::min(pin.seconds() + wait_s, seconds(kLongestPin))));
   }
   pb::Reply reply = reply_to_pin(*config.mutable_retention(), known, holder, pin);
@@ -196,13 +196,13 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
 // Where visitors have no room left, owed steps are recomputed one after another, and share the room of one. But a step
 // that takes only seconds to compute does not wait for a long replay.
 double count_replays_ahead(const RetentionInputs& inputs, const ReplayRoute& route) {
-  const double short_s = seconds(kLongestReplayTurn);
+  constexpr double kShortS = 15;
   const double step_s = history_of(inputs.histories, route.run->id()).typical_step_s();
-  const bool is_short = step_s * static_cast<double>(route.length()) <= short_s;
+  const bool is_short = step_s * static_cast<double>(route.length()) <= kShortS;
   return static_cast<double>(std::ranges::count_if(inputs.config.runs(), [&](const pb::Run& other) {
     const Replay& replay = other.replay();
     if (replay.owed_to().empty() || replay.stage() == Replay::FAILED) return false;
-    if (replay.stage() == Replay::COMPUTING) return !is_short || seconds_left(other, inputs.histories) <= short_s;
+    if (replay.stage() == Replay::COMPUTING) return !is_short || seconds_left(other, inputs.histories) <= kShortS;
     return inputs.clock_ms < replay.stage_began_ms() + milliseconds_in(kRecomputedStepStays);
   }));
 }

@@ -88,7 +88,7 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
       !route_to(after_waiting(inputs), *find_run(config, replay.run()), {run.last_step()}, Sources::lasting)) {
     return Next::give_up_on_source;
   }
-  // There is no deadline. A failure costs branches and snapshots, and a long wait for servers, for room or for a turn
+  // There is no deadline. A failure costs branches and snapshots, and a long wait for servers, for room or for others
   // says nothing against the step.
   return Next::nothing;
 }
@@ -252,11 +252,11 @@ void review_start(const Amend& amend, const RetentionInputs& inputs, const pb::R
     if (is_lost) end_replay(amend(), *find_run(amend(), run.id()));  // The recheck begins another.
     return;
   }
-  // A replay that has lost its newest step would redo all of its steps in one turn, even those that it has restored.
+  // A replay that has lost its newest step would redo all of its steps, even those that it has restored.
   const Step newest = newest_or_first(run, history_of(inputs.histories, run.id()));
+  const std::optional<Step> whole = inputs.of(run).recovery_step;
   const bool is_set_back = newest.value > run.first_step() && !is_asked_for(run) &&
-                           (run.has_suspended_at() ? is_unreadable(inputs, run.id(), newest)
-                                                   : inputs.recovery_step.value_or(newest) < newest);
+                           (whole ? *whole < newest : is_unreadable(inputs, run.id(), newest));
   if (!is_lost && !is_set_back && (is_from_other_side(run) || !is_worth_starting_again(run, inputs.histories, 0)))
     return;
   const Replay& replay = run.replay();

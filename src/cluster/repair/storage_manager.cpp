@@ -41,7 +41,16 @@ StorageManager::StorageManager(Parts parts, Epoch epoch, std::optional<Step> sta
 RetentionInputs StorageManager::inputs() const {
   const LogReplicator& replicator = parts_.replicator;
   const RunId run = active_run(replicator.config()).id();
-  const std::optional<Version>& stored = replicator.stored_version();
+  const std::optional<Version> stored = replicator.stored_version(run);
+  std::map<RunId, RunProgress> sides;
+  for (const pb::Run& side : replicator.config().runs()) {
+    if (is_side_run(side) && !side.has_suspended_at())
+      sides[side.id()].oldest_owed = parts_.window.floor(side.id(), parts_.context.now());
+  }
+  for (const auto& [id, start] : stint_starts_) {
+    sides[id].start = start;
+    sides[id].recovery_step = replicator.stored_version(id).value_or(Version{id, start}).step;
+  }
   return {.config = replicator.config(),
           .histories = parts_.metadata.histories(),
           .timing = parts_.context.options.timing,
@@ -52,11 +61,14 @@ RetentionInputs StorageManager::inputs() const {
                            : stored                        ? stored->step
                                                            : start_,
           .unreadable = unreadable_,
-          .reachable_bytes = [this](const pb::Run& new_run, uint64_t particles) {
-            return parts_.disks.reachable_bytes(ids_of(parts_.participants), [&](const std::set<ServerId>& without) {
-              return can_do_without(parts_.participants, without, new_run, particles);
-            });
-          }};
+          .reachable_bytes =
+              [this](const pb::Run& new_run, uint64_t particles) {
+                return parts_.disks.reachable_bytes(
+                    ids_of(parts_.participants), [&](const std::set<ServerId>& without) {
+                      return can_do_without(parts_.participants, without, new_run, particles);
+                    });
+              },
+          .sides = std::move(sides)};
 }
 
 void StorageManager::review_holds() {
@@ -79,11 +91,10 @@ void StorageManager::review_holds() {
   replicator.set_retention(std::move(retention));
 
   // The alert is committed together with the thinning, so that neither a new leader nor another run can come between.
-  const pb::Run& run = active_run(replicator.config());
-  if (run.id() == 0 || run.hidden()) return;
-  if (replicator.set_alert(thinning_alert(run.id()), describe_thinning(replicator.config().retention(), run),
-                           run.id())) {
-    parts_.context.event("kept steps thinned");
+  for (const pb::Run& run : replicator.config().runs()) {
+    if (run.has_suspended_at() || run.hidden()) continue;
+    const std::string text = describe_thinning(replicator.config().retention(), run);
+    if (replicator.set_alert(thinning_alert(run.id()), text, run.id())) parts_.context.event("kept steps thinned");
   }
 }
 
@@ -97,7 +108,10 @@ void StorageManager::tick(bool stepping) {
   if (!std::exchange(has_noted_absent_servers_, true) &&
       std::cmp_less(replicator.committed_plan()->parents.size(), replicator.config().members_size())) {
     pb::Retention retention = replicator.config().retention();
-    owe_steps_that_absent_servers_show(retention, inputs());
+    for (const pb::Run& run : replicator.config().runs()) {
+      if (!run.has_suspended_at() && !run.has_replay())
+        owe_steps_that_absent_servers_show(retention, inputs(), run.id());
+    }
     replicator.set_retention(std::move(retention));
   }
   review_holds();
@@ -157,12 +171,13 @@ StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) co
   const pb::ClusterConfig& config = *parts_.metadata.config();
   const RunId active = active_run(config).id();
   Unrepaired unrepaired;
-  if (stepping_) unrepaired[active] = parts_.replicator.committed_end();
+  if (stepping_) unrepaired[active] = parts_.replicator.committed_end(active);
+  for (const auto& entry : stint_starts_) unrepaired[entry.first] = parts_.replicator.committed_end(entry.first);
   for (const Hold& hold : config.retention().holds()) {
     if (!with_recent || hold.reason() != Hold::RECENT) continue;
     const Step first{hold.first()};
     const bool is_only_newest = first + 1 >= parts_.metadata.history(hold.run()).end();
-    if (is_only_newest && !(hold.run() == active && stepping_)) continue;
+    if (is_only_newest && !(hold.run() == active && stepping_) && !stint_starts_.contains(hold.run())) continue;
     Step& known = unrepaired.try_emplace(hold.run(), first).first->second;
     known = std::min(known, first);
   }

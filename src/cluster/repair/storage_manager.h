@@ -37,8 +37,12 @@ class StorageManager {
   void review_holds();
   // `stepping`: the active run's newest step gets its copies from the step itself, and needs no repair.
   void tick(bool stepping);
-  // Whether an inventory has been acted on in this epoch.
-  bool has_taken_inventory() const { return has_taken_inventory_; }
+  // Between these calls a side run takes steps, the first of them from `start`.
+  void begin_stint(RunId run, Step start) { stint_starts_[run] = start; }
+  void end_stint(RunId run) {
+    stint_starts_.erase(run);
+    take_inventory_soon();
+  }
   // Steps are held again that may be gone by now.
   void take_inventory_soon() { next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest()); }
 
@@ -72,6 +76,7 @@ class StorageManager {
   Parts parts_;
   const Epoch epoch_;
   const std::optional<Step> start_;
+  std::map<RunId, Step> stint_starts_;
   bool stepping_ = true;
   bool has_noted_absent_servers_ = false;
   bool has_taken_inventory_ = false;

@@ -25,6 +25,8 @@ bool may_advance(const pb::Run& run, const History& history) {
   return !is_deleted(run) && (!run.has_last_step() || history.end().value <= run.last_step());
 }
 
+bool has_own_share(const pb::Run& run) { return is_side_run(run) && !run.has_replay(); }
+
 // Whether the run is long enough to need a checkpoint, however fast its steps are.
 bool is_long(const pb::Run& run, const Timing& timing) {
   return !run.has_last_step() || run.last_step() >= run.first_step() + timing.checkpoint_every_steps;
@@ -63,7 +65,7 @@ struct Claims {
   // First, newest and kept steps and checkpoints, also of the runs that have not begun.
   double lasting = 0;
   double replays = 0;     // The part of that which replays hold. It ranks below the kept steps.
-  double least_logs = 0;  // Of the largest run that may advance. Only one does at a time.
+  double least_logs = 0;  // Of the runs that have a share of the pool, and of the largest other that may advance.
   double uploads = 0;
 };
 
@@ -92,13 +94,20 @@ Claims count_claims(const pb::Retention& retention, const RetentionInputs& input
       claims.replays += bytes;
     }
   }
+  double logs_beside = 0;
   for (const pb::Run& run : inputs.config.runs()) {
     if (run.id() == except || !may_advance(run, history_of(inputs.histories, run.id()))) continue;
-    claims.least_logs = std::max(claims.least_logs, least_log_bytes(run, particles_of(run.id())));
+    const double log = least_log_bytes(run, particles_of(run.id()));
+    if (has_own_share(run)) {
+      logs_beside += log;
+    } else {
+      claims.least_logs = std::max(claims.least_logs, log);
+    }
     if (!run.has_replay() && is_long(run, inputs.timing) && !has_checkpoint(retention, run.id())) {
       claims.lasting += bytes_of_a_checkpoint(run, particles_of(run.id()));
     }
   }
+  claims.least_logs += logs_beside;
   return claims;
 }
 
@@ -197,7 +206,7 @@ RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& i
   const double step = bytes_of(particles, copies_of(run));
   room.needed += step + least_log_bytes(run, particles);
   room.needed += bytes_to_recompute(run, step);
-  room.left += std::min(others.least_logs, least_log_bytes(run, particles));
+  if (!has_own_share(run)) room.left += std::min(others.least_logs, least_log_bytes(run, particles));
   if (is_long(run, inputs.timing)) room.needed += bytes_of_a_checkpoint(run, particles);
   if (run.keep_every() > 0) {
     const uint64_t asked_for =
@@ -247,8 +256,8 @@ bool DiskBudget::has_room_to_recompute(RunId id) const {
           for_served_steps_.utmost_room - taken_by_pins_ >= kMinStepsOfRoomToAdvance * step_bytes(id));
 }
 
-// The plan counts the most that each step may take, and may have lost its room for a replay with a server. But a replay
-// and the run take turns, so only one of them has a log at a time, and a store that is short of space keeps it short.
+// The plan counts the most that each step may take, and may have lost its room for a replay with a server. But a store
+// that is short of space keeps the logs short.
 double DiskBudget::room_beside_shortest_logs() const {
   const Claims claims = count_claims(retention_, inputs_);
   const double bases = claims.lasting * kIndexedBytesPerParticle / kPackedBytesPerParticle;
@@ -291,13 +300,18 @@ DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
   const auto usable = static_cast<double>(inputs_.disks.usable_bytes);
   const Claims claims = count_claims(retention_, inputs_);
   double lasting = claims.lasting;
-  double to_advance = 0;  // Only one run advances at a time.
+  double to_advance = 0;  // Of the runs that have the pool one after another.
+  double to_advance_beside = 0;
   Forecast forecast;
   for (const pb::Run& run : inputs_.config.runs()) {
     const History& history = history_of(inputs_.histories, run.id());
     // A pin lasts so long that it may see any run have its turn.
     if (!may_advance(run, history) || (run.has_suspended_at() && rank != Rank::pinned)) continue;
-    to_advance = std::max(to_advance, kStepsOfRoomToAdvance * step_bytes(run.id()));
+    if (has_own_share(run)) {
+      to_advance_beside += kStepsOfRoomToAdvance * step_bytes(run.id());
+    } else {
+      to_advance = std::max(to_advance, kStepsOfRoomToAdvance * step_bytes(run.id()));
+    }
     const uint64_t stride = coming_stride(retention_, run.id());
     if (stride == 0) continue;
     if (rank == Rank::pinned && sustained_step_s(history) <= 0) lasting = INFINITY;
@@ -310,6 +324,7 @@ DiskBudget::Forecast DiskBudget::forecast(Rank rank) const {
     lasting += added * step_bytes(run.id());
     forecast.dropped_steps[run.id()] = coming - added;
   }
+  to_advance += to_advance_beside;
   // An idle pool will be given another run before the pins have ended, and probably one like those that it has.
   if (rank == Rank::pinned && to_advance == 0) {
     for (const pb::Run& run : inputs_.config.runs()) {

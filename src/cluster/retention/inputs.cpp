@@ -4,9 +4,15 @@
 
 namespace driftwell {
 
+RunProgress RetentionInputs::of(const pb::Run& run) const {
+  if (!is_side_run(run)) return {oldest_owed, recovery_step};
+  return sides.contains(run.id()) ? sides.at(run.id()) : RunProgress{};
+}
+
 Step end_of_stored_steps(const RetentionInputs& inputs, const pb::Run& run) {
   const Step end = history_of(inputs.histories, run.id()).end();
-  return run.has_suspended_at() || !inputs.recovery_step ? end : std::min(end, *inputs.recovery_step + 1);
+  const std::optional<Step> whole = inputs.of(run).recovery_step;
+  return run.has_suspended_at() || !whole ? end : std::min(end, *whole + 1);
 }
 
 uint64_t expiry_after(Duration term, const RetentionInputs& inputs) {

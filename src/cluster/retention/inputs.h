@@ -11,6 +11,13 @@
 
 namespace driftwell {
 
+// How a run that is not suspended stands. The first two are as in RetentionInputs.
+struct RunProgress {
+  Step oldest_owed;
+  std::optional<Step> recovery_step;
+  std::optional<Step> start;  // Of a side run's stint, if one is under way.
+};
+
 // What the policy may know, beside the holds themselves.
 struct RetentionInputs {
   const pb::ClusterConfig& config;  // Its own list of holds is not read.
@@ -25,6 +32,10 @@ struct RetentionInputs {
   std::shared_ptr<const std::set<std::pair<RunId, Step>>> unreadable;
   // DiskPlanner::reachable_bytes for a run with this many particles. If it is not set, all of the disks count.
   std::function<uint64_t(const pb::Run&, uint64_t particles)> reachable_bytes;
+  std::map<RunId, RunProgress> sides;
+
+  // For any run that is not suspended.
+  RunProgress of(const pb::Run& run) const;
 };
 
 // The end of the run's history, unless its newest steps are known not to be stored. Kept steps are thinned only for

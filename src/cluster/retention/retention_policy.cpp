@@ -28,8 +28,8 @@ void owe_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, R
 void review_owed_steps(pb::Retention& retention, const RetentionInputs& inputs) {
   auto& all = *retention.mutable_owed();
   for (Hold& owed : all) {
-    if (owed.reason() != Hold::RECENT || owed.run() != active_run(inputs.config).id()) continue;
-    owed.set_first(std::max(owed.first(), inputs.oldest_owed.value));
+    const pb::Run* run = owed.reason() == Hold::RECENT ? find_run(inputs.config, owed.run()) : nullptr;
+    if (run && !run->has_suspended_at()) owed.set_first(std::max(owed.first(), inputs.of(*run).oldest_owed.value));
   }
   const auto has_ended = [&](const Hold& owed) {
     return owed.expires_ms() <= inputs.clock_ms || owed.first() > owed.last();
@@ -53,18 +53,18 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   const bool had_notice = window.notice_ms() > 0;
   if (had_notice && (is_active ? !has_room : window.first() < newest.value)) {
     Hold& promised = *retention.add_holds() = window;
-    if (is_active) promised.set_first(std::max(window.first(), std::min(inputs.oldest_owed, newest).value));
+    if (is_active) promised.set_first(std::max(window.first(), std::min(inputs.of(run).oldest_owed, newest).value));
     promised.set_last(newest.value);
     promised.set_expires_ms(inputs.clock_ms + window.notice_ms());
     window.clear_notice_ms();
   }
-  Step first = is_active ? inputs.oldest_owed : newest;
+  Step first = is_active ? inputs.of(run).oldest_owed : newest;
   if (window.notice_ms() == 0) {
     const double step_s = sustained_step_s(history);
     const bool advances = step_s > 0 && wants_steps(run, history) && !inputs.disks.crowded;
     const uint64_t steps_to_pin = advances ? static_cast<uint64_t>(std::ceil(seconds(kTimeToPin) / step_s)) : 0;
     first = std::max(first, newest - std::min(newest.value, steps_to_pin));
-    const Step oldest_owed = std::max(Step{window.first()}, is_active ? inputs.oldest_owed : Step{});
+    const Step oldest_owed = std::max(Step{window.first()}, is_active ? inputs.of(run).oldest_owed : Step{});
     if (!had_notice) owe_recent_steps(retention, inputs, run.id(), oldest_owed, std::min(first, newest));
   }
   window.set_first(std::max(window.first(), std::min(first, newest).value));
@@ -74,18 +74,16 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
     // While a run is suspended, servers promise these steps until the hold expires. That binds after it resumes, too.
     if (!is_active) promised->clear_notice_ms();
     if (promised->notice_ms() == 0) continue;
-    promised->set_first(std::max(promised->first(), std::min(inputs.oldest_owed, newest).value));
+    promised->set_first(std::max(promised->first(), std::min(inputs.of(run).oldest_owed, newest).value));
     if (promised->first() > promised->last()) promised->set_expires_ms(0);
   }
   // Waiting for the earlier promises to run out keeps the list short when disks hover about the limit.
   const bool has_promises = std::ranges::count(holds_of(retention, run.id(), Hold::RECENT), true,
                                                [](const Hold* hold) { return hold->has_expires_ms(); }) > 0;
-  // A run without room gets no notice while a replay interrupts it, or every turn would leave a whole step behind.
-  const bool is_interrupted = inputs.config.turn().interrupted() == run.id();
-  const bool gets_notice = is_active ? has_room && !has_promises : had_notice || !is_interrupted;
+  const bool gets_notice = !is_active || (has_room && !has_promises);
   if (gets_notice) window.set_notice_ms(milliseconds_in(inputs.timing.retention));
   is_active ? window.clear_last() : window.set_last(newest.value);
-  if (is_active) retention.set_lacks_recent_steps(window.notice_ms() == 0);
+  if (is_active && window.notice_ms() == 0) retention.set_lacks_recent_steps(true);
 }
 
 // The same goes for the kept steps. While there is room, one that is thinned out stays for Timing::retention more.
@@ -105,10 +103,11 @@ void review_notice(pb::Retention& retention, const RetentionInputs& inputs, cons
 }
 
 void review_recovery(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
-  if (!inputs.recovery_step) return;
+  const std::optional<Step> whole = inputs.of(run).recovery_step;
+  if (!whole) return;
   erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id() && hold.reason() == Hold::RECOVERY; });
-  if (*inputs.recovery_step >= newest_or_first(run, history_of(inputs.histories, run.id()))) return;
-  Hold& hold = *retention.add_holds() = hold_on_step(Hold::RECOVERY, run.id(), *inputs.recovery_step, 0);
+  if (*whole >= newest_or_first(run, history_of(inputs.histories, run.id()))) return;
+  Hold& hold = *retention.add_holds() = hold_on_step(Hold::RECOVERY, run.id(), *whole, 0);
   hold.clear_last();
 }
 
@@ -126,7 +125,7 @@ void review_checkpoints(pb::Retention& retention, const RetentionInputs& inputs,
   });
 
   const History& history = history_of(inputs.histories, run.id());
-  if (under_way || history.empty() || inputs.recovery_step < Step{history.newest().step()}) return;
+  if (under_way || history.empty() || inputs.of(run).recovery_step < Step{history.newest().step()}) return;
   if (!has_room_for_checkpoint(retention, inputs, run)) return;
   const std::vector<const pb::Commit*> since = history.since({last_complete + 1});
   double work_s = 0;
@@ -266,9 +265,7 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
   }
 }
 
-void owe_steps_that_absent_servers_show(pb::Retention& retention, const RetentionInputs& inputs) {
-  const RunId interrupted = inputs.config.turn().interrupted();
-  const RunId run = interrupted != 0 ? interrupted : active_run(inputs.config).id();
+void owe_steps_that_absent_servers_show(pb::Retention& retention, const RetentionInputs& inputs, RunId run) {
   const History& history = history_of(inputs.histories, run);
   if (history.empty() || std::cmp_greater_equal(retention.owed_size(), kMaxOwedSteps)) return;
   // The run may have gone on for a few timeouts before the cut was noticed.

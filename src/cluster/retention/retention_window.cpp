@@ -26,8 +26,6 @@ std::deque<std::pair<Instant, Step>> earlier_showings(const History& history, In
 
 void RetentionWindow::shown(RunId run, const History& history, Instant now) {
   if (history.empty()) return;
-  for (auto& entry : runs_) expire(entry.second, now);
-  std::erase_if(runs_, [&](const auto& entry) { return entry.first != run && entry.second.shown.empty(); });
   if (!runs_.contains(run)) runs_[run].shown = earlier_showings(history, now, retention_);
   OfRun& known = runs_.at(run);
   const Step newest = history.end() - 1;
@@ -39,6 +37,11 @@ Step RetentionWindow::floor(RunId run, Instant now) {
   if (known == runs_.end()) return {};
   expire(known->second, now);
   return known->second.floor;
+}
+
+void RetentionWindow::keep_only(const std::map<RunId, Step>& runs, Instant now) {
+  for (auto& entry : runs_) expire(entry.second, now);
+  std::erase_if(runs_, [&](const auto& entry) { return !runs.contains(entry.first) && entry.second.shown.empty(); });
 }
 
 void RetentionWindow::expire(OfRun& run, Instant now) const {

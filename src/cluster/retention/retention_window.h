@@ -20,6 +20,8 @@ class RetentionWindow {
   void shown(RunId run, const History& history, Instant now);
   // The newest step that has been shown for the whole retention time, or step 0. No earlier one is owed to anyone.
   Step floor(RunId run, Instant now);
+  // Forgets the other runs, once their last steps are old.
+  void keep_only(const std::map<RunId, Step>& runs, Instant now);
 
  private:
   struct OfRun {
@@ -30,7 +32,7 @@ class RetentionWindow {
   void expire(OfRun& run, Instant now) const;
 
   const Duration retention_;
-  std::map<RunId, OfRun> runs_;  // The active run, and those that were active a moment ago.
+  std::map<RunId, OfRun> runs_;  // Those that advance, or did a moment ago.
 };
 
 }  // namespace driftwell

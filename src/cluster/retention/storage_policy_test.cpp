@@ -196,7 +196,7 @@ TEST_F(RetentionPolicyTest, RecentStepsThatWerePromisedWhileTheRunWasSuspendedSt
 TEST_F(RetentionPolicyTest, TheStepThatACutOffServerShowsIsOwedForAsLongAsItMayBeAskedFor) {
   start(0, 0);
   commit_up_to(100);
-  owe_steps_that_absent_servers_show(*config.mutable_retention(), inputs());
+  owe_steps_that_absent_servers_show(*config.mutable_retention(), inputs(), config.runs(0).id());
   commit_up_to(150);
   EXPECT_TRUE(is_promised(99) && is_promised(100));
   commit_up_to(160);

@@ -38,6 +38,7 @@ std::string flaw_of(const pb::Run& run) {
   constexpr size_t kMaxModelBytes = 8 << 10;
   if (run.model().size() + run.physics().ByteSizeLong() > kMaxModelBytes) return "the model's text is too long";
   if (std::string why = flaw_of_name(run.name()); !why.empty()) return why;
+  if (!(run.share() >= 0 && run.share() <= 1)) return "a run's share of the pool lies between 0 and 1";
   const bool has_source = run.model().empty() ? run.has_initial() || run.parent() != 0 : !run.has_initial();
   if (run.id() == 0 || !has_source) return "a run needs an ID, and a model, uploaded slices or a parent";
   if (!run.model().empty() && (run.parent() != 0 || run.first_step() != 0)) return "a model starts at step 0";

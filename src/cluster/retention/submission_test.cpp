@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 
 #include "cluster/catalog/run_list.h"
+#include "cluster/catalog/run_queue.h"
 #include "cluster/catalog/standing.h"
-#include "cluster/catalog/turns.h"
 #include "cluster/retention/disk_planner.h"
 #include "store/wire.h"
 
@@ -38,13 +38,13 @@ class RunListTest : public testing::Test {
   // The run gets its first step, commits up to `last`, and is suspended again.
   void advance(RunId id, uint64_t last) {
     erase_holds(*config.mutable_retention(), [&](const pb::Hold& hold) { return hold.branch() == id; });
-    activate_run(config, histories, id, 0);
+    activate_run(config, histories, id);
     for (uint64_t step = find_run(config, id)->first_step(); step <= last; ++step) {
       pb::Commit commit;
       commit.set_step(step);
       histories[id].add(commit);
     }
-    activate_run(config, histories, 0, 0);
+    activate_run(config, histories, 0);
     sweep();
   }
 

@@ -36,8 +36,8 @@ Json progress_json(const PoolView& view, Step step) {
   const bool shares_the_pool = std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) {
     return !run.has_replay() && wants_steps(run, history_of(view.histories, run.id()));
   });
-  const double seconds =
-      seconds_for_steps(*replay, view.histories, left) * (shares_the_pool ? 1 + run_time_per_time_of(*replay) : 1);
+  const double seconds = seconds_for_steps(*replay, view.histories, left) *
+                         (shares_the_pool ? slowdown_beside_a_run(is_restoring(*replay)) : 1);
   json.update({{"stage", "computing"}, {"estimated_s", std::ceil(seconds)}});
   return json;
 }

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "cluster/catalog/replays.h"
+#include "cluster/catalog/run_queue.h"
 #include "cluster/consensus/quorum.h"
 #include "proto/query.pb.h"
 #include "query/alerts.h"
@@ -41,8 +42,11 @@ std::string why_waiting(const PoolView& view) {
     return fmt::format("step {} is being recomputed", newest.value);
   if (is_being_branched(*view.config, view.selected))
     return fmt::format("it waits for its copy of step {}", newest.value);
+  if (is_side_run(view.run())) {
+    const auto alert = std::ranges::find(view.config->alerts(), waiting_alert(view.selected), &pb::Alert::key);
+    return alert == view.config->alerts().end() ? "" : alert->text();
+  }
   if (!wants_steps(active, history_of(view.histories, active.id()))) return "it is about to start";
-  if (view.config->turn().interrupted() == view.selected) return "";  // It goes on in a few seconds.
   return fmt::format("it waits for its turn while the pool works on run {}", active.name());
 }
 

@@ -1,0 +1,33 @@
+// Decides which runs advance. Ordinary runs have the pool one after another, as the active run. Side runs, which are
+// the replays and the runs that were submitted with a share, advance beside it. These are pure functions.
+#pragma once
+
+#include <functional>
+
+#include "cluster/consensus/history.h"
+
+namespace driftwell {
+
+// The run that should be active, or 0 for none. The active run stays so while it wants steps, unless it is `blocked`.
+// Then the others follow in the order of their submission. With `frees_memory`, no run stays active without work.
+RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, bool frees_memory = false);
+// No step of the active run may be under way.
+void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId run);
+
+struct SideChoice {
+  std::map<RunId, double> shares;            // Of the side runs that should advance now.
+  std::map<RunId, std::string> crowded_out;  // Those that should too, with what they lack.
+  bool lacks_memory = false;
+};
+// `lack_of_memory` says why so many particles do not fit, or nothing. The `blocked` have found no step to start from.
+// They keep trying, but take nobody's place.
+SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& histories, const std::set<RunId>& blocked,
+                            const std::function<std::string(uint64_t particles)>& lack_of_memory);
+
+// The side run's CPU time over that of the active run, while both have work (Executor::set_weight).
+double weight_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
+
+// The key of the alert that says why a side run does not advance.
+std::string waiting_alert(RunId run);
+
+}  // namespace driftwell

@@ -1,0 +1,35 @@
+// A server's particles in memory: one LocalDomain for the active run, and one for each side run, each with the queue on
+// which it is used. They outlast epochs and stints, so that the next need not read the disk. Used on the loop.
+#pragma once
+
+#include "cluster/consensus/metadata_log.h"
+#include "run/local_domain.h"
+
+namespace driftwell {
+
+class Domains {
+ public:
+  struct Slot {
+    Queue queue;
+    RunId run = 0;
+    std::shared_ptr<LocalDomain> domain;  // Null without a run.
+  };
+
+  Domains(Context& context, const MetadataLog& metadata);
+
+  // Nobody else gets a side run's slot while the result is held. Throws DataError if none is free.
+  std::shared_ptr<const Slot> take(RunId run, bool is_side_run);
+  // Null if the run has no particles here.
+  const Slot* find(RunId run) const;
+  // Follows the configuration: it frees the memory of suspended runs, and gives each side run its weight.
+  void review();
+
+ private:
+  void release(Slot& slot);
+
+  Context& context_;
+  const MetadataLog& metadata_;
+  std::vector<std::shared_ptr<Slot>> slots_;  // The first is the active run's.
+};
+
+}  // namespace driftwell
