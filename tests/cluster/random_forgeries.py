@@ -19,7 +19,7 @@ from support.hostile_leader import INVENTED_RUN, hostile_leader
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEEDS", "1..4").split(".."))
 REASONS = [reason.number for reason in pb.Hold.DESCRIPTOR.enum_types_by_name["Reason"].values]
 UNSIGNED_IN_A_RUN = {"suspended_at", "number", "joined_after", "failure", "parent_name"}
-UNSIGNED_IN_A_CONFIG = {"turn", "alerts", "runs_submitted", "succession", "used_signatures",
+UNSIGNED_IN_A_CONFIG = {"alerts", "runs_submitted", "succession", "used_signatures",
                         "legacy_checkpoint", "legacy_kept", "legacy_pins"}
 
 

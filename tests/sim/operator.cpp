@@ -143,11 +143,12 @@ void Operator::submit_later_job() {
   if (later_jobs_ == jobs.size() || referee_.shown() == 0) return;
   if (jobs[later_jobs_].uploaded() && (is_removing() || !referee_.all_repaired())) return;
   const std::vector<RunRecord*> live = live_runs();
-  RunRecord& run = runs_.add(jobs[later_jobs_++]);
+  Job job = jobs[later_jobs_++];
+  job.run.set_share(choose_share());
+  RunRecord& run = runs_.add(std::move(job));
   if (!live.empty() && chance_.happens(0.5)) run.replaces = chance_.among(live)->id();
   world_.timeline.count("operator", "(operator) submits another run");
   to_upload_[run.id()] = slices_of(run.job);
-  run.job.run.set_share(chance_.among({0.0, 0.0, 0.1, 0.5}));
   submit(run);
 }
 
@@ -159,10 +160,9 @@ void Operator::branch() {
       !kept.empty() && chance_.happens(0.7) ? chance_.among(kept) : chance_.among({parent->first(), parent->end() - 1});
   if (step < parent->first() || (step < parent->intact_from && Autopsy(world_).copies(*parent, step) == 0)) return;
 
-  RunRecord& run = add_branch(*parent, step);
+  RunRecord& run = add_branch(*parent, step, choose_share());
   if (chance_.happens(0.5)) run.replaces = parent->id();
   world_.timeline.count("operator", "(operator) branches a run");
-  run.job.run.set_share(chance_.among({0.0, 0.0, 0.1, 0.5}));
   // Chance alone seldom deletes a parent. The branch's random ID decides, so that other seeds keep their draws.
   if (run.replaces == 0 && (run.id() & 2) != 0) {
     world_.timeline.after(3s, [this, parent] { is_meddling_ ? delete_unless_last(*parent) : void(); });
@@ -171,8 +171,9 @@ void Operator::branch() {
 }
 
 // With half the time step, so that the steps of the branch and of its parent cannot pass for each other.
-RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step) {
+RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double share) {
   Job job = parent.job;
+  job.run.set_share(share);
   job.initial = Reference::particles_after(job.physics, job.initial, step - parent.first());
   job.physics.dt /= 2;
   *job.run.mutable_physics() = to_wire(job.physics);

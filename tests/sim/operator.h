@@ -31,7 +31,7 @@ class Operator {
   // What `meddle` chooses at random, a staged situation asks for by name.
   void pin(const RunRecord& run, uint64_t step, std::chrono::seconds length);
   // Only records the branch, so that the caller can set what it replaces before it is submitted.
-  RunRecord& add_branch(const RunRecord& parent, uint64_t step);
+  RunRecord& add_branch(const RunRecord& parent, uint64_t step, double share = 0);
   void submit(RunRecord& run);
   void delete_unless_last(RunRecord& run);
   void set_state(RunId run, pb::Run::State state);
@@ -50,6 +50,7 @@ class Operator {
   // The runs that the pool has accepted, and that nobody has asked to delete or replace.
   std::vector<RunRecord*> live_runs();
   RunRecord* any_started_run();
+  double choose_share() { return chance_.among({0.0, 0.0, 0.1, 0.5}); }
   void submit_later_job();
   void branch();
   void insist_on(RunRecord& run);

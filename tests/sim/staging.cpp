@@ -446,7 +446,7 @@ class Stage : Actors {
 
   // A client's replay and two runs with a share start, pause and end. None of that may cost the first run its epoch.
   void advance_side_by_side() {
-    advance(run_, 40);
+    advance(run_, 16);
     const Step step{run_.end() / 2};
     await("let a step go", [&] { return !is_held(referee.config(), run_.id(), step); });
     const uint64_t epoch = referee.config().epoch();
@@ -475,8 +475,7 @@ class Stage : Actors {
   }
 
   RunRecord& submit_side_run() {
-    RunRecord& branch = admin.add_branch(run_, 0);
-    branch.job.run.set_share(0.3);
+    RunRecord& branch = admin.add_branch(run_, 0, 0.3);
     admin.submit(branch);
     return branch;
   }

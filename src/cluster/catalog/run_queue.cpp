@@ -142,7 +142,7 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
   uint64_t particles = particles_of(config, histories, active_run(config));
   for (const auto& [run, share] : claims) {
     const uint64_t with_it = particles + particles_of(config, histories, *run);
-if (const std::string lack = lack_of_memory(with_it); !lack.empty()) {
+    if (const std::string lack = lack_of_memory(with_it); !lack.empty()) {
       choice.crowded_out[run->id()] =
           particles == 0 ? lack : "with the other runs, " + lack + ". Pause a run, or add servers";
       choice.lacks_memory = true;

@@ -28,6 +28,8 @@ class RunSession {
 
   // Takes a plan, a report, a record or a message between workers. Throws DataError.
   void take(ServerId from, pb::Message message, SharedBytes payload);
+  // Takes this server's own report to its place in the relay tree.
+  void report(pb::Report report);
   // Everything before this step is stored, so its plans are done with.
   void forget_plans_before(Step step);
   // Ends the work, though not at once, since a call to the worker may be further up the stack.
@@ -43,7 +45,6 @@ class RunSession {
   void take_plan(const pb::StepPlan& step_plan);
   void begin(const pb::StepPlan& step_plan, SharedLayout layout);
   void pass_on(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
-  void report(pb::Report report);
 
   EpochContext epoch_context_;
   Parts parts_;

@@ -213,11 +213,11 @@ void Session::take_append(ServerId from, pb::Append append) {
   uncommitted_ = std::move(append);
   parts_.metadata.save(lifetime_.guard([this, acked, is_excused] {
     handlers_.accepted();
-    if (!is_excused) report(acked);
+    if (!is_excused) active_->report(acked);
   }));
   if (!is_excused) return;
   parts_.context.event("acknowledged before syncing");
-  report(acked);
+  active_->report(acked);
 }
 
 void Session::follow_stints(const pb::Append& append) {

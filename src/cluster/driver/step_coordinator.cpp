@@ -246,7 +246,7 @@ bool StepCoordinator::verify(Step step, const pb::Report::Stored& report, std::v
     throw DataError("step {} was not stored as it was computed, and is not committed", step.value);
   }
 
-  const History& history = history();
+  const History& history = this->history();
   if (step < history.end()) {
     const pb::Commit* before = history.find(step);
     if (step != start_.step) parts_.context.event("committed step recomputed");

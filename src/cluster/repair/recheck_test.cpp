@@ -4,9 +4,9 @@
 
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/run_list.h"
-#include "cluster/repair/test_pool.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/repair/replay_review.h"
+#include "cluster/repair/test_pool.h"
 
 namespace driftwell {
 namespace {

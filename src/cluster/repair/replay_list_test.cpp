@@ -5,11 +5,11 @@
 
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_list.h"
-#include "cluster/repair/test_pool.h"
 #include "cluster/repair/holdings.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/repair/replay_requests.h"
 #include "cluster/repair/replay_review.h"
+#include "cluster/repair/test_pool.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/pins.h"
 #include "cluster/retention/retention_policy.h"
