@@ -96,6 +96,7 @@ void Leader::announce(Planned planned) {
   step_plan.set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
   for (const auto& entry : leader_epoch.participants) *step_plan.add_contacts() = contact_of(entry.second);
   pb::StepPlan::Start& wire = *step_plan.mutable_start();
+  list_forecasters(leader_epoch.participants, *planned.plan, wire);
   wire.set_waiting(recovery_point.blocked_reason.why);
   wire.mutable_waiting_for()->Add(recovery_point.blocked_reason.servers.begin(),
                                   recovery_point.blocked_reason.servers.end());

@@ -436,6 +436,9 @@ std::optional<VoterState::Following> Member::following() const {
 pb::NodeStatus Member::describe_self(const pb::Poll::Question& question, bool willing) const {
   pb::NodeStatus own = node_status();
   if (willing) list_slices(context_.store, question, own);
+  if (willing && question.kind() == pb::Poll::PREPARE) {
+    for (const auto& kept : domains_.of_active_run().kept_forecasts.distributions) *own.add_forecasts() = to_wire(kept.first);
+  }
   if (question.kind() == pb::Poll::INVENTORY) {
     own.set_lacks_digests(context_.options.lacks_digests());
     own.set_lists_holdings(is_known_peer(question.origin().server()));

@@ -11,16 +11,17 @@ Domains::Domains(Context& context, const MetadataLog& metadata) : context_(conte
   for (size_t i = 0; i < kSideQueues; ++i) slots_.push_back(std::make_shared<Slot>(Slot{side_queue(i)}));
 }
 
-std::shared_ptr<const Domains::Slot> Domains::take(RunId run, bool is_side_run) {
+std::shared_ptr<Domains::Slot> Domains::take(RunId run, bool is_side_run) {
   const auto merit = [&](const std::shared_ptr<Slot>& slot) {
     return std::tuple(slot.use_count() == 1, slot->run == run, slot->run == 0);
   };
   const std::shared_ptr<Slot>& slot =
       is_side_run ? *std::ranges::max_element(slots_.begin() + 1, slots_.end(), {}, merit) : slots_.front();
   if (is_side_run && slot.use_count() > 1) throw DataError("too many side runs are under way");
-  if (!slot->domain) slot->domain = std::make_shared<LocalDomain>(context_.self, context_.store);
+  const uint64_t memory_bytes = is_side_run ? 1 : context_.options.self.memory_bytes();  // It gets no hot slices.
+  if (!slot->domain) slot->domain = std::make_shared<LocalDomain>(context_.self, context_.store, memory_bytes);
   slot->run = run;
-  std::shared_ptr<const Slot> taken = slot;
+  std::shared_ptr<Slot> taken = slot;
   review();
   return taken;
 }
@@ -46,6 +47,7 @@ void Domains::review() {
 // The queue's earlier jobs may still use the domain.
 void Domains::release(Slot& slot) {
   slot.run = 0;
+  slot.kept_forecasts = {};
   context_.executor.submit(
       slot.queue, [domain = std::exchange(slot.domain, nullptr)] {}, [] {});
 }

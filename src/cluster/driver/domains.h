@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/consensus/metadata_log.h"
+#include "run/kept_forecasts.h"
 #include "run/local_domain.h"
 
 namespace driftwell {
@@ -13,12 +14,14 @@ class Domains {
     Queue queue;
     RunId run = 0;
     std::shared_ptr<LocalDomain> domain;  // Null without a run.
+    KeptForecasts kept_forecasts;
   };
 
   Domains(Context& context, const MetadataLog& metadata);
 
   // Nobody else gets a side run's slot while the result is held. Throws DataError if none is free.
-  std::shared_ptr<const Slot> take(RunId run, bool is_side_run);
+  std::shared_ptr<Slot> take(RunId run, bool is_side_run);
+  const Slot& of_active_run() const { return *slots_.front(); }
   // Null if the run has no particles here.
   const Slot* find(RunId run) const;
   // Follows the configuration: it frees the memory of suspended runs, and gives each side run its weight.

@@ -71,6 +71,7 @@ void RunSession::take_records() {
       throw DataError("a record came that the plan does not call for");
     }
     record.info.copied_in = version == start ? epoch_context_.epoch : Epoch{};
+    if (slot_) slot_->domain->hot_slices().add(record);
     parts_.store_worker.store(std::move(record));
   }
 }
@@ -103,7 +104,7 @@ void RunSession::begin(const pb::StepPlan& step_plan, SharedLayout layout) {
   slot_ = parts_.domains.take(start_.run().id(), epoch_context_.is_side_run());
   const Worker::Parts parts{epoch_context_,
                             *slot_->domain,
-                            slot_->queue,
+                            slot_->kept_forecasts, slot_->queue,
                             parts_.store_worker,
                             parts_.auditor,
                             parts_.straggler_detector,

@@ -49,7 +49,7 @@ class RunSession {
   EpochContext epoch_context_;
   Parts parts_;
   Relay relay_;
-  std::shared_ptr<const Domains::Slot> slot_;
+  std::shared_ptr<Domains::Slot> slot_;
   std::unique_ptr<Worker> worker_;
 
   pb::StepPlan::Start start_;

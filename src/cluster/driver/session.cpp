@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/config_check.h"
+#include "cluster/catalog/runs.h"
 #include "cluster/consensus/log_replicator.h"
 #include "cluster/consensus/log_text.h"
 
@@ -241,10 +242,13 @@ void Session::mark_committed(uint64_t number, bool pass_on) {
     links_.send(active_->layout({append.step()})->children, Lane::step, message);
   }
   confirmed_ = true;
-  if (active_->worker() && append.has_stored()) active_->worker()->runner().mark_committed({append.stored().step()});
+  if (active_->worker() && append.has_stored()) {
+    const bool run_goes_on = wants_steps(active_run(*parts_.metadata.config()), parts_.metadata.history());
+    active_->worker()->runner().mark_committed({append.stored().step()}, run_goes_on);
+  }
   for (const pb::Append::Side& side : append.sides()) {
     Worker* worker = stints_.contains(side.stint()) ? stints_.at(side.stint())->worker() : nullptr;
-    if (worker && side.has_stored()) worker->runner().mark_committed({side.stored()});
+    if (worker && side.has_stored()) worker->runner().mark_committed({side.stored()}, false);  // It warms no slices.
   }
   handlers_.committed(append);
 }

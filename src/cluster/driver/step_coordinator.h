@@ -16,6 +16,10 @@ namespace driftwell {
 pb::Message opening_message(const pb::ClusterConfig& config, const pb::Run* run, const Version& start,
                             pb::StepPlan step_plan);
 
+// Tells the servers of an epoch's opening plan which of them have kept the forecast of its start
+// (run/kept_forecasts.h).
+void list_forecasters(const Participants& participants, const Plan& plan, pb::StepPlan::Start& start);
+
 class StepCoordinator {
  public:
   struct Parts {

@@ -16,6 +16,7 @@ class Worker final : private RunHost {
   struct Parts {
     EpochContext& epoch_context;
     LocalDomain& local_domain;
+    KeptForecasts& kept_forecasts;
     Queue queue;
     StoreWorker& store_worker;
     Auditor& auditor;

@@ -308,7 +308,7 @@ TEST_F(ReplayListTest, ARestartKeepsWhatClientsHaveAndWhatTheyWaitFor) {
   EXPECT_TRUE(is_ready(3));
   EXPECT_EQ(std::ranges::count_if(config.runs(), &pb::Run::has_replay), 2);
   EXPECT_NE(find_replay(config, kFirst, {40})->id(), last_id - 1);
-  pass_seconds(150);
+  pass_seconds(50);
   EXPECT_TRUE(is_ready(40));
 }
 
