@@ -83,6 +83,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Starting a large pool](starting-a-large-pool.md): few servers stand at once, and late answers make them patient.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Deleting etcd](deleting-etcd.md): it decided nothing, and no existing engine fits.
+- [Runs side by side](runs-side-by-side.md): replays and shared runs advance within the epoch, and nothing takes turns.
 - [Six layers in `src/cluster`](layers-of-the-cluster.md): the build enforces their order, and the leader only joins its parts.
 - [Disposable etcd](disposable-etcd.md) (replaced): councils were thrown away, never repaired.
 - [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
@@ -212,7 +213,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A long history ended with a step that answered 410](bug-history-ended-with-a-missing-step.md)
 - [A longer history could replace a step that had been shown](bug-longer-history-with-another-digest.md)
 - [A loop of `with step.pin()` used up the token's pins](bug-pinned-blocks-use-up-the-pins.md)
-- [A lost step comes back slowly if only one step fits into a turn (open)](bug-one-step-a-turn.md)
+- [A lost step comes back slowly if only one step fits into a turn](bug-one-step-a-turn.md)
 - [A lost step that a client wanted was never recomputed](bug-lost-step-that-a-client-wants.md)
 - [A lost step that a client was reading waited behind all other lost steps](bug-read-step-waits-behind-others.md)
 - [A machine that woke from a suspend took its old view for a fresh one](bug-suspend-kept-an-old-view-fresh.md)
@@ -469,7 +470,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [The removal of a leader begins again if its successor gives it a copy](bug-removed-leader-gets-a-copy.md)
 - [The removal of the leader began again under its successor](bug-removal-of-the-leader-begins-again.md)
 - [The restored server could exit in place of the old one that woke](bug-wrong-namesake-exits.md)
-- [The run gets far less than a third of the pool while lost steps are restored (open)](bug-run-crawls-during-a-restoration.md)
+- [The run gets far less than a third of the pool while lost steps are restored](bug-run-crawls-during-a-restoration.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](bug-units-of-other-codes.md)
 - [Units and masses were changed in silence](bug-units-changed-in-silence.md)
 - [A cosmological snapshot was evolved as an isolated system](bug-cosmological-input.md)

@@ -14,4 +14,4 @@ So does one in which the replay cannot go on. A replay that has lost its newest 
 **The cost.** The pool changes runs far more often, and each change takes about 0.2 s in a small pool. To make up for that, the run gets only a tenth as long as each turn took, or one step, where it had a third of the pool's time.
 With 1.5 s in place of that limit, seed 3 of the staged situation `hangs-again` did not have its steps back within 150 s. In a large pool, where a change of run takes seconds, a turn is one step, so restoring is slower than it was and the bound is still missed. That was not measured. `Turn.owed_ms` now also holds the length of a short turn.
 
-**What remains.** A hang is noticed only after about a second. If it comes during a short turn, the run waits for both, which can pass the bound for a worker by up to 1.7 s. While a client's long replay is under way, restoring replays keep their long turns.
+**Since then,** the turns and their tests have been deleted. [A replay computes beside the run](runs-side-by-side.md).

@@ -1,4 +1,4 @@
-# A lost step comes back slowly if only one step fits into a turn (open)
+# A lost step comes back slowly if only one step fits into a turn
 
 **Found by.** The simulator, with seed 68947.
 
@@ -12,9 +12,11 @@ One round takes 2.3 s, and 82 are needed. The replay had reached step 74 at the 
 The simulator of version 0.4.0 passes this seed, but its events differ from 28 s on, and it never loses the step. The lengths of the turns have not changed since that version.
 
 **What was tried.** No fix was tried for this case. Longer turns would break the bound on gaps, which is why they were given up for [dozens of lost steps](bug-many-lost-steps-come-back-slowly.md).
-The real fix is the same as there: a replay must compute beside the run. That is a change of the protocol, and it has not been begun. The simulator's limit is unchanged.
+The real fix is the same as there: a replay must compute beside the run. The simulator's limit is unchanged.
 
 **A second case.** At 8b58317, seed 10 of the staged situation `spoiled-tail` failed in the same way. Eight lost kept steps needed 38 steps of 3.4 s, and each round of the replay and the live run took 8 s.
 Two steps in each turn would just have met the limit, but would have passed the bound on gaps, so neither the turns nor the test were changed. That seed passes at 3f26a60 only because other changes gave it another history.
 
-**The test.** `tests/known_issues/test_one_step_a_turn.py`, which is expected to fail. It runs the seed, so a change of the protocol can make it pass by chance. That has happened since etcd was deleted, so it needs a staged situation.
+**The fix.** [A replay now computes beside the run](runs-side-by-side.md), so there are no turns.
+
+**The test.** The staged situation `many-steps-restored` requires that restoring ends no epoch. Seed 68947 had stopped losing the step before the fix, so its test was deleted.

@@ -1,4 +1,4 @@
-# The run gets far less than a third of the pool while lost steps are restored (open)
+# The run gets far less than a third of the pool while lost steps are restored
 
 **Found by.** An independent tester's check of the promises, which compared the guides with the list of promises.
 
@@ -9,6 +9,8 @@ It then made 1.3 steps a second, or 7% of its pace, for the half minute that the
 The unit test `ALostStepGetsTwoThirdsOfThePoolAndTheRunGoesOn` still finds a third, since its steps take a whole second. So a run with slow steps suffers less.
 
 **What was tried.** With short turns and a third for the run, [34 lost steps were still unreadable](bug-many-lost-steps-come-back-slowly.md) at the limit of a campaign. Unreadable steps are the worse bug, so the tenth was kept.
-To keep both promises, a replay must compute beside the run. That is a change of the protocol, and it has not been begun.
+To keep both promises, a replay must compute beside the run.
 
-**The test.** `tests/known_issues/test_share_while_steps_are_restored.py`, which is expected to fail.
+**The fix.** [A replay now computes beside the run](runs-side-by-side.md), with half of each core.
+
+**The test.** `tests/cluster/test_share_while_steps_are_restored.py`, and in virtual time the staged situation `many-steps-restored`.

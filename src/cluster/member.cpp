@@ -437,7 +437,8 @@ pb::NodeStatus Member::describe_self(const pb::Poll::Question& question, bool wi
   pb::NodeStatus own = node_status();
   if (willing) list_slices(context_.store, question, own);
   if (willing && question.kind() == pb::Poll::PREPARE) {
-    for (const auto& kept : domains_.of_active_run().kept_forecasts.distributions) *own.add_forecasts() = to_wire(kept.first);
+    for (const auto& kept : domains_.of_active_run().kept_forecasts.distributions)
+      *own.add_forecasts() = to_wire(kept.first);
   }
   if (question.kind() == pb::Poll::INVENTORY) {
     own.set_lacks_digests(context_.options.lacks_digests());

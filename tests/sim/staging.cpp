@@ -413,6 +413,7 @@ class Stage : Actors {
     await("miss its steps", [&] { return has_alert("is lost"); });
     advance(run_, 2 * kStepsInFlight);
     const uint64_t shown = run_.end();
+    const uint64_t epoch = referee.config().epoch();
 
     std::map<RunId, uint64_t> computed;
     const auto are_all_back = [&] {
@@ -430,6 +431,7 @@ class Stage : Actors {
       world.timeline.run(2s, are_all_back);
     }
     await("restore its steps", are_all_back);
+    require(referee.config().epoch() == epoch, "restoring has ended an epoch");
 
     uint64_t total = 0;
     for (const auto& entry : computed) total += entry.second;

@@ -7,8 +7,8 @@ Worker::Worker(Parts parts, const pb::StepPlan& plan, SharedLayout layout)
       context_(parts_.epoch_context.context),
       bytes_sent_(context_.net.overlay.bytes_sent()),
       bytes_written_(context_.disk.bytes_written()),
-      runner_({context_.self, context_.clock, context_.executor, context_.store, parts_.local_domain, parts_.kept_forecasts, *this,
-               context_.random(), context_.options.reach_margin, parts_.queue},
+      runner_({context_.self, context_.clock, context_.executor, context_.store, parts_.local_domain,
+               parts_.kept_forecasts, *this, context_.random(), context_.options.reach_margin, parts_.queue},
               parts_.epoch_context.epoch, plan, std::move(layout)) {
   if (!is_side_run()) parts_.straggler_detector.begin_epoch(plan.start().version().run());
 }

@@ -1,0 +1,27 @@
+# Runs side by side
+
+**The problem.** An epoch belonged to one run, so a replay took turns with the live run, and each turn cost two epochs. On 80 machines one client's replay stopped the run for 28 s, and replays ended eight epochs in two minutes.
+While lost steps were restored, the run [kept 7% of its pace](bug-run-crawls-during-a-restoration.md). Seven constants timed the turns, and no setting of them kept both the bound on gaps and that on restoring.
+
+**The design** is in [the protocol](../docs/protocol.md#side-runs). The elections and the rules for old disks did not change. These were the choices, and they were made by reasoning unless a figure is given.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Is the live run special? | Yes. It opens with the epoch, and its tree carries the appends | Making every run a side run would save code, but adds a poll and three appends to every recovery |
+| How often may a run start in an epoch? | Any number of times, if it never goes back behind a step that it has planned | Only once. A short replay could then not pass a long one, and a paused run would keep its memory |
+| What do messages name? | The stint | The run. A late message of one stint would reach the next |
+| May a stint's servers change? | No. The stint ends, and the next winds its slices back in memory | Joining and leaving as in an epoch. A server that left and came back would lack plans |
+| How is a core shared? | A thread for each run, with a niceness from its share | One queue that prefers the live run. A tree takes 75 ms to build at 2M particles, and each of a step's seven hops would wait for such a job on some server |
+| Does a share mean some servers, or some of each? | Some of each, unless the run is small | Some servers. The live run would have to move its slices at every start and end, and the idle time would stay unused |
+| Which replay goes first? | Of each kind the most urgent and the oldest, at once | The highest response ratio, as before. It changes its mind as time passes, and so needs a shortest turn |
+
+**Three traps.**
+
+- The leader waited for an idle log before it changed runs or removed a server. Beside a fast side run the log is never idle, so it now waits only for amendments and for the active run's steps.
+- A copied step was named by its source's epoch. Two replays of one epoch could then have given one name to two different sets of slices, so the source's run now enters the name too.
+- A new thread inherits its parent's niceness, and cannot lower it. If a replay had been the first to need oneTBB's threads, they would have stayed slow for the live run. They are now started with the server.
+
+**What it costs.** A replay needs memory beside the run, where it used to take the run's. It waits, and says so, if there is none.
+
+**What is left.** A replay is still recorded as a hidden run with an ID and slices of its own, and not as a job outside the list of runs. A change of the active run still opens an epoch, which restarts the stints.
+A side run has no hot slices, and adopts no finished steps after a fault.
