@@ -37,7 +37,10 @@ void set_state(RemotePool& pool, const ListedRun& run, pb::Run::State state) {
 
 void halt(const Options& options, pb::Run::State state) {
   RemotePool pool(options.pool);
-  const ListedRun run = pool.runs().to_halt(options.run);
+  const RunList before = pool.runs();
+  if (options.run.empty() && before.at_stage("advancing").size() > 1)
+    throw InputError("several runs advance, so choose one with --run");
+  const ListedRun& run = before.to_halt(options.run);
   set_state(pool, run, state);
   spdlog::info("run {} is {}", run.name, state == pb::Run::PAUSED ? "paused" : "stopped");
   const RunList runs = pool.runs();

@@ -76,8 +76,6 @@ const ListedRun& RunList::to_read(const std::string& name) const {
 
 const ListedRun& RunList::to_halt(const std::string& name) const {
   if (!name.empty()) return to_read(name);
-  if (at_stage("advancing").size() > 1)
-    throw InputError("several runs advance, so choose one with --run; the pool has {}", names());
   return at_work() ? *at_work() : to_resume("");
 }
 
