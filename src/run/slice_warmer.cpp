@@ -16,7 +16,7 @@ void SliceWarmer::mark_committed(const Version& version, bool run_goes_on) {
     // A job that is under way may yet make a slice hot.
     if (committed_ || hot_.bytes() > 0)
       executor_.submit(
-          Queue::compute, [&hot = hot_] { hot.clear(); }, [] {});
+          queue_, [&hot = hot_] { hot.clear(); }, [] {});
     committed_.reset();
     return;
   }
@@ -46,7 +46,7 @@ void SliceWarmer::proceed() {
   has_job_ = true;
   const auto warmed = std::make_shared<HotSlices::Warmed>();
   executor_.submit(
-      Queue::compute,
+      queue_,
       [&hot = hot_, warmed, physics = physics_, goal = goal(*committed_)] { *warmed = hot.warm(physics, goal); },
       lifetime_.guard([this, warmed, version = *committed_] {
         has_job_ = false;
@@ -70,7 +70,7 @@ void SliceWarmer::read(SliceId slice, const Version& version) {
     being_read_.reset();
     if (!*state || !committed_) return;
     executor_.submit(
-        Queue::compute, [&hot = hot_, state] { hot.put(std::move(**state)); }, [] {});
+        queue_, [&hot = hot_, state] { hot.put(std::move(**state)); }, [] {});
   }));
 }
 

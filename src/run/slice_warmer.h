@@ -15,8 +15,8 @@ namespace driftwell {
 // Used on the loop. It may be destroyed while one of its jobs runs.
 class SliceWarmer {
  public:
-  SliceWarmer(ServerId self, Executor& executor, Store& store, HotSlices& hot, const Physics& physics)
-      : self_(self), executor_(executor), store_(store), hot_(hot), physics_(physics) {}
+  SliceWarmer(ServerId self, Executor& executor, Queue queue, Store& store, HotSlices& hot, const Physics& physics)
+      : self_(self), executor_(executor), queue_(queue), store_(store), hot_(hot), physics_(physics) {}
 
   void add_plan(Step step, SharedLayout layout) { layouts_[step] = std::move(layout); }
   // A run that is paused or has ended does not go on, and gives the memory back.
@@ -30,6 +30,7 @@ class SliceWarmer {
 
   const ServerId self_;
   Executor& executor_;
+  const Queue queue_;  // The one on which the hot slices are used.
   Store& store_;
   HotSlices& hot_;
   const Physics physics_;

@@ -70,7 +70,7 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
                parts.domain,       from_wire(run_.physics()),
                parts.reach_margin, Meter(parts.clock, parts.executor)},
       replicator_(parts.self, parts.clock, parts.host, [this] { ask_for_records(); }),
-      warmer_(parts.self, parts.executor, parts.store, parts.domain.hot_slices(), context_.physics),
+      warmer_(parts.self, parts.executor, parts.queue, parts.store, parts.domain.hot_slices(), context_.physics),
       forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
       step_{plan.step()},
       committed_(start_.step) {

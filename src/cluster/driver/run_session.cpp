@@ -71,7 +71,7 @@ void RunSession::take_records() {
       throw DataError("a record came that the plan does not call for");
     }
     record.info.copied_in = version == start ? epoch_context_.epoch : Epoch{};
-    if (slot_) slot_->domain->hot_slices().add(record);
+    if (slot_ && !epoch_context_.is_side_run()) slot_->domain->hot_slices().add(record);
     parts_.store_worker.store(std::move(record));
   }
 }
