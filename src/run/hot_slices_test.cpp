@@ -57,7 +57,7 @@ class HotSlicesTest : public testing::Test, Executor {
   MemoryDisk disk_;
   Store store_{disk_, {}};
   HotSlices hot_{store_};
-  SliceWarmer warmer_{2, *this, store_, hot_, run_.physics()};
+  SliceWarmer warmer_{2, *this, Queue::compute, store_, hot_, run_.physics()};
   int reads_ = 0;
 
  private:
