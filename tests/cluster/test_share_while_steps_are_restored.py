@@ -14,7 +14,8 @@ def pace(labs, seconds):
 
 def test_the_run_keeps_nearly_a_third_of_its_pace(tmp_path):
     with pool_of(tmp_path, "abcde") as labs:
-        labs.operate("submit", "--ic", "plummer:n=8000", "--accuracy", 0.01, "--keep-every", 40, "--balance", "scrambled")
+        labs.operate("submit", "--ic", "plummer:n=8000", "--accuracy", 0.01, "--keep-every", 40,
+                     "--balance", "scrambled")
         labs.advance()
         usual = pace(labs, 15)
         return_on_empty_disks([labs.servers[name] for name in "de"])
