@@ -21,7 +21,8 @@ While lost steps were restored, the run [kept 7% of its pace](bug-run-crawls-dur
 - A copied step was named by its source's epoch. Two replays of one epoch could then have given one name to two different sets of slices, so the source's run now enters the name too.
 - A new thread inherits its parent's niceness, and cannot lower it. If a replay had been the first to need oneTBB's threads, they would have stayed slow for the live run. They are now started with the server.
 
-**What it costs.** A replay needs memory beside the run, where it used to take the run's. It waits, and says so, if there is none.
+**What it costs.** A replay needs memory beside the run, where it used to take the run's. At first it simply waited if there was none. The simulator's seed 740169 showed what that means: in a pool that is over half full, no step ever comes back while the run advances.
+So one kind of turn remains, for that case alone. The leader suspends the active run for 15 s, and then leaves it alone for twice as long. Nothing about that is stored.
 
 **What is left.** A replay is still recorded as a hidden run with an ID and slices of its own, and not as a job outside the list of runs. A change of the active run still opens an epoch, which restarts the stints.
 A side run has no hot slices, and adopts no finished steps after a fault.

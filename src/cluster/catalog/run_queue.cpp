@@ -119,7 +119,7 @@ void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId i
 }
 
 SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& histories, const std::set<RunId>& blocked,
-                            const std::function<std::string(uint64_t particles)>& lack_of_memory) {
+                            const std::function<std::string(uint64_t particles)>& lack_of_memory, bool replays_go_first) {
   const std::vector<const pb::Run*> replays = queue_of_replays(config, histories);
   SideChoice choice;
   std::vector<Claim> claims;
@@ -138,10 +138,13 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
   add_claims(
       replays, blocked, [](const pb::Run& run) { return !is_restoring(run) && !is_for_recheck(run); }, claims);
   add_claims(replays, blocked, is_for_recheck, claims);
+  if (replays_go_first) std::ranges::stable_partition(claims, [](const Claim& claim) { return claim.run->hidden(); });
 
+  bool has_room_for_a_replay = false;
   uint64_t particles = particles_of(config, histories, active_run(config));
   for (const auto& [run, share] : claims) {
     const uint64_t with_it = particles + particles_of(config, histories, *run);
+    choice.has_replay |= run->has_replay() && lack_of_memory(with_it - particles).empty();
     if (const std::string lack = lack_of_memory(with_it); !lack.empty()) {
       choice.crowded_out[run->id()] =
           particles == 0 ? lack : "with the other runs, " + lack + ". Pause a run, or add servers";
@@ -149,8 +152,10 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
     } else {
       choice.shares[run->id()] = share;
       particles = with_it;
+      has_room_for_a_replay |= run->has_replay();
     }
   }
+  choice.crowds_out_replays = choice.has_replay && !has_room_for_a_replay;
   return choice;
 }
 

@@ -18,11 +18,13 @@ struct SideChoice {
   std::map<RunId, double> shares;            // Of the side runs that should advance now.
   std::map<RunId, std::string> crowded_out;  // Those that should too, with what they lack.
   bool lacks_memory = false;
+  bool has_replay = false;  // One that fits in the memory by itself has work,
+  bool crowds_out_replays = false;  // but none fits beside the runs.
 };
 // `lack_of_memory` says why so many particles do not fit, or nothing. The `blocked` have found no step to start from.
 // They keep trying, but take nobody's place.
 SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& histories, const std::set<RunId>& blocked,
-                            const std::function<std::string(uint64_t particles)>& lack_of_memory);
+                            const std::function<std::string(uint64_t particles)>& lack_of_memory, bool replays_go_first = false);
 
 // The side run's CPU time over that of the active run, while both have work (Executor::set_weight).
 double weight_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);

@@ -67,7 +67,7 @@ void EpochReview::review_runs() {
   const bool has_waited =
       !lead_.epoch()->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;
   const RunId next =
-      choose_run(lead_.config(), metadata_.histories(), !coordinator && has_waited, sides_.lack_memory());
+      sides_.borrow_memory() ? 0 : choose_run(lead_.config(), metadata_.histories(), !coordinator && has_waited, sides_.lack_memory());
   if (next == active.id()) return;
   // The steps under way are committed first, unless they never can be.
   lead_.epoch()->winding_down |= coordinator && coordinator->wants_more_steps();

@@ -47,8 +47,9 @@ void SideRuns::review() {
   }
   SideChoice choice = choose_side_runs(lead_.config(), metadata_.histories(), blocked, [&](uint64_t particles) {
     return lack_of_memory(particles, lead_.participants(), workers_.draining_among(lead_.participants()));
-  });
+  }, borrow_memory());
   lack_memory_ = choice.lacks_memory;
+  review_borrowing(choice);
   std::erase_if(chosen_, [&](const auto& entry) { return !choice.shares.contains(entry.first); });
   const std::map<RunId, Stint>& stints = lead_.epoch()->stints;
   for (auto next = stints.begin(); next != stints.end();) drive_stint((next++)->first);
@@ -63,12 +64,29 @@ void SideRuns::review() {
       const Chosen& chosen = chosen_[id];
       const bool may_begin = stints.size() < kSideQueues && !disks_.outlook().full && context_.now() >= chosen.next_try;
       if (may_begin && !stints.contains(id)) begin_stint(id);
-      if (!each.hidden()) why = chosen.why_waiting;  // A replay that is blocked soon begins again from another step.
+      why = chosen.why_waiting;
     } else if (!each.has_suspended_at() && !stints.contains(id)) {
       find_run(replicator.amend(), id)->set_suspended_at(metadata_.history(id).end().value);
     }
+    if (each.hidden()) continue;  // A replay needs no help: it borrows memory, or begins again from another step.
     replicator.set_alert(waiting_alert(id), why.empty() ? why : fmt::format("Run {} waits: {}", each.name(), why), id);
   }
+}
+
+// Replays keep the memory for at least one step. The runs then have it for twice as long.
+void SideRuns::review_borrowing(const SideChoice& choice) {
+  constexpr Duration kLongestLoan = std::chrono::seconds(15);
+  const Instant now = context_.now();
+  if (!borrowing_since_) {
+    if (choice.crowds_out_replays && now >= next_borrowing_) borrowing_since_ = now;
+    return;
+  }
+  const bool has_stepped = std::ranges::any_of(lead_.epoch()->stints, [&](const auto& entry) {
+    const std::optional<Version> committed = lead_.replicator().committed_version(entry.first);
+    return run(entry.first).hidden() && committed && committed->epoch == lead_.number();
+  });
+  if (choice.has_replay && (!has_stepped || now - *borrowing_since_ < kLongestLoan)) return;
+  next_borrowing_ = now + 2 * (now - *std::exchange(borrowing_since_, std::nullopt));
 }
 
 void SideRuns::drive_stint(RunId id) {

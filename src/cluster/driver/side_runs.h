@@ -6,6 +6,7 @@
 // run, step and epoch, so no stint may compute a step that an earlier one of the same epoch has planned.
 #pragma once
 
+#include "cluster/catalog/run_queue.h"
 #include "cluster/consensus/campaign.h"
 #include "cluster/driver/leadership.h"
 #include "cluster/driver/worker_choice.h"
@@ -28,6 +29,8 @@ class SideRuns {
   void review();
   // Whether a side run waits for memory that other runs take.
   bool lack_memory() const { return lack_memory_; }
+  // Whether the active run must give up its memory for a while, since no replay fits beside it.
+  bool borrow_memory() const { return borrowing_since_.has_value(); }
 
  private:
   // As in FaultReview, this is the last resort, and doubles each time.
@@ -51,6 +54,7 @@ class SideRuns {
   template <class Callback>
   auto during_stint(RunId id, Callback callback);
 
+  void review_borrowing(const SideChoice& choice);
   void drive_stint(RunId id);
   void begin_stint(RunId id);
   void poll(RunId id, const Search& search);
@@ -72,6 +76,8 @@ class SideRuns {
   const WorkerChoice& workers_;
   std::map<RunId, Chosen> chosen_;
   bool lack_memory_ = false;
+  std::optional<Instant> borrowing_since_;
+  Instant next_borrowing_{};
 };
 
 }  // namespace driftwell
