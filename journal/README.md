@@ -26,6 +26,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [When to accept a cell](force-accuracy.md): five changes that made the criterion hold for awkward input.
 - [Physics versions](physics-versions.md): a margin of a tenth in a cold collapse at no cost, and old runs that keep their bits.
 - [Guards only where they are needed](guards-only-where-needed.md): why the step had slowed, what physics version 10 wins back, and three pair kernels that lost.
+- [Shortcuts for large runs](shortcuts-for-large-runs.md): rough pair kernels and wider tolerances, and why octupoles and the gap rule lost.
 - [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
 - [Remote cells](remote-cells.md): pulls that describe their targets beat pushed supersets.
@@ -43,6 +44,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Built-in models](built-in-models.md): each server generates only the particles near its own slices.
 - [Coarse time steps](coarse-time-steps.md): a default step that is too coarse pauses the run, and any other is marked for good.
 - [Galaxies in equilibrium](equilibrium-galaxies.md): distribution functions that every server can solve in 0.2 s.
+- [Real systems](real-systems.md): virial masses, spin, anisotropy and galaxies from files, with the old models' bits unchanged.
 - [The orbit of an encounter](orbits-of-encounters.md): solved in the real mass profiles, with friction, and old runs keep theirs.
 - [External potentials](external-potentials.md): a second kick, which is recomputed and never stored.
 - [Sorting the input of `evolve`](evolve.md): it pays only once the particles outgrow the caches.
@@ -65,6 +67,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
+- [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
@@ -102,6 +105,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Steps stored for reading](stored-for-reading.md): a sorted base in blocks replaces the store's own copy, and what that costs in disk.
 - [Making a served step cheap](cheap-served-steps.md): the owner indexes it from memory, the backup keeps its log, and `latest` has its room reserved.
 - [Answering from the log](answering-from-the-log.md): a faster replay, particles that are followed through a checked log, and no waiting for late servers.
+- [Visited steps](visited-steps.md): why a cache in memory must be able to spill, how much disk the working day's visitors need, and why the recent steps were not made longer.
 - [The query engine](query-engine.md): on the event loop, with a register for `latest`, and holders that help each other.
 - [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.

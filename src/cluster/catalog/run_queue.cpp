@@ -119,7 +119,8 @@ void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId i
 }
 
 SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& histories, const std::set<RunId>& blocked,
-                            const std::function<std::string(uint64_t particles)>& lack_of_memory, bool replays_go_first) {
+                            const std::function<std::string(uint64_t particles)>& lack_of_memory,
+                            bool replays_go_first) {
   const std::vector<const pb::Run*> replays = queue_of_replays(config, histories);
   SideChoice choice;
   std::vector<Claim> claims;

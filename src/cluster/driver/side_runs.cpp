@@ -45,9 +45,12 @@ void SideRuns::review() {
   for (const auto& [id, chosen] : chosen_) {
     if (chosen.is_blocked) blocked.insert(id);
   }
-  SideChoice choice = choose_side_runs(lead_.config(), metadata_.histories(), blocked, [&](uint64_t particles) {
-    return lack_of_memory(particles, lead_.participants(), workers_.draining_among(lead_.participants()));
-  }, borrow_memory());
+  SideChoice choice = choose_side_runs(
+      lead_.config(), metadata_.histories(), blocked,
+      [&](uint64_t particles) {
+        return lack_of_memory(particles, lead_.participants(), workers_.draining_among(lead_.participants()));
+      },
+      borrow_memory());
   lack_memory_ = choice.lacks_memory;
   review_borrowing(choice);
   std::erase_if(chosen_, [&](const auto& entry) { return !choice.shares.contains(entry.first); });
