@@ -52,7 +52,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Balancing
 
 - [The balancer in four stages](four-stage-balancer.md): which of the old passes mattered, and why slices are lent.
-- [Noisy machines](balancing-noisy-machines.md): quick loans won in the model and lost in the simulator, so they were not adopted.
+- [Noisy machines](balancing-noisy-machines.md): quick loans, which lost until backups kept their slices in memory.
 - [Seats, swaps and cuts](balancing.md): the cheapest move that will do, and none for noise.
 - [Large pools](balancing-large-pools.md): seats move whole, so cuts creep, or leap and are followed in strides.
 - [Hot spots](hot-spots.md): a dear, moving region is predicted, and dealt out in pieces.
@@ -75,6 +75,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking a peer's slices](checking-copies.md): a member could replace stored steps, and a leader could add false slices to them.
 - [When a server may be removed](removing-a-server.md): one rule in place of a remembered step number.
 - [A departure is part of the member's entry](committed-departures.md): the order is committed, and each leader makes its own findings.
+- [An absent server delays nothing](absent-servers.md): uploads avoid it, snapshots have a copy in another lab, and an export goes on elsewhere.
 - [A server hands its snapshots over before it goes](handing-snapshots-over.md): files are copied to an heir, and no step is computed again.
 - [Copies of kept steps](copies-of-kept-steps.md): repair that went two steps at a time lost half of them.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
@@ -134,6 +135,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [False snapshots and false histories](false-snapshots-and-histories.md): receipts that must add up to the commit, and why `revoke` names a misled server instead of healing it.
 - [A third attack](a-third-attack.md): forged holds, maps and commits that outlived a revocation, and what random forgeries found.
 - [Everything counts against `--disk`](everything-counts-against-disk.md): snapshots, etcd and large answers too.
+- [Running on older systems and other CPUs](running-on-older-systems.md): the packages bring their own glibc, and Arm gives the same bits.
 - [Invitations](invitations.md): each is a lab's own certificate authority.
 - [Founding a pool twice](founding-twice.md): asking the seeds first, and a number that keeps two foundings apart.
 - [Rechecks](rechecks.md): how the pool settles the steps in doubt, and why two recomputations must agree.
@@ -147,6 +149,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [The baseline](baseline.md): the commit that later work is timed against, and its figures.
 - [The working day's benchmark](working-day-benchmark.md): one plan from a seed, played on one machine or on many.
+- [Epochs without a fault](epochs-without-a-fault.md): what the long gaps of a real day were, and why slow servers were blamed for their links.
 - [The parts of the day](parts-of-the-day.md): where a day's time goes, and the noise of real machines on one machine.
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
@@ -207,7 +210,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A key that a revoked lab had vouched for kept the lead](bug-vouching-outlasts-a-revocation.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
-- [A late append ends its epoch if a poll has brought its configuration first (open)](bug-append-overtaken-by-a-poll.md)
+- [A late append ends its epoch if a poll has brought its configuration first](bug-append-overtaken-by-a-poll.md)
 - [A late release ended a newer pin](bug-late-release-of-a-pin.md)
 - [A leader whose etcd could not commit kept the lead](bug-leader-without-etcd.md)
 - [A leader's fast clock made a newcomer exit for good](bug-fast-clock-turns-newcomers-away.md)
@@ -267,7 +270,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A revoked majority went on as a pool of its own](bug-revoked-majority-goes-on.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [A revoked server came back under a new name with its old references](bug-references-under-a-new-name.md)
-- [A revoked server can enrol again under another name while its invitation is valid (open)](bug-revoked-server-returns-by-its-invitation.md)
+- [A revoked server could enrol again under another name](bug-revoked-server-returns-by-its-invitation.md)
 - [A revoked server got tokens again under a new name](bug-revoked-server-renames-itself.md)
 - [A rightful member exited on the word of a server that was out of date](bug-outdated-refusal-ends-a-server.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
@@ -317,7 +320,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A stranger's idle connections used up a server's open files](bug-strangers-use-up-files.md)
 - [A stranger's unfinished TLS greetings took 465 MB](bug-greetings-take-memory.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
-- [A thread that hangs while the pool changes runs costs 7 s (open)](bug-hang-at-a-change-of-run.md)
+- [A thread that hangs while the pool changes runs cost 7 s](bug-hang-at-a-change-of-run.md)
 - [A token that read its replayed steps again kept all others from replaying](bug-reread-replays-keep-others-out.md)
 - [A valid cutout got a final 413 while others were downloading](bug-busy-server-calls-a-cutout-too-large.md)
 - [A write-protected snapshot could not be downloaded](bug-write-protected-snapshot.md)
