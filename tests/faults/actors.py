@@ -1,6 +1,6 @@
 """An operator and a researcher who change what the pool holds, while faults go on. Both record all that they do.
 
-The pool works on one run at a time. The main run never ends, so the operator pauses it to give the others a turn.
+The main run never ends. Every third run advances beside it, and the operator pauses it to give the others a turn.
 """
 
 import dataclasses
@@ -131,6 +131,7 @@ class Operator(Actor):
     def __init__(self, desk, model, physics):
         super().__init__(desk)
         self.model, self.physics, self.submitted = model, physics, 0
+        self.with_a_share = set()
 
     def actions(self):
         return [self.add_run, self.add_branch, self.delete_a_parent, self.delete_any, self.replace_by_branch,
@@ -198,6 +199,9 @@ class Operator(Actor):
         self.submitted += 1
         length = self.desk.keep_every + self.random.randint(1, self.desk.keep_every)
         run = Run(f"side-{self.submitted}", parent, first_step, first_step + length)
+        if self.submitted % 3 == 0:
+            flags = [*flags, "--share", 0.4]
+            self.with_a_share.add(run.name)
         self.stage.note("submit", name=run.name, parent=parent and parent.name, first_step=first_step, **details)
         self.desk.command("submit", "--name", run.name, "--steps", run.last_step, *flags,
                           is_done=lambda: self.desk.exists(run.name))
@@ -209,7 +213,9 @@ class Operator(Actor):
             time.sleep(0.2)
             return self.desk.listed().get(run.name, {}).get("stage") in wanted_stages
 
-        if not has_ended():
+        if run.name in self.with_a_share:
+            self.stage.expect(has_ended, f"run {run.name} to be {' or '.join(wanted_stages)} beside the main run")
+        elif not has_ended():
             self.desk.command("pause", "--run", MAIN)
             self.stage.expect(has_ended, f"run {run.name} to be {' or '.join(wanted_stages)}")
             self.desk.command("resume", "--run", MAIN)
