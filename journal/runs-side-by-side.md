@@ -24,5 +24,7 @@ While lost steps were restored, the run [kept 7% of its pace](bug-run-crawls-dur
 **What it costs.** A replay needs memory beside the run, where it used to take the run's. At first it simply waited if there was none. The simulator's seed 740169 showed what that means: in a pool that is over half full, no step ever comes back while the run advances.
 So one kind of turn remains, for that case alone. The leader suspends the active run for 15 s, and then leaves it alone for twice as long. Nothing about that is stored.
 
+**Rechecks now begin by themselves,** five minutes after a failed audit, since one no longer costs the run a third of its time. At 4% of the cores and the idle time, a long stretch takes several times as long as it did in the run.
+
 **What is left.** A replay is still recorded as a hidden run with an ID and slices of its own, and not as a job outside the list of runs. A change of the active run still opens an epoch, which restarts the stints.
 A side run has no hot slices, and adopts no finished steps after a fault.

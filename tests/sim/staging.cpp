@@ -1070,6 +1070,21 @@ class Stage : Actors {
     require(!has_alert("disagree"), "the alert of a dispute outlasts its verdict");
   }
 
+  // A server fails an audit, although the steps are true. The pool must find that out without being asked.
+  void recheck_after_an_audit() {
+    advance(run_, 8);
+    admin.focus_on(nullptr);
+    referee.waive_promises();  // The referee takes every server for sound.
+    const std::vector<Host*> parties = followers(2);
+    send_wrong_sample(*parties[0], *parties[1]);
+    await("doubt its steps", [&] { return has_alert("are in doubt"); });
+    leader().restart();
+    world.timeline.run(7min, [&] { return !has_alert("are in doubt"); });
+    await("settle the doubt", [&] { return !has_alert("are in doubt"); });
+    require(find_run(referee.config(), run_.id())->findings().confirmed_until() + 1 >= run_.end(),
+            "the steps are not confirmed");
+  }
+
   // An order to remove a server comes again after that server has been removed and has enrolled anew. It is either the
   // same request, or the same command with a new signature, as from a client that has missed the answer.
   void repeat_removal_after_a_return() {
@@ -1442,6 +1457,7 @@ const std::map<std::string, Situation>& situations() {
       {"ended-before-given-up-steps",
        {&Stage::end_run_before_given_up_steps, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"far-behind", {&Stage::return_far_behind, make_short_steps}},
+      {"recheck-after-an-audit", {&Stage::recheck_after_an_audit}},
       {"disturbed-dispute", {&Stage::disturb_a_dispute}},
       {"removal-after-a-return", {&Stage::repeat_removal_after_a_return}},
       {"holders-left-out", {&Stage::leave_out_holders}},

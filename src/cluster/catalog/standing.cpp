@@ -102,6 +102,7 @@ void confirm_steps(pb::Run& run, uint64_t last, Step newest, StepSpan false_ener
 void restart_rechecks(pb::ClusterConfig& config) {
   for (pb::Run& run : *config.mutable_runs()) {
     const bool has_failed = run.findings().first_wrong() != 0 || !span_of(run.findings().false_energies()).empty();
+    if (run.recheck().not_before_ms() != 0) continue;
     if (run.has_recheck() || has_failed) run.mutable_recheck()->Clear();
   }
 }

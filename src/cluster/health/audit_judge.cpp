@@ -9,6 +9,7 @@
 #include "cluster/consensus/log_text.h"
 #include "cluster/health/audit_signatures.h"
 #include "cluster/health/params.h"
+#include "cluster/repair/recheck.h"
 
 namespace driftwell {
 namespace {
@@ -71,6 +72,7 @@ void AuditJudge::convict(ServerId server, const Conviction& conviction) {
   for (const pb::Alert& alert :
        doubt_steps(replicator.amend(), metadata_.histories(), *member, conviction.last_begun)) {
     replicator.set_alert(alert.key(), alert.text(), alert.run());
+    schedule_recheck(*find_run(replicator.amend(), alert.run()), metadata_.clock_ms());
   }
   handlers_.hold_steps();
   replicator.refuse_further_steps();

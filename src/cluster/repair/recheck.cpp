@@ -20,6 +20,8 @@ constexpr uint64_t kStepsBetweenNotes = 64;
 constexpr uint32_t kMaxDissents = 4;
 // An auditor puts a sample off for up to 3 s. A dispute is decided in seconds, unless its auditor has died.
 constexpr std::chrono::seconds kTimeForAudits(10), kTimeForADispute(300);
+// Faulty servers often come several at a time, and each conviction restarts a recheck. So the audits go first.
+constexpr std::chrono::minutes kWaitAfterAConviction(5);
 
 bool have_same_particles(const pb::Commit& a, const pb::Commit& b) {
   return from_wire(a.tally()).state == from_wire(b.tally()).state;
@@ -265,13 +267,19 @@ pb::Reply begin_recheck(pb::ClusterConfig& config, const RetentionInputs& inputs
   pb::Run* run = find_run(config, id);
   if (!run || run->hidden()) return refuse(id == 0 ? "name the run to recheck" : "the run has been deleted");
   const StepSpan steps = steps_to_check(inputs, *run);
+  if (steps.empty() && run->recheck().not_before_ms() != 0) run->clear_recheck();
   if (steps.empty()) return accept();
-  if (!run->has_recheck() && !DiskBudget(config.retention(), inputs).has_room_to_recompute(id)) {
+  const bool has_begun = run->has_recheck() && run->recheck().not_before_ms() == 0;
+  if (!has_begun && !DiskBudget(config.retention(), inputs).has_room_to_recompute(id)) {
     return refuse("the pool's disks have no room for a replay");
   }
-  run->mutable_recheck();
+  run->mutable_recheck()->clear_not_before_ms();
   withdraw_alerts(config, [&](const pb::Alert& alert) { return alert.key() == recheck_alert(id); });
   return accept(fmt::format("The pool computes steps {} to {} of run {} again.", steps.first, steps.last, run->name()));
+}
+
+void schedule_recheck(pb::Run& run, uint64_t clock_ms) {
+  if (!run.has_recheck()) run.mutable_recheck()->set_not_before_ms(clock_ms + milliseconds_in(kWaitAfterAConviction));
 }
 
 pb::Reply call_off_recheck(pb::ClusterConfig& config, RunId id) {
@@ -285,6 +293,11 @@ std::vector<pb::Alert> review_rechecks(const Amend& amend, const RetentionInputs
   for (int i = 0, count = inputs.config.runs_size(); i < count; ++i) {
     const pb::Run& run = inputs.config.runs(i);
     if (run.hidden() || !run.has_recheck()) continue;
+    if (const uint64_t due_ms = run.recheck().not_before_ms(); due_ms != 0) {
+      if (inputs.clock_ms >= due_ms && DiskBudget(inputs.config.retention(), inputs).has_room_to_recompute(run.id()))
+        begin_recheck(amend(), inputs, run.id());
+      continue;
+    }
     Review(amend, inputs, run, alerts).proceed();
     // An idle pool may not look again for a while, so the next replay begins at once.
     if (run.has_recheck() && run.recheck().replay() == 0) Review(amend, inputs, run, alerts).proceed();

@@ -4,7 +4,7 @@
 // paused.
 //
 // These are pure functions on the leader's draft of the cluster configuration. All of a recheck's state is in there, so
-// it needs no client and outlasts any leader, and the leader may as well begin one by itself.
+// it needs no client and outlasts any leader.
 #pragma once
 
 #include "cluster/repair/replay_list.h"
@@ -13,6 +13,8 @@ namespace driftwell {
 
 // Repeating either of these changes nothing. What has been found when a recheck is called off still stands.
 pb::Reply begin_recheck(pb::ClusterConfig& config, const RetentionInputs& inputs, RunId id);
+// After a failed audit, the leader begins one by itself in a while.
+void schedule_recheck(pb::Run& run, uint64_t clock_ms);
 pb::Reply call_off_recheck(pb::ClusterConfig& config, RunId id);
 
 // Moves every recheck along, and returns the alerts to raise. `review_replays` ends the replays that it is done with.
