@@ -8,7 +8,7 @@ SECOND = "plummer:n=400,seed=2"
 
 
 def test_runs_start_and_end_without_a_new_epoch(start_pool, reference, tmp_path):
-    runs = Runs(start_pool("--ic", FIRST, "--name", "first", "--keep-every", 1000, "--stay"))
+    runs = Runs(start_pool("--ic", FIRST, "--name", "first", "--threads", 2, "--stay"))
     submitted = runs.operate("submit", "--ic", SECOND, "--name", "second", "--steps", 20, "--share", 0.3)
     assert "waits" not in submitted.stderr
     runs.operate("submit", "--branch", 0, "--run", "first", "--name", "twin", "--steps", 20, "--share", 0.3)
