@@ -5,3 +5,32 @@
 A local day of eb82e7a takes about twice the ideal step, even with wandering speeds, and [showed no gain](days-against-0-5.md) from our first changes. On 80 real machines it took 7.2.
 One machine of 32 cores cannot show the rest: bytes that cost a core's time, relays (which begin above 32 servers), disks of 8 GiB that fill in the ninth minute, and the slowest of 80.
 So: **on the same 80 machines, how many more steps does the new code commit than eb82e7a, and which part of the day is now the largest?**
+
+## The method
+
+Each day lasts 600 s, with `bench/working_day.py` on 80 one-core virtual machines in eight sites, and a client of four cores. Power losses and slow disks come from outside.
+The two builds of a pair have the same seed and the same machines, one after the other. The machines' bare steps range from 0.27 to 0.88 s, and their traffic passes through tunnels that use their cores.
+
+## The first pair: hot slices, hedged walks, quick loans, and sorted steps in memory
+
+Seed 9511. Queries did not yet give way, and were not hedged. Neither digests nor answers were compared, and we profiled two servers during the new build's day.
+
+| | eb82e7a | 6f0f7ac |
+|---|---|---|
+| Steps an hour | 468 | 648 |
+| The mean step over the ideal one, which is 0.70 s | 10.9 | 7.9 |
+| The median step | 4.0 s | 3.9 s |
+| The longest gap | 126 s | Over 68 s, when the day ended |
+| Epochs without a fault | 8 | 3, all in the first half minute of the run |
+| Queries never answered | 488 of 8,634 | 677 of 7,962 |
+| Bytes written a particle-step | 20.0 | 20.4 |
+
+**The calm step had gained nothing,** and much of the difference is the length of one stall. The logs showed these things, none of which a local day had shown.
+
+- **Both builds stood still in silence.** Visitors sent 35 commands a second, and a change of runs or servers held the steps until the log was idle.
+- **The step's own thread had only a quarter of a busy core.** On one full-speed server, indexing had 18%, background work 8%, our network thread and loop 19%, and the tunnel with its kernel work 21%.
+  A server sent 20 MB a step, in about 800 packets a second. A fifth of those packets only keep idle links warm.
+- **Hedging lost.** It had gained 9% in the simulator. In a run without queries, we switched it on and off every five steps. The mean step was 2.34 s with it (40 steps) and 2.23 s without (36), and it sent a third more bytes.
+  The slowest server was as slow as before, since it was now often a helper.
+
+The second pair asks what is left once these are mended, queries give way, and replays run beside the run.
