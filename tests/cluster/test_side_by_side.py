@@ -7,7 +7,7 @@ FIRST = "plummer:n=600,seed=1"
 SECOND = "plummer:n=400,seed=2"
 
 
-def test_runs_start_and_end_without_a_new_epoch(start_pool, reference, tmp_path):
+def test_runs_start_fail_and_end_without_a_new_epoch(start_pool, reference, tmp_path):
     runs = Runs(start_pool("--ic", FIRST, "--name", "first", "--threads", 2, "--stay"))
     submitted = runs.operate("submit", "--ic", SECOND, "--name", "second", "--steps", 20, "--share", 0.3)
     assert "waits" not in submitted.stderr
@@ -15,6 +15,9 @@ def test_runs_start_and_end_without_a_new_epoch(start_pool, reference, tmp_path)
     assert [runs.wait_for(name)["share"] for name in ("second", "twin")] == [0.3, 0.3]
     assert "run second is resumed" in runs.operate("resume", "--run", "second", "--steps", 30).stderr
     wait_until(lambda: runs.listed()["second"]["step"] == 30, "the second run to go on")
+    runs.operate("submit", "--ic", "merger:n=500", "--name", "typo", "--external", "nfw:mass=8e12,scale=16",
+                 "--share", 0.1)
+    runs.wait_for("typo", "failed")
 
     first = runs.listed()["first"]
     assert (first["stage"], first["share"]) == ("advancing", None)

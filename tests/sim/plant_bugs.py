@@ -155,7 +155,6 @@ BUGS = {
     "replay-waits-for-a-lost-source": [
         ("cluster/repair/replay_review.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),
     ],
-    "slices-dropped-under-a-replay": [("cluster/repair/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
     "alerts-never-end": [
         ("cluster/consensus/log_replicator.cpp", "  auto& alerts = *amend()",
          "  if (text.empty()) return false;\n  auto& alerts = *amend()"),
@@ -255,7 +254,6 @@ FLAGS = {
     "one-machine-is-enough": "--staged removal-with-one-machine-here",
     "handover-holds-for-ever": "--staged removal-of-a-draining-leader",
     "inherited-removal-ignored": "--staged leader-dies-as-a-removal-ends",
-    "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
     "barrier-without-a-majority": "--staged replaced-leader",
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "balance/params.h"
 #include "cluster/catalog/capacity.h"
 #include "cluster/catalog/run_queue.h"
 #include "cluster/driver/start_search.h"
@@ -27,6 +28,18 @@ std::set<ServerId> spread_out(std::vector<ServerTraits> servers, size_t count, R
   std::set<ServerId> best;
   for (auto next = ranked.begin(); best.size() < count; ++next) best.insert(next->second);
   return best;
+}
+
+// Takes the memory of another run's particles off each server's limit. A limit of 0 would mean none.
+void leave_memory_for(const Planned& other, uint64_t particle_weight, WorkerSet& worker_set) {
+  std::map<ServerId, uint64_t> owned;
+  for (const SlicePlan& slice : other.plan->slices) {
+    if (other.counts.contains(slice.id)) owned[slice.owner] += other.counts.at(slice.id) * particle_weight;
+  }
+  for (ServerTraits& server : worker_set.servers) {
+    const uint64_t taken = owned[server.id] * static_cast<uint64_t>(balance::kMemoryBytesOwned);
+    if (server.memory_bytes > 0) server.memory_bytes -= std::min(taken, server.memory_bytes - 1);
+  }
 }
 
 }  // namespace
@@ -283,6 +296,13 @@ WorkerSet SideRuns::worker_set(RunId id) const {
   if (own.coordinator && (lacks_some || !may_all_stay)) own.coordinator->hold();
   std::erase_if(worker_set.servers, [&](const ServerTraits& server) { return !own.servers.contains(server.id); });
   for (ServerTraits& server : worker_set.servers) server.draining |= !lacks_some && !wanted.contains(server.id);
+  // The active run has the first claim on memory, and the earlier stints the next.
+  const uint64_t weight = context_.options.particle_weight;
+  if (lead_.coordinator()) leave_memory_for(lead_.coordinator()->latest(), weight, worker_set);
+  for (const auto& [other_id, other] : lead_.epoch()->stints) {
+    if (other.coordinator && other.number < own.number)
+      leave_memory_for(other.coordinator->latest(), weight, worker_set);
+  }
   return worker_set;
 }
 
