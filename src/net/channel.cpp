@@ -1,6 +1,7 @@
 #include "net/channel.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace driftwell::net {
 
@@ -173,7 +174,9 @@ std::vector<Channel::Wait> Channel::tick() {
   std::vector<Wait> waits;
   for (auto& [server, peer] : peers_) {
     if (!peer.is_awaited()) continue;
-    const Duration silence = clock_.now() - peer.silent_since - overlay_.health().expected_stall(server);
+    if (std::exchange(peer.excused_since, peer.silent_since) != peer.silent_since) peer.excused = {};
+    peer.excused = std::max(peer.excused, overlay_.health().expected_stall(server));
+    const Duration silence = clock_.now() - peer.silent_since - peer.excused;
     waits.push_back(
         {server, peer.watched, peer.established, std::max(silence, Duration{}), peer.overdue(clock_.now())});
     if (needs_ping(peer)) ping(server, peer);

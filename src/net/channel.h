@@ -84,6 +84,9 @@ class Channel {
     bool established = false;
     size_t unacknowledged_bytes = 0;
     Instant silent_since{};
+    // The longest stall that a full queue has explained since `excused_since`, which follows `silent_since`.
+    Duration excused{};
+    Instant excused_since{};
     Instant pinged{};
     Instant answered{};
 

@@ -79,5 +79,15 @@ TEST_F(ChannelTest, ASilenceCountsOnlyBeyondWhatAFullQueueExplains) {
   EXPECT_GE(run(1300ms).at(0).silence, 1s);
 }
 
+TEST_F(ChannelTest, AQueueStillExplainsASilenceOnceItHasEmptied) {
+  channels_[0].watch({2});
+  run(2s);
+  pool_.expected_stalls[2] = 1s;
+  pool_.silent = {2};
+  run(500ms);
+  pool_.expected_stalls.clear();
+  EXPECT_EQ(run(200ms).at(0).silence, 0s);
+}
+
 }  // namespace
 }  // namespace driftwell::net
