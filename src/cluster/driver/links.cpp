@@ -40,15 +40,6 @@ Links::Traffic Links::take_traffic() {
   return std::exchange(traffic_, {});
 }
 
-// A full uplink drops packets, and can refuse one link's for over a second while it takes those of the others.
-Duration Links::patience() {
-  const Instant now = context_.now();
-  const Duration longer = health::kUnitsBehindAFullUplink * context_.options.timing.suspicion;
-  if (!context_.net.overlay.is_congested()) uncongested_ = now;
-  if (now - uncongested_ > net::kSuspectAfter) patient_until_ = now + longer;
-  return std::max(context_.suspicion_timeout, now < patient_until_ ? longer : Duration{});
-}
-
 pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   if (was_paused) channel_.restart_silences();
   net::Overlay& overlay = context_.net.overlay;
@@ -64,14 +55,13 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   };
   for (const ServerId server : gone_) add_silent(server, true);
 
-  const Duration least_silence = patience();
   std::set<ServerId> slow;
   channel_.set_ack_delay(steps_are_late ? net::kProbeEvery : std::max(net::kMaxAckDelay, timeout));
   for (const net::Channel::Wait& wait : channel_.tick()) {
     const int limit = !wait.established ? health::kFirstContactSilence
                       : wait.watched    ? health::kWatchedSilence
                                         : health::kUnwatchedSilence;
-    if (wait.silence > std::max(limit * timeout, least_silence)) {
+    if (wait.silence > limit * timeout) {
       add_silent(wait.peer, limit == health::kWatchedSilence);
     } else if (wait.established && std::max(wait.overdue, wait.watched ? wait.silence : Duration{}) > noticeable) {
       // A delay on a longer route could be anybody's fault, unless the first link is seen to stall.

@@ -44,16 +44,11 @@ class Links {
  private:
   void deliver(ServerId from, const net::Channel::Message& message);
 
-  // For a watched peer.
-  Duration patience();
-
   Context& context_;
   Handler handler_;
   net::Channel channel_;
   std::set<ServerId> gone_;
   Traffic traffic_;
-  Instant uncongested_ = context_.now();  // When this server's uplink last had room.
-  Instant patient_until_{};
 };
 
 }  // namespace driftwell

@@ -37,8 +37,6 @@ constexpr double kReportEvery = 1.0 / 4;
 constexpr int kWatchedSilence = 1;
 constexpr int kUnwatchedSilence = 3;
 constexpr int kFirstContactSilence = 6;
-// A server whose own uplink has lately been full waits for at least this many times Timing::suspicion.
-constexpr int kUnitsBehindAFullUplink = 2;
 // A server names the links that have stalled within this time, when it answers an election or asks to join.
 constexpr int kTroubleRemembered = 2;
 
