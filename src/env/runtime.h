@@ -39,8 +39,11 @@ enum class Queue {
   preparing,      // Replays and sorts without which a small query cannot go on.
   answering,      // Making wide answers from the holders' sums.
   indexing,       // Laying slices out for queries.
+  side,           // The first of kSideQueues. Each is to one side run what `compute` is to the active run.
 };
-constexpr size_t kQueues = 12;
+constexpr size_t kSideQueues = 16;
+constexpr size_t kQueues = static_cast<size_t>(Queue::side) + kSideQueues;
+inline Queue side_queue(size_t index) { return static_cast<Queue>(static_cast<size_t>(Queue::side) + index); }
 
 // What a queue is doing. The two numbers mean something only by whether they change.
 struct QueueActivity {
@@ -60,6 +63,9 @@ class Executor {
   virtual bool is_busy(Queue queue) const = 0;
   // On the loop.
   virtual QueueActivity activity(Queue) { return {}; }
+  // While both have work, a side queue gets about `weight` times as much CPU as Queue::compute. Side queues are used
+  // only from the loop.
+  virtual void set_weight(Queue, double /*weight*/) {}
   // Says whether a client waits for the work of a queue that gives way to the step. If not, that work may stand still
   // until the step next waits.
   virtual void set_awaited(Queue, bool /*is_awaited*/) {}

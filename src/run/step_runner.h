@@ -39,6 +39,7 @@ class StepRunner {
     RunHost& host;
     uint64_t seed;
     double reach_margin = kReachMargin;
+    Queue queue = Queue::compute;  // The one on which `domain` is used. A side run has its own.
   };
   // `plan` is the first that this server gets in the epoch, and has a `start` with a run. Throws DataError.
   StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan, SharedLayout layout);
@@ -105,6 +106,7 @@ class StepRunner {
 
   Clock& clock_;
   Executor& executor_;
+  const Queue queue_;
   Store& store_;
   KeptForecasts& kept_forecasts_;
   const Epoch epoch_;
