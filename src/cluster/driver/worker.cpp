@@ -62,7 +62,7 @@ void Worker::moved_many_particles() {
 void Worker::step_ended(double cost, pb::Costs& costs) {
   if (is_side_run()) return;
   parts_.straggler_detector.end_step(context_.now(), cost);
-  if (cost > 0) parts_.straggler_detector.had_cpu(costs.mean_cpu_s() / costs.mean_busy_s());
+  if (cost > 0) parts_.straggler_detector.had_cpu(costs.mean_cpu_s(), costs.mean_busy_s());
   Links::Traffic traffic = parts_.epoch_context.links.take_traffic();
   const uint64_t sent = context_.net.overlay.bytes_sent();
   const uint64_t written = context_.disk.bytes_written();

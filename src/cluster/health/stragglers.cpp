@@ -11,6 +11,8 @@ namespace {
 constexpr double kOverdueSteps = 2.5;
 // nor when steps are so short that a prepare round takes longer than many of them.
 constexpr double kMinDelayS = 1;
+// Loans relieve a server after two steps. If each takes less than this many usual ones, that is cheaper too.
+constexpr double kBearableSteps = 2;
 
 constexpr double kForceMemoryS = 0.25;
 constexpr double kLongestStretchS = 0.1;  // A longer one counts no more, so that a lone stall is not taken for a speed.
@@ -52,12 +54,16 @@ void StragglerDetector::end_step(Instant now, double cost) {
   if (cost > 0) usual_speed_ += (usual_speed_ > 0 ? kUsualSpeedGain : 1) * (force_speed() - usual_speed_);
 }
 
-void StragglerDetector::had_cpu(double share) {
-  if (share > 0) usual_cpu_share_ += kUsualSpeedGain * (std::min(share, 1.0) - usual_cpu_share_);
+void StragglerDetector::had_cpu(double cpu_s, double busy_s) {
+  cpu_s = std::min(cpu_s, busy_s);
+  if (!(cpu_s > 0)) return;
+  usual_cpu_share_ += kUsualSpeedGain * (cpu_s / busy_s - usual_cpu_share_);
+  usual_cpu_s_ += (usual_cpu_s_ > 0 ? kUsualSpeedGain : 1) * (cpu_s - usual_cpu_s_);
 }
 
 bool StragglerDetector::has_lost_cpu(double share) const {
-  return share < std::min(kShareOfAStraggler, kLostCpuShare * usual_cpu_share_);
+  const bool can_keep_up = usual_cpu_s_ < share * kBearableSteps * std::ranges::min(step_s_);
+  return !can_keep_up && share < std::min(kShareOfAStraggler, kLostCpuShare * usual_cpu_share_);
 }
 
 void StragglerDetector::worked(double cost, double busy_s) {

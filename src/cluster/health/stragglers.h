@@ -23,8 +23,8 @@ class StragglerDetector {
   void begin_epoch(RunId run);
   // A step has ended, whose forces cost this server `cost`.
   void end_step(Instant now, double cost);
-  // In that step the process had this much CPU time for each second that the step kept it busy.
-  void had_cpu(double share);
+  // In that step the process had this much CPU time, and the step kept it busy for so long.
+  void had_cpu(double cpu_s, double busy_s);
   // A stretch of force work has ended.
   void worked(double cost, double busy_s);
   // The process has just run for this share of `span`. That shows a slowdown which began while it had nothing to do.
@@ -38,7 +38,8 @@ class StragglerDetector {
   // Called at every tick. Time for which the process stood still is not held against it. The rest of that step is, as
   // a very slow server also seems to stand still now and then.
   void tick(Instant now, bool was_paused);
-  // Whether a CPU probe's share is that of a straggler. A server that always has little CPU time is none.
+  // Whether a CPU probe's share is that of a straggler. A server that always has little CPU time is none. Nor is
+  // one that could still do its work in two usual steps, since most servers wait for half of each.
   bool has_lost_cpu(double share) const;
   // This server had many particles to move, which says nothing about its speed.
   void forgive() { is_forgiven_ = true; }
@@ -60,6 +61,7 @@ class StragglerDetector {
   double busy_s_ = 0;
   double cost_ = 0;
   double usual_cpu_share_ = 1;
+  double usual_cpu_s_ = 0;     // Of a step.
   double weighted_speed_ = 0;  // These two fade together.
   double weight_ = 0;
   double best_speed_ = 0;

@@ -132,7 +132,14 @@ TEST(StragglerDetector, KnowsThatItHasSlowedAfterOnlyMomentsOfWork) {
 TEST(StragglerDetector, AServerThatAlwaysHasLittleCpuTimeHasNotLostAny) {
   StragglerDetector straggler_detector;
   EXPECT_TRUE(straggler_detector.has_lost_cpu(0.3));
-  for (int step = 0; step < 10; ++step) straggler_detector.had_cpu(0.35);
+  for (int step = 0; step < 10; ++step) straggler_detector.had_cpu(0.35, 1);
+  EXPECT_FALSE(straggler_detector.has_lost_cpu(0.3));
+  EXPECT_TRUE(straggler_detector.has_lost_cpu(0.1));
+}
+
+TEST(StragglerDetector, AServerThatWaitedForMostOfEachStepCanLoseMoreCpuTime) {
+  StragglerDetector straggler_detector = after_steps(5, 4s);
+  straggler_detector.had_cpu(1.4, 1.7);
   EXPECT_FALSE(straggler_detector.has_lost_cpu(0.3));
   EXPECT_TRUE(straggler_detector.has_lost_cpu(0.1));
 }
