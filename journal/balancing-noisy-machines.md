@@ -58,3 +58,5 @@ A hot slice costs about 45 ns a particle to take over. These are the steps of `d
 So the simulator shows a gain after a slowdown, and none in the day. Our suspicion of a feedback was not needed: at least part of the first loss was the smaller share of throttled servers.
 That rule cannot win in the simulator, where they are no noisier than others, but it won 5 to 7% on real machines. We kept five sevenths of its strength.
 We adopted the changes because the real day's losses are those that they address: it had 19 steps with large moves, and slow servers that stayed the slowest for four steps.
+
+In 6f0f7aca's day on 80 machines, that strength was about right. At the 99th percentile, servers with a whole core were busy for 1.84 times the mean, and throttled ones for 1.75 times.

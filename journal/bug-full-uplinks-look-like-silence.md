@@ -30,6 +30,9 @@ A log of the kernel's state of every link, ten times a second, showed four cause
 **What was tried for those.** Frames were cut to a sixteenth of the window and written so that the kernel cannot join them, which ended the first cause. The window of an idle link shrank while its round trip showed a queue, and the allowance was kept for 2 s.
 With all three, none of 36 runs had a false silence. But in one of them a sound server was relieved for its delays, which is worse, and which none of the runs without the changes showed. The changes also touch every write of every link. So they were not kept.
 
+**A second attempt.** The allowance now lasts for as long as the silence does, which ends the third cause. 132ea72e also doubled the timeout of a server whose own uplink was full.
+We ran 14 pools at once on two cores of an overloaded machine, where servers stood still for up to a second. Both programs had false silences, in four pools each. That trial says little about links, and it showed no gain, so we took the longer timeout back.
+
 **The tests.** `tests/known_issues/test_saturated_uplinks.py`, which is unchanged and again expected to fail, and `send_window_test.cpp`, `ASilenceCountsOnlyBeyondWhatAFullQueueExplains` and `ManyBusyLinksCountAsSlow`.
 By hand, the run also went on without a false alarm with a queue of 20 ms, with one of 1 s, and with a million particles. All trials used the congestion control BBR, since the test machine allowed no other.
 

@@ -21,10 +21,27 @@ Reading the code found four more ways to lose an epoch, which are mended too.
 ## What we did not do
 
 **A straggler still costs an epoch.** When it is noticed, the next step is planned already, and the others may have begun it. So loans would help only from the step after that.
-At a quarter of its speed the pool would lose six steps' time, and a new epoch loses little more than one. A server that keeps over a third of a core is relieved by loans alone.
+If it needs four steps' time for its work, the pool would lose six, and a new epoch loses little more than one. A server that keeps over a third of a core, or can still do its work in two usual steps, is relieved by loans alone.
 
 **We did not excuse every server that lacks a whole core.** Half of the day's pool would then never be blamed for a lossy link.
 
 ## Measurements
 
 `driftwell_day` had no such epochs even before these changes: none of 9 in three days of 200 s on 80 servers. So it cannot judge them, and unit tests show each rule instead.
+
+Then eb82e7a and 6f0f7aca each played the day of seed 9511 on 80 machines, once. The later program has other changes too, such as hot slices and hedged walks.
+
+| | eb82e7a | 6f0f7aca |
+|---|---|---|
+| Epochs in the day, and those that no fault explains by its time | 22, 6 | 13, 0 |
+| Epochs in the run's first half minute, without any fault | 2 | 3 |
+| Times that a server with a slow disk gave up its work | 4 | 0 |
+| Times that a server was left out for its links or for repeated silence | 3 | 0, but a slowed leader blamed its own lab |
+
+Large moves of the cuts cost 6f0f7aca 0.10 ideal steps, an epoch's first steps 0.50, and the time between epochs 0.80. A fault's gap was 5 to 14 s, with steps of about 4 s. Three things followed from that day.
+
+- **Three epochs for stragglers were not worth it.** One server had slowed to 0.38, one had been slow for a step already, and one had no fault at all. Their gaps were 13 to 21 s. We had reckoned as if a server were busy for the whole step, but the mean one is for under half of it. So a straggler must now be unable to do its work in two usual steps.
+- **Throttled backups were the slowest in first steps.** They own a million particles, and took over slices of half a million from the fastest servers. Those now have more slices instead of larger ones.
+- **Both days [stood still for over a minute](bug-commands-keep-the-run-waiting.md).**
+
+The first two changes have not been timed on real machines. The false epochs at a run's start remain: no step has been timed by then, so the timeout is at its shortest while servers fill new memory.

@@ -238,6 +238,9 @@ void Leader::committed() {
   sides_.review();
   dismissals_.dismiss_departed();
   review_.review_epoch();
+  if (!is_running()) return;
+  commands_.resume();
+  read_barriers_.issue(replicator(), epoch_);
 }
 
 void Leader::tick(bool was_paused) {

@@ -371,6 +371,24 @@ class Stage : Actors {
     require(referee.is_member(leaver), "the removal was not slow");
   }
 
+  // Researchers' commands come faster than appends are committed. The pool must still turn to another run.
+  void change_runs_amid_commands() {
+    advance(run_, 5);
+    RunRecord& other = admin.add_branch(run_, 0);
+    admin.submit(other);
+    advance(other, 3);
+    pb::Command pin;
+    pin.set_run(run_.id());
+    pin.mutable_pin()->set_seconds(1);
+    await("change runs amid commands", [&, end = run_.end() + 3] {
+      admin.focus_on(&run_);
+      for (Duration delay{}; delay < 200ms; delay += 5ms) {
+        world.timeline.after(delay, [&host = leader(), pin] { host.command(pin, [](const pb::Reply&) {}); });
+      }
+      return run_.end() >= end;
+    });
+  }
+
   // Epochs come and go during a slow removal. What inventories have found must outlast them, or a removal could never
   // end in a pool that has more kept steps than one epoch has time to ask about.
   void open_epochs_during_removal() {
@@ -1494,6 +1512,8 @@ const std::map<std::string, Situation>& situations() {
       {"removal-before-digests", {&Stage::remove_before_digests_are_fetched, keep_only_recent_steps}},
       {"forced-removal", {&Stage::force_removal_during_recomputation, keep_no_checkpoint}},
       {"hung-queue", {&Stage::hang_for_good, keep_true_time}},
+      {"ceaseless-commands",
+       {&Stage::change_runs_amid_commands, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"spinning-thread", {&Stage::spin_for_good, keep_true_time}},
       {"hang-in-a-large-pool", {&Stage::pause_a_worker, wait_as_a_large_pool}},
       {"dead-links-inside-a-lab", {&Stage::cut_links_inside_a_lab, keep_true_time}},

@@ -75,6 +75,7 @@ class LogReplicator {
   bool may_release(ServerId server) const;
   // Whether the next append will go to this server.
   bool reaches(ServerId server) const { return tree_plan_->parents.contains(server); }
+  bool is_appending() const { return in_flight_.has_value(); }
   bool idle() const { return !in_flight_ && !due_; }
   // Side runs may never leave it idle. This says that all amendments and all steps of the epoch's own run are
   // committed.

@@ -19,7 +19,8 @@ bool ReadBarriers::add(uint64_t id, const net::Responder& responder) {
 }
 
 void ReadBarriers::issue(LogReplicator& replicator, Epoch epoch) {
-  if (waiting_.empty() || context_.now() < next_) return;
+  // Like researchers' commands, they must leave the leader a moment between two appends.
+  if (waiting_.empty() || context_.now() < next_ || replicator.is_appending()) return;
   next_ = context_.now() + kReadBarrierEvery;
   std::vector<uint64_t> ids;
   for (const auto& entry : waiting_) ids.push_back(entry.first);

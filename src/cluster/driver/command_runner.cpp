@@ -72,13 +72,22 @@ std::map<RunId, uint64_t> newest_steps(const pb::ClusterConfig& config, const Hi
 void CommandRunner::take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation) {
   if (!pending_.has_place_for(request.command(), lead_.config().members().size()))
     return responder.refuse("it has too many commands to carry out");
-  if (pending_.add(request, responder) && lead_.is_running()) carry_out(request, false);
+  if (pending_.add(request, responder) && lead_.is_running()) {
+    const pb::Command& command = request.command();
+    const bool is_researchers = command.has_pin() || command.has_unpin() || command.has_replay();
+    is_researchers&& lead_.replicator().is_appending() ? put_off_.push_back(request) : carry_out(request, false);
+  }
   // The order stands in the configuration, so the request is kept only for as long as somebody waits for its answer.
   if (is_departure(request.command()))
     cancellation.on_cancel(lifetime_.guard([this, id = request.id()] { pending_.forget(id); }));
 }
 
+void CommandRunner::resume() {
+  for (const pb::Request& request : std::exchange(put_off_, {})) carry_out(request, false);
+}
+
 void CommandRunner::begin_epoch() {
+  put_off_.clear();
   for (const auto& entry : pending_.all()) carry_out(entry.second, false);
 }
 

@@ -22,6 +22,10 @@ class CommandRunner {
   void take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation);
   // Carries out those that earlier epochs have left.
   void begin_epoch();
+  // Researchers' commands that come during an append wait for this call, which must follow its commit. They go into
+  // the same next append as they would have, but the leader first sees a moment in which all is committed. It needs one
+  // to change runs or servers, and their commands may never cease.
+  void resume();
   // As after a revocation. Returns some sentences for the operator, or nothing.
   std::string rebuild_config();
 
@@ -42,6 +46,7 @@ class CommandRunner {
   Dismissals& dismissals_;
   WorkerChoice& workers_;
   std::map<std::pair<std::string, uint64_t>, bool> has_reopened_for_;  // Each revocation, by its key and serial number.
+  std::vector<pb::Request> put_off_;
   Lifetime lifetime_;
 };
 
