@@ -300,19 +300,6 @@ TEST(Balancer, OneStepShowsThatAServerHasBeenThrottled) {
   EXPECT_LT(pool.owned(id_of(pool, 7)), 0.65 * owned);
 }
 
-TEST(Balancer, AServerWithManyParticlesHasMoreSlicesAndNoLargerOnes) {
-  WorkerSet worker_set{.leader = 1};
-  for (ServerId id = 1; id <= 20; ++id)
-    worker_set.servers.push_back({id, "lab", std::to_string(id), id == 2 ? 2U : 1U});
-  std::mt19937_64 random(1);
-  std::vector<Key> sample;
-  for (uint64_t id = 0; id < 20000; ++id) sample.push_back(key_of({}, random()));
-  std::ranges::sort(sample);
-  const Plan plan = Balancer(BalanceMode::adaptive, 1).first_plan(worker_set, sample, 40'000'000);
-  EXPECT_EQ(std::ranges::count(plan.slices, ServerId{2}, &SlicePlan::owner), 12);
-  EXPECT_EQ(std::ranges::count(plan.slices, ServerId{3}, &SlicePlan::owner), 8);
-}
-
 // After six steps the first large move is under way, and after 60 the loans follow the speeds.
 TEST(Balancer, ANewEpochMovesNoCutsAndMakesOnlyUrgentLoans) {
   for (const int steps : {6, 60}) {

@@ -22,10 +22,6 @@ double particles_in(double limit_bytes, double bytes_each) {
 
 }  // namespace
 
-double slices_for(double owned, double mean_owned) {
-  return kSlicesPerServer * std::clamp(owned / std::max(kMaxOwnedInUsualSlices * mean_owned, 1.0), 1.0, 2.0);
-}
-
 Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& speeds, double particles) {
   double room_of_the_fit = 0;
   const auto lab_numbers = numbered(worker_set, &ServerTraits::lab);

@@ -67,9 +67,6 @@ struct DraftSlice {
   bool fresh = false;                // It starts empty, so a backup needs no copy.
 };
 
-// How many slices a server should have, unless they would be too small.
-double slices_for(double owned, double mean_owned);
-
 // Gives out IDs that no recent plan has used.
 class SliceIds {
  public:

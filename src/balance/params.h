@@ -176,9 +176,6 @@ inline constexpr double kCopyBudget = 0.3;
 
 // Each slice costs a record on two disks in every step, which is not worth it for fewer than a few buckets.
 inline constexpr double kMinSliceCount = 16384;
-// A server with more than this many times the mean server's particles has more slices instead of larger ones, up to
-// twice as many. On 80 machines, the slices of the fastest were half of all that their throttled backups could do.
-inline constexpr double kMaxOwnedInUsualSlices = 1.25;
 // Sizes of slices, over the usual. A slice stops growing well before it would be split, because a split moves
 // particles that would not have moved otherwise.
 inline constexpr double kSliverSize = 0.4;

@@ -66,16 +66,13 @@ Opening divide_sample(const Draft& draft, const std::vector<Key>& sample, uint64
   const std::vector<double> counts = fair_counts(draft, particles);
   double total = 0;
   for (const double owned : counts) total += owned;
-  const double mean = total / static_cast<double>(std::ranges::count_if(draft.workers, &Worker::may_own));
 
   Opening opening;
   std::vector<SlicePlan>& slices = opening.plan.slices;
   double rank = 0;
   for (size_t i = 0; i < counts.size(); ++i) {
     const size_t pieces =
-        counts[i] > 0
-            ? static_cast<size_t>(std::clamp<double>(counts[i] / kMinSliceCount, 1, slices_for(counts[i], mean)))
-            : 0;
+        counts[i] > 0 ? static_cast<size_t>(std::clamp<double>(counts[i] / kMinSliceCount, 1, kSlicesPerServer)) : 0;
     for (size_t piece = 0; piece < pieces; ++piece) {
       const double share = counts[i] / total / static_cast<double>(pieces);
       const double width = share * static_cast<double>(sample.size());

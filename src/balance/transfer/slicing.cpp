@@ -23,7 +23,7 @@ class Slicer {
  private:
   double usual_count(WorkerIndex owner) const {
     const double owned = std::max(draft_.workers[owner].owned, draft_.mean_owned / 2);
-    return std::max(owned / slices_for(owned, draft_.mean_owned), kMinSliceCount);
+    return std::max(owned / kSlicesPerServer, kMinSliceCount);
   }
 
   bool may_tidy(const DraftSlice& slice) const { return may_tidy_[slice.owner] && !slice.lent && !slice.in_transit; }
