@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/give_way.h"
+
 namespace driftwell {
 namespace {
 
@@ -73,6 +75,7 @@ Neighbours::Neighbours(std::span<const Vector> points, size_t count)
   arrange(tree);
   std::vector<Found> nearest;
   for (const Entry& target : tree) {
+    give_way();
     nearest.assign(count_, {INFINITY, UINT32_MAX});
     search(tree, target, nearest);
     for (size_t k = 0; k < count_; ++k) indices_[target.index * count_ + k] = nearest[k].second;

@@ -77,8 +77,9 @@ void Rpc::tick() {
       failed.emplace_back(id, CallResult{Status::silent, nullptr, "it does not answer"});
     } else if (now - call.began >= call.options.timeout) {
       failed.emplace_back(id, CallResult{Status::timed_out, nullptr, "it has not responded in time"});
-    } else if (now - call.checked >= kProbeEvery && call.to != overlay_.self()) {
+    } else if (now - call.checked >= call.until_check && call.to != overlay_.self()) {
       call.checked = now;
+      call.until_check = kProbeEvery;
       send_to_callee(call, call.options.lane, rpc_frame(Kind::CHECK, id, call.attempt));
     }
   }
@@ -127,6 +128,8 @@ void Rpc::take_from_callee(const Arrival& arrival) {
   if (frame.kind() == Kind::UNKNOWN && frame.attempt() == call.attempt) {
     overlay_.event("request resent");
     send_request(id, call);
+  } else if (frame.kind() == Kind::WORKING && call.options.lane >= Lane::query) {
+    call.until_check = std::clamp(call.checked - call.began, kProbeEvery, kLongestBetweenChecks);
   } else if (frame.kind() == Kind::RESPONDED) {
     send_to_callee(call, Lane::control, rpc_frame(Kind::RESEND, id, frame.attempt()));
   } else if (frame.kind() == Kind::RESPONSE && frame.has_error()) {

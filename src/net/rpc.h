@@ -106,6 +106,7 @@ class Rpc {
     Duration max_silence{};
     Instant began{};
     Instant checked{};
+    Duration until_check = kProbeEvery;  // From `checked`.
     uint32_t attempt = 0;
     std::function<void(CallResult)> done;
   };

@@ -43,6 +43,22 @@ TEST_F(RpcTest, AnswersOthersAndItself) {
   }
 }
 
+TEST_F(RpcTest, ChecksALongCallSeldomAndStillNoticesSilence) {
+  work_ = 1h;
+  size_t checks = 0;
+  pool_.filter = [&](ServerId, ServerId, const pb::Frame& frame, const SharedBytes&) {
+    checks += frame.rpc().kind() == pb::RpcFrame::CHECK ? 1 : 0;
+    return true;
+  };
+  const Handle handle = call("hello");
+  pool_.run(3s);
+  EXPECT_LE(checks, 5U);
+  pool_.silent = {2};
+  pool_.run(kLongestBetweenChecks + kDefaultMaxSilence + kTick);
+  ASSERT_TRUE(result_);
+  EXPECT_EQ(result_->status, Status::silent);
+}
+
 // As when a server that is left out asks the leader, through another, to take it in.
 TEST_F(RpcTest, ACallThatDialsADeadLinkTakesTheWayByWhichTheCalleeIsHeard) {
   pool_.active = {1, 3};

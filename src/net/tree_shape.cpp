@@ -18,6 +18,10 @@ class TreeBuilder {
       hang(relay, origin_, false);
       for (const ServerId server : group) hang(server, relay, false);
     }
+    hang_from_origin();
+  }
+
+  void hang_from_origin() {
     for (const auto& [server, target] : targets_) hang(server, origin_, false);
   }
 
@@ -110,7 +114,17 @@ class TreeBuilder {
 
 std::vector<Node> build_tree(const Overlay& overlay, const TreeTargets& targets, TreeShape shape) {
   TreeBuilder builder(overlay, targets);
-  shape == TreeShape::gateways_first ? builder.hang_gateways_first() : builder.hang_own_group_first();
+  switch (shape) {
+    case TreeShape::gateways_first:
+      builder.hang_gateways_first();
+      break;
+    case TreeShape::own_group_first:
+      builder.hang_own_group_first();
+      break;
+    case TreeShape::flat:
+      builder.hang_from_origin();
+      break;
+  }
   std::vector<Node> nodes;
   builder.flatten(overlay.self(), nodes);
   return nodes;

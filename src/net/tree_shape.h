@@ -23,6 +23,8 @@ enum class TreeShape {
   // it, so this suits elections. It opens a few links where it must, and so also reaches servers in a pool that is just
   // starting. If most targets are suspected, some of those are not called at all.
   own_group_first,
+  // The origin calls every target itself, by the usual routes. This suits a few targets whose answers do not shrink.
+  flat,
 };
 
 // The targets other than this server, in depth-first order. Only targets relay.

@@ -114,7 +114,7 @@ struct QueryService::Parts {
     const Duration before = client.thread_cpu_time();
     HttpResponse response;
     run_serially([&] { response = make(); });
-    client.charge(WorkClass::wide, client.thread_cpu_time() - before,
+    client.charge(WorkClass::answering, client.thread_cpu_time() - before,
                   response.shared_body ? response.shared_body->size() : 0);
     if (!response.stream) return response;
     response.stream = [this, user = request.caller.name, stream = std::move(response.stream)](const BodySink& sink) {

@@ -17,6 +17,7 @@ QueryEngine::QueryEngine(net::Endpoint& net, Executor& executor, Store& store, c
 
 void QueryEngine::update(ViewPtr view) {
   view_ = std::move(view);
+  holder_.notice_view();
   latest_.notice_view();
   publisher_.notice_view();
 }

@@ -109,5 +109,23 @@ TEST(Hedging, ASmallQueryDoesNotWaitBehindThePublisher) {
   EXPECT_LT(timed.took, 20ms);
 }
 
+// The backup's threads for replays are stuck, so it can stand in only if it needs none.
+TEST(Hedging, ABackupHasIndexedTheLogOfAVisitedStepBeforeItsOwnerFails) {
+  TestEngines pool(3, 180'000);
+  for (int step = 0; step < 3; ++step) pool.step();
+  *pool.config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {3}, 2);
+  pool.show(0, 3);
+  const pb::QueryTask task = picking({pool.sample.particles(1).id[7]});
+  const Tally from_owner = ask(pool, task, 3).found;
+  pool.run(query_params::kIndexAheadEvery + 1s);
+  occupy(pool.hosts[2], WorkClass::preparing);
+  occupy(pool.hosts[2], WorkClass::indexing);
+  pool.cut_off({1});
+  const Timed timed = ask(pool, task, 3);
+  EXPECT_EQ(timed.found.count, 1U);
+  EXPECT_EQ(timed.found, from_owner);
+  EXPECT_LT(timed.took, 400ms);
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -64,6 +64,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
   struct Round {
     std::map<ServerId, pb::Share> shares;  // Of the holders that have yet to answer.
     std::set<ServerId> heard;
+    bool is_flat = false;  // It has no relays.
     net::Handle reduction;
   };
 
@@ -110,7 +111,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
     const net::Group& group = net_.overlay.topology().group_of(server);
     const auto is_late = [&](ServerId other) { return round_.shares.contains(other); };
     const auto is_heard = [&](ServerId other) { return other == net_.overlay.self() || round_.heard.contains(other); };
-    return std::ranges::count_if(group, is_late) > 1 && std::ranges::none_of(group, is_heard);
+    return !round_.is_flat && std::ranges::count_if(group, is_late) > 1 && std::ranges::none_of(group, is_heard);
   }
 
   // A hedge can only bring answers sooner. Its failures mean nothing, since the round goes on.
@@ -133,15 +134,15 @@ class Scan : public std::enable_shared_from_this<Scan> {
   }
 
   void ask(Round& round, std::function<void(net::TreeResult)> ended) {
-    const bool is_hedge = &round != &round_;
+    round.is_flat = &round != &round_ || (task_.has_pick() && round.shares.size() <= kMaxHoldersWithoutRelays);
     net::TreeTargets targets;
     for (const auto& [server, share] : round.shares) {
-      // Nobody relays a hedge.
-      targets[server] = {.task = share.SerializeAsString(), .suspected = is_hedge || !is_working(*view_, server)};
+      targets[server] = {.task = share.SerializeAsString(), .suspected = !is_working(*view_, server)};
     }
     // Each round is more patient than the last, in case it is this server or the network that is slow.
     const int patience = rounds_ * (is_bulk() ? 4 : 1);
-    net::TreeOptions options{.call = {.lane = is_bulk() ? Lane::background : Lane::query,
+    net::TreeOptions options{.shape = round.is_flat ? net::TreeShape::flat : net::TreeShape::gateways_first,
+                             .call = {.lane = is_bulk() ? Lane::background : Lane::query,
                                       .timeout = deadline_ - net_.overlay.clock().now(),
                                       .max_silence = net::kDefaultMaxSilence * patience,
                                       .max_silence_unconnected = kMaxSilenceOfDoubtful * patience},

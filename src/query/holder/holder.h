@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "query/engine/common.h"
+#include "query/holder/log_indexer.h"
 #include "query/holder/slice_cache.h"
 #include "query/scheduler.h"
 #include "query/sorted_steps.h"
@@ -20,6 +21,9 @@ class Holder {
   // Keeps the references. `view` is always the newest.
   Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes,
          SortedSteps sorted_steps, SliceCopier copy_slice);
+
+  // To be called whenever `view` has changed.
+  void notice_view() { logs_.notice_view(); }
 
  private:
   struct ParsedTask;
@@ -54,6 +58,7 @@ class Holder {
   QueryScheduler& scheduler_;
   const ViewPtr& view_;
   SliceCache slices_;
+  LogIndexer logs_;
   const SortedSteps sorted_steps_;
   const SliceCopier copy_slice_;
 
