@@ -64,6 +64,7 @@ void StepRunner::handle(const Action& action) {
 StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan, SharedLayout layout)
     : clock_(parts.clock),
       executor_(parts.executor),
+      queue_(parts.queue),
       store_(parts.store),
       kept_forecasts_(parts.kept_forecasts),
       epoch_(epoch),
@@ -74,7 +75,7 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
                parts.domain,       from_wire(run_.physics()),
                parts.reach_margin, Meter(parts.clock, parts.executor)},
       replicator_(parts.self, parts.clock, parts.host, [this] { ask_for_records(); }),
-      warmer_(parts.self, parts.executor, parts.store, parts.domain.hot_slices(), context_.physics),
+      warmer_(parts.self, parts.executor, parts.queue, parts.store, parts.domain.hot_slices(), context_.physics),
       hedger_(context_, parts.clock, hedging_of(run_), random_(), [this] { handle([] {}); }),
       helper_(context_, parts.clock, hedging_of(run_), run_.audit_share(), random_()),
       forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
@@ -112,7 +113,8 @@ Job StepRunner::open_epoch(const pb::StepPlan::Start& start) {
   for (const auto& fill : start.fills()) fills.emplace(fill.slice(), fill.backup());
   return make_job(
       "load",
-      [&domain = context_.domain, run = run_, assignment = assignments_.at(step_), generate = start_.epoch == epoch_,
+      [&domain = context_.domain, run = run_, assignment = assignments_.at(step_),
+       generate = start_.epoch == epoch_ && !start.is_stored(),
        fills = std::move(fills)] { return domain.open(run, *assignment, generate, fills); },
       [this](StepOutput output) {
         // The first round of the next step carries them, so that its second has pruned summaries already.
@@ -156,7 +158,7 @@ void StepRunner::prepare_takeover(SliceId slice, Step step) {
   executor_.submit(Queue::plan, load, lifetime_.guard([this, state, step] {
     if (!*state || step_ > step || (step_ == step && task_)) return;
     executor_.submit(
-        Queue::compute, [&domain = context_.domain, state] { domain.prepare(std::move(**state)); }, [] {});
+        queue_, [&domain = context_.domain, state] { domain.prepare(std::move(**state)); }, [] {});
   }));
 }
 
@@ -242,7 +244,7 @@ void StepRunner::run(Job job) {
       awaited_ = task_ ? task_->awaited() : "wait_plan";
     });
   };
-  executor_.submit(Queue::compute, std::move(work), lifetime_.guard(std::move(done)));
+  executor_.submit(queue_, std::move(work), lifetime_.guard(std::move(done)));
 }
 
 std::optional<Job> StepRunner::next_job() {
