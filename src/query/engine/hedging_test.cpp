@@ -83,6 +83,18 @@ TEST(Hedging, NobodyHedgesWhenAllAreLate) {
   EXPECT_EQ(requests, 19U);
 }
 
+TEST(Hedging, ABackupThatIsAlwaysBusyStillHelpsAStuckOwner) {
+  TestEngines pool(3, kParticles);
+  ask(pool, picking());
+  pool.hosts[1].executor.job_time = 1h;
+  pool.hosts[2].executor.job_time = 150ms;
+  for (int piece = 0; piece < 1000; ++piece) {
+    pool.hosts[2].engine.scheduler().submit(
+        {.work_class = WorkClass::small, .user = "ada", .estimated_seconds = 0.1, .run = [] { return 0; }});
+  }
+  EXPECT_LT(ask(pool, picking()).took, 2s);
+}
+
 TEST(Hedging, ASmallScanDoesNotWaitBehindAReplayOrALookup) {
   TestEngines pool(3, kParticles);
   ask(pool, picking());

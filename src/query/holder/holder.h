@@ -34,7 +34,7 @@ class Holder {
     Physics physics;
     std::string user;
     bool is_metered = true;
-    bool is_published = false;  // Then it is needed whether or not anybody goes on waiting for it.
+    bool is_published = false;
   };
   using SliceCallback = std::function<void(std::shared_ptr<ServedSlice>)>;
 
