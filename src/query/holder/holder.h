@@ -48,6 +48,7 @@ class Holder {
   void hurry(const SliceKey& key, WorkClass work_class);
   void hurry_copy(const SliceKey& key, WorkClass work_class);
   bool may_be_in_memory(const SliceKey& key) const;
+  bool is_sorted_soon(const SliceKey& key) const;
   void copy_next_slice();
   // `ended` runs when the work is done or has been dropped.
   void index(const Build& build, SliceCopy copy, const Task& ended);
@@ -74,6 +75,7 @@ class Holder {
   std::map<SliceKey, Building> building_;
   // A copy from the step's memory is large, so only the first of these has one at any time.
   std::deque<Build> to_copy_;
+  Instant copy_began_{};  // Of the first of those, or when it was last hurried.
   // Zeroed room for the cells of a reduction. Only wide work uses it, and that runs one piece at a time.
   const std::shared_ptr<std::vector<uint64_t>> cells_ = std::make_shared<std::vector<uint64_t>>();
   Lifetime lifetime_;
