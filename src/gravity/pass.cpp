@@ -16,6 +16,8 @@ constexpr size_t kParticlesBuiltInTurn = 200'000;
 constexpr size_t kParticlesWalkedInTurn = 45'000;
 constexpr size_t kLongerTurnsAlone = 32;     // With no cell messages to answer.
 constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe a server to other groups.
+// A guest has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
+constexpr float kToleranceOfAGuest = 0.12F;
 
 }  // namespace
 
@@ -145,7 +147,7 @@ ForcePass::Output Pass::plant_top_tree() {
   }
   top_.emplace(branch_nodes);
   if (top_->count() != count_) throw DataError("the tree holds {} particles in place of {}", top_->count(), count_);
-  remote_.emplace(rules_, *top_, workspace_).foresee(own_branch_nodes);
+  remote_.emplace(rules_, *top_, workspace_).foresee(own_branch_nodes, brief_ ? kToleranceOfAGuest : 1);
   // The staged particles are all in leaves by now.
   static_assert(sizeof(Force) == sizeof(Staged));
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());

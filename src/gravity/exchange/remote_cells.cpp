@@ -78,9 +78,10 @@ std::span<const Cell* const> cells_of_part(std::span<const Cell* const> cells, s
 RemoteCells::RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace)
     : rules_(rules), top_(top), workspace_(workspace) {}
 
-void RemoteCells::foresee(std::span<const uint32_t> own_branch_nodes) {
+void RemoteCells::foresee(std::span<const uint32_t> own_branch_nodes, float share_of_tolerance) {
   if (own_branch_nodes.size() == top_.node(TopTree::kRoot).end_branch_node) return;
-  const std::vector<Target> targets = describe_targets(rules_, top_, own_branch_nodes, 0);
+  std::vector<Target> targets = describe_targets(rules_, top_, own_branch_nodes, 0);
+  for (Target& target : targets) target.tolerance *= share_of_tolerance;
   CellSelector cell_selector(rules_, targets);
   std::map<ServerId, std::vector<bool>> is_near;
   for_opened_branch_nodes(top_, TopTree::kRoot, cell_selector, cell_selector.everyone(),

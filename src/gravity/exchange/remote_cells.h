@@ -27,8 +27,9 @@ class RemoteCells {
 
   RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace);
 
-  // Asks for what the walk for these branch nodes of the top tree is likely to need.
-  void foresee(std::span<const uint32_t> own_branch_nodes);
+  // Asks for what the walk for these branch nodes of the top tree is likely to need, if it has this share
+  // of the predicted tolerance. A lower share costs bytes, and saves follow-ups.
+  void foresee(std::span<const uint32_t> own_branch_nodes, float share_of_tolerance);
   // Asks for a stub, and this many levels below it.
   void want(const Cell& cell, int levels);
 
