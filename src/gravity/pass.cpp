@@ -17,7 +17,7 @@ constexpr size_t kParticlesWalkedInTurn = 45'000;
 constexpr size_t kLongerTurnsAlone = 32;     // With no cell messages to answer.
 constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe a server to other groups.
 // A guest has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
-constexpr float kToleranceOfAGuest = 0.12F;
+constexpr float kToleranceOfAGuest = 0.4F;
 
 }  // namespace
 

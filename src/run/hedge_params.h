@@ -30,9 +30,9 @@ constexpr double kLeastCostWorthHedging = 2e7;
 // A backup makes its first offer once it has done this share of its own walk.
 constexpr double kShareWalkedBeforeOffers = 0.2;
 // An owner is late if it would end after most of its backups by this share of their step.
-constexpr double kLateness = 0.25;
-// The request with its result, and two rounds of requests for cells.
-constexpr double kRoundTripsOfAGuest = 3;
+constexpr double kLateness = 0.35;
+// The request with its result, and one or two rounds of requests for cells.
+constexpr double kRoundTripsOfAGuest = 2.5;
 // Those requests also wait for the jobs of the servers that answer them, for about this share of a step.
 constexpr double kShareOfStepThatGuestsWait = 0.1;
 

@@ -237,6 +237,7 @@ ModelStep PoolModel::step() {
   std::map<SliceId, double> migrants = curve_.migrate(plan_);
   for (const auto& [id, count] : migrants) last_.moved += count / 2 / curve_.count();
   double total_work = 0;
+  std::map<ServerId, double> owned;
   loads_.clear();
   const auto just_copied = std::exchange(just_copied_, {});
   for (size_t i = 0; i < plan_.slices.size(); ++i) {
@@ -248,6 +249,8 @@ ModelStep PoolModel::step() {
       count += static_cast<double>(piece.count);
       own_work += piece.cost;
     }
+    owned[slice.owner] += count * static_cast<double>(servers_.size()) / curve_.count();
+    last_.most_owned = std::max(last_.most_owned, owned[slice.owner]);
     own_work += count * kOwnerNs + static_cast<double>(load.migrants) * kMigrantNs;
     total_work += own_work + count * kBackupNs * (settings_.copies - 1);
     work[slice.owner].early += count * kEarlyNs + migrants[slice.id] * settings_.moved_ns;

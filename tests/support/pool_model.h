@@ -75,6 +75,7 @@ struct ModelStep {
   double slowest = 0;         // The longest that a server was busy, over the mean.
   double stretches = 0;       // Unbroken stretches of the curve that an owner has: the mean,
   double most_stretches = 0;  // and the most.
+  double most_owned = 0;      // The particles of any one server, over the mean.
   double new_pairs = 0;       // Owners and backups that have never been paired before, either way round.
   double new_parents = 0;     // Servers whose relay has changed.
   double idle = 0;            // Present servers with over a quarter of a core that own no slice.

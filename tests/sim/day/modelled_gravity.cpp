@@ -12,13 +12,14 @@ namespace {
 // CPU time for each particle. Together they make the bare step of 0.36 s for two million.
 constexpr double kDriftS = 10e-9, kTreeS = 40e-9, kForcesS = 110e-9, kKickS = 20e-9;
 constexpr double kLongestTurnS = 0.012;
-constexpr double kShareWithoutCells = 0.6;  // Of the forces, which can be computed before any peer has answered.
-constexpr size_t kParticlesPerRequest = 8;  // That gives a server of 256 particles about 25 peers.
-constexpr uint32_t kCellBytes = 180'000;    // In one answer. It includes the usual migrants.
-constexpr uint32_t kSummaryBytes = 12'000;  // Of one server.
-constexpr double kCopyS = 35e-9;            // To copy a hot slice, and take it to the step of a guest.
-constexpr uint32_t kBriefBytes = 300'000;   // With the arrivals.
-constexpr uint32_t kFollowUpBytes = 5000;   // A guest has no other work to hide its second round of requests.
+constexpr double kShareWithoutCells = 0.6;     // Of the forces, which can be computed before any peer has answered.
+constexpr size_t kParticlesPerRequest = 8;     // That gives a server of 256 particles about 25 peers.
+constexpr uint32_t kCellBytes = 180'000;       // In one answer. It includes the usual migrants.
+constexpr uint32_t kSummaryBytes = 12'000;     // Of one server.
+constexpr double kCopyS = 35e-9;               // To copy a hot slice, and take it to the step of a guest.
+constexpr uint32_t kBriefBytes = 300'000;      // With the arrivals.
+constexpr uint32_t kFollowUpBytes = 5000;      // A guest has no other work to hide its second round of requests.
+constexpr uint32_t kGuestCellBytes = 400'000;  // In one answer. A guest has about four peers here.
 constexpr uint32_t kPruning = 20;
 constexpr double kSummaryByteS = 10e-9;  // To encode or decode, which is an estimate.
 
@@ -168,7 +169,7 @@ class ModelledPass final : public ForcePass {
   void recall(size_t i) override { ranges_[i].turn = 0; }
   std::vector<Witness> witnesses(size_t) const override { return {}; }
   Bytes answer_guest(uint64_t, ByteView request) override {
-    return encode(Kind::cells, kind_of(request) == Kind::request ? kCellBytes : kFollowUpBytes);
+    return encode(Kind::cells, kind_of(request) == Kind::request ? kGuestCellBytes : kFollowUpBytes);
   }
   // They stand in for the size of the kicks.
   Bytes guests_costs() const override { return encode(Kind::cells, static_cast<uint32_t>(kChangeBytes * count_)); }
