@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "balance/estimate/hot_regions.h"
-#include "balance/estimate/outliers.h"
 #include "balance/partition/hot_bins.h"
 #include "balance/partition/loans.h"
 #include "balance/partition/opening.h"
@@ -55,7 +54,7 @@ struct Balancer::State {
   }
 
   Draft new_draft(const WorkerSet& worker_set, double particles) const {
-    if (mode == BalanceMode::adaptive) return {worker_set, without_outliers(speeds.estimates(worker_set)), particles};
+    if (mode == BalanceMode::adaptive) return {worker_set, speeds.estimates(worker_set), particles};
     return {worker_set, std::vector<SpeedEstimate>(worker_set.servers.size()), particles};
   }
 
