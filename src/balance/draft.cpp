@@ -5,6 +5,8 @@
 #include <string_view>
 #include <tuple>
 
+#include "balance/byte_ceiling.h"
+
 namespace driftwell::balance {
 namespace {
 
@@ -86,6 +88,8 @@ void Draft::load(const Plan& plan, const std::vector<Bin>& profile) {
     mean_owned += worker.owned / owners;
     mean_work += worker.work / owners;
   }
+  const double ceiling = byte_ceiling(*this);
+  for (Worker& worker : workers) worker.max_owned = std::min(worker.max_owned, ceiling);
   loosen_limits(&Worker::max_owned, mean_owned * owners);
   loosen_limits(&Worker::max_held, mean_owned * owners * copies);
 }

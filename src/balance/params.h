@@ -41,6 +41,11 @@ inline constexpr double kFullness = 0.92;  // Servers are filled to this share o
 inline constexpr double kMinRoom = 1.1;    // The limits of all servers together, over what they must hold.
 static_assert(kFullness * kMinRoom > 1);
 
+// The ceiling on a server's particles is this many times the share of a server at this quantile of the pool's speed. If
+// that is more, it is the second factor times what that server needs at the same quantile of the slices' cheapness.
+inline constexpr double kCeilingOverShare = 1.5, kCeilingOverCheapShare = 1.2, kCeilingQuantile = 0.75;
+inline constexpr size_t kFewestServersForACeiling = 32;
+
 // ---- Estimate ----
 
 inline constexpr size_t kPiecesInAll = 60000;  // In the profiles of one step: about 0.6 MB for the leader.
