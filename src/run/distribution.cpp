@@ -92,9 +92,7 @@ Forecast Distribution::for_repeat(ServerId self) const {
   return forecast;
 }
 
-std::optional<Forecast> Distribution::for_next_step(const Layout& next, ServerId self) const {
-  const std::vector<ServerId>& workers = layout_->workers;
-  if (!std::includes(workers.begin(), workers.end(), next.workers.begin(), next.workers.end())) return std::nullopt;
+Forecast Distribution::for_next_step(const Layout& next, ServerId self) const {
   const std::vector<ServerId>& owners = next.decomposition->owners;
   const std::vector<Overlap> overlap =
       overlaps(layout_->decomposition->cuts.starts(), next.decomposition->cuts.starts());

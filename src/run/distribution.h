@@ -4,7 +4,6 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -30,9 +29,8 @@ class Distribution {
 
   // For a repeat of the round. This forecast is exact. It has no receivers, as all batches are under way already.
   Forecast for_repeat(ServerId self) const;
-  // For the first round of the next leapfrog step, under the plan `next`. It may prove wrong. There is none if that
-  // plan has a new worker, which would not know it.
-  std::optional<Forecast> for_next_step(const Layout& next, ServerId self) const;
+  // For the first round of the next leapfrog step, under the plan `next`. It may prove wrong.
+  Forecast for_next_step(const Layout& next, ServerId self) const;
   // The same particles, after the opening of an epoch has given their slices to the owners in that plan.
   Distribution reopened(std::shared_ptr<const Plan> plan) const;
 

@@ -51,6 +51,9 @@ void RoundInbox::add(ServerId from, pb::StepMessage message, Instant now) {
     case pb::StepMessage::kGroupSummary:
       group_summaries.try_emplace(from, std::move(*message.mutable_group_summary()));
       break;
+    case pb::StepMessage::kForecast:
+      if (!forecast) forecast = std::move(*message.mutable_forecast());
+      break;
     case pb::StepMessage::kHedge:
       hedge.add({from, std::move(*message.mutable_hedge()), now});
       break;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -46,6 +47,7 @@ struct RoundInbox {
   CellMessages cell_messages;
   std::map<ServerId, pb::MemberSummary> member_summaries;
   std::map<ServerId, pb::GroupSummary> group_summaries;
+  std::optional<pb::Forecast> forecast;
   HedgeInbox hedge;
 
   // Of the kinds that a sender writes once in a round, a repeat is dropped.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "run/forecast_sharing.h"
 #include "run/plan_wire.h"
 #include "store/wire.h"
 
@@ -165,10 +166,16 @@ void StepRunner::mark_committed(Step step, bool run_goes_on) {
   warmer_.mark_committed(version(step), run_goes_on);
 }
 
-// Every worker of the epoch's first step decides the same here.
+// Those that know where the particles were in the step before.
+std::set<ServerId> StepRunner::informed_servers(const Assignment& assignment) const {
+  if (!assignment.previous_layout) return {};
+  if (assignment.previous_version == start_) return forecasters_;
+  return {assignment.previous_layout->workers.begin(), assignment.previous_layout->workers.end()};
+}
+
 void StepRunner::adopt_kept_forecast(const Assignment& first) {
-  if (!std::ranges::includes(forecasters_, first.layout->workers)) return;
-  if (!start_distribution_ || !first.previous_layout) throw DataError("a plan counts on a forecast that is not here");
+  if (!first.previous_layout || !forecasters_.contains(context_.self)) return;
+  if (!start_distribution_) throw DataError("a plan counts on a forecast that is not here");
   context_.distribution =
       std::make_shared<const Distribution>(start_distribution_->reopened(first.previous_layout->plan));
   context_.host.event("forecast kept across epochs");
@@ -335,7 +342,8 @@ std::optional<Job> StepRunner::begin_step() {
   }
   if (assignment.layout->is_worker) {
     if (step_ == start_.step + 1) adopt_kept_forecast(assignment);
-    return task_.emplace(context_, found->second, committed_).next_job();
+    const bool awaits_forecast = share_forecast(context_, assignment, informed_servers(assignment));
+    return task_.emplace(context_, found->second, committed_, awaits_forecast).next_job();
   }
 
   context_.distribution.reset();

@@ -78,6 +78,7 @@ class StepRunner {
   Job open_epoch(const pb::StepPlan::Start& start);
   void prepare_takeover(SliceId slice, Step step);
   void adopt_kept_forecast(const Assignment& first);
+  std::set<ServerId> informed_servers(const Assignment& assignment) const;
 
   // Runs `action`, and tells the host if it throws an Error.
   template <class Action>

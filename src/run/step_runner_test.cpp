@@ -298,15 +298,33 @@ TEST(StepRunner, OpensAnEpochFromHotSlicesAndNeedsNoEmptyRound) {
   EXPECT_THAT(pool.rounds, testing::ElementsAre(Round{{4}}, Round{{5}}));
 }
 
-TEST(StepRunner, OpensAnEpochWithoutMemoryForHotSlicesOrEveryonesForecast) {
+TEST(StepRunner, OpensAnEpochWithoutMemoryForHotSlicesOrAnyForecast) {
   const Particles particles = random_particles(8000, 9);
   const Plan plan = plan_for(particles, {1, 2, 3, 4}, 4);
   SmallPool pool(particles, std::vector(5, plan), {.memory_bytes = 900'000, .planned_count = 4000});
-  pool.forget_forecasts(4);
+  for (const ServerId server : {1, 3, 4}) pool.forget_forecasts(server);
   lose_a_server(pool, particles, plan);
   EXPECT_EQ(pool.events["epoch opened from hot slices"], 0);
   EXPECT_EQ(pool.events["epoch opened from the disk"], 1);
   EXPECT_THAT(pool.rounds, testing::ElementsAre(Round{{4}, 0}, Round{{4}, 1}, Round{{5}}));
+}
+
+TEST(StepRunner, SharesTheForecastWithServersThatHaveRestarted) {
+  const Particles particles = random_particles(8000, 9);
+  const Plan plan = plan_for(particles, {1, 2, 3, 4}, 4);
+  SmallPool pool(particles, std::vector(5, plan), {});
+  for (const ServerId server : {1, 3}) pool.forget_forecasts(server);
+  lose_a_server(pool, particles, plan);
+  EXPECT_THAT(pool.rounds, testing::ElementsAre(Round{{4}}, Round{{5}}));
+}
+
+TEST(StepRunner, SharesTheForecastWithANewWorker) {
+  const Particles particles = random_particles(8000, 13);
+  std::vector plans(4, plan_for(particles, {1, 1, 2, 2}, 3));
+  plans[3].slices[3].owner = std::exchange(plans[3].slices[3].backups[0], 2);
+  const SmallPool pool(particles, plans, {});
+  EXPECT_EQ(pool.tallies, serial_tallies(particles, 3));
+  EXPECT_THAT(pool.rounds, testing::ElementsAre(Round{{1}, 0}, Round{{1}, 1}, Round{{2}}, Round{{3}}));
 }
 
 TEST(Distribution, AwaitsNobodyForAnEmptySliceThatAnEpochOpensWithout) {

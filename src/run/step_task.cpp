@@ -1,5 +1,7 @@
 #include "run/step_task.h"
 
+#include "run/forecast_sharing.h"
+
 namespace driftwell {
 namespace {
 
@@ -19,8 +21,12 @@ void send_cell_messages(RunContext& context, Round round, std::vector<ForcePass:
   }
 }
 
-StepTask::StepTask(RunContext& context, SharedAssignment assignment, Step committed)
-    : context_(context), assignment_(std::move(assignment)), committed_(committed), round_{assignment_->version.step} {}
+StepTask::StepTask(RunContext& context, SharedAssignment assignment, Step committed, bool awaits_forecast)
+    : context_(context),
+      assignment_(std::move(assignment)),
+      committed_(committed),
+      awaits_forecast_(awaits_forecast),
+      round_{assignment_->version.step} {}
 
 std::optional<Job> StepTask::next_job() {
   if (migrants_) migrants_->answer_requests(round_);
@@ -28,7 +34,7 @@ std::optional<Job> StepTask::next_job() {
     case Stage::drift:
       return drift();
     case Stage::migrate:
-      return take_in_migrants();
+      return unsent_ ? await_forecast() : take_in_migrants();
     case Stage::build:
       return build();
     case Stage::forward:
@@ -66,12 +72,29 @@ Job StepTask::drift() {
       [&domain = context_.domain, assignment = assignment_, committed = committed_] {
         return domain.depart(*assignment, committed);
       },
-      [this](Departures departures) { send_migrants(std::move(departures)); });
+      [this](Departures departures) {
+        const SharedDistribution before = std::exchange(context_.distribution, nullptr);
+        if (awaits_forecast_ && substep_ == 0) {
+          unsent_ = std::move(departures);
+          stage_ = Stage::migrate;
+        } else {
+          send_migrants(
+              std::move(departures),
+              before ? std::optional(before->for_next_step(*assignment_->layout, context_.self)) : std::nullopt);
+        }
+      });
 }
 
-void StepTask::send_migrants(Departures departures) {
-  const SharedDistribution before = std::exchange(context_.distribution, nullptr);
-  forecast_ = before ? before->for_next_step(*assignment_->layout, context_.self) : std::nullopt;
+std::optional<Job> StepTask::await_forecast() {
+  const std::optional<pb::Forecast>& given = context_.inboxes[Round{round_.step}].forecast;
+  if (!given) return std::nullopt;
+  std::optional<Forecast> forecast = from_wire(*given, *assignment_->layout, context_.self);
+  send_migrants(*std::exchange(unsent_, std::nullopt), std::move(forecast));
+  return next_job();
+}
+
+void StepTask::send_migrants(Departures departures, std::optional<Forecast> forecast) {
+  forecast_ = std::move(forecast);
   is_repeat_ = false;
   counts_ = departures.counts;
   migrants_.emplace(context_, assignment_, round_, forecast_ ? forecast_->receivers : std::set<ServerId>(),

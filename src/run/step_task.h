@@ -32,8 +32,8 @@ class StepTask {
     done,
   };
 
-  // No step up to `committed` will ever be undone.
-  StepTask(RunContext& context, SharedAssignment assignment, Step committed);
+  // No step up to `committed` will ever be undone. `awaits_forecast` is from `share_forecast`.
+  StepTask(RunContext& context, SharedAssignment assignment, Step committed, bool awaits_forecast);
 
   // Takes what it needs from the inboxes, and returns its next job, or nothing if it must wait for a message. Do not
   // call it while one of its jobs is under way. Throws DataError or NoRoomError.
@@ -57,7 +57,8 @@ class StepTask {
 
  private:
   Job drift();
-  void send_migrants(Departures departures);
+  void send_migrants(Departures departures, std::optional<Forecast> forecast);
+  std::optional<Job> await_forecast();
   std::optional<Job> take_in_migrants();
   std::optional<Job> build();
   void publish(std::optional<TreeSummary> tree);
@@ -69,12 +70,14 @@ class StepTask {
   RunContext& context_;
   const SharedAssignment assignment_;
   const Step committed_;
+  const bool awaits_forecast_;
 
   Stage stage_ = Stage::drift;
   uint32_t substep_ = 0;
   Round round_;
   std::optional<Round> finished_round_;
   bool is_repeat_ = false;
+  std::optional<Departures> unsent_;  // Until the forecast has come.
   std::optional<Forecast> forecast_;
   std::optional<MigrantExchange> migrants_;
   std::optional<SummaryExchange> summaries_;
