@@ -185,6 +185,8 @@ void Session::take_append(ServerId from, pb::Append append) {
   }
   // After a forged revision the leader's own would be acknowledged and ignored. A new epoch starts again from 0.
   if (has_old_revision(append, *parts_.metadata.config())) {
+    // If its plan came very late, this server may have stood for election meanwhile, and heard of the revision then.
+    if (!confirmed_ && !uncommitted_) return close();
     throw DataError("an append has an old revision of the cluster configuration");
   }
   mark_committed(append.number() - 1, false);
