@@ -59,7 +59,7 @@ void Hedger::take_offers() {
     const pb::WalkOffer& terms = letter.message.offer();
     if (!makes_sense(terms)) continue;
     if (Yardstick& yardstick = yardsticks_[letter.from]; yardstick.round != round_) {
-      yardstick = {seconds(letter.came - began_) + terms.end_s() + kLateness * terms.step_s(), round_};
+      yardstick = {seconds(letter.came - began_) + terms.end_s(), terms.step_s(), round_};
     }
     offers_[letter.from] = {std::move(*letter.message.mutable_offer()), letter.came};
   }
@@ -83,11 +83,14 @@ std::optional<Job> Hedger::take_answers() {
 }
 
 // The backups are a sample of the pool. Helping a server that is not among the pool's last would only cost bytes.
-double Hedger::latest_usual_end_s() const {
-  std::vector<double> ends_s;
-  for (const auto& [backup, yardstick] : yardsticks_) ends_s.push_back(yardstick.late_after_s);
-  std::ranges::sort(ends_s);
-  return ends_s[(ends_s.size() - 1) / 2] - seconds(clock_.now() - began_);
+Outlook Hedger::usual_outlook() const {
+  const auto median = [&](double Yardstick::*figure) {
+    std::vector<double> values;
+    for (const auto& [backup, yardstick] : yardsticks_) values.push_back(yardstick.*figure);
+    std::ranges::sort(values);
+    return values[(values.size() - 1) / 2];
+  };
+  return {.end_s = median(&Yardstick::end_s) - seconds(clock_.now() - began_), .step_s = median(&Yardstick::step_s)};
 }
 
 std::optional<Delegation> Hedger::choose_by_pace() {
@@ -105,10 +108,12 @@ std::optional<Delegation> Hedger::choose_by_pace() {
       own.push_back(slice);
     }
   }
-  if (own_end_s <= latest_usual_end_s()) return std::nullopt;
+  const Outlook usual = usual_outlook();
+  if (own_end_s <= usual.end_s + kLateness * usual.step_s) return std::nullopt;
+  const double latest_end_s = std::lerp(std::max(usual.end_s, 0.0), own_end_s, kShareOfLatenessPassedOn);
 
   std::optional<Delegation> best;
-  double best_end_s = own_end_s;
+  double best_end_s = latest_end_s;
   for (const auto& [helper, offer] : offers_) {
     const pb::WalkOffer& terms = offer.terms;
     for (const WalkGauge::Slice& slice : own) {
@@ -126,7 +131,7 @@ std::optional<Delegation> Hedger::choose_by_pace() {
       best->request.set_slice(slice.id);
       best->request.set_cost(cost);
       best->request.set_due_s(due_s);
-      best->request.set_owners_end_s(own_end_s);
+      best->request.set_latest_end_s(latest_end_s);
     }
   }
   if (!best) return std::nullopt;
@@ -146,7 +151,7 @@ std::vector<Delegation> Hedger::choose_at_random() {
     pb::WalkRequest& request = delegations.emplace_back(Delegation{helpers_[slice.id] = helper}).request;
     request.set_slice(slice.id);
     request.set_due_s(INFINITY);
-    request.set_owners_end_s(INFINITY);
+    request.set_latest_end_s(INFINITY);
   }
   if (delegations.empty()) return delegations;
   clock_.after(kLongestRandomWait / (random_() % 4 == 0 ? 100 : 1), head_start_.emplace().guard([this] {

@@ -44,7 +44,7 @@ class Hedger {
   Job ask(std::vector<Delegation> delegations);
   bool may_help(ServerId helper, SliceId slice) const;
   double end_s(const Offer& offer) const { return offer.terms.end_s() - seconds(clock_.now() - offer.came); }
-  double latest_usual_end_s() const;
+  Outlook usual_outlook() const;
 
   RunContext& context_;
   Clock& clock_;
@@ -52,10 +52,11 @@ class Hedger {
   std::mt19937_64 random_;
   const Task wake_;
 
-  // For each backup, how long after the start of a walk this server would be late beside it. The quickest make their
+  // For each backup, how long after the start of a walk it expects to end. The quickest make their
   // offers first, so the others are judged by their last ones.
   struct Yardstick {
-    double late_after_s = 0;
+    double end_s = 0;
+    double step_s = 0;
     Round round;
   };
   std::map<ServerId, Yardstick> yardsticks_;

@@ -85,12 +85,12 @@ void Helper::take_requests() {
                           std::make_shared<const pb::WalkRequest>(std::move(*letter.message.mutable_request())),
                           letter.came};
     const SlicePlan* slice = assignment_->layout->find(request.terms->slice());
-    const bool is_possible = slice && slice->owner == letter.from && request.terms->owners_end_s() >= 0 &&
+    const bool is_possible = slice && slice->owner == letter.from && request.terms->latest_end_s() >= 0 &&
                              assignment_->previous_layout && assignment_->previous_layout->find(slice->id);
     is_possible ? waiting_.push_back(request) : answer(request);
   }
   std::ranges::stable_sort(waiting_, std::greater(), [](const Request& request) {
-    return seconds(request.came) + request.terms->owners_end_s();
+    return seconds(request.came) + request.terms->latest_end_s();
   });
 }
 
@@ -99,10 +99,15 @@ void Helper::decline_what_would_be_late() {
   const Outlook outlook = context_.gauge.outlook();
   const Instant now = clock_.now();
   double queued_s = guest_ ? std::max(outlook.pace_s * guest_->terms->cost() - seconds(now - guest_began_), 0.0) : 0;
+  if (guest_ && seconds(now - guest_->came) + queued_s + outlook.end_s >
+                    guest_->terms->latest_end_s() + kLatenessOfAHelper * outlook.step_s) {
+    answer(*std::exchange(guest_, std::nullopt));
+    queued_s = 0;
+  }
   for (const Request& request : std::exchange(waiting_, {})) {
     const double guest_s = outlook.pace_s * request.terms->cost();
     const double done_s = seconds(now - request.came) + queued_s + guest_s;
-    if (done_s < request.terms->due_s() && done_s + outlook.end_s < request.terms->owners_end_s()) {
+    if (done_s < request.terms->due_s() && done_s + outlook.end_s < request.terms->latest_end_s()) {
       queued_s += guest_s;
       waiting_.push_back(request);
     } else {

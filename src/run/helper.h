@@ -1,7 +1,7 @@
 // Hedged walks, on the backup's side. Once a worker knows its pace in a step, it offers to walk its hot slices for
 // their owners (hedger.h). If one asks, it takes a copy of the slice through the step as a *guest*, which builds its
 // own tree and fetches cells as any worker does. Then it sends the kicks back. It has one guest at a time, and declines
-// a slice that it could not deliver in time, or that would make it later than the owner.
+// a slice that it could not deliver in time, or that would make it late itself.
 #pragma once
 
 #include <map>

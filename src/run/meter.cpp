@@ -39,6 +39,7 @@ void Meter::count_hedged_walks(uint32_t asked, uint32_t used) {
 }
 
 pb::Costs Meter::take() {
+  busy_s_ += hedge_s();
   pb::Costs costs = std::exchange(costs_, {});
   for (const char* purpose : {"migrants", "remote_mass", "relayed"}) (*costs.mutable_bytes())[purpose] += 0;
   costs.set_mean_busy_s(busy_s_);

@@ -6,7 +6,7 @@
 
 namespace driftwell {
 
-// All work for hedged walks, at either end. It does not count as busy time, which is to show a server's own speed.
+// All work for hedged walks, at either end. `busy_s` leaves it out, to show a server's own speed, but `take` does not.
 inline constexpr const char* kHedgePhase = "hedge";
 
 class Meter {
