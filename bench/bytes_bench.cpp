@@ -57,7 +57,7 @@ void print_spread(const SimulatedPass& pass) {
              most_over_mean(counts), most_over_mean(work), most_over_mean(cells), most_over_mean(bytes));
 }
 
-// One slice of each server.
+// One slice of each server. `recall` lets a finished pass delegate.
 void print_guests(const Physics& physics, const Decomposition& decomposition, const SimulatedPass& pass) {
   Gravity gravity(physics);
   double rounds = 0, brief_bytes = 0, owners_bytes = 0, others_bytes = 0;

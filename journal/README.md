@@ -68,6 +68,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
 - [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
+- [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
@@ -203,6 +204,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A folder of another pool replaced a stopped run](bug-resume-takes-a-foreign-folder.md)
 - [A folder outgrew `--disk 300MB`](bug-folder-outgrows-its-limit.md)
 - [A folder with many kept steps took minutes to resume](bug-slow-resume.md)
+- [A server of a small, fast run took seconds to restart](bug-slow-restart-of-a-small-run.md)
 - [A group of particles that the header did not count was dropped](bug-uncounted-particles-dropped.md)
 - [A hostile member could make every other server exit](bug-false-namesake.md)
 - [A hung server and its restored copy could fork the pool](bug-restored-copy-forks-the-pool.md)

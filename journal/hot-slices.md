@@ -61,5 +61,5 @@ The forecast took that slice for a dissolved one, so the workers waited for migr
 - A server that has restarted, or a run that has just been resumed or given the pool. One slice becomes hot in each step.
 - A server with less than about 530 bytes of memory for each particle that it owns has room for only some slices, and for none below 410. We first deleted `prepare_takeover`, which made such a server's loans slower than before. It is back, for the slices that are not hot.
 
-The forecast is kept only if every worker of the first step was a worker in the step from which the epoch starts.
+At first one new or restarted worker cost the whole pool its forecast, which happened in 12 of the 108 steps of a day on 80 machines. Now one of the other workers makes the forecast for it. We have not timed that by itself.
 The simulator's drill fails unless some epoch opens from hot slices, and some forecast is kept.
