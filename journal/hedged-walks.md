@@ -56,10 +56,11 @@ This is one working day of 6f0f7aca, with mixed speeds.
 | Share of all bytes | 14% | 12% |
 | Steps whose last server had spent over a third as long on hedging as on its own walk | 27 of 52 | 34 of 90 |
 
-The median step was no shorter than eb82e7a's. A used result cost the pool about 0.3 s, which is over twice what it spared its owner. The rules had let a helper become as late as the owner,
+The median step was no shorter than eb82e7a's. **Switched on and off within one run without researchers, hedging lost 5%:** 2.34 s in 40 steps, against 2.23 s in 36, and a third more bytes.
+A megabyte costs those machines about 12 ms. A used result cost the pool about 0.3 s, which is over twice what it spared its owner. The rules had let a helper become as late as the owner,
 and a half-speed server that took a fast server's large slice often ended last. Hedging's time was also missing from `slowest_busy_s`, so that day's parts show it as hops.
 
-So an owner must now be late by half a step, a helper takes on at most half of that lateness, and it gives its guest up if it slows. A guest's assumed cost rose by a fifth.
+So an owner must now be late by three quarters of a step, a helper takes on at most 0.4 of that lateness, and it gives its guest up if it slows. A guest's assumed cost rose by a fifth.
 
 ## Not built
 

@@ -15,7 +15,7 @@ constexpr double kCostBetweenWalks = 70;
 // all that a helper does besides the walk,
 constexpr double kCostOfHosting = 200;
 // and what an owner pays for help, mostly in bytes.
-constexpr double kCostOfDelegating = 45;
+constexpr double kCostOfDelegating = 55;
 // To select, code and carry a byte of cells, at either end.
 constexpr double kCostOfACellByte = 8;
 
@@ -30,10 +30,10 @@ constexpr double kLeastCostWorthHedging = 2e7;
 // A backup makes its first offer once it has done this share of its own walk.
 constexpr double kShareWalkedBeforeOffers = 0.3;
 // An owner is late if it would end after most of its backups by this share of their step.
-constexpr double kLateness = 0.5;
+constexpr double kLateness = 0.75;
 // A helper may become later than most by this share of what its owner is. So it is not the last itself if it slows a
 // little. It gives its guest up if it would pass that limit by this share of its step.
-constexpr double kShareOfLatenessPassedOn = 0.5;
+constexpr double kShareOfLatenessPassedOn = 0.4;
 constexpr double kLatenessOfAHelper = 0.25;
 // The request with its result, and one or two rounds of requests for cells.
 constexpr double kRoundTripsOfAGuest = 2.5;
