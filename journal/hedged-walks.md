@@ -61,6 +61,14 @@ A megabyte costs those machines about 12 ms. A used result cost the pool about 0
 and a half-speed server that took a fast server's large slice often ended last. Hedging's time was also missing from `slowest_busy_s`, so that day's parts show it as hops.
 
 So an owner must now be late by three quarters of a step, a helper takes on at most 0.4 of that lateness, and it gives its guest up if it slows. A guest's assumed cost rose by a fifth.
+**These rules have been timed only in virtual time,** once for each cell, and with a newer balancer than above. That model had favoured the first rules too, so it is too hopeful.
+
+| 40 servers | Without hedging, s | With it, s | Requests, and slices delivered |
+|---|---|---|---|
+| Speeds do not wander | | 0.85 | 26, 24 |
+| They wander as above | 1.05 | 1.05 | 101, 95 |
+| The same, if half a step counts as late | 1.05 | 1.02 | 306, 268 |
+| Slowness to the power of 2.2, and bursts of queries | 1.40 | 1.28 | 396, 358 |
 
 ## Not built
 
