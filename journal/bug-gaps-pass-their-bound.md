@@ -10,10 +10,10 @@ One worker's fault should cost at most two steps and 2 s, and that of the leader
 |---|---|---|---|
 | A thread spins | 116 s | It looked like a long step, and a collapse can make a step thirty times longer without any fault | Fixed. Jobs are short even in a long step, and grow only over many steps. So a job that has had a core for 0.45 s more than a usual step, and for four times as long as any recent job, counts as blocked |
 | A worker hangs in a pool of 600 | Up to 0.5 s over the bound, in six seeds of ten | The suspicion timeout alone was 2.25 s, because sound machines fall silent for a second more often the more there are | Fixed. The timeout stops at 1.65 s, since a false alarm costs less than it did. It still grows if false alarms are frequent. This has not run on 600 machines |
-| The links inside a lab of eight are all dead | 29 s | Each wave of failures costs an epoch | Open |
+| The links inside a lab of eight are all dead | 29 s | The leader's own lab was blamed only for links to other labs. So its servers were left out one by one, with an epoch each | Fixed. The leader now blames its lab, and hands over. 15 of 16 seeds met the bound. In the other, no server could reach any other, so there was no majority |
 
-On real machines a lab whose links failed one by one also passed the bound ([the measurements](../docs/guarantees.md#gaps-between-commits)). The simulator's fading labs met it in all eight seeds that were tried.
+On real machines a lab whose links failed one by one also passed the bound ([the measurements](../docs/guarantees.md#gaps-between-commits)). The simulator's fading labs met it in all eight seeds that were tried, so this case is open and has no test.
 
 **The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step of its own still costs two minutes, since loading slices is one long job.
 
-**The tests.** The situations `spinning-thread` and `hang-in-a-large-pool`, and `tests/known_issues/test_long_gaps.py`, which is expected to fail.
+**The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`.

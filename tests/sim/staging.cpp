@@ -721,7 +721,6 @@ class Stage : Actors {
     require_promised_gap([](Host& host) { host.pause(); }, 2s);
   }
 
-  // This shows a known issue (tests/known_issues/test_long_gaps.py).
   void cut_links_inside_a_lab() {
     const auto cut = [&](Host& host) {
       HostSet lab;
