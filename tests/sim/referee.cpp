@@ -30,6 +30,8 @@ bool has_majority(const pb::ClusterConfig& config, const HostSet& servers) {
                      [&](const HostSet& set) { return 2 * overlap(servers, set) > set.size(); });
 }
 
+auto age(const pb::ClusterConfig& config) { return std::pair(config_version(config), config.retention().clock_ms()); }
+
 // The leader begins replays of its own. One that has just ended can be told only by its name.
 bool is_leaders_replay(const pb::Run& run) {
   return run.hidden() && run.name().find(" (replay of step ") != std::string::npos;
@@ -85,16 +87,12 @@ bool Referee::is_member(const Host& host) const {
 
 bool Referee::is_majority(const HostSet& servers) const { return has_majority(*config_, servers); }
 
-// Returns whether the configuration is newer than any before.
-bool Referee::take_config(const PoolView& view) {
-  const auto age = [](const pb::ClusterConfig& of) { return std::pair(config_version(of), of.retention().clock_ms()); };
-  if (age(*view.config) <= age(*config_)) return false;
-  config_ = view.config;
-  return true;
+void Referee::take_config(const PoolView& view) {
+  if (age(*view.config) > age(*config_)) config_ = view.config;
 }
 
 void Referee::observe(Host& host, const PoolView& view) {
-  const bool is_newest = take_config(view);
+  take_config(view);
   if (!view.caught_up) {
     for (const auto& entry : view.histories) {
       require(entry.second.empty(), "{} shows steps before it has caught up", host.name());
@@ -102,6 +100,8 @@ void Referee::observe(Host& host, const PoolView& view) {
     return;
   }
 
+  const bool is_newest = age(*view.config) > age(*committed_config_);
+  if (is_newest) committed_config_ = view.config;
   Seen& seen = seen_.at(host.id);
   Ends ends;
   std::map<RunId, uint64_t> earlier_ends;
