@@ -111,7 +111,7 @@ def replay(options: argparse.Namespace) -> dict[str, float]:
 
 
 def restoration(options: argparse.Namespace) -> dict[str, float]:
-    """Two servers lose their slices, in a pool that needs both of their votes if it has fewer than five."""
+    """Two servers lose their slices. The pool needs at least five."""
     with started(options, CORES, "--keep-every", "25") as pool:
         time.sleep(3 * options.seconds)
         alone = pool.step_s(2 * options.seconds)
@@ -151,7 +151,9 @@ def main() -> None:
     parser.add_argument("cases", nargs="+", choices=cases)
     parser.add_argument("--ic", default=f"merger:n={500_000 * len(CORES)}")
     parser.add_argument("--seconds", type=float, default=10, help="the length of one measurement")
+    parser.add_argument("--servers-a-core", type=int, default=1, help="for a machine with few cores")
     options = parser.parse_args()
+    CORES[:] = sorted(CORES * options.servers_a_core)
     for name in options.cases:
         figures = {key: round(value, 3) for key, value in cases[name](options).items()}
         print(json.dumps({"case": name, "servers": len(CORES), **figures}), flush=True)

@@ -21,6 +21,9 @@ While lost steps were restored, the run [kept 7% of its pace](bug-run-crawls-dur
 - A copied step was named by its source's epoch. Two replays of one epoch could then have given one name to two different sets of slices, so the source's run now enters the name too.
 - A new thread inherits its parent's niceness, and cannot lower it. If a replay had been the first to need oneTBB's threads, they would have stayed slow for the live run. They are now started with the server.
 
+**Measured.** [The figures](../docs/performance.md#runs-side-by-side) come from two busy cores. A replay met its aims there. Two runs at half a share each missed theirs, with 1.7 times the step of a separate pool where 1.1 was wanted.
+The cause was not sought. Giving each run its own servers is the first thing to try. The measurement of a restoration saw no replay begin within its two minutes, and gave no figure.
+
 **What it costs.** A replay needs memory beside the run, where it used to take the run's. At first it simply waited if there was none. The simulator's seed 740169 showed what that means: in a pool that is over half full, no step ever comes back while the run advances.
 So one kind of turn remains, for that case alone. The leader suspends the active run for 15 s, and then leaves it alone for twice as long. Nothing about that is stored.
 
