@@ -594,6 +594,7 @@ bool LocalDomain::is_turn_for_base(const Slice& slice, size_t range) const {
   const uint32_t leapfrog_steps = steps_between_bases(store_.options().compaction_steps, info.tally.count,
                                                       slice.so_far.arrivals / physics_.substeps);
   const uint32_t period = std::max(1U, leapfrog_steps / physics_.substeps);
+  if (period == store_.options().compaction_steps && store_.kept_steps_renew_bases(info.version.run)) return false;
   return (info.version.step.value + range % kSlicesPerServer) % period == 0;
 }
 

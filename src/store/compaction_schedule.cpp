@@ -99,8 +99,19 @@ uint32_t steps_between_bases(uint32_t compaction_steps, uint64_t count, uint64_t
   return steps;
 }
 
+std::optional<StepRange> CompactionSchedule::steps_that_renew_bases(const Retention& retention, RunId run) const {
+  const auto found = retention.runs.find(run);
+  if (found == retention.runs.end()) return std::nullopt;
+  for (const StepRange& range : found->second.held) {
+    const bool is_about_as_often = compaction_steps_ / 2 < range.stride && range.stride <= compaction_steps_ * 9 / 8;
+    if (range.last == Step{UINT64_MAX} && range.stride > 1 && is_about_as_often) return range;
+  }
+  return std::nullopt;
+}
+
 std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention,
                                                 DiskRoom room) const {
+  const std::optional<StepRange> renewing = steps_that_renew_bases(retention, retention.committed.run);
   for (const auto& [version, slices] : catalog.versions()) {
     const auto is_held = [&, run = version.run](Step step) { return retention.holds(run, step); };
     if (!is_held(version.step) || !retention.runs.at(version.run).physics) continue;
@@ -108,6 +119,10 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
     // The longest log that this version may be rebuilt from.
     uint64_t max_depth = UINT64_MAX;
     if (version == retention.committed) max_depth = compaction_steps_ * 3 / 2 - 1;  // It missed its owner's base.
+    // Its owner first gets the time to write it from memory.
+    const bool is_due =
+        version.run == retention.committed.run && version.step + compaction_steps_ / 6 <= retention.committed.step;
+    if (is_due && renewing && renewing->contains(version.step)) max_depth = 0;
     // The log before it is stored for its sake alone. If the next step is held too, the hold will soon move on.
     const bool ends_a_log = version.step == Step{} || !is_held(version.step - 1);
     const bool must_be_small = ends_a_log && room >= DiskRoom::very_tight;

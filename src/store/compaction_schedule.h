@@ -4,6 +4,7 @@
 // A visited step stays as a log, unless the disk is short and the log is clearly larger than bases would be.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "store/catalog.h"
@@ -36,6 +37,8 @@ class CompactionSchedule {
 
   // One large slice, or several small ones of one version, or none if no compaction is due.
   std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room) const;
+  // As Store::kept_steps_renew_bases. These are compacted while they are still recent.
+  std::optional<StepRange> steps_that_renew_bases(const Retention& retention, RunId run) const;
 
  private:
   uint64_t compaction_steps_;

@@ -8,6 +8,7 @@
 
 #include "env/memory_disk.h"
 #include "store/base_record.h"
+#include "store/catalog.h"
 #include "store/indexed_slice.h"
 #include "store/journal.h"
 #include "store/sample_run.h"
@@ -158,6 +159,28 @@ TEST(Store, TheScrubFindsAChangeThatMissesItsDigestAndReplaysEachLogOnce) {
   EXPECT_EQ(store.losses(), 1U);
   for (uint64_t step = 1; step <= 9; ++step) EXPECT_EQ(store.slices({kRun, {step}, Epoch{1}}).size(), step < 4 ? 3 : 2);
   EXPECT_LT(store.scrub(SIZE_MAX), for_checksums);
+}
+
+TEST(Store, KeptStepsThatComeOftenEnoughKeepTheLogsShortWithNoOtherBase) {
+  SampleRun run(1, 90, 1);
+  MemoryDisk disk;
+  Store store(disk, {});
+  store.write(run.bases());
+  Retention retention;
+  retention.runs[kRun] = {run.physics(), {{}, {.stride = 100}}};
+  for (int step = 1; step <= 350; ++step) {
+    store.write(run.step());
+    retention.committed = run.version();
+    store.retain(retention);
+    while (store.collect_garbage()) continue;
+    EXPECT_LE(store.records_of(0, run.version()).size(), 116U);
+  }
+  for (const Version& version : store.versions(kRun))
+    EXPECT_EQ(store.has_base(0, version), version.step.value % 100 == 0);
+  EXPECT_TRUE(store.kept_steps_renew_bases(kRun));
+  retention.runs[kRun].held.back().stride = 200;
+  store.retain(retention);
+  EXPECT_FALSE(store.kept_steps_renew_bases(kRun));
 }
 
 TEST(Store, AVeryTightDiskCompactsTheShortLogOfARunThatWaits) {

@@ -37,7 +37,7 @@ class Server {
   Server(const Share& share, uint64_t disk_bytes) : share_(share), disk_bytes_(disk_bytes) {}
 
   void store(Step step) {
-    for (const SliceId slice : {0, 1}) write(slice, step, step.value % kStepsBetweenBases == 0);
+    for (const SliceId slice : {0, 1}) write(slice, step, step == Step{0});  // Kept steps renew the bases.
   }
 
   // As query/holder/eviction.h does, with 768 MiB of which a step takes 33 bytes a particle, and its IDs 5.
