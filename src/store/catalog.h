@@ -40,7 +40,7 @@ class Catalog {
     std::optional<Location> change;
     Version parent;  // Of `change`.
     bool made_here = false;
-    bool was_replayed = false;  // The scrub has seen `change` lead to the step's digest.
+    bool was_replayed = false;  // The scrub has seen `change` lead to the right digest.
   };
   using Slices = std::map<SliceId, Entry>;
 

@@ -99,6 +99,7 @@ class RepairPlanner {
   }
 
   RepairPlan finish() {
+    for (const auto& [server, slices] : movable_) order_moves(server, slices);
     std::ranges::stable_sort(orders_, {}, &Order::urgency);
     for (Order& order : orders_) *plan_.orders[order.server].add_orders() = std::move(order.wire);
     return std::move(plan_);
@@ -140,7 +141,8 @@ class RepairPlanner {
   }
 
   // The first suitable server after the source, so that each sends to few others and each gets about as much.
-  ServerId choose_target(const HeldSlice& slice, ServerId source, const Spread& spread, bool in_another_lab) const {
+  ServerId choose_target(const HeldSlice& slice, ServerId source, const Spread& spread, bool in_another_lab,
+                         double most_used = 1) const {
     ServerId slow = 0;
     auto target = inventory_.find(source);
     for (size_t tried = 1; tried < inventory_.size(); ++tried) {
@@ -148,7 +150,7 @@ class RepairPlanner {
       const InventoryEntry& entry = target->second;
       if (entry.leaving || !entry.has_room || spread.machines.contains(entry.machine)) continue;
       if (std::ranges::count(slice.unable, target->first) > 0) continue;
-      if (in_another_lab && spread.labs.contains(entry.lab)) continue;
+      if ((in_another_lab && spread.labs.contains(entry.lab)) || entry.used_share > most_used) continue;
       if (!entry.is_slow) return target->first;
       slow = target->first;
     }
@@ -195,7 +197,10 @@ class RepairPlanner {
     const std::pair urgency(wanted.rank == Rank::served ? SIZE_MAX : spread.machines.size(), wanted.rank);
     const std::vector<ServerId> sources = sources_of(slice);
     const ServerId source = sources.front();
-    ServerId target = spread.labs.size() < labs ? choose_target(slice, source, spread, true) : 0;
+    const bool lacks_a_lab = spread.labs.size() < labs;
+    const bool is_served = wanted.rank == Rank::served;
+    ServerId target = lacks_a_lab && is_served ? choose_target(slice, source, spread, true, kRoomyShare) : 0;
+    if (target == 0 && lacks_a_lab) target = choose_target(slice, source, spread, true);
     if (target == 0 && too_few) target = choose_target(slice, source, spread, false);
     const RunStep step{slice.info.version.run, slice.info.version.step};
     const bool is_copied = target != 0 && may_copy;
@@ -221,9 +226,34 @@ class RepairPlanner {
       if (inventory_.at(fullest).used_share > kTightShare && rest.machines.size() >= wanted.copies &&
           rest.labs.size() >= labs) {
         add_order({}, fullest, slice.info).set_drop(true);
+      } else if (is_served && may_copy && inventory_.at(fullest).used_share > kSheddingShare &&
+                 could_drop(slice.info, fullest)) {
+        movable_[fullest].push_back(slice);
       }
     }
     return !too_few && target == 0 && is_checked;
+  }
+
+  // Whether the holder has the slice as a base from which no later step is rebuilt.
+  bool could_drop(const SliceInfo& info, ServerId holder) const {
+    const auto is_log = [&](const StoredVersion& stored) { return stored.unchecked.contains({info.slice, holder}); };
+    const auto next = versions_.upper_bound({info.version.run, info.version.step, Epoch{UINT64_MAX}});
+    return next != versions_.end() && next->first.run == info.version.run && !is_log(next->second) &&
+           !is_log(versions_.at(info.version));
+  }
+
+  // Visitors lose their steps when the fullest disks have no room, however much the others have. So those disks get
+  // spare copies made elsewhere, and then drop their own. The newest steps go first, as they will stay longest.
+  void order_moves(ServerId from, const std::vector<HeldSlice>& slices) {
+    size_t moves = 0;
+    for (auto slice = slices.rbegin(); slice != slices.rend() && moves < kMovesOfAnInventory; ++slice) {
+      const std::vector<ServerId> sources = sources_of(*slice);
+      const ServerId target =
+          choose_target(*slice, sources.front(), spread_of(slice->holders, from), true, kRoomyShare);
+      if (target == 0 || inventory_.at(target).is_slow) continue;
+      order_fetch({SIZE_MAX, Rank::served}, *slice, sources, target);
+      ++moves;
+    }
   }
 
   void drop_from_tight_disks(const HeldSlices& partial) {
@@ -257,6 +287,7 @@ class RepairPlanner {
   const std::map<Version, StoredVersion> versions_;
   Spread available_;
   std::vector<Order> orders_;
+  std::map<ServerId, std::vector<HeldSlice>> movable_;  // By rising step.
   std::set<RunStep> being_checked_;
   RepairPlan plan_;
 };

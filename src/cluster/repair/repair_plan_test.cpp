@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/catalog/standing.h"
+#include "cluster/retention/storage_params.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -65,6 +66,38 @@ TEST_F(RepairPlanTest, ACheckpointIsSettledOnceNoDiskHasRoomForItsThirdCopy) {
   EXPECT_TRUE(is_settled());
   inventory[2].holdings[0].set_has_base(0, false);
   EXPECT_FALSE(is_settled());
+}
+
+TEST_F(RepairPlanTest, AFullDiskDropsAVisitedStepOnlyOnceARoomyOneHasItsCopy) {
+  const WantedStep visited{.count = 1, .rank = Rank::served, .may_drop_spares = true};
+  std::map<RunStep, WantedStep> wanted;
+  for (const uint64_t step : {10, 20, 30, 40}) {
+    store(step, 0, {1, 2});
+    wanted[{kRun, {step}}] = visited;
+  }
+  inventory[1].holdings[2].set_has_base(0, false);  // Step 30 is rebuilt from step 20, and newer ones may be from 40.
+  inventory[1].used_share = inventory[3].used_share = inventory[4].used_share = kSheddingShare + 0.01;
+  EXPECT_THAT(plan_repairs(wanted, inventory).orders, testing::IsEmpty());
+
+  inventory[4].used_share = 0.3;
+  const RepairPlan moving = plan_repairs(wanted, inventory);
+  ASSERT_THAT(moving.orders, ElementsAre(testing::Key(4)));
+  ASSERT_EQ(moving.orders.at(4).orders_size(), 1);
+  EXPECT_EQ(moving.orders.at(4).orders(0).version().step(), 10);
+
+  store(10, 0, {4});
+  const RepairPlan dropping = plan_repairs(wanted, inventory);
+  ASSERT_THAT(dropping.orders, ElementsAre(testing::Key(1)));
+  EXPECT_TRUE(dropping.orders.at(1).orders(0).drop());
+}
+
+TEST_F(RepairPlanTest, AVisitedStepIsRepairedOnARoomyDiskIfThereIsOne) {
+  store(10, 0, {1});
+  const std::map<RunStep, WantedStep> wanted{{{kRun, {10}}, {.count = 1, .rank = Rank::served}}};
+  inventory[2].used_share = inventory[3].used_share = kTightShare;
+  EXPECT_THAT(plan_repairs(wanted, inventory).orders, ElementsAre(testing::Key(4)));
+  inventory[4].used_share = kTightShare;
+  EXPECT_THAT(plan_repairs(wanted, inventory).orders, ElementsAre(testing::Key(2)));
 }
 
 TEST_F(RepairPlanTest, AHolderThatStatesAnotherDigestIsNoCopyAndGetsNone) {

@@ -40,6 +40,9 @@ constexpr double kStepsForLatestToMove = 2;
 constexpr double kLastingShare = 0.45;
 // Beyond this, spare copies are dropped. If many disks are beyond it, the recent steps shrink to the newest one.
 constexpr double kTightShare = 0.6;
+// Beyond this, a server's bases of visited steps move to disks that are below the second share.
+constexpr double kSheddingShare = 0.63;
+constexpr double kRoomyShare = 0.57;
 // Pins and served steps are granted only while the disks stay below this.
 constexpr double kReadersShare = 0.7;
 // Beyond this, a server gets no more copies, and the number of kept steps stops growing.
@@ -51,6 +54,7 @@ constexpr double kFullShare = 0.85;
 constexpr double kMinHeadroomBytes = 24e6;
 static_assert(kLastingShare < kTightShare && kTightShare < kReadersShare && kReadersShare < kCrowdedShare &&
               kCrowdedShare < kFullShare);
+static_assert(kRoomyShare < kTightShare && kTightShare < kSheddingShare && kSheddingShare < kReadersShare);
 
 // ---- Slow disks. journal/slow-disks.md has the trials. ----
 // The time of a smaller write says more about the disk's latency than about its speed.
@@ -134,6 +138,8 @@ constexpr double kMaxRepairBytesPerSecond = 60e6;  // Half of a gigabit link.
 // An inventory sends the leader about 400 bytes for each server and step. This many take half a second at 10 Mbit/s.
 constexpr size_t kServerStepsOfAnInventory = 1400;
 constexpr size_t kMinStepsOfAnInventory = 24;
+// From one full disk. That is about what a visited step adds to it.
+constexpr size_t kMovesOfAnInventory = 12;
 // The leader rests this long for each server between two inventories, even while repairs are under way.
 constexpr std::chrono::milliseconds kInventoryRestPerServer(10);
 
