@@ -62,6 +62,37 @@ These ways out were weighed by arithmetic, and not built:
 | One copy of the oldest steps | Some server is down for two thirds of the day, and a list of IDs needs them all |
 | The same number of particles on every disk | The mean server needs 75% at a step of 1 s. The slow servers would also pay for more backups in every step |
 
+## On 80 machines
+
+One day of 6f0f7aca, which has all of the above, and one of eb82e7a. Steps took about 4 s at the median. Both days stalled in their last minutes, when requests for owed steps kept the leader from changing runs.
+
+| | eb82e7a | 6f0f7aca |
+|---|---|---|
+| The first request for a replay | At 368 s | At 465 s |
+| The median disk and the fullest after 360 s, in GiB | 3.9, 6.1 | 3.6, 5.1 |
+| The mean server's indexing thread, in minutes 2 to 4 and in minute 6 | 3.6% and 6.8% of a core | 5.2% and 10.4% |
+| Its thread for small queries | 0.8% and 1.6% | 1.1% and 2.8% |
+
+**The bytes did not fall.** The new day wrote 20.4 a particle-step, since nearly every step had visitors for longer than it fitted in the memory.
+**Not writing costs more than writing.** From the sixth minute, half of the disks were over half full and left their quiet slices as logs, and indexing then took 10 to 12%.
+So we expect `memory` and `none` to lose. They have not been tried on real machines.
+
+**The model of room was too kind.** Replays began at a pace for which it has none. Faults add copies and whole slices, and slow answers make visits longer.
+The fullest disks were then near 80%, and the median at 51%. So a disk that is over 63% full now has its bases of visited steps moved to emptier ones, and repair prefers those too. Only unit tests and the simulator have tried that.
+
+## One base in a hundred steps, not two
+
+A run that keeps every 100th step wrote a base for that, and another every 96 steps, which the owner also sent to the backup. Now the kept step's base serves for both. Each holder makes it 16 steps later, so a log has at most 116 changes.
+Three servers took 350 steps of 600,000 particles side by side with three others, which kept every 109th step and so had both kinds of base. Both kept three steps, and had the same digest.
+
+| For each particle-step | Both kinds | Kept steps alone |
+|---|---|---|
+| Bytes written | 6.68 | **6.20** |
+| Bytes of records sent | 3.06 | **2.80** |
+| Bytes read | 6.6 | 7.7 |
+
+The CPU times differed by less than their noise. The table of room above is from before this change, which took 0.1 to 0.6 bytes off its rows.
+
 ## Smaller mistakes that were mended
 
 - The budget counted every served step as a base, and then subtracted what it had counted twice. It now counts the log since the served step before, or two bases if that is less. The reserve for `latest` is gone too: `latest` may use the room that the run can do without.
@@ -72,5 +103,6 @@ The owner's changes still have log files of their own, which the plan would have
 
 ## The scrub
 
-A change that is spoilt before it gets its checksum was never served, since every reader checks a digest. But it counted as a copy until somebody read it. The scrub now replays each log once, and checks the digest of every step on the way.
+A change that is spoilt before it gets its checksum was never served, since every reader checks a digest. But it counted as a copy until somebody read it. The scrub now replays each log once, to the digest of its last step.
+At first it checked every step on the way, since a wrong particle may leave the slice. Those digests showed in the profile of a real server, and readers check their own step anyway.
 Those reads count against its 4 MB a second. That is less than a full-size server writes, so it reaches the logs that stay for minutes, and not every recent one.
