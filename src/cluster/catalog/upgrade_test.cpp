@@ -8,7 +8,8 @@ namespace {
 
 pb::ClusterConfig with_replay(const std::string& replay) {
   pb::ClusterConfig config;
-  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString("retention {} runs { replay {" + replay + "} }", &config));
+  EXPECT_TRUE(
+      google::protobuf::TextFormat::ParseFromString("retention {} runs { share: 1 replay {" + replay + "} }", &config));
   return config;
 }
 
@@ -46,6 +47,15 @@ TEST(Upgrade, DeletedFieldsGoAndThoseOfALaterReleaseStay) {
   pb::ClusterConfig stored = expected;
   pb::ClusterConfig::GetReflection()->MutableUnknownFields(&stored)->AddVarint(410, 1);
   expect_upgrade(stored, expected);
+}
+
+TEST(Upgrade, AReplayThatHadThePoolBecomesASideRun) {
+  pb::ClusterConfig config;
+  pb::Run& replay = *config.add_runs();
+  replay.set_id(2);
+  replay.mutable_replay()->set_run(1);
+  config = upgrade_config(config, {});
+  EXPECT_GT(config.runs(0).share(), 0);
 }
 
 }  // namespace
