@@ -68,6 +68,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
 - [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
+- [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
@@ -204,6 +205,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A folder of another pool replaced a stopped run](bug-resume-takes-a-foreign-folder.md)
 - [A folder outgrew `--disk 300MB`](bug-folder-outgrows-its-limit.md)
 - [A folder with many kept steps took minutes to resume](bug-slow-resume.md)
+- [A server of a small, fast run took seconds to restart](bug-slow-restart-of-a-small-run.md)
 - [A group of particles that the header did not count was dropped](bug-uncounted-particles-dropped.md)
 - [A hostile member could make every other server exit](bug-false-namesake.md)
 - [A hung server and its restored copy could fork the pool](bug-restored-copy-forks-the-pool.md)
@@ -211,6 +213,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A key that a revoked lab had vouched for kept the lead](bug-vouching-outlasts-a-revocation.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
+- [Researchers' commands kept the run waiting for minutes](bug-commands-keep-the-run-waiting.md)
 - [A late append ends its epoch if a poll has brought its configuration first](bug-append-overtaken-by-a-poll.md)
 - [A late release ended a newer pin](bug-late-release-of-a-pin.md)
 - [A leader whose etcd could not commit kept the lead](bug-leader-without-etcd.md)

@@ -83,6 +83,18 @@ TEST(Hedging, NobodyHedgesWhenAllAreLate) {
   EXPECT_EQ(requests, 19U);
 }
 
+TEST(Hedging, ABackupThatIsAlwaysBusyStillHelpsAStuckOwner) {
+  TestEngines pool(3, kParticles);
+  ask(pool, picking());
+  pool.hosts[1].executor.job_time = 1h;
+  pool.hosts[2].executor.job_time = 150ms;
+  for (int piece = 0; piece < 1000; ++piece) {
+    pool.hosts[2].engine.scheduler().submit(
+        {.work_class = WorkClass::small, .user = "ada", .estimated_seconds = 0.1, .run = [] { return 0; }});
+  }
+  EXPECT_LT(ask(pool, picking()).took, 2s);
+}
+
 TEST(Hedging, ASmallScanDoesNotWaitBehindAReplayOrALookup) {
   TestEngines pool(3, kParticles);
   ask(pool, picking());
@@ -107,6 +119,24 @@ TEST(Hedging, ASmallQueryDoesNotWaitBehindThePublisher) {
   const Timed timed = ask(pool, picking(), 1);
   EXPECT_EQ(timed.found.count, kParticles);
   EXPECT_LT(timed.took, 20ms);
+}
+
+// The backup's threads for replays are stuck, so it can stand in only if it needs none.
+TEST(Hedging, ABackupHasIndexedTheLogOfAVisitedStepBeforeItsOwnerFails) {
+  TestEngines pool(3, 180'000);
+  for (int step = 0; step < 3; ++step) pool.step();
+  *pool.config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {3}, 2);
+  pool.show(0, 3);
+  const pb::QueryTask task = picking({pool.sample.particles(1).id[7]});
+  const Tally from_owner = ask(pool, task, 3).found;
+  pool.run(query_params::kIndexAheadEvery + 1s);
+  occupy(pool.hosts[2], WorkClass::preparing);
+  occupy(pool.hosts[2], WorkClass::indexing);
+  pool.cut_off({1});
+  const Timed timed = ask(pool, task, 3);
+  EXPECT_EQ(timed.found.count, 1U);
+  EXPECT_EQ(timed.found, from_owner);
+  EXPECT_LT(timed.took, 400ms);
 }
 
 }  // namespace
