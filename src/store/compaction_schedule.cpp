@@ -99,8 +99,8 @@ uint32_t steps_between_bases(uint32_t compaction_steps, uint64_t count, uint64_t
   return steps;
 }
 
-std::optional<StepRange> CompactionSchedule::steps_that_renew_bases(const Retention& retention, RunId run) const {
-  const auto found = retention.runs.find(run);
+std::optional<StepRange> CompactionSchedule::steps_that_renew_bases(const Retention& retention) const {
+  const auto found = retention.runs.find(retention.committed.run);
   if (found == retention.runs.end()) return std::nullopt;
   for (const StepRange& range : found->second.held) {
     const bool is_about_as_often = compaction_steps_ / 2 < range.stride && range.stride <= compaction_steps_ * 9 / 8;
@@ -111,7 +111,7 @@ std::optional<StepRange> CompactionSchedule::steps_that_renew_bases(const Retent
 
 std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention,
                                                 DiskRoom room) const {
-  const std::optional<StepRange> renewing = steps_that_renew_bases(retention, retention.committed.run);
+  const std::optional<StepRange> renewing = steps_that_renew_bases(retention);
   for (const auto& [version, slices] : catalog.versions()) {
     const auto is_held = [&, run = version.run](Step step) { return retention.holds(run, step); };
     if (!is_held(version.step) || !retention.runs.at(version.run).physics) continue;

@@ -37,8 +37,8 @@ class CompactionSchedule {
 
   // One large slice, or several small ones of one version, or none if no compaction is due.
   std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room) const;
-  // As Store::kept_steps_renew_bases. These are compacted while they are still recent.
-  std::optional<StepRange> steps_that_renew_bases(const Retention& retention, RunId run) const;
+  // As Store::kept_steps_renew_bases, for the run of `retention.committed`. They are compacted while still recent.
+  std::optional<StepRange> steps_that_renew_bases(const Retention& retention) const;
 
  private:
   uint64_t compaction_steps_;
