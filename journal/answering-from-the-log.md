@@ -88,8 +88,8 @@ One run was slower before its kill. The machine was busier then, but we did not 
 
 ## What comes next
 
-1. Hedge small queries at the front server, and let relays pass on partial answers. A silent owner still costs its first queries 0.6 s.
+1. Hedges, partial answers and a thread for lookups have [since been built](giving-way.md).
 2. Read the chunks of a log together. A followed particle takes one read for each change, one after another. This was not tried on a slow disk.
-3. Write a base every 48 steps, which halves the first replay, and give lookups a thread apart from replays.
+3. Write a base every 48 steps, which halves the first replay.
 4. Stop writing served steps, and keep the recent steps for as long as the disks allow.
 5. Vectorise `Grid::position` and the external potentials for AVX2, which has no 64-bit conversions.

@@ -1,6 +1,6 @@
 # The priority of queries
 
-Wide queries, bulk queries, indexing and background work run at niceness 15, against 5 for the step.
+Wide queries, bulk queries, indexing and background work run at niceness 15, against 5 for the step. [Giving way](giving-way.md) later added pauses, and moved two of them to 10.
 
 ## The problem
 
