@@ -61,12 +61,21 @@ One server slows to a quarter, another loses power, and the burst of pictures fo
 | That again | 0.17, 1.0, 6.5 | 0.62 | 5 | 1,640 |
 | One tenth for all | 0.16, 1.1, 3.3 | 1.3 | 40 | 1,760 |
 | Their own turns, as in 576f7f5a | 0.18, 0.69, 11 | 1.1 | 13 | 1,760 |
+| a4955e3e, with all the changes, but on two cores in place of four | 0.21, 1.0, 5.6 | 1.9 | 11 | 1,320 |
+
+So these days show no gain in the queries' times or in the steps. In the last one, all 22 sampled answers matched exports.
 
 ## Messages
 
 - Every call was checked every 0.15 s, and every reduction woke the loop every 0.05 s. With 150 pictures waiting, that makes 2,000 packets a second on one link. A call that waits for 3 s is now checked 5 times, and not 20.
 - Up to 16 slices look up a list of IDs in one piece of work, where each had its own.
 - A cutout from a few holders uses no relay, which only copied its bytes once more.
+
+## Scans
+
+We did not make scans faster. On the busy machine, `query_bench` took 22 ms for a profile of two million particles, 44 ms for a picture, and 55 ms with kinematics.
+Reading their 16 to 50 MB would take 2 to 5 ms, so they are about ten times slower than the roofline. Unpacking and finding each particle's bin take the most.
+On the 80 machines, wide scans took 3.5% of a full-speed core, against 13% for indexing and 9% for the loop and the network.
 
 ## Large cutouts
 
