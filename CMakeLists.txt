@@ -40,7 +40,7 @@ driftwell_module(cli USES app PkgConfig::tomlplusplus)
 set_source_files_properties(
   src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
   src/dynamics/diagnostics.cpp src/dynamics/external_field.cpp src/dynamics/kick_codec.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
-  src/dynamics/kick_reader.cpp src/dynamics/leapfrog.cpp src/store/indexed_slice.cpp
+  src/dynamics/black_holes.cpp src/dynamics/kick_reader.cpp src/dynamics/leapfrog.cpp src/store/indexed_slice.cpp
   src/query/holder/binner.cpp src/query/holder/quantities.cpp src/query/holder/smooth_potential.cpp
   src/query/holder/selector.cpp src/store/id_table.cpp src/query/holder/sums.cpp
   src/query/holder/cell_counts.cpp src/query/holder/slice_sample.cpp src/query/answers/image.cpp

@@ -124,7 +124,13 @@ void require_free_series(const EvolveOptions& options, uint64_t last_step) {
 }
 
 void write_snapshot(SerialRun& run, const std::filesystem::path& path, const SnapshotOptions& snapshot) {
-  const std::span<const Force> forces = snapshot.fields.acceleration ? run.compute_forces() : std::span<const Force>();
+  std::span<const Force> forces;
+  std::vector<Force> with_black_holes;
+  if (snapshot.fields.acceleration && snapshot.physics.has_hole_substeps()) {
+    forces = with_black_holes = compute_forces(snapshot.physics, run.particles());
+  } else if (snapshot.fields.acceleration) {
+    forces = run.compute_forces();
+  }
   SnapshotWriter writer(path, snapshot);
   writer.append(run.particles(), forces);
   writer.finish();

@@ -83,6 +83,14 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
       ->type_name("K")
       ->check(whole_number(1, kMaxSubsteps))
       ->group("Physics");
+  // Off (1) by default, since `watch-forces` cannot check such a run, and momentum is conserved less well. Turn it on,
+  // with 6, where black holes set the time step. A run is then about five times as fast. See journal/hole-substeps.md.
+  command
+      .add_option("--hole-substeps", choices.hole_substeps,
+                  "Black holes (type 5) pull their neighbours K times in each --dt, which can then be longer. Try 6")
+      ->type_name("K")
+      ->check(whole_number(1, kMaxHoleSubsteps))
+      ->group("Physics");
   const auto add_direction = [&](const char* flag, bool backward, const char* help) {
     return command
         .add_flag_callback(

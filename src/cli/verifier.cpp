@@ -108,6 +108,7 @@ PhysicsChoices choices_of(const Physics& physics, bool new_grid = false, MassSou
   return {.softening = physics.softening,
           .dt = physics.dt,
           .substeps = physics.substeps,
+          .hole_substeps = physics.hole_substeps,
           .G = physics.G,
           .kernel = physics.kernel,
           .accuracy = physics.accuracy,

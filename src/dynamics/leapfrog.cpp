@@ -1,4 +1,5 @@
-// A change is the slice's size before it, the places of the departed, the packed arrivals, and then the kicks.
+// A change is the slice's size before it, the places of the departed, the packed arrivals, any black holes' paths, and
+// then the kicks.
 #include "dynamics/leapfrog.h"
 
 #include <utility>
@@ -89,14 +90,22 @@ ByteView SliceStepper::last_kicks() const {
   return finished_.empty() ? oldest_kicks_ : finished_.back().kicks;
 }
 
+Motion::Offender SliceStepper::drift(const Motion& motion, const SharedPaths& paths, size_t begin, size_t end,
+                                     Direction direction) {
+  DW_CHECK(physics_.has_hole_substeps() == (paths != nullptr));
+  const Motion::Offender offender = motion.drift(particles_, begin, end, direction);
+  return offender || !paths ? offender : paths->deflect(particles_, begin, end, direction);
+}
+
 std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional<size_t> home) {
   DW_CHECK(!unfinished_);
   const Motion motion(physics_);
   for_chunks(particles_.size(), [&](Chunk chunk) {
-    require_on_grid(motion.drift(particles_, chunk.begin, chunk.end, Direction::forward), particles_, kTooFar);
+    require_on_grid(drift(motion, next_paths_.before_kick, chunk.begin, chunk.end, Direction::forward), particles_,
+                    kTooFar);
   });
 
-  Undo& undo = unfinished_.emplace(Undo{});
+  Undo& undo = unfinished_.emplace(Undo{.paths = std::exchange(next_paths_, {})});
   const std::vector<Cuts::Stray> strays = cuts.strays(particles_, home.value_or(SIZE_MAX));
   std::vector<Indices> bound_for(strays.empty() ? 0 : cuts.starts().size());
   undo.holes.reserve(strays.size());
@@ -131,9 +140,10 @@ Bytes SliceStepper::encode_migration(const Undo& step) const {
   const bool is_coded = Motion(physics_).kick_bytes() == kCodedKickBytes;
   ByteWriter out;
   out.put<uint64_t>((step.stayed + step.holes.size()) | (is_coded ? kKicksAreCoded : 0) |
-                    (last_kicks().empty() ? 0 : kKicksArePredicted));
+                    (last_kicks().empty() ? 0 : kKicksArePredicted) | (physics_.has_hole_substeps() ? kHasPaths : 0));
   out.put_bytes(encode_holes(step.holes));
   out.put_bytes(pack(particles_, step.stayed, particles_.size()));
+  if (physics_.has_hole_substeps()) out.put_bytes(step.paths.encode());
   return out.take();
 }
 
@@ -145,7 +155,7 @@ SliceStepper::Finished SliceStepper::kick_and_drift(const Kick& kick) {
     Summary sum;
     for_blocks(chunk, [&](size_t begin, size_t end) {
       sum.diagnostics += kick(begin, end);
-      require_on_grid(motion.drift(particles_, begin, end, Direction::forward), particles_, kTooFar);
+      require_on_grid(drift(motion, unfinished_->paths.after_kick, begin, end, Direction::forward), particles_, kTooFar);
       sum.tally += tally(particles_, begin, end);
       sum.box += bounds(particles_, begin, end);
       raise_speeds(sum.speeds, particles_, begin, end);
@@ -257,7 +267,7 @@ void SliceStepper::undo_migration(const Undo& undo) {
   restore_particles(particles_, undo.holes, undo.departed);
   const Motion motion(physics_);
   for_chunks(particles_.size(),
-             [&](Chunk chunk) { motion.drift(particles_, chunk.begin, chunk.end, Direction::backward); });
+             [&](Chunk chunk) { drift(motion, undo.paths.before_kick, chunk.begin, chunk.end, Direction::backward); });
 }
 
 void SliceStepper::rewind(size_t steps) {
@@ -267,7 +277,7 @@ void SliceStepper::rewind(size_t steps) {
   const Motion motion(physics_);
   for (; steps > 0; --steps) {
     for_chunks(particles_.size(), [&](Chunk chunk) {
-      motion.drift(particles_, chunk.begin, chunk.end, Direction::backward);
+      drift(motion, finished_.back().paths.after_kick, chunk.begin, chunk.end, Direction::backward);
       motion.kick(particles_, chunk.begin, chunk.end, finished_.back().kicks, Direction::backward);
     });
     undo_migration(finished_.back());

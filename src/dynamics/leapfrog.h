@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "dynamics/black_holes.h"
 #include "dynamics/diagnostics.h"
 #include "gravity/force_pass.h"
 #include "world/digest.h"
@@ -40,6 +41,9 @@ class SliceStepper {
 
   // On each axis, the greatest speed, to within one unit, of the particles that it has had since its last `finish`.
   const Speeds& greatest_speeds() const { return greatest_speeds_; }
+
+  // A run with hole substeps needs this before `depart`, and again before `finish`.
+  void set_paths(StepPaths paths) { (unfinished_ ? unfinished_->paths : next_paths_) = std::move(paths); }
 
   // Drifts half a step and gives up the particles that then lie outside range `home`, by their new range. With no
   // home the slice is being dissolved, and all of them go. Throws OffGridError, and is then of no further use.
@@ -93,8 +97,10 @@ class SliceStepper {
     Particles departed;
     size_t stayed = 0;  // The arrivals follow these.
     Bytes kicks;
+    StepPaths paths;
   };
 
+  Motion::Offender drift(const Motion& motion, const SharedPaths& paths, size_t begin, size_t end, Direction direction);
   Bytes encode_migration(const Undo& step) const;
   template <class Kick>
   Finished kick_and_drift(const Kick& kick);
@@ -104,6 +110,7 @@ class SliceStepper {
   Particles particles_;
   Bytes oldest_kicks_;  // The last kicks before the steps in `finished_`.
   Speeds greatest_speeds_{};
+  StepPaths next_paths_;
   std::optional<Undo> unfinished_;
   std::deque<Undo> finished_;  // Oldest first.
 };

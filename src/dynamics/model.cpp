@@ -40,7 +40,7 @@ void set_defaults(Recipe& recipe, uint64_t count, double G, double length_scale,
   const double dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * length_scale / speed_scale;
   recipe.softening = kReferenceSoftening * spacing * length_scale;
   recipe.benchmark_step = dt;
-  recipe.time_step = [dt](double) { return dt; };
+  recipe.time_step = [dt](double, uint32_t) { return dt; };
 }
 
 void add_galaxy(Recipe& recipe, const Galaxy& galaxy, const Placement& placement, uint64_t count) {
@@ -80,7 +80,7 @@ Recipe sphere(KeyValues& parameters, uint64_t count, double G) {
       .size = radius};
   set_defaults(recipe, count, G, radius / usual_radius, mass / kReferenceSphereMass);
   const auto n = static_cast<double>(count);
-  recipe.time_step = [=](double softening) {
+  recipe.time_step = [=](double softening, uint32_t) {
     if (!cold) {
       const double smooth = kPlummerPeakAcceleration * mass / (radius * radius);
       const double grainy =
@@ -183,7 +183,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
     defaults_.softening[part.type] = recipe.softening_of(part.type);
   }
   time_step_ = std::move(recipe.time_step);
-  defaults_.dt = time_step_(smallest_softening_);
+  defaults_.dt = time_step_(smallest_softening_, 1);
   benchmark_step_ = recipe.benchmark_step;
   is_benchmark_ = recipe.is_benchmark;
   check_ = std::move(recipe.check);
@@ -195,8 +195,9 @@ void Model::check() const {
   if (check_) check_();
 }
 
-double Model::time_step(double softening, ModelDefaults defaults) const {
-  return defaults == ModelDefaults::before_0_6 && benchmark_step_ ? *benchmark_step_ : time_step_(softening);
+double Model::time_step(double softening, ModelDefaults defaults, uint32_t hole_substeps) const {
+  return defaults == ModelDefaults::before_0_6 && benchmark_step_ ? *benchmark_step_
+                                                                  : time_step_(softening, hole_substeps);
 }
 
 Physics Model::physics(ModelDefaults defaults) const {

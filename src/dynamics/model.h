@@ -53,7 +53,7 @@ class Model {
   // The softening, dt and G that suit the model. Has no grid.
   const Physics& defaults() const { return defaults_; }
   // The default dt for a run whose smallest softening is this.
-  double time_step(double softening, ModelDefaults defaults) const;
+  double time_step(double softening, ModelDefaults defaults, uint32_t hole_substeps = 1) const;
   // With those defaults, and the grid that goes with them.
   Physics physics(ModelDefaults defaults = ModelDefaults::current) const;
   // Its particles and its time step never change, even where that step is too coarse.
@@ -77,7 +77,7 @@ class Model {
   InputExtent extent_;
   Physics defaults_;
   double smallest_softening_ = INFINITY;
-  std::function<double(double softening)> time_step_;
+  decltype(Recipe::time_step) time_step_;
   std::optional<double> benchmark_step_;
   bool is_benchmark_ = false;
   std::function<void()> check_;

@@ -24,6 +24,7 @@ class Motion {
 
   // Half a step, of the particles in [begin, end).
   Offender drift(Particles& particles, size_t begin, size_t end, Direction direction) const;
+  double drift_scale() const { return drift_scale_; }
 
   // `kicks` are those of all the particles: the words for x, then for y, then for z.
   size_t kick_bytes() const { return 3 * (wide_ ? sizeof(int32_t) : sizeof(int16_t)); }

@@ -19,7 +19,6 @@ constexpr double kMaxModelParticles = 1e12;  // Their numbers fit below the gala
 constexpr uint8_t kHaloType = 1;
 constexpr uint8_t kDiscType = 2;
 constexpr uint8_t kBulgeType = 3;
-constexpr uint8_t kBlackHoleType = 5;
 
 // The mass profiles of an encounter's galaxies whose particles come from elsewhere, by their numbers.
 using ImportedGalaxies = std::map<uint64_t, Profile>;
@@ -41,7 +40,7 @@ struct Recipe {
   double softening = 0;
   std::array<double, kTypes> own_softenings{};  // 0 for a type that has that one.
   // The default time step, for a run whose smallest softening is this.
-  std::function<double(double softening)> time_step;
+  std::function<double(double softening, uint32_t hole_substeps)> time_step;
   // The benchmark's step, scaled to this model. Before release 0.6 it was the default of the spheres too.
   std::optional<double> benchmark_step;
   bool is_benchmark = false;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "dynamics/black_holes.h"
 #include "dynamics/kick_reader.h"
 #include "dynamics/migration.h"
 #include "dynamics/motion.h"
@@ -25,7 +26,8 @@ class Replay {
     size_t size = slice.size();
     bool has_kicks = last_kicks.size() == size * kCodedKickBytes;
     for (const ByteView bytes : changes) {
-      const Change& change = changes_.emplace_back(bytes, motion_.kick_bytes());
+      Change& change = changes_.emplace_back(bytes, motion_.kick_bytes());
+      change.black_holes = StepPaths::decode(physics, change.paths);
       if (change.count_before != size) throw DataError("a change is for a slice of another size");
       if (change.is_predicted && !has_kicks) throw DataError("a change is coded against kicks that are not known");
       size = change.count;
@@ -54,6 +56,7 @@ class Replay {
   struct Change : ChangeParts {
     using ChangeParts::ChangeParts;
 
+    StepPaths black_holes;
     std::optional<size_t> tally;  // The number of the tally that is taken after it.
     // The holes in the body, with the particles that fill them and their last kicks.
     Indices filled;
@@ -144,13 +147,20 @@ class Replay {
   // In these two, `kicks` has the last kick of each of the particles that they move, from `first` on.
   void begin(size_t first, std::span<KickWords> kicks) {
     if (changes_.front().is_predicted) load_kicks(last_kicks_, first, kicks);
-    motion_.drift(slice_, first, first + kicks.size(), Direction::forward);
+    drift_into(changes_.front(), first, first + kicks.size());
+  }
+
+  void drift_into(const Change& change, size_t first, size_t end) {
+    motion_.drift(slice_, first, end, Direction::forward);
+    if (const SharedPaths& paths = change.black_holes.before_kick)
+      paths->deflect(slice_, first, end, Direction::forward);
   }
 
   Tally advance(const Change& change, KickReader& reader, size_t first, std::span<KickWords> kicks) {
     const size_t end = first + kicks.size();
     const bool is_last = &change == &changes_.back();
-    const auto until = is_last || change.tally ? Motion::Until::end_of_step : Motion::Until::middle_of_next;
+    const SharedPaths& paths = change.black_holes.after_kick;
+    const auto until = is_last || change.tally || paths ? Motion::Until::end_of_step : Motion::Until::middle_of_next;
     if (change.is_coded) {
       if (!change.is_predicted) std::ranges::fill(kicks, 0);
       reader.read(kicks.size(), kicks.data());
@@ -159,9 +169,10 @@ class Replay {
     } else {
       motion_.advance(slice_, first, end, change.kicks.front(), until);
     }
-    if (!change.tally) return {};
-    const Tally sum = tally(slice_, first, end);
-    if (!is_last) motion_.drift(slice_, first, end, Direction::forward);
+    if (until == Motion::Until::middle_of_next) return {};
+    if (paths) paths->deflect(slice_, first, end, Direction::forward);
+    const Tally sum = change.tally ? tally(slice_, first, end) : Tally();
+    if (!is_last) drift_into(*std::next(&change), first, end);
     return sum;
   }
 
@@ -181,9 +192,10 @@ ChangeParts::ChangeParts(ByteView change, size_t kick_bytes) {
   const auto head = in.get<uint64_t>();
   is_coded = (head & kKicksAreCoded) != 0;
   is_predicted = is_coded && (head & kKicksArePredicted) != 0;
-  count_before = head & ~(kKicksAreCoded | kKicksArePredicted);
+  count_before = head & ~(kKicksAreCoded | kKicksArePredicted | kHasPaths);
   holes = in.get_bytes();
   arrivals = in.get_bytes();
+  if ((head & kHasPaths) != 0) paths = in.get_bytes();
   const size_t departed = count_holes(holes);
   const auto arrived = ByteReader(arrivals).get<uint64_t>();
   if (count_before > UINT32_MAX || departed > count_before || arrived > arrivals.size()) {

@@ -12,6 +12,7 @@ namespace driftwell {
 // The first field of a change is the slice's size before it, with these flags in its highest bits.
 constexpr uint64_t kKicksAreCoded = uint64_t{1} << 63;      // By kick_codec.h. Otherwise they are plain words.
 constexpr uint64_t kKicksArePredicted = uint64_t{1} << 62;  // They are coded against the last kicks, not against zeros.
+constexpr uint64_t kHasPaths = uint64_t{1} << 61;           // Of black holes, after the arrivals.
 
 // The parts of one leapfrog step's change, pointing into its bytes.
 struct ChangeParts {
@@ -25,6 +26,7 @@ struct ChangeParts {
   bool is_predicted = false;
   ByteView holes;
   ByteView arrivals;            // Packed, as they were in the middle of the step.
+  ByteView paths;               // See StepPaths.
   std::vector<ByteView> kicks;  // The code of each chunk, or else all the plain words in one piece.
 };
 

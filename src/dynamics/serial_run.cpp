@@ -41,6 +41,11 @@ SerialRun::SerialRun(const Physics& physics, Particles particles)
 
 void SerialRun::drift() {
   pass_.reset();
+  if (physics_.has_hole_substeps()) {
+    black_holes_ =
+        BlackHoleStep(physics_, black_holes_ ? black_holes_->holes_afterwards() : black_holes_among(particles()));
+    stepper_.set_paths(black_holes_->paths());
+  }
   stepper_.depart(decomposition_->cuts, 0);
 }
 
@@ -52,8 +57,13 @@ std::span<const Force> SerialRun::compute_forces() {
 }
 
 SliceStepper::Finished SerialRun::kick_and_drift() {
-  SliceStepper::Finished finished =
-      stepper_.finish(pass_->forces(0), SliceStepper::Record::nothing, pass_->doubtful_forces(0));
+  if (black_holes_) {
+    black_holes_->kick(std::array{black_holes_->pulls_of(std::array{&particles()})});
+    black_holes_->complete_forces(particles(), pass_->forces(0), with_black_holes_);
+    stepper_.set_paths(black_holes_->paths());
+  }
+  const std::span<const Force> forces = black_holes_ ? with_black_holes_ : pass_->forces(0);
+  SliceStepper::Finished finished = stepper_.finish(forces, SliceStepper::Record::nothing, pass_->doubtful_forces(0));
   stepper_.forget(0);
   return finished;
 }

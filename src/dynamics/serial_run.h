@@ -18,7 +18,7 @@ class SerialRun {
   // A leapfrog step is these three in turn. They are apart so that the caller can time them. Both drifts throw
   // OffGridError.
   void drift();
-  // At the present positions. Lasts until the next call of anything but `kick_and_drift`.
+  // The tree's, at the present positions. Lasts until the next call of anything but `kick_and_drift`.
   std::span<const Force> compute_forces();
   SliceStepper::Finished kick_and_drift();
 
@@ -28,6 +28,8 @@ class SerialRun {
   SliceStepper stepper_;
   Gravity gravity_;
   std::unique_ptr<ForcePass> pass_;
+  std::optional<BlackHoleStep> black_holes_;  // Of the step that is under way, or else of the last.
+  std::vector<Force> with_black_holes_;
 };
 
 }  // namespace driftwell

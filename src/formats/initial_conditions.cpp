@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/key_values.h"
+#include "dynamics/black_holes.h"
 #include "dynamics/external_field.h"
 #include "formats/box_size.h"
 #include "formats/cosmology.h"
@@ -52,6 +53,19 @@ double smallest_softening(const Physics& physics) {
   return smallest;
 }
 
+void check_hole_substeps(const Physics& physics) {
+  if (physics.hole_substeps < 1 || physics.hole_substeps > kMaxHoleSubsteps) {
+    throw InputError("--hole-substeps must be from 1 to {}, not {}", kMaxHoleSubsteps, physics.hole_substeps);
+  }
+  if (!physics.has_hole_substeps()) return;
+  if (physics.softening[kBlackHoleType] == 0) {
+    throw InputError("--hole-substeps needs black holes, and the input has no particle of type 5");
+  }
+  if (physics.version < kFirstVersionWithHoleSubsteps) {
+    throw InputError("--hole-substeps needs --physics-version {} or later", kFirstVersionWithHoleSubsteps);
+  }
+}
+
 // All but the grid.
 Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physics>& defaults, const TypeSet& present) {
   const char* missing = !choices.softening ? "--softening" : !choices.dt ? "--dt" : !choices.G ? "--G" : nullptr;
@@ -65,6 +79,7 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
                   .external = choices.external.value_or(given.external),
                   .version = choices.version.value_or(given.version),
                   .substeps = choices.substeps.value_or(given.substeps),
+                  .hole_substeps = choices.hole_substeps.value_or(present[kBlackHoleType] ? given.hole_substeps : 1),
                   .guards_dt = given.guards_dt && !choices.dt};
   if (!choices.version && (given.version < kOldestPhysicsVersion || given.version > kPhysicsVersion)) {
     throw InputError(
@@ -84,6 +99,7 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
   if (physics.substeps < 1 || physics.substeps > kMaxSubsteps) {
     throw InputError("--substeps must be from 1 to {}, not {}", kMaxSubsteps, physics.substeps);
   }
+  check_hole_substeps(physics);
   if (choices.backward) {
     if (!*choices.backward && choices.dt && *choices.dt < 0) throw InputError("--forward contradicts a negative --dt");
     physics.dt = std::copysign(physics.dt, *choices.backward ? -1 : 1);
@@ -285,6 +301,9 @@ InitialConditions open_source(const std::shared_ptr<const ParticleSource>& sourc
   TypeSet present{};
   for (int type = 0; type < kTypes; ++type) present[type] = header.counts[type] > 0;
   InitialConditions initial{.physics = settle_physics(choices, exported, present), .start_time = header.time};
+  if (initial.physics.has_hole_substeps() && header.counts[kBlackHoleType] > kMaxBlackHoles) {
+    throw InputError("{}: {}, and it has {}", ic, too_many_black_holes(), header.counts[kBlackHoleType]);
+  }
   note_kept_version(choices, initial);
   if (!choices.ignore_units) {
     initial.units = settle_units({header.units.value_or(Units{}), header.stated_units, header.hubble}, choices,
@@ -394,8 +413,9 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
   const std::shared_ptr<const Model> model = Model::parse(text, choices.G);
   Physics physics = settle_physics(choices, model->defaults(), softened_types(model->defaults()));
   if (!choices.dt) {
-    physics.dt =
-        std::copysign(model->time_step(smallest_softening(physics), defaults_for(choices.version)), physics.dt);
+    physics.dt = std::copysign(
+        model->time_step(smallest_softening(physics), defaults_for(choices.version), physics.hole_substeps),
+        physics.dt);
     physics.guards_dt = !model->is_benchmark() && defaults_for(choices.version) == ModelDefaults::current;
   }
   physics.grid = choose_grid(model->extent(), physics);

@@ -21,6 +21,7 @@ struct PhysicsChoices {
   std::optional<double> dt;
   std::optional<bool> backward;  // Sets the sign of the time step, whether that was given or is the input's own.
   std::optional<uint32_t> substeps;
+  std::optional<uint32_t> hole_substeps;
   std::optional<double> G;
   std::optional<Kernel> kernel;
   std::optional<double> accuracy;

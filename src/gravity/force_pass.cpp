@@ -63,7 +63,7 @@ ForceUnits force_units(const Physics& physics) {
 std::vector<Force> compute_forces(const Physics& physics, const Particles& particles) {
   limit_simd_from_environment();
   const auto decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts({Key{}}), {kOnlyServer}});
-  const fmm::Rules rules(physics);
+  const fmm::Rules rules(physics.without_hole_substeps());
   fmm::Workspace workspace;
   fmm::Pass pass(rules, {kOnlyServer, decomposition, {{0, &particles}}}, {RangeForecast()}, workspace);
   finish_alone(pass, particles.size());

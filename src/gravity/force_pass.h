@@ -157,7 +157,8 @@ void finish_alone(ForcePass& pass, uint64_t count);
 // Repeats the work in a sample, and tells whether it gives the same bits. Bad bytes throw DataError.
 bool audit(const Physics& physics, ByteView sample);
 
-// What a server keeps from one pass to the next: memory, and hints that change timing but never a result.
+// What a server keeps from one pass to the next: memory, and hints that change timing but never a result. In a run
+// with hole substeps, its passes take the black holes for tracers, which `compute_forces` never does.
 class Gravity {
  public:
   explicit Gravity(const Physics& physics);

@@ -121,9 +121,9 @@ constexpr float kMostCells = 0x1p15F;
 }  // namespace
 
 Rules::Rules(const Physics& physics)
-    : plummer(physics.kernel == Kernel::plummer),
-      precise(physics.accuracy < kPreciseBelow),
-      inverse_mass_scale(1 / physics.grid.mass_scale) {
+    : plummer(physics.kernel == Kernel::plummer), precise(physics.accuracy < kPreciseBelow) {
+  mass_factor.fill(1 / physics.grid.mass_scale);
+  if (physics.has_hole_substeps()) mass_factor[kBlackHoleType] = 0;
   std::set<double> lengths(physics.softening.begin(), physics.softening.end());
   if (lengths.size() > 1) lengths.erase(0);
   mixed = lengths.size() > 1;

@@ -72,7 +72,7 @@ struct Rules {
   std::array<uint8_t, kTypes> class_of_type{};
   std::array<float, 8> kernel_size{};  // For each class: the spline's reach, or Plummer's length.
   std::array<double, 8> exact_kernel_size{};
-  double inverse_mass_scale;
+  std::array<double, kTypes> mass_factor;  // It is 0 for black holes that have substeps.
 
   Criteria upper;  // For targets above the buckets, whose acceleration is known only roughly.
   Criteria lower;  // For the buckets and all that is inside them.
@@ -107,7 +107,7 @@ struct Rules {
   // For the walk of a tree with this many particles.
   Rules for_tree(const Cell& root, uint64_t count) const;
 
-  float mass_of(double user_mass) const { return static_cast<float>(user_mass * inverse_mass_scale); }
+  float mass_of(double user_mass, uint8_t type) const { return static_cast<float>(user_mass * mass_factor[type]); }
 };
 
 }  // namespace driftwell::fmm

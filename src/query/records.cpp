@@ -166,6 +166,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
           {"start_time", run.start_time() - from_wire(run.physics()).time_since_start(run.start_time_step())},
           {"dt", run.physics().dt()},
           {"substeps", std::max(run.physics().substeps(), 1U)},
+          {"hole_substeps", std::max(run.physics().hole_substeps(), 1U)},
           {"G", run.physics().g()},
           {"softening", run.physics().softening()},
           {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},

@@ -81,6 +81,12 @@ bool Distribution::is_complete() const {
                      [](const auto& entry) { return entry.second.has_tree() && entry.second.unexpected().empty(); });
 }
 
+std::vector<Bytes> Distribution::black_holes() const {
+  std::vector<Bytes> parts;
+  for (const auto& [server, state] : states_) parts.push_back(state.black_holes());
+  return parts;
+}
+
 Forecast Distribution::for_repeat(ServerId self) const {
   Forecast forecast;
   for (const uint64_t count : counts_) forecast.ranges.push_back(RangeForecast::exactly(count));

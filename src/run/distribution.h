@@ -28,6 +28,9 @@ class Distribution {
   // All particles are with their owners, and every owner has built its tree. Otherwise the round must be repeated.
   bool is_complete() const;
 
+  // Each worker's DomainState::black_holes.
+  std::vector<Bytes> black_holes() const;
+
   // For a repeat of the round. This forecast is exact. It has no receivers, as all batches are under way already.
   Forecast for_repeat(ServerId self) const;
   // For the first round of the next leapfrog step, under the plan `next`. It may prove wrong. There is none if that

@@ -267,8 +267,25 @@ void LocalDomain::take_ownership(const Assignment& assignment, Step committed) {
   });
 }
 
-Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
-  if (substeps_ == 0) take_ownership(assignment, committed);
+Bytes LocalDomain::own_black_holes(const Assignment& assignment, Step committed) {
+  take_ownership(assignment, committed);
+  Particles holes;
+  for (const auto& [id, slice] : slices_) holes.append(black_holes_among(slice.stepper.particles()));
+  return pack(holes);
+}
+
+void LocalDomain::follow_black_holes(const std::optional<std::vector<Bytes>>& census) {
+  DW_CHECK(census || black_holes_);
+  Particles holes = census ? Particles() : black_holes_->holes_afterwards();
+  for (size_t i = 0; census && i < census->size(); ++i) holes.append(unpack((*census)[i]));
+  black_holes_.emplace(physics_, holes);
+  for (auto& [id, slice] : slices_) slice.stepper.set_paths(black_holes_->paths());
+}
+
+Departures LocalDomain::depart(const Assignment& assignment, Step committed,
+                               const std::optional<std::vector<Bytes>>& census) {
+  if (substeps_ == 0 && !census) take_ownership(assignment, committed);
+  if (physics_.has_hole_substeps()) follow_black_holes(census);
   const Layout& layout = *assignment.layout;
   struct Leaving {
     SliceId id;
@@ -423,7 +440,7 @@ GuestTurn LocalDomain::begin_guest(const Assignment& assignment, const pb::WalkR
       static_cast<uint64_t>(count * balance::kMemoryBytesOwned + arrivals * balance::kMemoryBytesArrived);
   // A hot slice is worth more than a guest, since it also shortens a recovery.
   const bool fits = memory_bytes_ == 0 || owned_bytes_ + hot_.bytes() + bytes <= memory_bytes_;
-  if (!fits) return {.result = pb::WalkResult()};
+  if (!fits || physics_.has_hole_substeps()) return {.result = pb::WalkResult()};
   guests_bytes_ = std::max(guests_bytes_, bytes);
   leave_the_rest_to_hot_slices();
   std::optional<SliceState> slice =
@@ -461,19 +478,23 @@ TreeSummary LocalDomain::summarize(const Assignment& assignment, double reach_ma
   const Layout& layout = *assignment.layout;
   const double grid_steps_per_speed = std::abs(physics_.dt) * physics_.grid.velocity_unit / physics_.grid.position_unit;
   std::vector<GridBox> boxes;
+  std::vector<const Particles*> slices;
   for (size_t i = 0; i < layout.owned.size(); ++i) {
     const SliceStepper& stepper = slices_.at(layout.plan->slices[layout.owned[i]].id).stepper;
+    slices.push_back(&stepper.particles());
     std::array<double, 3> distances;
     for (int axis = 0; axis < 3; ++axis) {
       distances[axis] = reach_margin * grid_steps_per_speed * static_cast<double>(stepper.greatest_speeds()[axis]);
     }
     for (const GridBox& box : pass_->boxes(i)) boxes.push_back(widened(box, distances));
   }
-  return {pass_->summaries(), ranges_touching(layout.decomposition->cuts, boxes)};
+  return {pass_->summaries(), ranges_touching(layout.decomposition->cuts, boxes),
+          physics_.has_hole_substeps() ? black_holes_->pulls_of(slices) : Bytes()};
 }
 
 void LocalDomain::receive_top(TopOfTree top) {
   staying_.clear();  // The round will not be repeated.
+  if (physics_.has_hole_substeps()) black_holes_->kick(top.pulls_on_black_holes);
   pass_->receive_top(std::move(top.summaries), top.count);
 }
 
@@ -491,7 +512,13 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     const SlicePlan& plan = layout.plan->slices[layout.owned[i]];
     Slice& slice = slices_.at(plan.id);
     const auto record = is_stored_whole(physics_) ? SliceStepper::Record::nothing : SliceStepper::Record::change;
-    const std::span<const Force> forces = pass_->forces(i);
+    std::span<const Force> forces = pass_->forces(i);
+    std::vector<Force> with_black_holes;
+    if (physics_.has_hole_substeps()) {
+      black_holes_->complete_forces(slice.stepper.particles(), forces, with_black_holes);
+      forces = with_black_holes;
+      slice.stepper.set_paths(black_holes_->paths());
+    }
     SliceStepper::Finished& finished = slices[i].finished;
     if (std::optional<DelegatedSlices::Result> result = delegated_.take_result(i)) {
       finished = slice.stepper.finish_with(std::move(result->kicks));

@@ -62,12 +62,14 @@ struct PassTurn {
 struct TreeSummary {
   Bytes summaries;
   std::vector<uint32_t> reach;  // The ranges that its particles can get to in the next leapfrog step.
+  Bytes pulls_on_black_holes;
 };
 
 // See ForcePass::receive_top.
 struct TopOfTree {
   std::vector<Bytes> summaries;
   uint64_t count;
+  std::vector<Bytes> pulls_on_black_holes;
 };
 
 class LocalDomain {
@@ -89,7 +91,9 @@ class LocalDomain {
   void prepare(SliceState slice);
 
   // A leapfrog step, in order. A step is `Physics::substeps` of them. No step up to `committed` will ever be undone.
-  Departures depart(const Assignment& assignment, Step committed);
+  // `census` has every worker's `own_black_holes`, if those were asked for before this step.
+  Bytes own_black_holes(const Assignment& assignment, Step committed);
+  Departures depart(const Assignment& assignment, Step committed, const std::optional<std::vector<Bytes>>& census = {});
   // Takes in the migrants, begins a force pass, and returns the size of each owned slice. A second call replaces the
   // first. A slice takes its arrivals in the order of the slices that they come from, and only once from each, so its
   // record has the same bytes whoever computes it and whoever sent them.
@@ -156,6 +160,7 @@ class LocalDomain {
   GuestTurn give_up_guest(const Error& error);
   void generate(const Assignment& assignment);
   void take_ownership(const Assignment& assignment, Step committed);
+  void follow_black_holes(const std::optional<std::vector<Bytes>>& census);
   Departures address(std::map<Route, Particles> migrants, const Assignment& assignment);
   void add_substep(Slice& slice, SharedBytes change) const;
   std::optional<Bytes> preview(const Assignment& assignment) const;
@@ -176,6 +181,7 @@ class LocalDomain {
   std::map<Route, Particles> staying_;  // Migrants between this server's own slices.
   uint32_t substeps_ = 0;               // The finished leapfrog steps of the step that is under way.
   Version last_copied_;
+  std::optional<BlackHoleStep> black_holes_;  // Of the leapfrog step that is under way, or else of the last.
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
   std::unique_ptr<ForcePass> finished_pass_;

@@ -258,6 +258,7 @@ std::optional<Job> StepRunner::next_job() {
 void StepRunner::follow_walk() {
   const std::optional<Round> round = task_ ? task_->planted_round() : std::nullopt;
   if (!round || task_->substep() > 0 || context_.physics.substeps >= kSubstepsStoredWhole) return;
+  if (context_.physics.has_hole_substeps()) return;  // A guest does not follow the black holes.
   if (std::exchange(hedged_round_, round) != round) {
     hedger_.begin(assignments_.at(step_), *round);
     helper_.begin(assignments_.at(step_), *round);
@@ -339,6 +340,7 @@ std::optional<Job> StepRunner::begin_step() {
   }
 
   context_.distribution.reset();
+  context_.black_holes_known_to.reset();
   replicator_.send_all();
   return Job{"drift",
              [&domain = context_.domain, assignment = found->second, committed = committed_] {

@@ -276,6 +276,29 @@ TEST(StepRunner, ForeseesMigrationWhenCutsMoveAndSlicesChangeHands) {
   EXPECT_EQ(pool.rounds.size(), 5U);
 }
 
+TEST(StepRunner, TakesACensusOfBlackHolesOnlyForNewWorkers) {
+  Particles particles = random_particles(5000, 11);
+  for (const size_t i : {3, 1400, 4000}) {
+    particles.type[i] = kBlackHoleType;
+    particles.mass[i] *= 300;
+  }
+  Physics physics = test_physics();
+  physics.softening[kBlackHoleType] = 0.05;
+  physics.hole_substeps = 4;
+  std::vector plans(7, plan_for(particles, {1, 1, 2, 3, 4}, 4));
+  plans[2].slices[1].owner = std::exchange(plans[2].slices[1].backups[0], 1);
+  plans[3] = plans[5] = plans[2];
+  plans[3].slices.pop_back();  // Server 4 is drained, stands by, and returns.
+  plans[4] = plans[3];
+  plans[5].slices.back().id = 100;
+  plans[6] = plans[5];
+  for (const size_t group_size : {2, 4}) {
+    const SmallPool pool(particles, plans, {.seed = group_size, .group_size = group_size, .physics = physics});
+    EXPECT_EQ(pool.tallies, serial_tallies(particles, 6, physics));
+    EXPECT_EQ(pool.rounds.size(), 6U + 2 + 2);
+  }
+}
+
 // Server 2 dies after step 4, and the others go on from step 3. Server 3 backs up its slice, which is then dissolved.
 void lose_a_server(SmallPool& pool, const Particles& particles, Plan plan) {
   plan.parents.erase(2);

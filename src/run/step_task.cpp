@@ -1,5 +1,7 @@
 #include "run/step_task.h"
 
+#include <algorithm>
+
 namespace driftwell {
 namespace {
 
@@ -20,11 +22,22 @@ void send_cell_messages(RunContext& context, Round round, std::vector<ForcePass:
 }
 
 StepTask::StepTask(RunContext& context, SharedAssignment assignment, Step committed)
-    : context_(context), assignment_(std::move(assignment)), committed_(committed), round_{assignment_->version.step} {}
+    : context_(context), assignment_(std::move(assignment)), committed_(committed), round_{assignment_->version.step} {
+  if (needs_census()) stage_ = Stage::census;
+}
+
+// All workers come to the same answer.
+bool StepTask::needs_census() const {
+  const SharedLayout& known_to = context_.black_holes_known_to;
+  return context_.physics.has_hole_substeps() &&
+         !(known_to && std::ranges::includes(known_to->workers, assignment_->layout->workers));
+}
 
 std::optional<Job> StepTask::next_job() {
   if (migrants_) migrants_->answer_requests(round_);
   switch (stage_) {
+    case Stage::census:
+      return take_census();
     case Stage::drift:
       return drift();
     case Stage::migrate:
@@ -60,12 +73,24 @@ StepOutput StepTask::take_output() {
   return std::move(output_);
 }
 
-Job StepTask::drift() {
+Job StepTask::take_census() {
   return make_job(
       "drift",
       [&domain = context_.domain, assignment = assignment_, committed = committed_] {
-        return domain.depart(*assignment, committed);
+        return domain.own_black_holes(*assignment, committed);
       },
+      [this](Bytes black_holes) {
+        own_black_holes_ = std::move(black_holes);
+        counts_.assign(assignment_->layout->owned.size(), 0);
+        publish(std::nullopt);
+      });
+}
+
+Job StepTask::drift() {
+  return make_job(
+      "drift",
+      [&domain = context_.domain, assignment = assignment_, committed = committed_,
+       census = std::exchange(census_, std::nullopt)] { return domain.depart(*assignment, committed, census); },
       [this](Departures departures) { send_migrants(std::move(departures)); });
 }
 
@@ -126,9 +151,12 @@ void StepTask::publish(std::optional<TreeSummary> tree) {
   pb::DomainState& state = *summary.mutable_state();
   state.set_server(context_.self);
   state.mutable_counts()->Add(counts_.begin(), counts_.end());
-  if (!is_repeat_) state.mutable_unexpected()->Add(migrants_->unexpected().begin(), migrants_->unexpected().end());
+  if (own_black_holes_) state.set_black_holes(*own_black_holes_);
+  if (migrants_ && !is_repeat_)
+    state.mutable_unexpected()->Add(migrants_->unexpected().begin(), migrants_->unexpected().end());
   if (tree) {
     state.set_has_tree(true);
+    state.set_black_holes(std::move(tree->pulls_on_black_holes));
     state.mutable_reach()->Add(tree->reach.begin(), tree->reach.end());
     summary.set_summaries(std::move(tree->summaries));
   }
@@ -144,8 +172,16 @@ std::optional<Job> StepTask::forward() {
 std::optional<Job> StepTask::await_top() {
   std::optional<SummaryExchange::Result> result = summaries_->collect();
   if (!result) return std::nullopt;
-  if (result->distribution.is_complete()) {
+  if (std::exchange(own_black_holes_, std::nullopt)) {
+    census_ = result->distribution.black_holes();
+    round_ = round_.next();
+    stage_ = Stage::drift;
+  } else if (result->distribution.is_complete()) {
     top_ = {std::move(result->summaries), result->distribution.count()};
+    if (context_.physics.has_hole_substeps()) {
+      top_->pulls_on_black_holes = result->distribution.black_holes();
+      context_.black_holes_known_to = assignment_->layout;
+    }
     context_.distribution = std::make_shared<const Distribution>(std::move(result->distribution));
     migrants_.reset();
     pass_has_work_ = true;

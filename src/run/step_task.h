@@ -9,6 +9,9 @@
 //
 // A round that follows a right forecast is complete. Otherwise all workers learn from it where every particle is, and
 // their second round cannot fail. So a wrong forecast costs time, and never changes a result.
+//
+// With hole substeps, a drift needs all black holes. Each worker follows them from step to step. If some worker is new,
+// a round that only tells where they are comes first: census --> forward --> await_top --> drift.
 #pragma once
 
 #include <optional>
@@ -22,6 +25,7 @@ namespace driftwell {
 class StepTask {
  public:
   enum class Stage {
+    census,     // Publishes its black holes.
     drift,      // Drifts half a step, and sends the particles that have left its slices.
     migrate,    // Waits for the migrants of the servers near it, and takes them in.
     build,      // Builds its part of the tree, and sends the summaries to its group.
@@ -56,6 +60,8 @@ class StepTask {
   StepOutput take_output();
 
  private:
+  bool needs_census() const;
+  Job take_census();
   Job drift();
   void send_migrants(Departures departures);
   std::optional<Job> take_in_migrants();
@@ -75,6 +81,8 @@ class StepTask {
   Round round_;
   std::optional<Round> finished_round_;
   bool is_repeat_ = false;
+  std::optional<Bytes> own_black_holes_;      // During a census.
+  std::optional<std::vector<Bytes>> census_;  // Its result, until the drift has it.
   std::optional<Forecast> forecast_;
   std::optional<MigrantExchange> migrants_;
   std::optional<SummaryExchange> summaries_;

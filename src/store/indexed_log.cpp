@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dynamics/black_holes.h"
 #include "dynamics/kick_reader.h"
 #include "dynamics/motion.h"
 #include "dynamics/replay.h"
@@ -121,7 +122,7 @@ void read_coded_kicks(Disk& disk, const Stage& stage, const Indices& places, std
 }
 
 // The first stage is a base.
-Particles follow(Disk& disk, const Motion& motion, std::span<const Stage> stages, std::span<const uint64_t> ids) {
+Particles follow(Disk& disk, const Physics& physics, std::span<const Stage> stages, std::span<const uint64_t> ids) {
   std::vector<Stay> stays;  // In the order in which they entered.
   for (size_t number = 0; number < stages.size(); ++number) {
     migrate(stages[number].parts, stays);
@@ -131,7 +132,9 @@ Particles follow(Disk& disk, const Motion& motion, std::span<const Stage> stages
   for (const Stay& stay : stays) particles.push_back(stay.particle);
   if (stages.size() == 1) return particles;
 
+  const Motion motion(physics);
   std::vector<KickWords> kicks(stays.size());
+  size_t drifted = 0;  // The others have yet to arrive, which they do in mid-step.
   for (size_t number = 0; number < stages.size(); ++number) {
     const Stage& stage = stages[number];
     Indices places;
@@ -139,7 +142,11 @@ Particles follow(Disk& disk, const Motion& motion, std::span<const Stage> stages
       if (stay.first_stage <= number) places.push_back(stay.places[number - stay.first_stage]);
     }
     if (places.empty()) continue;
-    const auto until = number + 1 == stages.size() ? Motion::Until::end_of_step : Motion::Until::middle_of_next;
+    const StepPaths paths = number == 0 ? StepPaths() : StepPaths::decode(physics, stage.parts.paths);
+    if (paths.before_kick) paths.before_kick->deflect(particles, 0, drifted, Direction::forward);
+    drifted = places.size();
+    const bool is_last = number + 1 == stages.size();
+    const auto until = is_last || paths.after_kick ? Motion::Until::end_of_step : Motion::Until::middle_of_next;
     if (number == 0) {
       if (!stage.parts.kicks.empty())
         load_kicks(read_plain_kicks(disk, stage, places), 0, {kicks.data(), places.size()});
@@ -150,6 +157,9 @@ Particles follow(Disk& disk, const Motion& motion, std::span<const Stage> stages
     } else {
       motion.advance(particles, 0, places.size(), read_plain_kicks(disk, stage, places), until);
     }
+    if (!paths.after_kick) continue;
+    paths.after_kick->deflect(particles, 0, drifted, Direction::forward);
+    if (!is_last) motion.drift(particles, 0, drifted, Direction::forward);
   }
   return particles;
 }
@@ -162,7 +172,7 @@ Particles IndexedLog::find(const Version& version, std::span<const uint64_t> ids
     for (const RecordIndex::Stage& parts : record->stages) stages.push_back({*record, parts});
   }
   if (stages.empty()) throw DataError("slice {} of step {} is not held", slice_, version.step.value);
-  return follow(store_.disk(), Motion(physics_), stages, ids);
+  return follow(store_.disk(), physics_, stages, ids);
 }
 
 std::vector<const RecordIndex*> IndexedLog::indexed_so_far(std::span<const StoredRecord> records) {

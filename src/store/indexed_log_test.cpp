@@ -72,6 +72,13 @@ TEST(IndexedLog, FollowsParticlesBackwardInTimeThroughSubsteps) {
   });
 }
 
+TEST(IndexedLog, FollowsParticlesPastBlackHoles) {
+  check_every_step([](Physics& physics) {
+    physics.softening[kBlackHoleType] = 0.5;
+    physics.hole_substeps = 3;
+  });
+}
+
 TEST(IndexedLog, FollowsParticlesThroughAnExternalPotential) {
   check_every_step([](Physics& physics) { physics.external.add(ExternalPotential::parse("nfw:mass=10,scale=16")); });
 }

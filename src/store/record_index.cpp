@@ -75,6 +75,7 @@ Stage index_change(ByteView payload, const ChangeParts& change) {
   stage.first_entering = change.stayed;
   stage.count_before = change.count_before;
   stage.holes = change.holes;
+  stage.paths = change.paths;
   stage.is_coded = change.is_coded;
   stage.is_predicted = change.is_predicted;
   for (const ByteView kicks : change.kicks) stage.kicks.push_back(extent_in(payload, kicks));
@@ -129,7 +130,7 @@ size_t RecordIndex::bytes() const {
   size_t total = sizeof *this + page_checksums.size() * sizeof(uint32_t);
   for (const Stage& stage : stages) {
     total += sizeof stage + (stage.blocks.size() + stage.kicks.size()) * sizeof(Extent) + stage.ids.bytes() +
-             stage.holes.size();
+             stage.holes.size() + stage.paths.size();
   }
   return total;
 }

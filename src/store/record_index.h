@@ -28,6 +28,7 @@ struct RecordIndex {
 
     size_t count_before = 0;
     Bytes holes;
+    Bytes paths;
     bool is_coded = false;
     bool is_predicted = false;
     std::vector<Extent> kicks;  // As in ChangeParts. The last kicks of a base, if it has any, are plain.

@@ -26,6 +26,8 @@ class SampleRun {
     if (adjust) adjust(physics_);
     Particles all;
     for (size_t block = 0; block < model->blocks(); ++block) model->generate(physics_.grid, block, all);
+    for (size_t i = 0; physics_.has_hole_substeps() && i < all.size(); i += all.size() / 5)
+      all.type[i] = kBlackHoleType;
     std::vector<Key> keys;
     for (size_t i = 0; i < all.size(); ++i) keys.push_back(key_of(all.get(i).position, all.id[i]));
     std::sort(keys.begin(), keys.end());
@@ -67,6 +69,13 @@ class SampleRun {
   void take_substep(std::vector<std::vector<SharedBytes>>& changes) {
     std::vector<SliceStepper> steppers;
     for (size_t i = 0; i < slices_.size(); ++i) steppers.emplace_back(physics_, std::move(slices_[i]), last_kicks_[i]);
+    if (physics_.has_hole_substeps()) {
+      Particles holes;
+      for (const SliceStepper& stepper : steppers) holes.append(black_holes_among(stepper.particles()));
+      BlackHoleStep black_holes(physics_, holes);
+      black_holes.kick({});
+      for (SliceStepper& stepper : steppers) stepper.set_paths(black_holes.paths());
+    }
     std::vector<std::map<size_t, Particles>> departures;
     for (size_t i = 0; i < steppers.size(); ++i) departures.push_back(steppers[i].depart(Cuts(starts_), i));
     for (auto& by_range : departures) {

@@ -81,7 +81,8 @@ class OutOfCorePass {
     const auto self = static_cast<ServerId>(batch + 1);
     Player& player = players_[batch];
     const Particles particles = sorted_.get(batch);
-    Gravity gravity(physics_);  // A new one, so that no hint makes this pass differ from those that it repeats.
+    // A new one, so that no hint makes this pass differ from those that it repeats.
+    Gravity gravity(physics_.without_hole_substeps());
     const auto pass = gravity.begin(self, decomposition_, {{batch, &particles}}, forecasts_);
     for (const std::vector<Message>& earlier : player.turns) advance(self, *pass, earlier);
 

@@ -21,6 +21,9 @@ void require_physics_version(uint32_t version);
 using Vector = std::array<double, 3>;
 
 constexpr uint32_t kMaxSubsteps = 10'000;
+constexpr uint32_t kMaxHoleSubsteps = 64;
+constexpr uint32_t kFirstVersionWithHoleSubsteps = 10;
+constexpr uint8_t kBlackHoleType = 5;
 
 enum class Kernel : uint8_t { spline, plummer };
 
@@ -59,11 +62,20 @@ struct Physics {
   uint32_t version = kPhysicsVersion;
   // A step is this many leapfrog steps of `dt`. Only whole steps are numbered, stored and committed.
   uint32_t substeps = 1;
+  // Black holes pull their neighbours this many times in each leapfrog step: see dynamics/black_holes.h.
+  uint32_t hole_substeps = 1;
   // Set if the grid was chosen for other physics, and has been kept through a restart or a branch. No step depends on
   // it.
   std::optional<GridBasis> grid_basis;
   // Driftwell chose `dt`, so the run pauses if that becomes too coarse. No step depends on this either.
   bool guards_dt = false;
+
+  bool has_hole_substeps() const { return hole_substeps > 1; }
+  Physics without_hole_substeps() const {
+    Physics plain = *this;
+    plain.hole_substeps = 1;
+    return plain;
+  }
 
   // How much later than step 0 a step is.
   double time_since_start(uint64_t step) const { return static_cast<double>(step) * substeps * dt; }

@@ -150,7 +150,8 @@ RemoteStep::RemoteStep(PoolServers& servers, RunStep step) : servers_(servers) {
   version_ = {step.run, step.step, {facts.epoch()}};
   epoch_before_ = {facts.epoch_before()};
   physics_ = from_wire(facts.physics());
-  if (physics_.substeps > 1) throw Inconclusive("the run has substeps, whose kicks are not stored");
+  if (physics_.substeps > 1 || physics_.has_hole_substeps())
+    throw Inconclusive("the run has substeps, whose kicks are not stored");
 
   std::map<SliceId, ServerId> owners;
   for (const pb::StepReport::Owner& owner : facts.owners()) owners[owner.slice()] = owner.server();

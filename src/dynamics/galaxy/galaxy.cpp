@@ -238,11 +238,12 @@ Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyVal
   std::array<double, kTypes> softenings;
   softenings.fill(INFINITY);
   for (const Recipe::Part& part : recipe.parts) softenings[part.type] = recipe.softening_of(part.type);
-  recipe.time_step = [G, parts_by_galaxy, softenings](double softening) {
+  recipe.time_step = [G, parts_by_galaxy, softenings](double softening, uint32_t hole_substeps) {
     // Each type's softening over the smallest. If the run has other lengths than the model's, they may all be equal.
     const bool has_own_lengths = softening == std::ranges::min(softenings);
     std::array<double, kTypes> widenings;
     for (int type = 0; type < kTypes; ++type) widenings[type] = has_own_lengths ? softenings[type] / softening : 1;
+    widenings[kBlackHoleType] *= hole_substeps;
     double acceleration = 0;
     for (const auto& parts : parts_by_galaxy)
       acceleration = std::max(acceleration, greatest_acceleration(G, parts, softening, widenings));

@@ -138,15 +138,15 @@ void Buckets::load_staged(const Bucket& bucket, BucketParticles& particles) cons
 
 void Buckets::load_originals(const Bucket& bucket, BucketParticles& particles) const {
   size_t i = 0;
-  const auto load = [&](const GridVector& position, double mass) {
+  const auto load = [&](const GridVector& position, double mass, uint8_t type) {
     for (int axis = 0; axis < 3; ++axis) particles.position[axis][i] = position[axis];
-    particles.mass[i++] = rules_.mass_of(mass);
+    particles.mass[i++] = rules_.mass_of(mass, type);
   };
   for (const uint32_t slot : slots(bucket)) {
     const Domain::Place place = domain_.locate(slot);
-    load(place.position(), place.particles.mass[place.index]);
+    load(place.position(), place.particles.mass[place.index], place.particles.type[place.index]);
   }
-  for (const Particle& ghost : bucket.ghosts) load(ghost.position, ghost.mass);
+  for (const Particle& ghost : bucket.ghosts) load(ghost.position, ghost.mass, ghost.type);
 }
 
 void Buckets::build_one(Bucket& bucket) const {

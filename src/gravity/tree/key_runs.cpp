@@ -109,6 +109,7 @@ class Sorter {
     const int64_t *x = particles.position[0].data(), *y = particles.position[1].data(),
                   *z = particles.position[2].data();
     const double* mass = particles.mass.data();
+    const uint8_t* type = particles.type.data();
     const uint32_t* key_run_of_bin = key_run_of_bin_.data();
     uint32_t* next = batch.counts.data();
     const Rules rules = rules_;
@@ -116,7 +117,7 @@ class Sorter {
     for (uint32_t slot = batch.first_slot, end = slot + batch.size; slot < end; ++slot, ++i) {
       const uint32_t place = next[key_run_of_bin[bin_of_slot_[slot]]]++;
       staged_[place] = {{static_cast<uint32_t>(x[i]), static_cast<uint32_t>(y[i]), static_cast<uint32_t>(z[i])},
-                        rules.mass_of(mass[i])};
+                        rules.mass_of(mass[i], type[i])};
       slots_[place] = slot;
       // The hardware cannot follow this many streams.
       __builtin_prefetch(reinterpret_cast<const char*>(&staged_[place]) + 128, 1);

@@ -1,0 +1,407 @@
+#include "dynamics/black_holes.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+#include <numeric>
+
+#include "dynamics/conversions.h"
+#include "dynamics/leapfrog.h"
+#include "gravity/rules.h"
+#include "world/chunks.h"
+#include "world/vectorized.h"
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kBlock = 256;
+using Column = std::array<double, kBlock>;
+using Positions = std::array<std::vector<int64_t>, 3>;
+
+template <class Visit>
+void for_blocks(size_t begin, size_t end, const Visit& visit) {
+  for (; begin < end; begin += kBlock) visit(begin, std::min(kBlock, end - begin));
+}
+
+// In grid steps. Halving first keeps the difference within 64 bits.
+double steps_between(int64_t from, int64_t to) { return 2 * ByHalves::to_double((to >> 1) - (from >> 1)); }
+
+double softening_with_a_hole(const Physics& physics, int type) {
+  const double length = std::max(physics.softening[type], physics.softening[kBlackHoleType]);
+  return std::max(1.0, length / physics.grid.position_unit);
+}
+
+// Where the near part ends, in grid steps. The far part's greatest pull falls as the square of this, so it allows a
+// step that is as much longer as the substeps are shorter.
+double reach_of(const Physics& physics) {
+  double finest = INFINITY;
+  for (int type = 0; type < kBlackHoleType; ++type) {
+    if (physics.softening[type] > 0) finest = std::min(finest, softening_with_a_hole(physics, type));
+  }
+  if (std::isinf(finest)) finest = softening_with_a_hole(physics, kBlackHoleType);
+  return fmm::kSplineReach * finest * (physics.hole_substeps + 1);
+}
+
+// The spline's force over the distance, and its depth, at u times its reach (Monaghan and Lattanzio 1985).
+double spline_strength(double u, double inverse) {
+  const double core = 32. / 3 + u * u * (32 * u - 38.4), cube = inverse * inverse * inverse;
+  const double rim = 64. / 3 + u * (-48 + u * (38.4 - 32. / 3 * u)) - cube * (1. / 15);
+  return u < 0.5 ? core : u < 1 ? rim : cube;
+}
+double spline_depth(double u, double inverse) {
+  const double core = 2.8 - u * u * (16. / 3 + u * u * (6.4 * u - 9.6));
+  const double rim = 3.2 - u * u * (32. / 3 + u * (-16 + u * (9.6 - 32. / 15 * u))) - inverse * (1. / 15);
+  return u < 0.5 ? core : u < 1 ? rim : inverse;
+}
+
+// Between each particle of a block and one hole, for unit masses and G, and in grid steps.
+class Pairs {
+ public:
+  Pairs(const Physics& physics, const Particles& particles, size_t first, size_t count, const Positions& holes,
+        size_t hole) {
+    const double reach = reach_of(physics);
+    const double widest =
+        std::max(reach, fmm::kSplineReach * std::ranges::max(physics.softening) / physics.grid.position_unit);
+    vectorized([&] {
+      const size_t inside =
+          set_newtonian(particles, first, count, {holes[0][hole], holes[1][hole], holes[2][hole]}, widest);
+      if (inside > 0 || physics.kernel == Kernel::plummer) soften(physics, &particles.type[first], count, reach);
+    });
+  }
+
+  std::array<Column, 3> to_hole;
+  Column depth;      // Minus the potential.
+  Column strength;   // The force over the distance.
+  Column far_share;  // Exactly 1 beyond the reach.
+
+ private:
+  // Returns how many are within that distance.
+  size_t set_newtonian(const Particles& particles, size_t first, size_t count, const GridVector hole, double distance) {
+    const int64_t *x = &particles.position[0][first], *y = &particles.position[1][first],
+                  *z = &particles.position[2][first];
+    size_t inside = 0;
+#pragma omp simd reduction(+ : inside)
+    for (size_t i = 0; i < count; ++i) {
+      const double dx = steps_between(x[i], hole[0]), dy = steps_between(y[i], hole[1]),
+                   dz = steps_between(z[i], hole[2]);
+      to_hole[0][i] = dx;
+      to_hole[1][i] = dy;
+      to_hole[2][i] = dz;
+      square_[i] = dx * dx + dy * dy + dz * dz + 0x1p-60;  // Which keeps the inverse finite.
+      depth[i] = 1 / std::sqrt(square_[i]);
+      strength[i] = depth[i] * depth[i] * depth[i];
+      far_share[i] = 1;
+      inside += square_[i] < 1.001 * distance * distance ? 1 : 0;
+    }
+    return inside;
+  }
+
+  // A pair outside the spline and the reach keeps its bits, since it would not come here in other company.
+  void soften(const Physics& physics, const uint8_t* types, size_t count, double reach) {
+    std::array<double, kTypes> of_type;
+    for (int type = 0; type < kTypes; ++type) of_type[type] = 1 / softening_with_a_hole(physics, type);
+    Column per_length;
+    for (size_t i = 0; i < count; ++i) per_length[i] = of_type[types[i]];
+    const double per_reach = 1 / reach;
+#pragma omp simd
+    for (size_t i = 0; i < count; ++i) {
+      const double u = square_[i] * depth[i] * per_reach, share = u * u * u * spline_strength(u, depth[i] * reach);
+      far_share[i] = u < 1 ? share : 1;
+    }
+    if (physics.kernel == Kernel::plummer) {
+#pragma omp simd
+      for (size_t i = 0; i < count; ++i) {
+        depth[i] = per_length[i] / std::sqrt(square_[i] * per_length[i] * per_length[i] + 1);
+        strength[i] = depth[i] * depth[i] * depth[i];
+      }
+      return;
+    }
+#pragma omp simd
+    for (size_t i = 0; i < count; ++i) {
+      const double w = per_length[i] * (1 / fmm::kSplineReach), u = square_[i] * depth[i] * w, inverse = 1 / u;
+      const double soft_strength = spline_strength(u, inverse) * w * w * w, soft_depth = spline_depth(u, inverse) * w;
+      const double newtonian_strength = strength[i], newtonian_depth = depth[i];
+      strength[i] = u < 1 ? soft_strength : newtonian_strength;
+      depth[i] = u < 1 ? soft_depth : newtonian_depth;
+    }
+  }
+
+  Column square_;
+};
+
+bool has_black_holes(const Particles& particles, size_t first, size_t count) {
+  return std::memchr(&particles.type[first], kBlackHoleType, count) != nullptr;
+}
+
+// Moves the particles from one time to another. Both are in half steps from the middle of the step, and the pieces of
+// a drift at one velocity add up to exactly Motion's. Motion::drift has looked for offenders.
+void glide(const Physics& physics, Particles& particles, double from, double to) {
+  const double scale = Motion(physics).drift_scale();
+  for (int axis = 0; axis < 3; ++axis) {
+    vectorized([=, count = particles.size(), x = particles.position[axis].data(), v = particles.velocity[axis].data()] {
+#pragma omp simd
+      for (size_t i = 0; i < count; ++i) {
+        const double move = ByHalves::to_double(v[i]) * scale;
+        x[i] = static_cast<int64_t>(static_cast<uint64_t>(x[i]) + ByHalves::to_nearest(move * to) -
+                                    ByHalves::to_nearest(move * from));
+      }
+    });
+  }
+}
+
+}  // namespace
+
+Particles black_holes_among(const Particles& particles) {
+  Particles holes;
+  for (size_t i = 0; i < particles.size(); ++i) {
+    if (particles.type[i] == kBlackHoleType && holes.size() <= kMaxBlackHoles) holes.push_back(particles.get(i));
+  }
+  return holes;
+}
+
+BlackHolePaths::BlackHolePaths(const Physics& physics, Particles start, Half half)
+    : physics_(physics), half_(half), start_(std::move(start)), end_(start_), stops_((physics.hole_substeps + 1) / 2) {
+  // The owner of a hole that leaves the grid will name it.
+  take_substeps(end_, Direction::forward,
+                [&](size_t stop) -> const Positions& { return stops_[stop] = end_.position; });
+  for (const Positions& stop : stops_) {
+    for (int axis = 0; axis < 3; ++axis) {
+      for (size_t hole = 0; hole < start_.size(); ++hole) {
+        range_ = std::max({range_, std::abs(steps_between(stop[axis][hole], start_.position[axis][hole])),
+                           std::abs(steps_between(stop[axis][hole], end_.position[axis][hole]))});
+      }
+    }
+  }
+  range_ = 1.001 * (range_ + reach_of(physics)) + 8;  // With room for the rounding.
+}
+
+// The small kicks are spread evenly over the step. If one falls on its middle, each drift has half of that one.
+template <class HolesAt>
+Motion::Offender BlackHolePaths::take_substeps(Particles& particles, Direction direction,
+                                               const HolesAt& holes_at) const {
+  const double substeps = physics_.hole_substeps, side = half_ == Half::before_kick ? -1 : 1;
+  const bool is_outward = (half_ == Half::after_kick) == (direction == Direction::forward);
+  Motion::Offender offender;
+  double now = is_outward ? 0 : side;
+  for (size_t k = 0; k < stops_.size(); ++k) {
+    const size_t stop = is_outward ? k : stops_.size() - 1 - k;
+    const double time = side * static_cast<double>(2 * stop + 1 - physics_.hole_substeps % 2) / substeps;
+    glide(physics_, particles, std::exchange(now, time), time);
+    const double share_of_step = (time == 0 ? 0.5 : 1) / substeps * static_cast<int>(direction);
+    offender = std::max(offender, kick(particles, holes_at(stop), share_of_step));
+  }
+  glide(physics_, particles, now, is_outward ? side : 0);
+  return offender;
+}
+
+Motion::Offender BlackHolePaths::kick(Particles& particles, const Positions& holes, double share_of_step) const {
+  const Grid& grid = physics_.grid;
+  const double scale =
+      physics_.G / (grid.position_unit * grid.position_unit) * physics_.dt / grid.velocity_unit * share_of_step;
+  Motion::Offender offender;
+  for_blocks(0, particles.size(), [&](size_t first, size_t count) {
+    std::array<Column, 3> kicks;
+    for (Column& column : kicks) std::fill_n(column.begin(), count, 0);
+    for (size_t hole = 0; hole < start_.size(); ++hole) {
+      const Pairs pairs(physics_, particles, first, count, holes, hole);
+      vectorized([&, count, types = &particles.type[first], factor = scale * start_.mass[hole]] {
+#pragma omp simd
+        for (size_t i = 0; i < count; ++i) {
+          const double near_share = 1 - pairs.far_share[i];
+          const double weight = factor * pairs.strength[i] * (types[i] == kBlackHoleType ? 1 : near_share);
+          for (int axis = 0; axis < 3; ++axis) kicks[axis][i] += weight * pairs.to_hole[axis][i];
+        }
+      });
+    }
+    for (int axis = 0; axis < 3; ++axis) {
+      const auto kick_one = [velocity = particles.velocity[axis].data(), change = kicks[axis].data(), first](size_t i) {
+        return add_rounded<ByHalves>(velocity[i], change[i - first]);
+      };
+      offender = std::max(offender, move_each(first, first + count, kick_one));
+    }
+  });
+  return offender;
+}
+
+// The bits do not depend on how many others are included, since those get no kicks.
+Indices BlackHolePaths::near_after_drift(const Particles& particles, size_t begin, size_t end,
+                                         Direction direction) const {
+  const Positions& holes = (direction == Direction::forward ? end_ : start_).position;
+  const double scale = 1.001 * std::abs(Motion(physics_).drift_scale());
+  Indices near;
+  for_blocks(begin, end, [&](size_t first, size_t count) {
+    std::array<uint64_t, kBlock> is_near{};
+    const uint64_t any = vectorized([&, count, scale, range = range_] {
+      const int64_t *x = &particles.position[0][first], *y = &particles.position[1][first],
+                    *z = &particles.position[2][first];
+      const int64_t *vx = &particles.velocity[0][first], *vy = &particles.velocity[1][first],
+                    *vz = &particles.velocity[2][first];
+      const auto is_within = [=](int64_t position, int64_t velocity, int64_t hole) -> uint64_t {
+        return std::abs(steps_between(position, hole)) <= range + scale * std::abs(ByHalves::to_double(velocity)) ? 1
+                                                                                                                  : 0;
+      };
+      uint64_t found = 0;
+      for (size_t hole = 0; hole < start_.size(); ++hole) {
+        const int64_t hx = holes[0][hole], hy = holes[1][hole], hz = holes[2][hole];
+#pragma omp simd reduction(| : found)
+        for (size_t i = 0; i < count; ++i) {
+          is_near[i] |= is_within(x[i], vx[i], hx) & is_within(y[i], vy[i], hy) & is_within(z[i], vz[i], hz);
+          found |= is_near[i];
+        }
+      }
+      return found;
+    });
+    for (size_t i = 0; any != 0 && i < count; ++i) {
+      if (is_near[i] != 0) near.push_back(first + i);
+    }
+  });
+  return near;
+}
+
+Motion::Offender BlackHolePaths::deflect(Particles& particles, size_t begin, size_t end, Direction direction) const {
+  const Indices places = near_after_drift(particles, begin, end, direction);
+  if (places.empty()) return std::nullopt;
+  Particles near = gather(particles, places);
+  Motion(physics_).drift(near, 0, near.size(),
+                         direction == Direction::forward ? Direction::backward : Direction::forward);
+  const Motion::Offender offender =
+      take_substeps(near, direction, [&](size_t stop) -> const Positions& { return stops_[stop]; });
+  for (int axis = 0; axis < 3; ++axis) {
+    for (size_t k = 0; k < places.size(); ++k) {
+      particles.position[axis][places[k]] = near.position[axis][k];
+      particles.velocity[axis][places[k]] = near.velocity[axis][k];
+    }
+  }
+  return offender ? Motion::Offender(places[*offender]) : std::nullopt;
+}
+
+Bytes StepPaths::encode() const {
+  if (!before_kick) return {};
+  ByteWriter out;
+  out.put_bytes(pack(before_kick->start()));
+  out.put_bytes(pack(after_kick->start()));
+  return out.take();
+}
+
+StepPaths StepPaths::decode(const Physics& physics, ByteView bytes) {
+  if (!physics.has_hole_substeps() && bytes.empty()) return {};
+  ByteReader in(bytes);
+  const auto read = [&](BlackHolePaths::Half half) {
+    Particles holes = unpack(in.get_bytes());
+    if (holes.size() > kMaxBlackHoles) throw DataError("a change has too many black holes");
+    return std::make_shared<const BlackHolePaths>(physics, std::move(holes), half);
+  };
+  StepPaths paths{read(BlackHolePaths::Half::before_kick), read(BlackHolePaths::Half::after_kick)};
+  if (!in.done() || !physics.has_hole_substeps()) throw DataError("a change has black holes that its run lacks");
+  return paths;
+}
+
+BlackHoleStep::BlackHoleStep(const Physics& physics, const Particles& holes) : physics_(physics) {
+  DW_CHECK(physics.has_hole_substeps());
+  if (holes.size() > kMaxBlackHoles) throw OffGridError("{}", too_many_black_holes());
+  Indices order(holes.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](uint32_t i) { return holes.id[i]; });
+  paths_.before_kick =
+      std::make_shared<const BlackHolePaths>(physics, gather(holes, order), BlackHolePaths::Half::before_kick);
+}
+
+Bytes BlackHoleStep::pulls_of(std::span<const Particles* const> slices) const {
+  const Particles& holes = paths_.before_kick->end();
+  const auto sum_chunk = [&](const Particles& particles, Chunk chunk) {
+    std::vector<ReproducibleSum> sums(3 * holes.size());
+    for_blocks(chunk.begin, chunk.end, [&](size_t first, size_t count) {
+      for (size_t hole = 0; hole < holes.size(); ++hole) {
+        Pairs pairs(physics_, particles, first, count, holes.position, hole);
+        vectorized([&, count, types = &particles.type[first], masses = &particles.mass[first],
+                    per_mass = 1 / physics_.grid.mass_scale] {
+#pragma omp simd
+          for (size_t i = 0; i < count; ++i) {
+            const double weight = masses[i] * pairs.strength[i] * (types[i] == kBlackHoleType ? 0 : per_mass);
+            for (int axis = 0; axis < 3; ++axis) pairs.to_hole[axis][i] *= -weight;
+          }
+        });
+        for (int axis = 0; axis < 3; ++axis)
+          sums[3 * hole + axis] += ReproducibleSum::of({pairs.to_hole[axis].data(), count});
+      }
+    });
+    return sums;
+  };
+  std::vector<ReproducibleSum> totals(3 * holes.size());
+  for (const Particles* slice : slices) {
+    for (const auto& sums : map_chunks(slice->size(), [&](Chunk chunk) { return sum_chunk(*slice, chunk); })) {
+      for (size_t k = 0; k < sums.size(); ++k) totals[k] += sums[k];
+    }
+  }
+  ByteWriter out;
+  for (const ReproducibleSum& total : totals) total.encode(out);
+  return out.take();
+}
+
+void BlackHoleStep::kick(std::span<const Bytes> pulls) {
+  Particles holes = paths_.before_kick->end();
+  std::vector<ReproducibleSum> totals(3 * holes.size());
+  for (const Bytes& part : pulls) {
+    ByteReader in(part);
+    for (ReproducibleSum& total : totals) total += ReproducibleSum::decode(in);
+    if (!in.done()) throw DataError("a server pulls more black holes than there are");
+  }
+  forces_.resize(holes.size());
+  for (size_t k = 0; k < totals.size(); ++k)
+    forces_[k / 3].acceleration[k % 3] = static_cast<float>(totals[k].value() / fmm::kGridStep / fmm::kGridStep);
+
+  // The holes' owners do the same, and name any offender.
+  const Motion motion(physics_);
+  Bytes kicks(holes.size() * motion.kick_bytes(), 0);
+  motion.round_kicks(forces_, 0, holes.size(), kicks);
+  motion.kick(holes, 0, holes.size(), kicks, Direction::forward);
+  paths_.after_kick =
+      std::make_shared<const BlackHolePaths>(physics_, std::move(holes), BlackHolePaths::Half::after_kick);
+}
+
+void BlackHoleStep::complete_forces(const Particles& particles, std::span<const Force> from_tree,
+                                    std::vector<Force>& forces) const {
+  const Particles& holes = paths_.after_kick->start();
+  forces.resize(from_tree.size());
+  const auto complete_block = [&](size_t first, size_t count) {
+    std::array<Column, 4> sums{};
+    for (size_t hole = 0; hole < holes.size(); ++hole) {
+      const Pairs pairs(physics_, particles, first, count, holes.position, hole);
+      vectorized([&, count, ids = &particles.id[first], id = holes.id[hole],
+                  mass = holes.mass[hole] / physics_.grid.mass_scale] {
+#pragma omp simd
+        for (size_t i = 0; i < count; ++i) {
+          const double weight = mass * pairs.strength[i] * pairs.far_share[i];
+          for (int axis = 0; axis < 3; ++axis) sums[axis][i] += weight * pairs.to_hole[axis][i];
+          sums[3][i] -= (ids[i] == id ? 0 : mass) * pairs.depth[i];
+        }
+      });
+    }
+    // Only the sum of the potentials is used. So a star has all the energy of its pair with a hole, and the hole none.
+    constexpr double kPerLength = 1 / fmm::kGridStep;
+    vectorized([&, count, from = &from_tree[first], to = &forces[first]] {
+#pragma omp simd
+      for (size_t i = 0; i < count; ++i) {
+        for (int axis = 0; axis < 3; ++axis)
+          to[i].acceleration[axis] =
+              from[i].acceleration[axis] + static_cast<float>(sums[axis][i] * (kPerLength * kPerLength));
+        to[i].potential = from[i].potential + static_cast<float>(sums[3][i] * (2 * kPerLength));
+      }
+    });
+    if (!has_black_holes(particles, first, count)) return;
+    for (size_t i = 0; i < count; ++i) {
+      if (particles.type[first + i] != kBlackHoleType) continue;
+      const size_t hole = std::ranges::find(holes.id, particles.id[first + i]) - holes.id.begin();
+      if (hole == holes.size() || particles.get(first + i) != paths_.before_kick->end().get(hole))
+        throw DataError("black hole {} is not where the servers have it", particles.id[first + i]);
+      forces[first + i] = {forces_[hole].acceleration, static_cast<float>(sums[3][i] * kPerLength)};
+    }
+  };
+  for_chunks(particles.size(), [&](Chunk chunk) { for_blocks(chunk.begin, chunk.end, complete_block); });
+}
+
+std::string too_many_black_holes() {
+  return fmt::format("--hole-substeps allows at most {} black holes (particles of type 5)", kMaxBlackHoles);
+}
+
+}  // namespace driftwell
