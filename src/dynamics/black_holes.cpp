@@ -55,7 +55,7 @@ double spline_depth(double u, double inverse) {
 }
 
 // Between each particle of a block and one hole, for unit masses and G, and in grid steps.
-class Pairs {
+class alignas(64) Pairs {
  public:
   Pairs(const Physics& physics, const Particles& particles, size_t first, size_t count, const Positions& holes,
         size_t hole) {
@@ -230,29 +230,28 @@ Indices BlackHolePaths::near_after_drift(const Particles& particles, size_t begi
   const double scale = 1.001 * std::abs(Motion(physics_).drift_scale());
   Indices near;
   for_blocks(begin, end, [&](size_t first, size_t count) {
-    std::array<uint64_t, kBlock> is_near{};
-    const uint64_t any = vectorized([&, count, scale, range = range_] {
-      const int64_t *x = &particles.position[0][first], *y = &particles.position[1][first],
-                    *z = &particles.position[2][first];
-      const int64_t *vx = &particles.velocity[0][first], *vy = &particles.velocity[1][first],
-                    *vz = &particles.velocity[2][first];
-      const auto is_within = [=](int64_t position, int64_t velocity, int64_t hole) -> uint64_t {
-        return std::abs(steps_between(position, hole)) <= range + scale * std::abs(ByHalves::to_double(velocity)) ? 1
-                                                                                                                  : 0;
+    double fastest = 0;
+    for (const std::vector<int64_t>& column : particles.velocity)
+      fastest = std::max(fastest, static_cast<double>(greatest_size({&column[first], count})) + 1);
+    const auto range = static_cast<uint64_t>(std::min(0x1.fffp62, range_ + scale * fastest));
+    const int64_t *x = &particles.position[0][first], *y = &particles.position[1][first],
+                  *z = &particles.position[2][first];
+    std::array<bool, kBlock> is_near{};
+    uint64_t found = 0;
+    for (size_t hole = 0; hole < start_.size(); ++hole) {
+      const auto is_in_box = [=, low_x = holes[0][hole] - range, low_y = holes[1][hole] - range,
+                              low_z = holes[2][hole] - range](size_t i) {
+        return std::max(x[i] - low_x, std::max(y[i] - low_y, z[i] - low_z)) <= 2 * range;
       };
-      uint64_t found = 0;
-      for (size_t hole = 0; hole < start_.size(); ++hole) {
-        const int64_t hx = holes[0][hole], hy = holes[1][hole], hz = holes[2][hole];
-#pragma omp simd reduction(| : found)
-        for (size_t i = 0; i < count; ++i) {
-          is_near[i] |= is_within(x[i], vx[i], hx) & is_within(y[i], vy[i], hy) & is_within(z[i], vz[i], hz);
-          found |= is_near[i];
-        }
-      }
-      return found;
-    });
-    for (size_t i = 0; any != 0 && i < count; ++i) {
-      if (is_near[i] != 0) near.push_back(first + i);
+      found += vectorized([&is_near, is_in_box, count] {
+        uint64_t inside = 0;
+        for (size_t i = 0; i < count; ++i) inside += is_in_box(i) ? 1 : 0;
+        for (size_t i = 0; i < (inside > 0 ? count : 0); ++i) is_near[i] |= is_in_box(i);
+        return inside;
+      });
+    }
+    for (size_t i = 0; found > 0 && i < count; ++i) {
+      if (is_near[i]) near.push_back(first + i);
     }
   });
   return near;
@@ -364,7 +363,7 @@ void BlackHoleStep::complete_forces(const Particles& particles, std::span<const 
   const Particles& holes = paths_.after_kick->start();
   forces.resize(from_tree.size());
   const auto complete_block = [&](size_t first, size_t count) {
-    std::array<Column, 4> sums{};
+    alignas(64) std::array<Column, 4> sums{};
     for (size_t hole = 0; hole < holes.size(); ++hole) {
       const Pairs pairs(physics_, particles, first, count, holes.position, hole);
       vectorized([&, count, ids = &particles.id[first], id = holes.id[hole],

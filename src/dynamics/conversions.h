@@ -1,4 +1,5 @@
-// Conversions between doubles and the integers of the grid, for loops that the compiler vectorises.
+// Arithmetic on the integers of the grid, and their conversions from and to doubles, for loops that the compiler
+// vectorises.
 #pragma once
 
 #include <algorithm>
@@ -69,6 +70,15 @@ template <class Convert>
 int64_t add_rounded(int64_t& value, double change) {
   const bool fits = std::abs(change) < kLargestMove;
   return add_to(value, Convert::to_nearest(fits ? change : 0)) | (fits ? 0 : -1);
+}
+
+// To within one unit.
+inline uint64_t greatest_size(std::span<const int64_t> values) {
+  return vectorized([values] {
+    int64_t greatest = 0;
+    for (const int64_t value : values) greatest = std::max(greatest, value ^ value >> 63);
+    return static_cast<uint64_t>(greatest);
+  });
 }
 
 // Calls `move(i)`, which returns a negative number on failure, for each i in [begin, end).

@@ -4,12 +4,12 @@
 
 #include <utility>
 
+#include "dynamics/conversions.h"
 #include "dynamics/kick_codec.h"
 #include "dynamics/migration.h"
 #include "dynamics/motion.h"
 #include "dynamics/replay.h"
 #include "world/chunks.h"
-#include "world/vectorized.h"
 
 namespace driftwell {
 namespace {
@@ -38,12 +38,8 @@ double lot_of(uint64_t id) {
 // Raises `speeds` to those of the particles in [begin, end).
 void raise_speeds(Speeds& speeds, const Particles& particles, size_t begin, size_t end) {
   for (int axis = 0; axis < 3; ++axis) {
-    speeds[axis] = vectorized([begin, end, column = particles.velocity[axis].data(), greatest = speeds[axis]] {
-      auto speed = static_cast<int64_t>(greatest);
-#pragma omp simd reduction(max : speed)
-      for (size_t i = begin; i < end; ++i) speed = std::max(speed, column[i] ^ column[i] >> 63);
-      return static_cast<uint64_t>(speed);
-    });
+    speeds[axis] =
+        std::max(speeds[axis], greatest_size(std::span(particles.velocity[axis]).subspan(begin, end - begin)));
   }
 }
 
@@ -155,7 +151,8 @@ SliceStepper::Finished SliceStepper::kick_and_drift(const Kick& kick) {
     Summary sum;
     for_blocks(chunk, [&](size_t begin, size_t end) {
       sum.diagnostics += kick(begin, end);
-      require_on_grid(drift(motion, unfinished_->paths.after_kick, begin, end, Direction::forward), particles_, kTooFar);
+      require_on_grid(drift(motion, unfinished_->paths.after_kick, begin, end, Direction::forward), particles_,
+                      kTooFar);
       sum.tally += tally(particles_, begin, end);
       sum.box += bounds(particles_, begin, end);
       raise_speeds(sum.speeds, particles_, begin, end);

@@ -93,18 +93,23 @@ def main():
     parser.add_argument("--balance", default="scrambled", help="the balancer's mode")
     parser.add_argument("--copies", type=int, default=2)
     parser.add_argument("--substeps", type=int, default=1)
+    parser.add_argument("--hole-substeps", type=int, default=1, help="with more than 1, the model is a galaxy with a hole")
     parser.add_argument("--from-file", action="store_true", help="so that step 0 cannot be made again from the model")
     parser.add_argument("--rounds", type=int, default=1, help="how often to go through the faults, in random order")
     options = parser.parse_args()
     out = prepare(options.out)
     ic = f"{options.model}:n={options.particles},seed={options.seed}"
+    physics = ["--substeps", options.substeps]
+    if options.hole_substeps > 1:
+        ic = f"galaxy:n={options.particles},seed={options.seed},black_hole_mass=0.2"
+        physics += ["--hole-substeps", options.hole_substeps]
     if options.from_file:
         driftwell("evolve", "--ic", ic, "--steps", 0, "--out", out / "ic.hdf5")
         ic = out / "ic.hdf5"
 
     faults = [fault for name in options.faults for fault in SETS.get(name) or [FAULTS[name]]]
     flags = ["--balance", options.balance, "--copies", options.copies]
-    with staged_run(out, ic, options.seed, *flags, physics=["--substeps", options.substeps], servers=options.servers,
+    with staged_run(out, ic, options.seed, *flags, physics=physics, servers=options.servers,
                     labs=options.labs) as stage:
         if options.from_file:
             stage.expect(lambda: json.loads(stage.pool.request("/v1/steps").body)["kept"], "the first checkpoint")

@@ -9,6 +9,7 @@ import struct
 import numpy as np
 import xxhash
 
+from faults.black_holes import drift_past_black_holes
 from faults.reference import PARTICLE
 
 BLOCK_BYTES = 4096
@@ -21,6 +22,7 @@ STREAMS = 8
 LONG_GAP = 255
 KICKS_MAGIC = b"DWKICKS1"
 KICKS_ARE_CODED, KICKS_ARE_PREDICTED = 1 << 63, 1 << 62
+HAS_PATHS = 1 << 61
 CHUNK_PARTICLES = 8192
 FULL_WIDTH = 16
 POSITION_CENTRE = 0x1555555555555555
@@ -120,7 +122,7 @@ def drift(particles, physics):
 def apply_change(particles, last_kicks, payload, physics):
     reader = Reader(payload)
     head = reader.number()
-    assert head % KICKS_ARE_PREDICTED == len(particles), "a change is for a slice of another size"
+    assert head % HAS_PATHS == len(particles), "a change is for a slice of another size"
     if not head & KICKS_ARE_PREDICTED:
         last_kicks = np.zeros((len(particles), 3), np.int16)
     assert last_kicks is not None, "a change is coded against kicks that are not on this disk"
@@ -130,8 +132,14 @@ def apply_change(particles, last_kicks, payload, physics):
     fillers = np.setdiff1d(np.arange(stayed, len(particles)), holes)
     for rows in particles, last_kicks:
         rows[holes[holes < stayed]] = rows[fillers]
-    drift(particles[:stayed], physics)
-    particles = np.concatenate([particles[:stayed], unpack(reader.sized())])
+    arrivals = unpack(reader.sized())
+    paths = Reader(reader.sized()) if head & HAS_PATHS else None
+
+    def move(rows, side):
+        drift_past_black_holes(rows, unpack(paths.sized()), side, physics) if paths else drift(rows, physics)
+
+    move(particles[:stayed], -1)
+    particles = np.concatenate([particles[:stayed], arrivals])
 
     if head & KICKS_ARE_CODED:
         kicks = kick_differences(reader, len(particles))
@@ -143,7 +151,7 @@ def apply_change(particles, last_kicks, payload, physics):
     words = kicks.T.astype(np.int64)
     exponent = words[0] & 3 | (words[1] & 3) << 2 | (words[2] & 3) << 4
     particles["velocity"] += (words >> 2 << exponent).T
-    drift(particles, physics)
+    move(particles, 1)
     return particles, last_kicks
 
 
