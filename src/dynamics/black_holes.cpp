@@ -310,18 +310,19 @@ Bytes BlackHoleStep::pulls_of(std::span<const Particles* const> slices) const {
   const auto sum_chunk = [&](const Particles& particles, Chunk chunk) {
     std::vector<ReproducibleSum> sums(3 * holes.size());
     for_blocks(chunk.begin, chunk.end, [&](size_t first, size_t count) {
+      alignas(64) Column masses, terms;
+      std::copy_n(&particles.mass[first], count, masses.begin());
+      for (size_t i = has_black_holes(particles, first, count) ? 0 : count; i < count; ++i) {
+        if (particles.type[first + i] == kBlackHoleType) masses[i] = 0;
+      }
       for (size_t hole = 0; hole < holes.size(); ++hole) {
-        Pairs pairs(physics_, particles, first, count, holes.position, hole);
-        vectorized([&, count, types = &particles.type[first], masses = &particles.mass[first],
-                    per_mass = 1 / physics_.grid.mass_scale] {
-#pragma omp simd
-          for (size_t i = 0; i < count; ++i) {
-            const double weight = masses[i] * pairs.strength[i] * (types[i] == kBlackHoleType ? 0 : per_mass);
-            for (int axis = 0; axis < 3; ++axis) pairs.to_hole[axis][i] *= -weight;
-          }
-        });
-        for (int axis = 0; axis < 3; ++axis)
-          sums[3 * hole + axis] += ReproducibleSum::of({pairs.to_hole[axis].data(), count});
+        const Pairs pairs(physics_, particles, first, count, holes.position, hole);
+        for (int axis = 0; axis < 3; ++axis) {
+          vectorized([&, count, to_hole = pairs.to_hole[axis].data(), factor = -1 / physics_.grid.mass_scale] {
+            for (size_t i = 0; i < count; ++i) terms[i] = masses[i] * factor * pairs.strength[i] * to_hole[i];
+          });
+          sums[3 * hole + axis] += ReproducibleSum::of({terms.data(), count});
+        }
       }
     });
     return sums;
