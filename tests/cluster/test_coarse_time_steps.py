@@ -89,7 +89,7 @@ def test_the_mark_of_pulls_that_cancel_outlasts_them(start_pool, driftwell, tmp_
     workload.dt = 0.003
     snapshot.position -= snapshot.velocity * workload.dt / 2  # The shell is even only in the middle of the first step.
     pool = start_pool("--ic", write_hdf5(tmp_path / "shell.hdf5", snapshot), *workload.flags(), "--accuracy", 1e-5,
-                      "--steps", 3)
+                      "--steps", 3, "--physics-version", 9)  # Later versions get these forces right.
     assert pool.wait() == 0
     assert pool.lines[-1].get("coarse_kicks", 0) <= len(snapshot) / 1000 < pool.lines[1]["coarse_kicks"]
     assert "From step 1 on, the forces" in driftwell("record", "--from", pool.dir).stderr
