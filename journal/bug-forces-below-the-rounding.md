@@ -30,11 +30,12 @@ When a grid is chosen for a file of at most 262,144 particles, its forces are no
 The median error in that shell fell from 12 times its limit to 0.07 times, and that of the table's third row to 0.014. `test_the_velocity_grid_resolves_the_kicks_inside_a_large_shell` was the test of this known issue, and fails without the fix.
 Opening such a file costs one more force calculation: 0.2 s of CPU time for 250,000 particles, and 5 s at an accuracy of 1e-5.
 
-**What stays open.** The last two rows of the table are much as they were, and the run warns at each. We have not tried to move those two limits, for these reasons.
+**A third fix, in version 10,** lifts the limit of the masses. A leaf keeps what its masses have lost as floats, and the direct sum adds that.
+A server does so only if it has few enough particles for such a sum, so the leaves of a large run cost one more bit on the wire, and nothing else. In the shell of the fourth row, the median error fell from 1.6 times its limit to 0.06,
+and at an accuracy of 1e-5 from 169 times to 0.013. `test_tracers_inside_an_evenly_spaced_shell[1e-05]` was the test of this known issue.
 
-- **The masses are floats.** Doubles would make every leaf larger, in memory and on the wire, and would only move the limit. In the fourth row the error is 1.7e-3, and rounding the input to the position grid already changes the true force by 1.9e-3.
-  A force can be brought as near to zero as one likes, so no finite precision bounds its relative error.
-- **The run is too large for a direct sum.** The last row needs the pulls of nearly all particles one by one, so each server with such a leaf would have to hold the whole run. That was [a bug of its own](bug-zero-force-fetches-the-run.md).
+**What stays open.** A run that is too large for a direct sum misses the accuracy as before, and warns. It needs the pulls of nearly all particles one by one, so each server with such a leaf would have to hold the whole run.
+That was [a bug of its own](bug-zero-force-fetches-the-run.md). A force can also be brought as near to zero as one likes, so no finite precision bounds its relative error.
 
 An independent tester also found 2.3 times the limit of 1e-5, with no warning, in a speck 2e-8 of a softening length wide. That had [another cause](bug-clumps-on-the-position-grid.md), which version 9 removes.
-Runs of versions before 7 do not warn of pulls that cancel, and nor does `--forces` by itself. `tests/known_issues/test_forces_below_the_rounding.py` has the shell of the fourth row at 1e-5, and is expected to fail.
+Runs of versions before 7 do not warn of pulls that cancel, and nor does `--forces` by itself. `tests/known_issues/test_forces_below_the_rounding.py` has a shell of 300,000 equal masses, and is expected to fail.

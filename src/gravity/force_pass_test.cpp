@@ -139,6 +139,7 @@ TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWhereFloatsGiveOut) {
   World world(10);
   world.shell(4000, 1, 2000);
   for (size_t i = 0, count = world.particles.size(); i < count; ++i) {
+    world.particles.mass[i] *= 1 + 1e-9 * static_cast<double>(i);
     Particle opposite = world.particles.get(i);
     for (int64_t& x : opposite.position) x = 2 * Grid::kPositionCentre - x;
     opposite.id = ~opposite.id;

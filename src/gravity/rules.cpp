@@ -39,6 +39,7 @@ struct VersionConstants {
   bool guards_only_where_needed = false;
   bool heeds_weakest_field = false;
   bool has_shortcuts = false;
+  bool sums_whole_masses = false;
 };
 
 // One row for each physics version, from the oldest. A row never changes, because stored runs depend on its bits.
@@ -94,7 +95,8 @@ constexpr VersionConstants kVersions[] = {
      .keeps_remainders = true,
      .guards_only_where_needed = true,
      .heeds_weakest_field = true,
-     .has_shortcuts = true},
+     .has_shortcuts = true,
+     .sums_whole_masses = true},
 };
 static_assert(std::size(kVersions) == kPhysicsVersion - kOldestPhysicsVersion + 1);
 
@@ -155,6 +157,7 @@ Rules::Rules(const Physics& physics)
   const auto fineness = static_cast<float>(kReferenceAccuracy) / this->accuracy;
   most_cells = static_cast<int>(kMostCells * std::sqrt(std::max(fineness, 1.F)));
   may_sum_directly = constants.may_sum_directly;
+  sums_whole_masses = constants.sums_whole_masses;
   keeps_remainders = constants.keeps_remainders;
   keeps_far_remainders =
       keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
@@ -168,7 +171,7 @@ Rules::Rules(const Physics& physics)
 Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   Rules rules = *this;
   rules.precise |= count <= kFewBodies;
-  rules.may_sum_directly &= count <= static_cast<uint64_t>(most_cells) * kLanes / 2;  // Half of all cells are leaves.
+  rules.may_sum_directly = allows_direct_sum_of(count);
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
   rules.has_shortcuts &= smallness >= 1 && !precise;
   if (rules.has_shortcuts) rules.lower.angle *= kWiderAngle;

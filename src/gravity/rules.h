@@ -89,6 +89,7 @@ struct Rules {
   int most_cells;  // That such a walk may meet.
   // Whether a leaf that is still in doubt after those walks sums the pulls of all particles, in double precision.
   bool may_sum_directly;
+  bool sums_whole_masses;  // Whether that sum adds what the masses have lost as floats.
   // Whether a multipole acts from its centre of mass itself, and not from a point to which that was rounded. Pulls
   // that cancel inside the softening then give a leaf its own walk too.
   bool keeps_remainders;
@@ -103,6 +104,11 @@ struct Rules {
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 
   const Criteria& criteria_for(const Cell& target) const { return target.is_upper ? upper : lower; }
+
+  bool allows_direct_sum_of(uint64_t count) const {
+    return may_sum_directly &&
+           count <= static_cast<uint64_t>(most_cells) * kLanes / 2;  // Half of all cells are leaves.
+  }
 
   // For the walk of a tree with this many particles.
   Rules for_tree(const Cell& root, uint64_t count) const;

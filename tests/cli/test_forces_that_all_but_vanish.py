@@ -48,8 +48,10 @@ def test_a_coarse_accuracy_inside_an_evenly_spaced_shell(evolve):
     assert np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:100])[0]) <= 1e-2
 
 
-def test_tracers_inside_an_evenly_spaced_shell(evolve):
+@pytest.mark.parametrize("spread_of_masses", [0, 1e-5])
+def test_tracers_inside_an_evenly_spaced_shell(spread_of_masses, evolve):
     workload = workloads.tracers_in_an_even_shell(np.random.default_rng(5), 20_000)
+    workload.snapshot.mass[2000:] *= 1 + spread_of_masses * np.random.default_rng(1).random(20_000)
     snapshot = evolve(workload, 0, "--forces", "--accuracy", 1e-5).snapshot()
     assert np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:300])[0]) <= 1e-5
 
@@ -61,7 +63,7 @@ def test_the_velocity_grid_resolves_the_kicks_inside_a_large_shell(evolve):
 
 
 @pytest.mark.parametrize("command", ["evolve", "run"])
-@pytest.mark.parametrize("version, spread_of_masses, is_accurate", [(9, 0, True), (9, 1e-5, False), (8, 0, True), (7, 0, False), (8, 1e-5, False)])
+@pytest.mark.parametrize("version, spread_of_masses, is_accurate", [(10, 1e-5, True), (9, 0, True), (9, 1e-5, False), (8, 0, True), (7, 0, False), (8, 1e-5, False)])
 def test_a_run_warns_if_and_only_if_it_misses_the_accuracy(command, version, spread_of_masses, is_accurate, tmp_path):
     workload = workloads.tracers_in_an_even_shell(np.random.default_rng(5), 2000)
     workload.snapshot.mass[2000:] *= 1 + spread_of_masses * np.random.default_rng(1).random(2000)

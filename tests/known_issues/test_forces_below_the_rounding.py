@@ -8,10 +8,9 @@ from support.snapshots import read_hdf5, write_hdf5
 from support.workloads import tracers_in_an_even_shell
 
 
-def test_tracers_inside_an_evenly_spaced_shell_of_unequal_masses(tmp_path):
-    workload = tracers_in_an_even_shell(np.random.default_rng(5), 20_000)
-    workload.snapshot.mass[2000:] *= 1 + 1e-5 * np.random.default_rng(1).random(20_000)
-    driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", workload.snapshot), *workload.flags(), "--accuracy", 1e-5,
+def test_tracers_inside_an_evenly_spaced_shell_too_large_for_a_direct_sum(tmp_path):
+    workload = tracers_in_an_even_shell(np.random.default_rng(5), 300_000)
+    driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", workload.snapshot), *workload.flags(),
               "--steps", 0, "--forces", "--threads", 1, "--out", tmp_path / "out.hdf5")
     snapshot = read_hdf5(tmp_path / "out.hdf5")
-    assert np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:100])[0]) <= 1e-5
+    assert np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:100])[0]) <= 1e-3

@@ -16,12 +16,12 @@ constexpr int kDeepestTree = 1024;  // More than the bits of a key, and a split 
 void put_form(BitWriter& writer, Form form) { writer.put(static_cast<uint8_t>(form), kFormBits); }
 
 // Masses come from a palette, since a leaf seldom has more than two or three.
-void put_masses(BitWriter& writer, const Cell& cell) {
-  const auto masses = std::bit_cast<Lanes<uint32_t>>(cell.leaf->mass);
+void put_masses(BitWriter& writer, const Lanes<float>& values, int count) {
+  const auto masses = std::bit_cast<Lanes<uint32_t>>(values);
   Lanes<uint32_t> palette;
   Lanes<uint64_t> choice{};
   uint32_t size = 0;
-  for (uint32_t left = (1U << cell.count) - 1; left != 0; ++size) {
+  for (uint32_t left = (1U << count) - 1; left != 0; ++size) {
     const uint32_t mass = palette[size] = masses[std::countr_zero(left)];
     DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
       choice[i] = masses[i] == mass ? size : choice[i];
@@ -30,15 +30,16 @@ void put_masses(BitWriter& writer, const Cell& cell) {
   }
   writer.put(size - 1, kLaneBits);
   for (uint32_t i = 0; i < size; ++i) writer.put(palette[i], 32);
-  if (size > 1) writer.put_each(choice, cell.count, std::bit_width(size - 1));
+  if (size > 1) writer.put_each(choice, count, std::bit_width(size - 1));
 }
 
-void get_masses(BitReader& reader, LeafParticles& leaf) {
+Lanes<float> get_masses(BitReader& reader, int count) {
   Lanes<float> palette{};
   const uint64_t last = reader.get(kLaneBits);
   for (uint64_t i = 0; i <= last; ++i) palette[i] = reader.get_float();
-  leaf.mass.fill(0);
-  for (int i = 0; i < leaf.count; ++i) leaf.mass[i] = palette[last == 0 ? 0 : reader.get(std::bit_width(last))];
+  Lanes<float> masses{};
+  for (int i = 0; i < count; ++i) masses[i] = palette[last == 0 ? 0 : reader.get(std::bit_width(last))];
+  return masses;
 }
 
 void put_particles(BitWriter& writer, const Cell& cell) {
@@ -63,7 +64,9 @@ void put_particles(BitWriter& writer, const Cell& cell) {
     writer.put(width, kWidthBits);
     writer.put_each(offset, cell.count, width);
   }
-  put_masses(writer, cell);
+  put_masses(writer, cell.leaf->mass, cell.count);
+  writer.put_flag(cell.lost_mass != nullptr);
+  if (cell.lost_mass != nullptr) put_masses(writer, *cell.lost_mass, cell.count);
 }
 
 void get_particles(BitReader& reader, bool keeps_remainder, TreeMemory& memory, Cell* place) {
@@ -80,8 +83,10 @@ void get_particles(BitReader& reader, bool keeps_remainder, TreeMemory& memory, 
     for (int i = 0; i < leaf.count; ++i) position[i] = static_cast<int64_t>(corner[axis] + reader.get(width));
     std::fill(position.begin() + leaf.count, position.end(), position[0]);
   }
-  get_masses(reader, leaf);
+  leaf.mass = get_masses(reader, leaf.count);
   vectorized([&] { make_leaf(leaf, memory, place); });
+  if (reader.get_flag())
+    place->lost_mass = new (memory.leaves.take<Lanes<float>>()) Lanes<float>(get_masses(reader, leaf.count));
 }
 
 }  // namespace

@@ -74,8 +74,13 @@ struct alignas(64) Cell {
   ServerId owner = 0;
   uint32_t handle = 0;
 
+  // Of a leaf in a run that may need a direct sum: what its masses have lost by rounding. Otherwise null.
+  const Lanes<float>* lost_mass = nullptr;
+
   bool is_stub() const { return is_leaf ? leaf == nullptr : children == nullptr; }
 };
+
+static_assert(sizeof(Cell) == 128);
 
 // Where cells and leaves are made. Apart, so that a walk over cells touches few cache lines.
 struct TreeMemory {

@@ -42,6 +42,7 @@ class Builder {
     KdTree result;
     plan_classes(result.root, classes);
     make_leaves();
+    if (!particles_.lost_mass.empty()) keep_lost_masses();
     make_parents();
     result.box = box_;
     return result;
@@ -254,6 +255,14 @@ class Builder {
       for (size_t i = 0; i < count; ++i) gather(rest[i], memory_.gathered[i]);
       for (size_t i = 0; i < count; ++i) make_leaf(memory_.gathered[i], tree_, rest[i].cell);
       rest = rest.subspan(count);
+    }
+  }
+
+  void keep_lost_masses() const {
+    for (const KdMemory::PlannedLeaf& plan : memory_.leaves) {
+      Lanes<float>& lost = *new (tree_.leaves.take<Lanes<float>>()) Lanes<float>{};
+      for (int i = 0; i < plan.count; ++i) lost[i] = particles_.lost_mass[plan.order[i]];
+      plan.cell->lost_mass = &lost;
     }
   }
 

@@ -14,6 +14,7 @@ namespace driftwell::fmm {
 struct BucketParticles {
   std::array<std::vector<int64_t>, 3> position;
   std::vector<float> mass;
+  std::vector<float> lost_mass;  // May be empty: see Cell::lost_mass.
   std::vector<uint32_t> slot;
   std::vector<uint8_t> softening;
   std::function<uint64_t(size_t)> id;  // Needed only to order coincident particles.

@@ -29,7 +29,7 @@ class DirectSum {
     const double size = rules_.exact_kernel_size[std::max(target_.widest, source.widest)];
     const std::array position{exact_positions(source, 0), exact_positions(source, 1), exact_positions(source, 2)};
     for (int j = 0; j < source.count; ++j) {
-      const float mass = source.leaf->mass[j];
+      const double mass = source.leaf->mass[j] + (source.lost_mass != nullptr ? (*source.lost_mass)[j] : 0.0);
       if (mass == 0) continue;
       Vectors d;
       for (int axis = 0; axis < 3; ++axis) {
@@ -45,7 +45,7 @@ class DirectSum {
     }
   }
 
-  // Sets the accelerations. Returns, for each particle, about how much the rounding of the masses to floats may have
+  // Sets the accelerations. Returns, for each particle, about how much the rounding of the masses may have
   // changed it. Equal masses are rounded alike, so only their net pull counts.
   Lanes<double> finish(LeafForces& result) {
     end_group();
@@ -61,7 +61,7 @@ class DirectSum {
     }
     for (int i = 0; i < kLanes; ++i) {
       for (int axis = 0; axis < 3; ++axis) result[axis][i] = static_cast<float>(total[axis][i] + others_[axis][i]);
-      sizes[i] = kRoundingOfAMass * std::sqrt(sizes[i]);
+      sizes[i] = (rules_.sums_whole_masses ? kRoundingOfAWholeMass : kRoundingOfAMass) * std::sqrt(sizes[i]);
     }
     return sizes;
   }
@@ -69,7 +69,7 @@ class DirectSum {
  private:
   using Vectors = std::array<Lanes<double>, 3>;
 
-  static constexpr double kRoundingOfAMass = 0x1p-24;
+  static constexpr double kRoundingOfAMass = 0x1p-24, kRoundingOfAWholeMass = 0x1p-48;
   static constexpr size_t kMostMasses = 16;  // Any further ones are taken to be all different.
 
   // The halves of a coordinate are exact as doubles, so a difference is rounded only once.
@@ -103,7 +103,7 @@ class DirectSum {
   // A group is a row of sources with the same mass.
   void end_group() {
     if (last_mass_ == 0) return;
-    auto known = std::ranges::find(by_mass_, last_mass_, &std::pair<float, Vectors>::first);
+    auto known = std::ranges::find(by_mass_, last_mass_, &std::pair<double, Vectors>::first);
     if (known == by_mass_.end() && by_mass_.size() < kMostMasses) known = by_mass_.insert(known, {last_mass_, {}});
     const bool is_other = known == by_mass_.end();
     Vectors& sum = is_other ? others_ : known->second;
@@ -119,9 +119,9 @@ class DirectSum {
   const Rules& rules_;
   const Cell& target_;
   Vectors high_, low_;
-  float last_mass_ = 0;
+  double last_mass_ = 0;
   Vectors group_{};
-  std::vector<std::pair<float, Vectors>> by_mass_;
+  std::vector<std::pair<double, Vectors>> by_mass_;
   Vectors others_{};
   Lanes<double> other_squares_{};
 };
