@@ -9,6 +9,9 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
 # A step must give the same bits on every CPU, so the compiler may not fuse arithmetic on its own.
 add_compile_options(-ffp-contract=off -fno-math-errno)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL aarch64)
+  add_compile_options(-march=armv8-a+crypto)  # Highway needs it for NEON.
+endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
@@ -41,7 +44,7 @@ set_source_files_properties(
   src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
   src/dynamics/diagnostics.cpp src/dynamics/external_field.cpp src/dynamics/kick_codec.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
   src/dynamics/black_holes.cpp src/dynamics/kick_reader.cpp src/dynamics/leapfrog.cpp src/store/indexed_slice.cpp
-  src/query/holder/binner.cpp src/query/holder/quantities.cpp src/query/holder/smooth_potential.cpp
+  src/query/holder/binner.cpp src/query/holder/quantities.cpp src/query/holder/smooth_potential.cpp src/query/holder/expansion.cpp
   src/query/holder/selector.cpp src/store/id_table.cpp src/query/holder/sums.cpp
   src/query/holder/cell_counts.cpp src/query/holder/slice_sample.cpp src/query/answers/image.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
@@ -63,6 +66,8 @@ target_link_libraries(gravity_test PRIVATE pass_faults)
 
 add_executable(leapfrog_bench EXCLUDE_FROM_ALL bench/leapfrog_bench.cpp)
 target_link_libraries(leapfrog_bench PRIVATE driftwell_dynamics)
+add_executable(known_answers EXCLUDE_FROM_ALL bench/known_answers.cpp)
+target_link_libraries(known_answers PRIVATE driftwell_dynamics)
 add_executable(force_bench EXCLUDE_FROM_ALL bench/force_bench.cpp)
 target_link_libraries(force_bench PRIVATE driftwell_cli)
 add_executable(store_bench EXCLUDE_FROM_ALL bench/store_bench.cpp)

@@ -45,6 +45,8 @@ class Room {
                                uint64_t particles = 0);
   // A bulk one passes through the scratch folder, or takes long. Signed requests have places of their own.
   Admission::Ticket admit_bulk(StepReader& reader, uint64_t memory_bytes = 0);
+  // For how many more scans of particles such a place has memory.
+  size_t scans_ahead_in_bulk() const;
 
   // For the particles and the body that a cutout will have in memory. Waits or throws as those above.
   Admission::Ticket admit_bytes(const Asker& asker, uint64_t bytes);
@@ -92,6 +94,8 @@ Answerer ask_centres(Parameters& parameters);
 Answerer ask_bound(Parameters& parameters);
 Answerer ask_nearest(Parameters& parameters);
 Answerer ask_rotation_curve(Parameters& parameters);
+Answerer ask_field(Parameters& parameters);
+Answerer ask_expansion(Parameters& parameters);
 Answerer ask_force_check(Parameters& parameters);
 
 // What tracks through owed steps have found so far, a step at a time.
