@@ -18,6 +18,13 @@ TEST(Digest, IgnoresOrderAndSplit) {
   EXPECT_EQ(bounds(Particles{}), GridBox{});
 }
 
+TEST(Digest, IsTheSameForParticlesOneByOne) {
+  const Particles all = random_particles(1003, 4);
+  Tally sum;
+  for (size_t i = 0; i < all.size(); ++i) sum += tally(all, i, i + 1);
+  EXPECT_EQ(sum, tally(all));
+}
+
 TEST(Digest, OneBitOfMotionFlipsHalfOfItsBitsAndLeavesTheIdentity) {
   const Particles original = random_particles(1, 2);
   const Tally before = tally(original);

@@ -1,0 +1,49 @@
+# Substeps for the near pull of black holes
+
+A black hole set the step of the whole run. In an encounter of 2M particles with a softening of 6 pc, two holes of 1e8 solar masses made the step five times shorter.
+A pool was then only half as fast as PKDGRAV3 and SWIFT, which give each particle its own step.
+
+## The choice
+
+A prototype compared three schemes in one process. Block steps and Hamiltonian splitting gained up to ten times, but do not reverse, and their energy drifted by 2e-3 to 9e-3 in long runs.
+Splitting only the holes' force by distance gained four to five times, reverses exactly, and needs no tree in a substep. We built that. `src/dynamics/black_holes.h` has the method.
+
+It differs from the prototype in three ways.
+
+- **The tree takes the holes for tracers.** The prototype gave them a wide softening there, so their kick was known only to their owner, after its walk. All servers would have had to wait for that one.
+  Now each server sums the pull of its own particles on the holes, and sends it with its summaries. All then kick the holes alike, and a step needs no further message.
+- **The far part is the whole force times a smooth share,** so it works for both kernels and any softenings.
+- **The pieces of a drift add up to the plain drift.** So a particle that passes no hole needs no extra work but a test of its distance, and K may be odd.
+
+A worker that is new does not know the holes. We take a census in one extra round, in place of storing them in the commits, so the leader knows nothing of them.
+
+## Errors
+
+These are Hernquist nuclei of mass 0.1 and scale 0.15, with holes of 0.01, a softening of 0.006 and 20,000 particles in all. One ran for 20 Myr. Two ran for 30 Myr, merged, and formed a binary. Each run was made once.
+Each entry is the largest error of the energy, and the greatest speed that the centre of mass gained, in km/s.
+
+| Step | Hole substeps | One hole | Binary |
+|---|---|---|---|
+| 8.4e-6, the default | 1 | 1.1e-4, 0.01 | 3.7e-3, 0.02 |
+| 1.7e-5 | 1 | 4.5e-4, 0.01 | 1.5e-2, 0.02 |
+| 3.0e-5 | 1 | 2.0e-2, 0.01 | 0.22, 0.01 |
+| 1.5e-5 | 3 | 5.0e-5, 0.01 | 1.1e-3, 0.01 |
+| 3.0e-5, the default | 6 | 8.8e-5, 0.03 | 9.8e-4, 0.10 |
+
+So a step 3.6 times as long has the same or a smaller error of the energy. The stars within 50 pc numbered 1,504 against 1,527, and 573 against 550.
+
+**The recoil.** A hole feels its stars once in a step. It could feel them in every substep, which conserves momentum. The prototype has both forms. On that binary, with six substeps and ten samples of the energy,
+it gave 2.5e-3 and 0.10 km/s for *once*, and 3.0e-4 and 0.01 km/s for *always*. So *always* is better, but on a pool it needs an exchange between all servers in each substep.
+We built only *once*, since it already beats the default step without substeps.
+
+## Speed
+
+SPEED
+
+In the small nuclei above, the gain was only 1.8 and 2.4 times. The tree's tolerance is a share of the stars' field alone, and no longer of the hole's, so the tree works harder where the hole dominates.
+Hedged walks are off in such a run, since a guest does not follow the holes.
+
+## Tests
+
+`black_holes_test.cpp` covers reversal, instruction sets and orbits. Slices replay from their logs in `IndexedLog.FollowsParticlesPastBlackHoles`, and `tests/cluster/test_hole_substeps.py` has a pool.
+`campaign.py --seed 7301 --particles 8000 --hole-substeps 6` passed with six kinds of fault. Its checker rebuilds the steps from the disks with a drift of its own in NumPy.
