@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 
+#include "dynamics/conversions.h"
 #include "dynamics/external_field.h"
 #include "dynamics/grid_choice.h"
 #include "world/prefetch.h"
@@ -19,7 +20,10 @@ constexpr double kEta = 0.025;
 constexpr double kExternalLengthOverRadius = 0.02;
 
 // In grid units from the grid's centre. Halving first keeps the difference within 64 bits.
-double from_centre(int64_t position) { return 2 * static_cast<double>((position >> 1) - (Grid::kPositionCentre >> 1)); }
+template <class Convert>
+double from_centre(int64_t position) {
+  return 2 * Convert::to_double((position >> 1) - (Grid::kPositionCentre >> 1));
+}
 
 double greatest_sharpness(const Physics& physics, const uint8_t* types, std::span<const Force> forces) {
   std::array<double, kTypes> weights;
@@ -27,7 +31,12 @@ double greatest_sharpness(const Physics& physics, const uint8_t* types, std::spa
     weights[type] = physics.softening[type] > 0 ? physics.grid.position_unit / physics.softening[type] : 0;
   }
   std::array<double, Diagnostics::kBlockParticles> values;
-  for (size_t i = 0; i < forces.size(); ++i) values[i] = weights[types[i]];
+  const double heaviest = std::ranges::max(weights);
+  if (std::ranges::all_of(weights, [=](double weight) { return weight == 0 || weight == heaviest; })) {
+    values.fill(heaviest);
+  } else {
+    for (size_t i = 0; i < forces.size(); ++i) values[i] = weights[types[i]];
+  }
 #pragma omp simd
   for (size_t i = 0; i < forces.size(); ++i) {
     const auto weighted = [&](int axis) { return forces[i].acceleration[axis] * values[i]; };
@@ -52,6 +61,13 @@ uint64_t count_coarse_kicks(const Physics& physics, const std::array<const int64
                             const Diagnostics::Velocities& before, std::span<const Force> forces,
                             const Flags& is_doubtful) {
   const double least = least_kick_in_units(physics);
+  const auto enough = std::bit_ceil(static_cast<uint64_t>(std::min(least, 0x1p60)) + 1);
+  uint64_t suspects = 0;  // Most blocks have none, and integers show that sooner.
+  for (size_t i = 0; i < forces.size(); ++i) {
+    const auto raised = [&](int axis) { return static_cast<uint64_t>(after[axis][i]) - before[axis][i] + enough; };
+    suspects += (raised(0) | raised(1) | raised(2)) < 2 * enough ? 1 : 0;
+  }
+  if (suspects == 0 && is_doubtful == Flags{}) return 0;
   const bool all_are_pulled = !physics.external.empty();
   uint64_t count = 0;
 #pragma omp simd reduction(+ : count)
@@ -103,7 +119,7 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
   DW_CHECK(forces.size() <= kBlockParticles);
   Diagnostics measured;
   std::array<std::array<double, kBlockParticles>, kQuantities> terms;
-  measured.sharpest_ = vectorized([&] {
+  const auto set_terms = [&]<class Convert>(Convert) {
     const double per_mass = 1 / physics.grid.mass_scale;
     const double* masses = &particles.mass[begin];
     std::array<const int64_t*, 3> positions, after;
@@ -114,10 +130,11 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
 #pragma omp simd
     for (size_t i = 0; i < forces.size(); ++i) {
       const auto mean_velocity = [&](int axis) {
-        return 0.5 * (static_cast<double>(before[axis][i]) + static_cast<double>(after[axis][i]));
+        return 0.5 * (Convert::to_double(before[axis][i]) + Convert::to_double(after[axis][i]));
       };
       const double mass = masses[i] * per_mass;
-      const double x = from_centre(positions[0][i]), y = from_centre(positions[1][i]), z = from_centre(positions[2][i]);
+      const double x = from_centre<Convert>(positions[0][i]), y = from_centre<Convert>(positions[1][i]),
+                   z = from_centre<Convert>(positions[2][i]);
       const double vx = mean_velocity(0), vy = mean_velocity(1), vz = mean_velocity(2);
       terms[kKinetic][i] = mass * (vx * vx + vy * vy + vz * vz);
       terms[kPotential][i] = mass * forces[i].potential;
@@ -130,7 +147,9 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
     }
     measured.coarse_kicks_ = count_coarse_kicks(physics, after, before, forces, flags_of(doubtful, begin, end));
     return greatest_sharpness(physics, &particles.type[begin], forces);
-  });
+  };
+  measured.sharpest_ = chosen_simd_target() == HWY_AVX2 ? vectorized([&] { return set_terms(ByHalves()); })
+                                                        : vectorized([&] { return set_terms(Directly()); });
   if (!physics.external.empty()) {
     const double external_sharpest = add_external_terms(physics, particles, begin, end, terms[kPotential]);
     measured.sharpest_ = std::max(measured.sharpest_, external_sharpest);

@@ -23,10 +23,9 @@ struct Pull {
     psi += other.psi;
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) outward[axis] += other.outward[axis];
   }
-  HWY_INLINE void replace(Mask lanes, const Pull& other) {
-    psi = hn::IfThenElse(lanes, other.psi, psi);
-    DW_UNROLL for (int axis = 0; axis < 3; ++axis) outward[axis] =
-        hn::IfThenElse(lanes, other.outward[axis], outward[axis]);
+  HWY_INLINE void clear(Mask lanes) {
+    psi = hn::IfThenZeroElse(lanes, psi);
+    DW_UNROLL for (Floats& component : outward) component = hn::IfThenZeroElse(lanes, component);
   }
 };
 

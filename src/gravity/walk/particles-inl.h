@@ -123,9 +123,12 @@ class LeafTarget {
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
       add_far_cells(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
-      is_clear &= rules_.has_shortcuts ? add_rough_pairs(sources, offset, lane, pull)
-                  : rules_.mixed       ? add_pairs<true>(sources, offset, lane, pull)
-                                       : add_pairs<false>(sources, offset, lane, pull);
+      const Pairs rest = rules_.has_shortcuts ? add_rough_pairs(sources, offset, lane, pull, is_clear)
+                                              : Pairs{sources.fast_list, fast_self_};
+      if (!rules_.has_shortcuts || rest.others.size > 0 || rest.has_self) {
+        is_clear &= rules_.mixed ? add_pairs<true>(sources, rest, offset, lane, pull)
+                                 : add_pairs<false>(sources, rest, offset, lane, pull);
+      }
       if (rules_.keeps_remainders) {
         add_exact_leaves(sources, lane, pull);
       } else {
@@ -230,6 +233,11 @@ class LeafTarget {
 
   static constexpr float kRadiusForNewton = 4;  // In kernel sizes. Few pairs of a wider leaf lie inside the spline.
 
+  struct Pairs {
+    List others;
+    bool has_self;
+  };
+
   static List part_of(const List& list, int first) {
     const int begin = std::min(first, list.size);
     return {list.items + begin, std::min(kLanes, list.size - begin)};
@@ -332,11 +340,11 @@ class LeafTarget {
 
   // Returns whether they were all clear of the blur.
   template <bool kMixed>
-  HWY_NOINLINE bool add_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
+  HWY_NOINLINE bool add_pairs(const Sources& sources, Pairs pairs, const Floats3 offset, int lane, Pull& total) const {
     Pull pull{all(0), {all(0), all(0), all(0)}};
     Mask is_close = mask_of(0);
     const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
-    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
+    for (const int32_t i : std::span<const int32_t>(pairs.others)) {
       const Cell& cell = *sources.cell[i];
       const Floats3 from_source = sources.separation(i, offset, kGridStep);
       const Floats blur = all(clear_of_blur(target_.radius + cell.radius));
@@ -347,7 +355,7 @@ class LeafTarget {
         is_close = hn::Or(is_close, own.is_within(own.add<false>(cell, from_source, 0, pull), blur));
       }
     }
-    if (fast_self_) {
+    if (pairs.has_self) {
       const Floats blur = all(clear_of_blur(2 * target_.radius));
       is_close = hn::Or(is_close, own.is_within(own.add<true>(target_, offset, lane, pull), blur));
     }
@@ -355,49 +363,70 @@ class LeafTarget {
     return hn::AllFalse(kFloats, is_close);
   }
 
-  // The same, with a rough kernel for each source that allows one.
-  HWY_NOINLINE bool add_rough_pairs(const Sources& sources, const Floats3 offset, int lane, Pull& total) const {
+  // Adds the sources that allow a rough kernel, and returns the rest. Lowers `is_clear` if a pair may be blurred.
+  HWY_INLINE Pairs add_rough_pairs(const Sources& sources, const Floats3& offset, int lane, Pull& total,
+                                   bool& is_clear) const {
     const float size = rules_.kernel_size[target_.widest];
-    const bool is_sparse = rules_.plummer || target_.radius > kRadiusForNewton * size;
-    const RoughNewton newton(rules_, size, tolerance_);
-    const RoughSpline spline(size, tolerance_);
-    Pull pull{all(0), {all(0), all(0), all(0)}};
-    bool is_clear = true;
-    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
-      const Cell& cell = *sources.cell[i];
-      const Floats3 from_source = sources.separation(i, offset, kGridStep);
-      if (cell.widest > target_.widest || !(is_sparse || spline.suits(target_, cell))) {
-        pull += fast_pull_of<false>(cell, from_source, lane, is_clear);
-      } else if (is_sparse) {
-        Mask too_close;
-        Pull part = newton.pull_of(cell, from_source, clear_of_blur(target_.radius + cell.radius), too_close);
-        if (!hn::AllFalse(kFloats, too_close)) [[unlikely]]
-          part.replace(too_close, fast_pull_of<false>(cell, from_source, lane, is_clear, too_close));
-        pull += part;
-      } else {
-        pull += spline.pull_of(cell, from_source);
-      }
-    }
-    if (fast_self_ && !is_sparse && spline.suits(target_, target_)) {
-      pull += spline.pull_of(target_, offset);
-      pull.psi -= spline.own_psi(target_, lane);
-    } else if (fast_self_) {
-      pull += fast_pull_of<true>(target_, offset, lane, is_clear);
-    }
-    add_in_true_units(pull, total);
-    return is_clear;
+    if (rules_.plummer || target_.radius > kRadiusForNewton * size)
+      return add_rough_newton(sources, offset, lane, total, is_clear);
+    if (target_.radius > RoughSpline::kLeastRadius * size) return add_rough_spline(sources, offset, lane, total);
+    return {sources.fast_list, fast_self_};
   }
 
-  // Lowers `is_clear` if one of these lanes may have a blurred pair.
-  template <bool kSelf>
-  HWY_NOINLINE Pull fast_pull_of(const Cell& source, const Floats3 offset, int lane, bool& is_clear,
-                                 Mask lanes = mask_of(~0U)) const {
-    const FastKernel kernel(rules_, rules_.kernel_size[std::max(target_.widest, source.widest)]);
+  HWY_NOINLINE Pairs add_rough_newton(const Sources& sources, const Floats3& offset, int lane, Pull& total,
+                                      bool& is_clear) const {
+    const RoughNewton kernel(rules_, rules_.kernel_size[target_.widest], tolerance_);
     Pull pull{all(0), {all(0), all(0), all(0)}};
-    const Floats nearest = kernel.add<kSelf>(source, offset, lane, pull);
-    const Floats blur = all(clear_of_blur(target_.radius + source.radius));
-    is_clear &= hn::AllFalse(kFloats, hn::And(lanes, kernel.is_within(nearest, blur)));
-    return pull;
+    List rest{sources.small, 0};  // That column is free by now.
+    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
+      const Cell& cell = *sources.cell[i];
+      if (cell.widest > target_.widest) [[unlikely]] {
+        rest.items[rest.size++] = i;
+        continue;
+      }
+      Mask too_close;
+      Pull part = kernel.pull_of(cell, sources.separation(i, offset, kGridStep),
+                                 clear_of_blur(target_.radius + cell.radius), too_close);
+      if (!hn::AllFalse(kFloats, too_close)) [[unlikely]] {
+        part.clear(too_close);
+        is_clear &= add_close_pairs(sources, i, lane, too_close, total);
+      }
+      pull += part;
+    }
+    add_in_true_units(pull, total);
+    return {rest, fast_self_};
+  }
+
+  // Adds one source to these lanes with the fast kernel. Returns whether they were clear of the blur.
+  HWY_NOINLINE bool add_close_pairs(const Sources& sources, int i, int lane, Mask lanes, Pull& total) const {
+    const FastKernel kernel(rules_, rules_.kernel_size[target_.widest]);
+    Pull pull{all(0), {all(0), all(0), all(0)}};
+    const Floats nearest =
+        kernel.add<false>(*sources.cell[i], sources.separation(i, load(leaf_.offset, lane), kGridStep), 0, pull);
+    pull.clear(hn::Not(lanes));
+    add_in_true_units(pull, total);
+    const Floats blur = all(clear_of_blur(target_.radius + sources.cell[i]->radius));
+    return hn::AllFalse(kFloats, hn::And(lanes, kernel.is_within(nearest, blur)));
+  }
+
+  HWY_NOINLINE Pairs add_rough_spline(const Sources& sources, const Floats3& offset, int lane, Pull& total) const {
+    const RoughSpline kernel(rules_.kernel_size[target_.widest], tolerance_);
+    Pull pull{all(0), {all(0), all(0), all(0)}};
+    List rest{sources.small, 0};
+    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
+      if (kernel.suits(target_, *sources.cell[i])) {
+        pull += kernel.pull_of(*sources.cell[i], sources.separation(i, offset, kGridStep));
+      } else {
+        rest.items[rest.size++] = i;
+      }
+    }
+    const bool takes_self = fast_self_ && kernel.suits(target_, target_);
+    if (takes_self) {
+      pull += kernel.pull_of(target_, offset);
+      pull.psi -= kernel.own_psi(target_, lane);
+    }
+    add_in_true_units(pull, total);
+    return {rest, fast_self_ && !takes_self};
   }
 
   static HWY_INLINE void add_in_true_units(const Pull& pull, Pull& total) {

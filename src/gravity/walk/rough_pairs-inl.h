@@ -51,7 +51,7 @@ class RoughNewton {
     const Leaf& leaf = *source.leaf;
     RoughSum sum;
     Floats nearest = all(INFINITY);
-    DW_VECTOR_LOOP for (int first = 0; first < kLanes; first += kAbreast) {
+    _Pragma("GCC unroll 2") for (int first = 0; first < kLanes; first += kAbreast) {
       Floats3 d[kAbreast];
       Floats square[kAbreast];
       DW_UNROLL for (int j = 0; j < kAbreast; ++j) {
@@ -83,12 +83,14 @@ class RoughNewton {
 // t = max(0, kEdge - r^2).
 class RoughSpline {
  public:
+  // In kernel sizes. The errors cancel only over a whole kernel, and a smaller leaf meets just its inside as pairs.
+  static constexpr float kLeastRadius = 0.6F;
+
   HWY_INLINE RoughSpline(float size, float tolerance)
       : scale_(kSize / size), most_mass_(tolerance * size * size / kError), most_radii_(size / kBlur) {}
 
   HWY_INLINE bool suits(const Cell& target, const Cell& source) const {
-    return source.mass < most_mass_ && target.radius * scale_ > kLeastRadius &&
-           target.radius + source.radius < most_radii_;
+    return source.mass < most_mass_ && source.widest <= target.widest && target.radius + source.radius < most_radii_;
   }
 
   // `offset` is from the centre of the source.
@@ -102,7 +104,7 @@ class RoughSpline {
     const Floats3 to = scaled(offset, all(scale_));
     RoughSum sum;
     Floats overlap = all(0);
-    DW_VECTOR_LOOP for (int first = 0; first < kLanes; first += kAbreast) {
+    _Pragma("GCC unroll 2") for (int first = 0; first < kLanes; first += kAbreast) {
       Floats3 d[kAbreast];
       Floats square[kAbreast];
       DW_UNROLL for (int j = 0; j < kAbreast; ++j) {
@@ -129,10 +131,8 @@ class RoughSpline {
 
  private:
   static constexpr float kSize = 0.5908205F;  // The spline's reach in that unit.
-  // The errors cancel only over a whole kernel. A smaller leaf meets just its inner part as pairs.
-  static constexpr float kLeastRadius = 0.6F * kSize;
   static constexpr float kEdge = 0.2659728F;
-  static constexpr float kError = 0.005F;  // Over the mass of a leaf, divided by the square of the spline's reach.
+  static constexpr float kError = 0.0025F;  // Over the mass of a leaf, divided by the square of the spline's reach.
 
   // The spline's potential is deeper than Newton's at that distance. This times t makes up for it on average.
   HWY_INLINE float deepening(const Cell& source) const {
