@@ -37,7 +37,7 @@ class FaultReview {
   bool has_advanced() const;
   bool may_have_an_only_copy(ServerId server) const;
   bool lacks_cpu(ServerId server) const;
-  void overflow(ServerId server, uint64_t count);
+  void overflow(ServerId server, uint64_t count, const std::shared_ptr<Planner>& planner);
 
   Context& context_;
   const MetadataLog& metadata_;
