@@ -38,7 +38,9 @@ We built only *once*, since it already beats the default step without substeps.
 
 ## Speed
 
-SPEED
+For the encounter of 2M particles, the default step with six substeps is 3.2 times as long as without. The stars' own graininess then limits it as much as the holes do.
+The two holes take about an eighth of a step's CPU time. Together with [version 10's forces](shortcuts-for-large-runs.md), `evolve` on one thread covers 5.8 times the simulated time of eb82e7a in the same CPU time.
+That is from three steps with each of AVX-512 and AVX2, with both programs at once on one core. The peers were not run again, and no pool was timed. If a pool gains as much, it is about three times as fast as they are.
 
 In the small nuclei above, the gain was only 1.8 and 2.4 times. The tree's tolerance is a share of the stars' field alone, and no longer of the hole's, so the tree works harder where the hole dominates.
 Hedged walks are off in such a run, since a guest does not follow the holes.

@@ -26,6 +26,13 @@ So the wider leaves now spend their margin, and the hardest input hardly changes
 We checked 42 inputs against direct summation or a fine accuracy: shells, rings, cavities, lattices, cubes, lines, binaries, clumps and the models. Fifteen of them had no part in choosing the tolerance or the angle.
 The worst errors were 7.8, 36 and 98, and 13 and 47 for an innermost 1%. Magnified parts of a collapse and of a merger, at the density of 160M particles, had medians of 8.0 and 7.8.
 
+## Around the walk
+
+These changes keep the bits.
+
+- **The digest** hashes eight particles at a time with AVX-512. A particle in the cache takes 2.3 ns in place of 6.2, and one from memory 4.5 in place of 7.5. Without AVX-512, the new loop takes 4.6 and 5.6.
+- **AVX2** lacks conversions between doubles and 64-bit integers, which had left the rounding of the kicks and the energy's terms scalar. They took 4.3% of a step, and now under 3%.
+
 ## What lost
 
 - **Octupoles for leaves** (commit a328e82d). At the same tolerance they lower the median only from 5.9 to 5.4. Spending that gave 4% with AVX-512 and 2% with AVX2, at errors of 6.9, 39 and 85, which is no better than a wider tolerance.

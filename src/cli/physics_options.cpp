@@ -84,7 +84,7 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
       ->check(whole_number(1, kMaxSubsteps))
       ->group("Physics");
   // Off (1) by default, since `watch-forces` cannot check such a run, and momentum is conserved less well. Turn it on,
-  // with 6, where black holes set the time step. A run is then about five times as fast. See journal/hole-substeps.md.
+  // with 6, where black holes set the time step. A run is then about 3 times as fast. See journal/hole-substeps.md.
   command
       .add_option("--hole-substeps", choices.hole_substeps,
                   "Black holes (type 5) pull their neighbours K times in each --dt, which can then be longer. Try 6")
