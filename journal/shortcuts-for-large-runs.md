@@ -5,6 +5,17 @@ After [the guards](guards-only-where-needed.md), a step still took about 0.85 of
 Unless a figure says otherwise, it is CPU time for one force pass of `merger` with 2M particles, on a very busy AMD EPYC (Zen 5). The builds that are compared ran at once on one core, for two to six passes.
 Each comparison was made once, and is good to about 2%. Errors are the median, 99% and 99.9%, in 1e-4. The limits are 10, 50 and 200.
 
+## The result
+
+These are steps of `evolve --threads 1` over eb82e7a's, with new seeds. Each is from three steps, or from one with 32M particles. The physics was optimised as in a release, and the command line around it was not.
+**The target is met only with the small softening.**
+
+| `merger` | AVX-512 | AVX2 |
+|---|---|---|
+| 2M particles | 0.77, 0.76, 0.77 | 0.79, 0.80, 0.79 |
+| The same with a softening of 6 pc | 0.63 | 0.65 |
+| 32M particles | 0.78 | 0.92 |
+
 ## What each change gains
 
 | Change | AVX-512 | AVX2 | Errors afterwards |
