@@ -7,14 +7,14 @@ Each comparison was made once, and is good to about 2%. Errors are the median, 9
 
 ## The result
 
-These are steps of `evolve --threads 1` over eb82e7a's, with new seeds. Each is from three steps, or from one with 32M particles. The physics was optimised as in a release, and the command line around it was not.
+These are steps of `evolve --threads 1` over eb82e7a's, with new seeds. Each is from three steps, but the first figures for 32M particles are from one. The physics was optimised as in a release, and the command line around it was not.
 **The target is met only with the small softening.**
 
 | `merger` | AVX-512 | AVX2 |
 |---|---|---|
 | 2M particles | 0.77, 0.76, 0.77 | 0.79, 0.80, 0.79 |
 | The same with a softening of 6 pc | 0.63 | 0.65 |
-| 32M particles | 0.78 | 0.92 |
+| 32M particles | 0.78 | 0.92, 0.77 |
 
 ## What each change gains
 
