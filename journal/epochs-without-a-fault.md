@@ -38,6 +38,8 @@ Then eb82e7a and 6f0f7aca each played the day of seed 9511 on 80 machines, once.
 | Times that a server with a slow disk gave up its work | 4 | 0 |
 | Times that a server was left out for its links or for repeated silence | 3 | 0, but a slowed leader blamed its own lab |
 
+That day's logs also correct our guess about the clusters of epochs. Only one of eb82e7a's epochs ended for stalling links. Four ended for one slow disk, and two because a server at a tenth of a core stood still for about a second.
+
 Large moves of the cuts cost 6f0f7aca 0.10 ideal steps, an epoch's first steps 0.50, and the time between epochs 0.80. A fault's gap was 5 to 14 s, with steps of about 4 s. Three things followed from that day.
 
 - **Three epochs for stragglers were not worth it.** One server had slowed to 0.38, one had been slow for a step already, and one had no fault at all. Their gaps were 13 to 21 s. We had reckoned as if a server were busy for the whole step, but the mean one is for under half of it. So a straggler must now be unable to do its work in two usual steps.
