@@ -72,7 +72,7 @@ struct Rules {
   std::array<uint8_t, kTypes> class_of_type{};
   std::array<float, 8> kernel_size{};  // For each class: the spline's reach, or Plummer's length.
   std::array<double, 8> exact_kernel_size{};
-  double inverse_mass_scale;
+  std::array<double, kTypes> mass_factor;  // It is 0 for black holes that have substeps.
 
   Criteria upper;  // For targets above the buckets, whose acceleration is known only roughly.
   Criteria lower;  // For the buckets and all that is inside them.
@@ -89,6 +89,7 @@ struct Rules {
   int most_cells;  // That such a walk may meet.
   // Whether a leaf that is still in doubt after those walks sums the pulls of all particles, in double precision.
   bool may_sum_directly;
+  bool sums_whole_masses;  // Whether that sum adds what the masses have lost as floats.
   // Whether a multipole acts from its centre of mass itself, and not from a point to which that was rounded. Pulls
   // that cancel inside the softening then give a leaf its own walk too.
   bool keeps_remainders;
@@ -104,10 +105,15 @@ struct Rules {
 
   const Criteria& criteria_for(const Cell& target) const { return target.is_upper ? upper : lower; }
 
+  bool allows_direct_sum_of(uint64_t count) const {
+    return may_sum_directly &&
+           count <= static_cast<uint64_t>(most_cells) * kLanes / 2;  // Half of all cells are leaves.
+  }
+
   // For the walk of a tree with this many particles.
   Rules for_tree(const Cell& root, uint64_t count) const;
 
-  float mass_of(double user_mass) const { return static_cast<float>(user_mass * inverse_mass_scale); }
+  float mass_of(double user_mass, uint8_t type) const { return static_cast<float>(user_mass * mass_factor[type]); }
 };
 
 }  // namespace driftwell::fmm
