@@ -1,7 +1,7 @@
 # Guards only where they are needed
 
 The step had slowed since 488c0e0, through guards for rare inputs that every input paid for. Physics version 10 wins about two thirds of that back.
-A step of the merger takes about 0.85 of eb82e7a's. The target was 0.72, so it is missed.
+A step of the merger takes about 0.85 of eb82e7a's. The target was 0.72, so it is missed. [Further shortcuts](shortcuts-for-large-runs.md) came later.
 
 Unless a figure says otherwise, it is CPU time for one step of `merger` with 2M particles and AVX-512, on a very busy AMD EPYC (Zen 5).
 The programs that are compared [ran at once on one core](faster-with-the-same-bits.md#measuring-on-a-busy-machine), and `perf` divided the time among

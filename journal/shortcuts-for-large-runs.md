@@ -5,6 +5,17 @@ After [the guards](guards-only-where-needed.md), a step still took about 0.85 of
 Unless a figure says otherwise, it is CPU time for one force pass of `merger` with 2M particles, on a very busy AMD EPYC (Zen 5). The builds that are compared ran at once on one core, for two to six passes.
 Each comparison was made once, and is good to about 2%. Errors are the median, 99% and 99.9%, in 1e-4. The limits are 10, 50 and 200.
 
+## The result
+
+These are steps of `evolve --threads 1` over eb82e7a's, with new seeds. Each is from three steps, but the first figures for 32M particles are from one. The physics was optimised as in a release, and the command line around it was not.
+**The target is met only with the small softening.**
+
+| `merger` | AVX-512 | AVX2 |
+|---|---|---|
+| 2M particles | 0.77, 0.76, 0.77 | 0.79, 0.80, 0.79 |
+| The same with a softening of 6 pc | 0.63 | 0.65 |
+| 32M particles | 0.78 | 0.92, 0.77 |
+
 ## What each change gains
 
 | Change | AVX-512 | AVX2 | Errors afterwards |
@@ -25,6 +36,13 @@ So the wider leaves now spend their margin, and the hardest input hardly changes
 
 We checked 42 inputs against direct summation or a fine accuracy: shells, rings, cavities, lattices, cubes, lines, binaries, clumps and the models. Fifteen of them had no part in choosing the tolerance or the angle.
 The worst errors were 7.8, 36 and 98, and 13 and 47 for an innermost 1%. Magnified parts of a collapse and of a merger, at the density of 160M particles, had medians of 8.0 and 7.8.
+
+## Around the walk
+
+These changes keep the bits.
+
+- **The digest** hashes eight particles at a time with AVX-512. A particle in the cache takes 2.3 ns in place of 6.2, and one from memory 4.5 in place of 7.5. Without AVX-512, the new loop takes 4.6 and 5.6.
+- **AVX2** lacks conversions between doubles and 64-bit integers, which had left the rounding of the kicks and the energy's terms scalar. They took 4.3% of a step, and now under 3%.
 
 ## What lost
 
