@@ -61,7 +61,7 @@ void Referee::stop_judging() {
   world_.on_event = [](Host&, std::string_view) {};
   judging_ = false;
   world_.on_view = [this](Host&, const PoolView& view) {
-    take_config(view);
+    take_config(view, config_);
     for (RunRecord& run : runs_) {
       // One step at a time, as the newest may have any number.
       if (!history_of(view.histories, run.id()).find({run.end()})) continue;
@@ -85,16 +85,16 @@ bool Referee::is_member(const Host& host) const {
 
 bool Referee::is_majority(const HostSet& servers) const { return has_majority(*config_, servers); }
 
-// Returns whether the configuration is newer than any before.
-bool Referee::take_config(const PoolView& view) {
+// Returns whether the view's configuration is newer than `newest` was.
+bool Referee::take_config(const PoolView& view, std::shared_ptr<const pb::ClusterConfig>& newest) {
   const auto age = [](const pb::ClusterConfig& of) { return std::pair(config_version(of), of.retention().clock_ms()); };
-  if (age(*view.config) <= age(*config_)) return false;
-  config_ = view.config;
+  if (newest && age(*view.config) <= age(*newest)) return false;
+  newest = view.config;
   return true;
 }
 
 void Referee::observe(Host& host, const PoolView& view) {
-  const bool is_newest = take_config(view);
+  const bool is_newest = take_config(view, config_);
   if (!view.caught_up) {
     for (const auto& entry : view.histories) {
       require(entry.second.empty(), "{} shows steps before it has caught up", host.name());
@@ -135,7 +135,7 @@ void Referee::observe(Host& host, const PoolView& view) {
   seen.caught_up = true;
 
   if (!promises_apply_ || !inspect_disks_) return;
-  if (is_newest) storage_.check_config(view);
+  if (take_config(view, committed_config_)) storage_.check_config(view);
   storage_.sample_promise(host, view);
   for (RunRecord* run : advanced) {
     check_steps_shown_together(*run, earlier_ends.at(run->id()), view);

@@ -67,7 +67,7 @@ class Referee {
   };
 
   void observe(Host& host, const PoolView& view);
-  bool take_config(const PoolView& view);
+  static bool take_config(const PoolView& view, std::shared_ptr<const pb::ClusterConfig>& newest);
   void note_shown(const Host& host, RunRecord& run, const pb::Commit& newest);
   void check_order(const Host& host, const Seen& seen, const Ends& ends, const PoolView& view);
   void check_ancestors(const Host& host, const RunRecord& run, const PoolView& view);
@@ -85,6 +85,8 @@ class Referee {
   Runs runs_;
   StorageReferee storage_;
   std::shared_ptr<const pb::ClusterConfig> config_ = std::make_shared<pb::ClusterConfig>();
+  // A server that has not caught up shows a configuration before it is committed. The disks are judged by this one.
+  std::shared_ptr<const pb::ClusterConfig> committed_config_;
   std::vector<Instant> first_shown_;  // Of each step of any run.
   std::map<ServerId, Seen> seen_;
   std::map<ServerId, Damage> damaged_;
