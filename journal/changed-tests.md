@@ -434,3 +434,23 @@ An independent review read the changes to existing tests, referees and checkers 
 | f304e10 | `tests/faults/departures.py` accepts that a departure is refused | Justified. It does so only if the leavers and the failed server are more than half of the pool, and the refusal names the majority |
 | edbe821 | The test of a backup's wait before a rebuild became one for wide queries and one for small ones | Justified, since that wait is gone. A small query must now end within 0.3 s, where 1.5 s were allowed. It should have been a commit of its own |
 | e8975df | The test of damaged logs no longer demands 150 refusals in 200 | Justified. It now demands a refusal whenever a payload is damaged, and the right particles otherwise |
+
+## Hedging, sorted steps in memory, and runs side by side
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| 340ce414 | A file with junk in the high words of its totals is read | Justified for other codes' files, since the low words still check the counts. Driftwell's own files still have those words read, and that refusal lost its only test |
+| f9b78474 | The unknown quantity in a cut is `colour`, and no longer `energy` | As strict. `energy` is now a quantity |
+| a54150f7, 88efdef9 | The tests of `openapi.json` give the new queries their parameters, and the campaigns ask three more questions | Stricter. Each new answer is compared with a direct sum, and between two servers. The older questions of that client come a little less often. `energy` may be 1% off, which is ten times the guide's 99th percentile, but `test_energy_and_the_sky.py` holds it to the guide's figures |
+| 56266d22 | Two files of a snapshot may have one name, and the tests destroy every copy of a file | Justified. The two must have the same bytes, and the snapshot must still be written again. `test_absent_servers.py` tests the copies |
+| 453a8208 | Readers' steps are bounded by what the run can spare, and not by the visitors' room | Justified, though looser: `latest` may now exceed that room, as the guide says. The new bound is worked out in the test, where the old one came from the code under test |
+| 2e2f18a0 | The owner no longer writes a base for each visited step, and the test of published steps runs with no memory | Justified. That is the design. The old assertions remain for a step that must leave the memory, and new ones say when nothing is written. It should have been a commit of its own |
+| f3ad498f | Clients' replays get a tenth of the pool for a third, and lost steps a half for two thirds | Justified by the new design, whose guide gives those shares. The unit tests' "the run never pauses" is almost true by the construction of their pool. The real checks are the situations `side-by-side` and `many-steps-restored`, and `test_share_while_steps_are_restored.py` |
+| f3ad498f | The situation `fault-in-a-short-turn` and the forgery of an endless turn went | Justified. There are no turns. `side-by-side-in-a-storm` and a forged replay with the whole pool replace them |
+| aaed99f2 | Every third run of the campaigns has a share | Stricter, since it must finish without a pause of the main run. Old seeds of `operations.py` now play out differently |
+| 5bbd733c | `epochs-during-a-removal` lets steps become unchecked while no epoch has opened | Justified. The situation is about new epochs, and the steps must be checked again. It excuses every such event in that epoch, though the reason given explains only one |
+| d0a05121, 4bf3d3d0 | The expected failures with seeds 68947 and 73703 were deleted | Justified. Staged situations that must pass replace them |
+| 5c0efe5b, a1e66e5f, 4bf3d3d0 | Expected failures about a thin shell, invitations and long gaps became tests that must pass | As strict or stricter. The part of posing as a host that is still open has a new expected failure |
+| 5c0efe5b | The known answer of physics version 10 changed | Justified, since that version is not released. Those of versions 4 to 9 are unchanged |
+| 46144777 | The balancer's model draws its noise in another order, and does up to three quarters of the loading of a slice in idle time | Justified, since loans are now read a step ahead or are hot. It makes the old tests slightly easier, but none of their limits changed |
+| f3ad498f | The simulator slows or hangs only the first of the side queues | Justified. Otherwise most such faults would strike an idle queue |
