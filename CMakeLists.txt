@@ -43,7 +43,7 @@ driftwell_module(cli USES app PkgConfig::tomlplusplus)
 set_source_files_properties(
   src/world/curve.cpp src/world/digest.cpp src/world/packing.cpp
   src/dynamics/diagnostics.cpp src/dynamics/external_field.cpp src/dynamics/kick_codec.cpp src/dynamics/motion.cpp src/dynamics/reproducible_sum.cpp
-  src/dynamics/kick_reader.cpp src/dynamics/leapfrog.cpp src/store/indexed_slice.cpp
+  src/dynamics/black_holes.cpp src/dynamics/kick_reader.cpp src/dynamics/leapfrog.cpp src/store/indexed_slice.cpp
   src/query/holder/binner.cpp src/query/holder/quantities.cpp src/query/holder/smooth_potential.cpp src/query/holder/expansion.cpp
   src/query/holder/selector.cpp src/store/id_table.cpp src/query/holder/sums.cpp
   src/query/holder/cell_counts.cpp src/query/holder/slice_sample.cpp src/query/answers/image.cpp
@@ -70,6 +70,8 @@ add_executable(known_answers EXCLUDE_FROM_ALL bench/known_answers.cpp)
 target_link_libraries(known_answers PRIVATE driftwell_dynamics)
 add_executable(force_bench EXCLUDE_FROM_ALL bench/force_bench.cpp)
 target_link_libraries(force_bench PRIVATE driftwell_cli)
+add_executable(bytes_bench EXCLUDE_FROM_ALL bench/bytes_bench.cpp)
+target_link_libraries(bytes_bench PRIVATE driftwell_cli)
 add_executable(store_bench EXCLUDE_FROM_ALL bench/store_bench.cpp)
 target_link_libraries(store_bench PRIVATE driftwell_platform)
 add_executable(network_bench EXCLUDE_FROM_ALL bench/network_bench.cpp)

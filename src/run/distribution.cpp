@@ -81,6 +81,12 @@ bool Distribution::is_complete() const {
                      [](const auto& entry) { return entry.second.has_tree() && entry.second.unexpected().empty(); });
 }
 
+std::vector<Bytes> Distribution::black_holes() const {
+  std::vector<Bytes> parts;
+  for (const auto& [server, state] : states_) parts.push_back(state.black_holes());
+  return parts;
+}
+
 Forecast Distribution::for_repeat(ServerId self) const {
   Forecast forecast;
   for (const uint64_t count : counts_) forecast.ranges.push_back(RangeForecast::exactly(count));
@@ -92,9 +98,7 @@ Forecast Distribution::for_repeat(ServerId self) const {
   return forecast;
 }
 
-std::optional<Forecast> Distribution::for_next_step(const Layout& next, ServerId self) const {
-  const std::vector<ServerId>& workers = layout_->workers;
-  if (!std::includes(workers.begin(), workers.end(), next.workers.begin(), next.workers.end())) return std::nullopt;
+Forecast Distribution::for_next_step(const Layout& next, ServerId self) const {
   const std::vector<ServerId>& owners = next.decomposition->owners;
   const std::vector<Overlap> overlap =
       overlaps(layout_->decomposition->cuts.starts(), next.decomposition->cuts.starts());

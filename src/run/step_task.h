@@ -9,6 +9,9 @@
 //
 // A round that follows a right forecast is complete. Otherwise all workers learn from it where every particle is, and
 // their second round cannot fail. So a wrong forecast costs time, and never changes a result.
+//
+// With hole substeps, a drift needs all black holes. Each worker follows them from step to step. If some worker is new,
+// a round that only tells where they are comes first: census --> forward --> await_top --> drift.
 #pragma once
 
 #include <optional>
@@ -22,6 +25,7 @@ namespace driftwell {
 class StepTask {
  public:
   enum class Stage {
+    census,     // Publishes its black holes.
     drift,      // Drifts half a step, and sends the particles that have left its slices.
     migrate,    // Waits for the migrants of the servers near it, and takes them in.
     build,      // Builds its part of the tree, and sends the summaries to its group.
@@ -32,8 +36,8 @@ class StepTask {
     done,
   };
 
-  // No step up to `committed` will ever be undone.
-  StepTask(RunContext& context, SharedAssignment assignment, Step committed);
+  // No step up to `committed` will ever be undone. `awaits_forecast` is from `share_forecast`.
+  StepTask(RunContext& context, SharedAssignment assignment, Step committed, bool awaits_forecast);
 
   // Takes what it needs from the inboxes, and returns its next job, or nothing if it must wait for a message. Do not
   // call it while one of its jobs is under way. Throws DataError or NoRoomError.
@@ -56,8 +60,11 @@ class StepTask {
   StepOutput take_output();
 
  private:
+  bool needs_census() const;
+  Job take_census();
   Job drift();
-  void send_migrants(Departures departures);
+  void send_migrants(Departures departures, std::optional<Forecast> forecast);
+  std::optional<Job> await_forecast();
   std::optional<Job> take_in_migrants();
   std::optional<Job> build();
   void publish(std::optional<TreeSummary> tree);
@@ -69,12 +76,16 @@ class StepTask {
   RunContext& context_;
   const SharedAssignment assignment_;
   const Step committed_;
+  const bool awaits_forecast_;
 
   Stage stage_ = Stage::drift;
   uint32_t substep_ = 0;
   Round round_;
   std::optional<Round> finished_round_;
   bool is_repeat_ = false;
+  std::optional<Bytes> own_black_holes_;      // During a census.
+  std::optional<std::vector<Bytes>> census_;  // Its result, until the drift has it.
+  std::optional<Departures> unsent_;          // Until the forecast has come.
   std::optional<Forecast> forecast_;
   std::optional<MigrantExchange> migrants_;
   std::optional<SummaryExchange> summaries_;

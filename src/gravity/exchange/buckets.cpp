@@ -138,15 +138,15 @@ void Buckets::load_staged(const Bucket& bucket, BucketParticles& particles) cons
 
 void Buckets::load_originals(const Bucket& bucket, BucketParticles& particles) const {
   size_t i = 0;
-  const auto load = [&](const GridVector& position, double mass) {
+  const auto load = [&](const GridVector& position, double mass, uint8_t type) {
     for (int axis = 0; axis < 3; ++axis) particles.position[axis][i] = position[axis];
-    particles.mass[i++] = rules_.mass_of(mass);
+    particles.mass[i++] = rules_.mass_of(mass, type);
   };
   for (const uint32_t slot : slots(bucket)) {
     const Domain::Place place = domain_.locate(slot);
-    load(place.position(), place.particles.mass[place.index]);
+    load(place.position(), place.particles.mass[place.index], place.particles.type[place.index]);
   }
-  for (const Particle& ghost : bucket.ghosts) load(ghost.position, ghost.mass);
+  for (const Particle& ghost : bucket.ghosts) load(ghost.position, ghost.mass, ghost.type);
 }
 
 void Buckets::build_one(Bucket& bucket) const {
@@ -160,10 +160,17 @@ void Buckets::build_one(Bucket& bucket) const {
   const auto particle = [&](size_t i) {
     if (i >= own.size()) return Particle(bucket.ghosts[i - own.size()]);
     const Domain::Place place = domain_.locate(own[i]);
-    return Particle{place.particles.id[place.index], place.particles.type[place.index]};
+    return Particle{place.particles.id[place.index], place.particles.type[place.index],
+                    place.particles.mass[place.index]};
   };
   particles.id = [&](size_t i) { return particle(i).id; };
   for (size_t i = 0; rules_.mixed && i < count; ++i) particles.softening[i] = rules_.class_of_type[particle(i).type];
+  // The size of the whole run is not known yet. If that allows a direct sum, so does the size of every part.
+  particles.lost_mass.resize(rules_.sums_whole_masses && rules_.allows_direct_sum_of(domain_.size()) ? count : 0);
+  for (size_t i = 0; i < particles.lost_mass.size(); ++i) {
+    const Particle whole = particle(i);
+    particles.lost_mass[i] = static_cast<float>(whole.mass * rules_.mass_factor[whole.type] - particles.mass[i]);
+  }
 
   const KdTree tree = build_kd_tree(rules_, particles, memory.kd, memory.tree);
   const Cell& root = tree.root;

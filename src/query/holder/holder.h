@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "query/engine/common.h"
+#include "query/holder/log_indexer.h"
 #include "query/holder/slice_cache.h"
 #include "query/scheduler.h"
 #include "query/sorted_steps.h"
@@ -21,6 +22,9 @@ class Holder {
   Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes,
          SortedSteps sorted_steps, SliceCopier copy_slice);
 
+  // To be called whenever `view` has changed.
+  void notice_view() { logs_.notice_view(); }
+
  private:
   struct ParsedTask;
   class Job;
@@ -30,7 +34,7 @@ class Holder {
     Physics physics;
     std::string user;
     bool is_metered = true;
-    bool is_published = false;  // Then it is needed whether or not anybody goes on waiting for it.
+    bool is_published = false;
   };
   using SliceCallback = std::function<void(std::shared_ptr<ServedSlice>)>;
 
@@ -44,6 +48,7 @@ class Holder {
   void hurry(const SliceKey& key, WorkClass work_class);
   void hurry_copy(const SliceKey& key, WorkClass work_class);
   bool may_be_in_memory(const SliceKey& key) const;
+  bool is_sorted_soon(const SliceKey& key) const;
   void copy_next_slice();
   // `ended` runs when the work is done or has been dropped.
   void index(const Build& build, SliceCopy copy, const Task& ended);
@@ -54,6 +59,7 @@ class Holder {
   QueryScheduler& scheduler_;
   const ViewPtr& view_;
   SliceCache slices_;
+  LogIndexer logs_;
   const SortedSteps sorted_steps_;
   const SliceCopier copy_slice_;
 
@@ -69,6 +75,7 @@ class Holder {
   std::map<SliceKey, Building> building_;
   // A copy from the step's memory is large, so only the first of these has one at any time.
   std::deque<Build> to_copy_;
+  Instant copy_began_{};  // Of the first of those, or when it was last hurried.
   // Zeroed room for the cells of a reduction. Only wide work uses it, and that runs one piece at a time.
   const std::shared_ptr<std::vector<uint64_t>> cells_ = std::make_shared<std::vector<uint64_t>>();
   Lifetime lifetime_;
