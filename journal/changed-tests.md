@@ -454,3 +454,7 @@ An independent review read the changes to existing tests, referees and checkers 
 | 5c0efe5b | The known answer of physics version 10 changed | Justified, since that version is not released. Those of versions 4 to 9 are unchanged |
 | 46144777 | The balancer's model draws its noise in another order, and does up to three quarters of the loading of a slice in idle time | Justified, since loans are now read a step ahead or are hot. It makes the old tests slightly easier, but none of their limits changed |
 | f3ad498f | The simulator slows or hangs only the first of the side queues | Justified. Otherwise most such faults would strike an idle queue |
+| fc18d5c4 | The test of the mark for pulls that cancel runs physics version 9 | Justified. Version 10 gets those forces right, which a new case requires. The expected failure moved to a shell that is too large for the direct sum |
+| 4c6de166 | Three servers forget their forecast in the test of the extra round, and not one | Justified. A server that lacks it now gets it from a peer, which two new tests require |
+| 02659086 | The planted bug `slices-dropped-under-a-replay` was deleted | **Only half justified.** Its situation cannot occur, but the guard that it removed is still in `StorageManager::review_holds`. So the guard is either needless or has no planted bug |
+| 1e0db446 | The last expected failure about long gaps became a test that must pass | As strict, with the same seeds |

@@ -13,8 +13,8 @@ from unittest import mock
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from faults import operations
-from faults.actors import MAIN, Desk, Run
+from faults import operations  # noqa: E402
+from faults.actors import MAIN, Desk, Run  # noqa: E402
 
 MAX_RUNS = 4
 

@@ -14,7 +14,6 @@ import functools
 import json
 import os
 import sys
-import time
 import types
 from pathlib import Path
 
@@ -22,12 +21,12 @@ import numpy as np
 
 sys.path[:0] = [str(Path(__file__).resolve().parents[2] / folder) for folder in ("tests", "bench")]
 
-from faults import answers, campaign, record, reference
-from faults.catalogue import crashes, disks, network
-from faults.stage import Stage
-from support.pool import Pool, ask
-from support.program import evolve_digests
-from throttle import Throttle
+from faults import answers, campaign, record, reference  # noqa: E402
+from faults.catalogue import crashes, disks, network  # noqa: E402
+from faults.stage import Stage  # noqa: E402
+from support.pool import Pool, ask  # noqa: E402
+from support.program import evolve_digests  # noqa: E402
+from throttle import Throttle  # noqa: E402
 
 VISITORS = 6
 SNAPSHOT_EVERY = 150
