@@ -27,6 +27,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Physics versions](physics-versions.md): a margin of a tenth in a cold collapse at no cost, and old runs that keep their bits.
 - [Guards only where they are needed](guards-only-where-needed.md): why the step had slowed, what physics version 10 wins back, and three pair kernels that lost.
 - [Shortcuts for large runs](shortcuts-for-large-runs.md): rough pair kernels and wider tolerances, and why octupoles and the gap rule lost.
+- [Substeps for the near pull of black holes](hole-substeps.md): a step over three times as long at the same error, with no further messages.
 - [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
 - [Remote cells](remote-cells.md): pulls that describe their targets beat pushed supersets.
@@ -111,6 +112,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The query engine](query-engine.md): on the event loop, with a register for `latest`, and holders that help each other.
 - [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
+- [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
@@ -162,6 +164,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking the promises again](checking-the-promises-again.md): every campaign of a second independent check, and what each one broke.
 - [Checking departures and doubt](checking-departures-and-doubt.md): every run of an independent check of the pool without etcd, and the one mark that it found missing.
 - [Checking answers from logs, and physics version 10](checking-logs-and-version-10.md): the same check on the final code, and where `bound` and the forces missed.
+- [Checking hedges and runs side by side](checking-hedges-and-side-runs.md): the same check of hot slices, hedging, sorted steps, shares and copies of snapshots.
 
 ## Bugs
 

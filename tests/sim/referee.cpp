@@ -30,8 +30,6 @@ bool has_majority(const pb::ClusterConfig& config, const HostSet& servers) {
                      [&](const HostSet& set) { return 2 * overlap(servers, set) > set.size(); });
 }
 
-auto age(const pb::ClusterConfig& config) { return std::pair(config_version(config), config.retention().clock_ms()); }
-
 // The leader begins replays of its own. One that has just ended can be told only by its name.
 bool is_leaders_replay(const pb::Run& run) {
   return run.hidden() && run.name().find(" (replay of step ") != std::string::npos;
@@ -63,7 +61,7 @@ void Referee::stop_judging() {
   world_.on_event = [](Host&, std::string_view) {};
   judging_ = false;
   world_.on_view = [this](Host&, const PoolView& view) {
-    take_config(view);
+    take_config(view, config_);
     for (RunRecord& run : runs_) {
       // One step at a time, as the newest may have any number.
       if (!history_of(view.histories, run.id()).find({run.end()})) continue;
@@ -87,12 +85,16 @@ bool Referee::is_member(const Host& host) const {
 
 bool Referee::is_majority(const HostSet& servers) const { return has_majority(*config_, servers); }
 
-void Referee::take_config(const PoolView& view) {
-  if (age(*view.config) > age(*config_)) config_ = view.config;
+// Returns whether the view's configuration is newer than `newest` was.
+bool Referee::take_config(const PoolView& view, std::shared_ptr<const pb::ClusterConfig>& newest) {
+  const auto age = [](const pb::ClusterConfig& of) { return std::pair(config_version(of), of.retention().clock_ms()); };
+  if (newest && age(*view.config) <= age(*newest)) return false;
+  newest = view.config;
+  return true;
 }
 
 void Referee::observe(Host& host, const PoolView& view) {
-  take_config(view);
+  const bool is_newest = take_config(view, config_);
   if (!view.caught_up) {
     for (const auto& entry : view.histories) {
       require(entry.second.empty(), "{} shows steps before it has caught up", host.name());
@@ -100,8 +102,6 @@ void Referee::observe(Host& host, const PoolView& view) {
     return;
   }
 
-  const bool is_newest = age(*view.config) > age(*committed_config_);
-  if (is_newest) committed_config_ = view.config;
   Seen& seen = seen_.at(host.id);
   Ends ends;
   std::map<RunId, uint64_t> earlier_ends;
@@ -135,7 +135,7 @@ void Referee::observe(Host& host, const PoolView& view) {
   seen.caught_up = true;
 
   if (!promises_apply_ || !inspect_disks_) return;
-  if (is_newest) storage_.check_config(view);
+  if (take_config(view, committed_config_)) storage_.check_config(view);
   storage_.sample_promise(host, view);
   for (RunRecord* run : advanced) {
     check_steps_shown_together(*run, earlier_ends.at(run->id()), view);
