@@ -78,7 +78,7 @@ One day of 6f0f7aca, which has all of the above, and one of eb82e7a. Steps took 
 So we expect `memory` and `none` to lose. They have not been tried on real machines.
 
 **The model of room was too kind.** Replays began at a pace for which it has none. Faults add copies and whole slices, and slow answers make visits longer.
-The fullest disks were then near 80%, and the median at 51%. So a disk that is over 63% full now has its bases of visited steps moved to emptier ones, and repair prefers those too. Only unit tests and the simulator have tried that.
+The fullest disks were then near 80%, and the median at 51%. So a disk that is over 63% full now has its bases of visited steps moved to emptier ones, and repair prefers those too. That has unit tests, but has not been timed on real machines.
 
 ## One base in a hundred steps, not two
 
