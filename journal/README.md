@@ -27,6 +27,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Physics versions](physics-versions.md): a margin of a tenth in a cold collapse at no cost, and old runs that keep their bits.
 - [Guards only where they are needed](guards-only-where-needed.md): why the step had slowed, what physics version 10 wins back, and three pair kernels that lost.
 - [Shortcuts for large runs](shortcuts-for-large-runs.md): rough pair kernels and wider tolerances, and why octupoles and the gap rule lost.
+- [Substeps for the near pull of black holes](hole-substeps.md): a step over three times as long at the same error, with no further messages.
 - [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
 - [Remote cells](remote-cells.md): pulls that describe their targets beat pushed supersets.
@@ -68,6 +69,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
 - [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
+- [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
@@ -110,6 +112,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The query engine](query-engine.md): on the event loop, with a register for `latest`, and holders that help each other.
 - [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
+- [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
@@ -161,6 +164,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking the promises again](checking-the-promises-again.md): every campaign of a second independent check, and what each one broke.
 - [Checking departures and doubt](checking-departures-and-doubt.md): every run of an independent check of the pool without etcd, and the one mark that it found missing.
 - [Checking answers from logs, and physics version 10](checking-logs-and-version-10.md): the same check on the final code, and where `bound` and the forces missed.
+- [Checking hedges and runs side by side](checking-hedges-and-side-runs.md): the same check of hot slices, hedging, sorted steps, shares and copies of snapshots.
 
 ## Bugs
 
@@ -204,6 +208,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A folder of another pool replaced a stopped run](bug-resume-takes-a-foreign-folder.md)
 - [A folder outgrew `--disk 300MB`](bug-folder-outgrows-its-limit.md)
 - [A folder with many kept steps took minutes to resume](bug-slow-resume.md)
+- [A server of a small, fast run took seconds to restart](bug-slow-restart-of-a-small-run.md)
 - [A group of particles that the header did not count was dropped](bug-uncounted-particles-dropped.md)
 - [A hostile member could make every other server exit](bug-false-namesake.md)
 - [A hung server and its restored copy could fork the pool](bug-restored-copy-forks-the-pool.md)
@@ -211,6 +216,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A key that a revoked lab had vouched for kept the lead](bug-vouching-outlasts-a-revocation.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](bug-lab-left-out-at-the-start.md)
 - [A large heap of coincident point masses got a NaN force](bug-nan-force-in-a-heap.md)
+- [Researchers' commands kept the run waiting for minutes](bug-commands-keep-the-run-waiting.md)
 - [A late append ends its epoch if a poll has brought its configuration first](bug-append-overtaken-by-a-poll.md)
 - [A late release ended a newer pin](bug-late-release-of-a-pin.md)
 - [A leader whose etcd could not commit kept the lead](bug-leader-without-etcd.md)

@@ -4,7 +4,6 @@
 
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -28,11 +27,13 @@ class Distribution {
   // All particles are with their owners, and every owner has built its tree. Otherwise the round must be repeated.
   bool is_complete() const;
 
+  // Each worker's DomainState::black_holes.
+  std::vector<Bytes> black_holes() const;
+
   // For a repeat of the round. This forecast is exact. It has no receivers, as all batches are under way already.
   Forecast for_repeat(ServerId self) const;
-  // For the first round of the next leapfrog step, under the plan `next`. It may prove wrong. There is none if that
-  // plan has a new worker, which would not know it.
-  std::optional<Forecast> for_next_step(const Layout& next, ServerId self) const;
+  // For the first round of the next leapfrog step, under the plan `next`. It may prove wrong.
+  Forecast for_next_step(const Layout& next, ServerId self) const;
   // The same particles, after the opening of an epoch has given their slices to the owners in that plan.
   Distribution reopened(std::shared_ptr<const Plan> plan) const;
 
