@@ -106,7 +106,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Queries and clients
 
 - [Steps stored for reading](stored-for-reading.md): a sorted base in blocks replaces the store's own copy, and what that costs in disk.
-- [Making a served step cheap](cheap-served-steps.md): the owner indexes it from memory, the backup keeps its log, and `latest` has its room reserved.
+- [Making a served step cheap](cheap-served-steps.md): the owner indexes it from memory, and the backup keeps its log.
 - [Answering from the log](answering-from-the-log.md): a faster replay, particles that are followed through a checked log, and no waiting for late servers.
 - [Visited steps](visited-steps.md): why a cache in memory must be able to spill, how much disk the working day's visitors need, and why the recent steps were not made longer.
 - [The query engine](query-engine.md): on the event loop, with a register for `latest`, and holders that help each other.

@@ -90,6 +90,6 @@ One run was slower before its kill. The machine was busier then, but we did not 
 
 1. Hedges, partial answers and a thread for lookups have [since been built](giving-way.md).
 2. Read the chunks of a log together. A followed particle takes one read for each change, one after another. This was not tried on a slow disk.
-3. Write a base every 48 steps, which halves the first replay.
-4. Stop writing served steps, and keep the recent steps for as long as the disks allow.
+3. A base every 48 steps would halve the first replay. It was left out, since it adds 0.7 bytes a particle-step and takes room from visitors.
+4. [Visited steps](visited-steps.md) says what became of the plan to write no served step, and of the scrub.
 5. Vectorise `Grid::position` and the external potentials for AVX2, which has no 64-bit conversions.

@@ -1,6 +1,6 @@
 # Making a served step cheap
 
-The owner of a slice indexes a served step from its memory. Its backup keeps the log that it has anyway.
+The owner of a slice indexes a served step from its memory. Its backup keeps the log that it has anyway. [Visited steps](visited-steps.md) has since changed when the owner writes it, and how its room is counted.
 
 ## The problem
 
