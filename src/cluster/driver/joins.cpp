@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/config_check.h"
@@ -118,6 +119,14 @@ void Joins::note_newcomers() {
 // While the run waits for lost slices, even a relieved server is asked once what it holds.
 bool Joins::may_join(ServerId server) const {
   if (departures_.is_free(server) || departures_.is_forced(server)) return false;
+  // A server that is being removed may have handed everything over under the last leader. An inventory soon shows
+  // that, while leaving the relay tree again would take five steps.
+  constexpr int kTimeoutsForAVerdict = 4;
+  if (departures_.is_removal(server) && lead_.is_running() && lead_.stepping() &&
+      std::cmp_equal(lead_.participants().size() + 1, lead_.config().members_size()) &&
+      context_.now() < lead_.epoch()->opened + kTimeoutsForAVerdict * context_.suspicion_timeout) {
+    return false;
+  }
   const Eligibility::Entry* obstacle = health_.eligibility().obstacle(server);
   if (!obstacle) return true;
   return obstacle->state != Eligibility::State::unfit && lead_.epoch() &&
