@@ -57,7 +57,7 @@ This is one working day of 6f0f7aca, with mixed speeds.
 | Steps whose last server had spent over a third as long on hedging as on its own walk | 27 of 52 | 34 of 90 |
 
 The median step was no shorter than eb82e7a's. **Switched on and off within one run without researchers, hedging lost 5%:** 2.34 s in 40 steps, against 2.23 s in 36, and a third more bytes.
-A megabyte costs those machines about 12 ms. A used result cost the pool about 0.3 s, which is over twice what it spared its owner. The rules had let a helper become as late as the owner,
+A megabyte costs those machines about 12 ms. The same split of the day, in which hedging was always on, also differed by 5%. So it is surer that nothing was gained than that something was lost. A used result cost the pool about 0.3 s, which is over twice what it spared its owner. The rules had let a helper become as late as the owner,
 and a half-speed server that took a fast server's large slice often ended last. Hedging's time was also missing from `slowest_busy_s`, so that day's parts show it as hops.
 
 So an owner must now be late by three quarters of a step, a helper takes on at most 0.4 of that lateness, and it gives its guest up if it slows. A guest's assumed cost rose by a fifth.
