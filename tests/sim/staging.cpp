@@ -1012,9 +1012,10 @@ class Stage : Actors {
     limit.set_run(run_.id());
     limit.set_set_last_step(last_step);
     require(answer_to(signed_by_operator(limit, world.timeline), behind) == pb::Reply::DONE, "the limit is refused");
-    world.timeline.run(15s);
     const auto end_of = [&](const Host& host) { return history_of(host.view()->histories, run_.id()).end().value; };
-    const uint64_t end = end_of(behind);
+    await("reach its last step", [&] { return end_of(behind) > last_step; });
+    world.timeline.run(15s);
+    const uint64_t end = last_step + 1;
 
     // It returns to a running pool, or to an election.
     if (world.timeline.chance.happens(0.5)) restored.restart();
