@@ -456,5 +456,8 @@ An independent review read the changes to existing tests, referees and checkers 
 | f3ad498f | The simulator slows or hangs only the first of the side queues | Justified. Otherwise most such faults would strike an idle queue |
 | fc18d5c4 | The test of the mark for pulls that cancel runs physics version 9 | Justified. Version 10 gets those forces right, which a new case requires. The expected failure moved to a shell that is too large for the direct sum |
 | 4c6de166 | Three servers forget their forecast in the test of the extra round, and not one | Justified. A server that lacks it now gets it from a peer, which two new tests require |
-| 02659086 | The planted bug `slices-dropped-under-a-replay` was deleted | **Only half justified.** Its situation cannot occur, but the guard that it removed is still in `StorageManager::review_holds`. So the guard is either needless or has no planted bug |
+| 02659086 | The planted bug `slices-dropped-under-a-replay` was deleted | **Only half justified.** Its situation cannot occur, but the guard that it removed is still in `StorageManager::review_holds`. Its author says that it is needed when a revocation suspends a hidden active run, and no planted bug covers that |
 | 1e0db446 | The last expected failure about long gaps became a test that must pass | As strict, with the same seeds |
+| 718f9e61 | The model of the visitors' room writes no periodic bases | Justified. The product no longer does so beside kept steps, and the test's limits are unchanged |
+| 35dfeff1 | Seed 1205 passes, since the referee of the disks now sees a configuration that a server showed before it had caught up | Justified by reading, and stricter. The referee had judged by an outdated configuration. It still checks each one that it checked before |
+| 172f9cf3 | `ended-before-given-up-steps` waits for the run's last step, where it had waited for 15 s | Justified, and stricter about the result. The run must end exactly at its limit, where any step that it had reached would do. It has longer to get there, but 15 s were never promised |
