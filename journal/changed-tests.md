@@ -461,3 +461,5 @@ An independent review read the changes to existing tests, referees and checkers 
 | 718f9e61 | The model of the visitors' room writes no periodic bases | Justified. The product no longer does so beside kept steps, and the test's limits are unchanged |
 | 35dfeff1 | Seed 1205 passes, since the referee of the disks now sees a configuration that a server showed before it had caught up | Justified by reading, and stricter. The referee had judged by an outdated configuration. It still checks each one that it checked before |
 | 172f9cf3 | `ended-before-given-up-steps` waits for the run's last step, where it had waited for 15 s | Justified, and stricter about the result. The run must end exactly at its limit, where any step that it had reached would do. It has longer to get there, but 15 s were never promised |
+| 7b1610e4 | As an epoch opens, the balancer may lend 0.2% of the particles, where a test that was itself new had allowed none | Justified. A straggler must be relieved at once, which another test requires. Cuts and copies must still be zero. It should have been a commit of its own |
+| f499a92b, 2960a181 | The simulator strikes helpers more often, and one staged check outlives its stage | They accept nothing more |
