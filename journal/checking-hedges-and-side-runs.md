@@ -36,6 +36,7 @@ No campaign found a wrong answer, a loss or a crash. Between them, servers and l
 | 3d496cea | `full_campaign.py --extra one --hole-substeps 6` | 8211 | 7 faults, 6,964 requests | Nothing broken |
 | 3d496cea | `slow_holders.py`, `--memory 220MB --disk 400MB` | 8212 | 10 faults, 301 answers, 86 hedged walks | Nothing broken |
 | 3d496cea | `side_by_side.py` | 8213 | 6 faults | Nothing broken |
+| 3d496cea | `full_campaign.py --extra several` | 8216 | 6 faults, 15,119 requests | Nothing broken. It exited with 1, since no client happened to ask for a branch's earlier steps after its parent had gone. Seed 8213 did check that |
 | 3d496cea | The simulator | 810201 to 810500 | | All passed |
 
 Just before each of the 23 faults of `side_by_side.py`, the pool said that the second run advanced and that the replay computed. Every such run and replay ended with the bits of `evolve`.
