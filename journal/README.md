@@ -173,7 +173,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [What the fixes cost together](cost-of-the-fixes.md), and [every run of the full tests](runs-of-the-tests.md) on the way.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
 - [Working days against version 0.5.0](days-against-0-5.md): short days on one machine, with the old and the new program in turn.
-- [Days on 80 machines against version 0.5.0](days-on-80-machines.md)
+- [Days on 80 machines against version 0.5.0](days-on-80-machines.md): two pairs of whole days, and what they showed that local days had not. In one, [a server ran out of memory](bug-caches-exceed-a-small-machine.md).
 - [The unfinished redesign](the-unfinished-redesign.md): what was taken from it, and what was left.
 
 - [`--particles-per-file` replaced files that were not named](bug-split-output-replaced-other-files.md)

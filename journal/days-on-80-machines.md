@@ -34,3 +34,29 @@ Seed 9511. Queries did not yet give way, and were not hedged. Neither digests no
   The slowest server was as slow as before, since it was now often a helper.
 
 The second pair asks what is left once these are mended, queries give way, and replays run beside the run.
+
+## The second pair
+
+Seed 9512, on other machines. [Performance](../docs/performance.md#the-present-code) has the table: 1.54 times the steps, and five times as many queries unanswered.
+Both days of eb82e7a were worse than its first, which made 721 steps an hour, mostly through long stalls. So the ratio flatters us: the median step is only a fifth shorter.
+
+| Part of the mean step, in ideal steps | eb82e7a | 3d496ce |
+|---|---|---|
+| The ideal step | 1.00 | 1.00 |
+| The mean server, beyond that | 1.42 | 1.09 |
+| The slowest server, beyond the mean one | 2.56 | 1.74 |
+| Hops, and waits for different servers in turn | 0.19 | 0.73 |
+| Large moves of the cuts | 0.44 | 0.48 |
+| The first steps of epochs, and steps without a forecast | 1.52 | 0.99 |
+| Steps that write much | 0.26 | 0.25 |
+| Between epochs, and epochs without a step | 3.78 | 0.85 |
+
+- **Most of the gain is fewer and shorter stalls.** The calm step went from 5.2 to 4.6 ideal steps, of which the quicker force pass explains much.
+- **We were wrong that writing sorted steps was the cost to remove.** Making steps readable now takes 16% of a full-speed core, against 4% before, while the step itself gets 19%. No fewer bytes are written.
+  A scan of a step that has left the memory must rebuild its slices from the logs, and visitors stay on over a hundred steps in a day.
+- **Giving way cannot work on a core that has no idle time.** Full-speed servers were idle for 12% of the day, against 42% in eb82e7a's first pair. The wide queries' median doubled.
+- **The day collapses from its seventh minute.** Until then about 1.5% of the queries failed, and from then on 12%. The three longest gaps, the replays and the server that ran out of memory all came in that time.
+- **Five epochs ended for nothing in the run's first half minute,** while the particles were generated.
+
+The next things to try are to make fewer steps readable, or each more cheaply, and to cut the bytes and packets of a step. The stricter rules for hedging have not been switched on and off on real machines,
+and `--sorted-steps memory` and `none` have not run there. Both rebuild more than the default, so we expect them to lose.

@@ -75,7 +75,7 @@ were not caused, and neither answers nor digests were checked, so they are trial
 ## A whole day was worse than the trials
 
 We expected the trials' gain to hold, and it did not. On a whole day with slow disks (seed 5150), 02d82c7 took 4.38 times the ideal step, and 488c0e0 took 4.07 on other machines at the same time.
-[Performance](../docs/performance.md#the-present-code) has the table. The trials had been too short, had left out the slow disks, and had been compared with our own code of that morning instead of 488c0e0.
+The trials had been too short, had left out the slow disks, and had been compared with our own code of that morning instead of 488c0e0.
 
 | Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -95,3 +95,25 @@ The newer code was ahead for four minutes, and behind from then on. The logs sho
 - **Twelve queries were refused for lack of room,** though no server held more than 5.3 GB after the day.
 
 So neither the served steps' design nor the leader's probe is settled. Each should be timed against its alternative on whole days with slow disks.
+
+02d82c7 and 488c0e0 played the same day (seed 5150, 16 faults, sites 20 to 40 ms apart) at the same time on two sets of 80 real machines, **once each.**
+**The newer code commits sooner and keeps `latest` fresh, but it made fewer steps, and its slowest queries are much slower.**
+
+| | 488c0e0 | 02d82c7 | At most | Aim |
+|---|---|---|---|---|
+| **Committed steps an hour** | 1,350 | **1,224** | | |
+| Bare step | 0.468 s | 0.481 s | | |
+| **Mean step over the ideal step** | 4.07 | **4.38: a miss** | 3.4 | 2.9 |
+| Longest gap between commits | 15.5 s | 27.6 s | | |
+| From a step's end to its commit, in steps: median | 1.41 | **0.54: a miss** | 0.5 | 0.25 |
+| Small queries, 99th percentile | 2.0 s | **19.6 s: a miss** | 1 s | 250 ms |
+| Pictures and profiles, 99th percentile | 5.5 and 3.3 s | **20 and 30 s: a miss** | 4 s | 1 s |
+| Tracks, 99th percentile | 6.9 s | **16.8 s: a miss** | 3 s | 1 s |
+| Queries refused or failed at the first try | 0.27% | **1.8%: a miss** | 0.2% | 0.05% |
+| Queries never answered | 6 of 10,042 | 57 of 10,233 | | |
+| Lag of `latest`, 99th percentile | 120 s | **15.6 s: a miss** | 15 s | 5 s |
+| Bytes written a particle-step | 12.6 | **16.6: a miss** | 10 | 8 |
+| Epochs that no fault caused | 2 | 1 | | |
+
+N and the identity sum were right in every commit. Neither the digests nor the answers were checked on these days. The researchers of 488c0e0 began 45 s late, which
+flatters its steps by perhaps 2%. It also served fewer different steps, since it let `latest` lag.
