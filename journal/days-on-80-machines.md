@@ -51,7 +51,7 @@ Both days of eb82e7a were worse than its first, which made 721 steps an hour, mo
 | Steps that write much | 0.26 | 0.25 |
 | Between epochs, and epochs without a step | 3.78 | 0.85 |
 
-- **Most of the gain is fewer and shorter stalls.** The calm step went from 5.2 to 4.6 ideal steps, of which the quicker force pass explains much.
+- **Most of the gain is fewer and shorter stalls.** The calm step went from 5.2 to 4.6 ideal steps, which the quicker force pass alone could explain.
 - **We were wrong that writing sorted steps was the cost to remove.** Making steps readable now takes 16% of a full-speed core, against 4% before, while the step itself gets 19%. No fewer bytes are written.
   A scan of a step that has left the memory must rebuild its slices from the logs, and visitors stay on over a hundred steps in a day.
 - **Giving way cannot work on a core that has no idle time.** Full-speed servers were idle for 12% of the day, against 42% in eb82e7a's first pair. The wide queries' median doubled.
