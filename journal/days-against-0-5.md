@@ -29,3 +29,14 @@ We had expected the fixes to cost a little. They cost nothing that shows, but th
 | 9423 | 1,120 and 1,360 | 10.5 and 9.1 | 1.8 and 3.6 | 0 and 0 | 23.1 and 21.6 |
 
 **These days show no gain in steps, and queries were worse in every pair.** A trial on three servers had led us to expect the opposite. `evolve` took 12% less time in the two quiet pairs, and every check passed.
+
+## 3d496ce: hot slices, hedging, and queries that give way
+
+| Seed | Steps an hour, old and new | Longest gap, s | Small queries at the 99th percentile, s | Wide ones, s | Bytes written a particle-step |
+|---|---|---|---|---|---|
+| 9531 | 1,160 and 1,520 | 8.1 and 7.5 | 2.8 and 2.0 | 21.8 and 13.8 | 23.0 and 14.1 |
+| 9532 | 1,360 and 1,640 | 8.0 and 5.2 | 4.8 and 1.8 | 13.9 and 7.8 | 19.3 and 12.7 |
+| 9533 | 1,640 and 2,240 | 8.2 and 4.7 | 2.6 and 1.0 | 9.1 and 6.1 | 14.3 and 11.8 |
+
+Every query was answered, and every check passed. The new program's second day had a busy host. Over all kinds of query, the 99th percentile was 13% worse in the last two pairs.
+These days are too short to fill the memory: [a whole day on 80 machines](days-on-80-machines.md#the-second-pair) confirmed the gain in steps, but not in queries or bytes.

@@ -41,3 +41,9 @@ All 103 scripts were last run at 7a213f1. None showed its bug, 97 were sound, an
 - Two attacks are now refused at their first move: a commit far ahead, and a request to etcd without a voter's key.
 - The script about abandoned uploads no longer sees them pile up, probably because each upload now deletes the earlier ones. A copy that counts new files passes, and nobody has reviewed it.
 - Three scripts empty or restart a majority, after which the pool now waits for `trust-disks`. [Copies that give that command](changed-tests.md) showed no bug at an earlier commit.
+
+## Two drills ran out of CPU time on a slow host
+
+At 7d456b0, both seeds of `simulator_drill_in_groups` were killed at the limit on a seed's CPU time, each after 232 s. No check failed in them, and the other 132 tests passed.
+Both had passed half an hour earlier, at 3d496ce, which differs in a dozen lines of code. The machine's host was taking 23% of its cores away when we looked, so we put this down to the machine, and ran the tests once more with the same limit.
+These drills have too little margin, and should be made cheaper.
