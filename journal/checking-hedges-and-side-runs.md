@@ -22,7 +22,7 @@ Two campaigns in `tests/faults` are new, since the old ones seldom reach these c
 
 ## The campaigns
 
-No campaign found a wrong answer, a loss or a crash. Between them, servers and labs were killed, paused and cut off, lost their power, and came back on old and empty disks.
+No campaign found a wrong answer, a loss or a crash, but [one check of copies failed](#the-failed-check). Between them, servers and labs were killed, paused and cut off, lost their power, and came back on old and empty disks.
 
 | Commit | Campaign | Seed | Extent | Result |
 |---|---|---|---|---|
@@ -38,9 +38,24 @@ No campaign found a wrong answer, a loss or a crash. Between them, servers and l
 | 3d496cea | `side_by_side.py` | 8213 | 6 faults | Nothing broken |
 | 3d496cea | `full_campaign.py --extra several` | 8216 | 6 faults, 15,119 requests | Nothing broken. It exited with 1, since no client happened to ask for a branch's earlier steps after its parent had gone. Seed 8213 did check that |
 | 3d496cea | The simulator | 810201 to 810500 | | All passed |
+| 3d496cea | `slow_holders.py`, `--sorted-steps none` | 8217 | 10 faults, 601 answers, 112 hedged walks | Nothing broken |
+| 7d456b0d | `departures.py` | 8218 | 9 departures, 4,910 requests | **P70 failed once in four checks** |
+| 7d456b0d | `side_by_side.py` | 8219 | 5 faults, with a removal | Nothing broken |
+| 7d456b0d | The simulator | 810501 to 810750 | | All passed |
 
-Just before each of the 23 faults of `side_by_side.py`, the pool said that the second run advanced and that the replay computed. Every such run and replay ended with the bits of `evolve`.
+Just before each of the 28 faults of `side_by_side.py`, the pool said that the second run advanced and that the replay computed. Every such run and replay ended with the bits of `evolve`.
 With seed 8207, the campaign needed 150 s to go on after the loss of both holders, while dozens of steps were restored. That is [a known issue](bug-many-lost-steps-come-back-slowly.md).
+
+## The failed check
+
+In the last round of seed 8218, the leader s5 left and s3 was removed, while s5 was killed twice and its successor was paused. Step 1517 was pinned 11 s before the removal was confirmed.
+The campaign then froze the six other servers, and exported that step from their folders with each left out in turn. One of those exports failed. The campaign kept neither its message nor the copied folders.
+
+The step was not lost. At the end it had the right digest, and could be exported without any one of the six. The cause is unknown: either a copy was missing, or `export` failed for another reason.
+The final folders suggest the second, since each of the 18 slices had two holders among the six with its logged change or with a base from before the freeze. That is no proof, since most of those files were compacted afterwards, and a change also needs its earlier steps.
+The server s5 had been rewriting its files in the second of the freeze, but a torn file and an empty one that were planted there did not make `export` fail.
+
+The seed was not run again, no fix was tried, and no test reproduces it. The check now prints the export's message. A time limit ended the campaign's process after it had printed all of its verdicts.
 
 ## Trials by hand
 
@@ -57,5 +72,5 @@ With seed 8207, the campaign needed 150 s to go on after the loss of both holder
 
 ## Not checked
 
-Pools of over seven real servers, `--sorted-steps none` under faults, the rare faults, and code that is newer than 3d496cea, which includes 80d86fdf.
+Pools of over seven real servers, the rare faults, and code that is newer than 7d456b0d.
 The records show that walks were hedged, but not which queries were.

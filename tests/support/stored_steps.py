@@ -93,7 +93,9 @@ def survives_loss_of_any(count, servers, steps):
                 (folder / "servers" / server.name).symlink_to(copies / server.name)
             for step in steps:
                 out = folder / f"{step}.hdf5"
-                if driftwell("export", "--from", folder, "--step", step, "--out", out, check=False).returncode != 0:
+                done = driftwell("export", "--from", folder, "--step", step, "--out", out, check=False)
+                if done.returncode != 0:
+                    print(f"The export of step {step} from {rest} gave {done.returncode}: {done.stderr}")
                     return False
     return True
 
