@@ -30,7 +30,7 @@ test:
 	cmake --preset release --log-level=WARNING
 	cmake --build build --parallel $(JOBS)
 	tools/build-previous.sh $(JOBS)
-	@tools/test.sh build $(JOBS) format+names+python unit+tidy system issues
+	@tools/test.sh build $(JOBS) format+names+python unit system+tidy issues
 
 # The unit tests under the address and the thread sanitizer, and the simulator under the first.
 sanitize: sanitize-address sanitize-thread

@@ -47,3 +47,6 @@ All 103 scripts were last run at 7a213f1. None showed its bug, 97 were sound, an
 At 7d456b0, both seeds of `simulator_drill_in_groups` were killed at the limit on a seed's CPU time, each after 232 s. No check failed in them, and the other 132 tests passed.
 Both had passed half an hour earlier, at 3d496ce, which differs in a dozen lines of code. The machine's host was taking 23% of its cores away when we looked, so we put this down to the machine, and ran the tests once more with the same limit.
 These drills have too little margin, and should be made cheaper.
+
+**That guess was wrong:** both were killed again, and the host then seemed quiet. They lie at the limit whenever every core is busy, probably since two virtual cores share a real one. Their profile is flat.
+So clang-tidy now runs beside the system tests, which leave cores idle, and no longer beside the simulator. The limit, the seeds and the drills are unchanged.
