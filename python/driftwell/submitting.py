@@ -1,4 +1,4 @@
-"""Submitting a run from NumPy arrays. The `driftwell` program checks the particles and signs the requests."""
+"""Submitting runs, from NumPy arrays or from a model. The `driftwell` program checks the particles and signs the requests."""
 
 import json
 import logging
@@ -11,44 +11,90 @@ from pathlib import Path
 
 import numpy as np
 
-from .errors import BadRequest, DriftwellError
+from .errors import BadRequest, DriftwellError, NotAllowed
 from .quantities import in_run_units
 from .run import connect
-from .servers import decoded
+from .servers import decoded, parse_address
 
 TYPES = 6
 BAD_INPUT = 2  # The program's exit status.
 INPUT_NAME = "particles.hdf5"
 
 
-def submit(coordinates, velocities, masses, ids=None, types=1, time=0.0, pool=None, scratch=None, **settings):
-    """Adds a run of these particles to a pool, and returns its Run. It needs h5py and the `driftwell` program, which is
-    looked for in $DRIFTWELL and then on the PATH.
+def submit(coordinates=None, velocities=None, masses=None, ids=None, types=1, time=0.0, pool=None, scratch=None, *,
+           ic=None, vary=None, key=None, token=None, **settings):
+    """Adds a run of these particles, or of `ic`, to a pool, and returns its Run. It needs the `driftwell` program, which
+    is looked for in $DRIFTWELL and then on the PATH, and for arrays also h5py.
 
     coordinates, velocities: arrays of shape (n, 3).
     masses, types: one value for all particles, or one for each. Types are GADGET's, from 0 to 5.
     ids: unique whole numbers; by default 1 to n.
-    pool: the operator's folder; by default $DRIFTWELL_POOL.
+    ic: a model such as "galaxy:n=1e5", or a file, in place of the arrays.
+    vary: keys of that model with their values, such as {"seed": [1, 2, 3]}. The result is then a list, with a Run for
+        each combination. If the pool takes only the first few, the error has those as its `runs`.
+    pool: the operator's folder, or a server's URL; by default $DRIFTWELL_POOL, or else $DRIFTWELL_URL.
+    key, token: for a URL, a submitter's key file and its token; by default $DRIFTWELL_KEY and $DRIFTWELL_TOKEN.
     scratch: a folder with room for two copies of the particles.
-    settings: the flags of `driftwell submit`, with `_` for `-`. `softening`, `dt` and `G` are required. For example:
-        name="stream", steps=1000, keep_every=50, external=["nfw:mass=80,scale=16"]
+    settings: the flags of `driftwell submit`, with `_` for `-`. Arrays need `softening`, `dt` and `G`. For example:
+        name="stream", until=2.5, keep_every=50, external=["nfw:mass=80,scale=16"]
 
     Arrays and settings that carry units, as those of `Answer.quantity` do, are converted to the run's units. These are
     the arrays' own if G agrees with them, and otherwise kpc, 1e10 solar masses and km/s, unless `unit_length`,
     `unit_mass` or `unit_velocity` names another. Plain numbers are in the run's units.
     """
-    pool = Path(pool or os.environ.get("DRIFTWELL_POOL", ""))
-    if not (pool / "token").is_file():
-        raise DriftwellError("give the operator's folder as pool=, or set DRIFTWELL_POOL")
-    settings = in_run_units(dict(settings, coordinates=coordinates, velocities=velocities, masses=masses, time=time))
-    coordinates, velocities, masses, time = map(settings.pop, ("coordinates", "velocities", "masses", "time"))
-    columns = _columns(coordinates, velocities, masses, ids, types)
+    pool, environment, open_runs = _reach(pool, key, token)
+    if isinstance(coordinates, (str, os.PathLike)) and ic is None:
+        ic, coordinates = coordinates, None
+    if [array is None for array in (coordinates, velocities, masses)] != [ic is not None] * 3:
+        raise BadRequest("give either coordinates, velocities and masses, or ic")
+    if ic is None:
+        settings = in_run_units(dict(settings, coordinates=coordinates, velocities=velocities, masses=masses, time=time))
+        coordinates, velocities, masses, time = map(settings.pop, ("coordinates", "velocities", "masses", "time"))
+        columns = _columns(coordinates, velocities, masses, ids, types)
+    else:
+        settings = in_run_units(settings)
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        ic = Path(folder, INPUT_NAME)
-        _write_gadget(ic, columns, time)
-        added = _run_program("submit", "--pool", pool, "--ic", ic, "--scratch", folder, *_flags(settings))
-    urls = [server["url"] for server in _run_program("status", "--from", pool)["servers"]]
-    return connect(urls, (pool / "token").read_text(), ca=pool / "keys/pool.pem", run=added["id"])
+        if ic is None:
+            ic = Path(folder, INPUT_NAME)
+            _write_gadget(ic, columns, time)
+        flags = ["--pool", pool, "--ic", ic, "--scratch", folder, *_flags(dict(settings, vary=_variations(vary)))]
+        try:
+            runs = open_runs(_run_program("submit", *flags, environment=environment))
+        except DriftwellError as error:
+            error.runs = open_runs(getattr(error, "printed", []))
+            raise
+    return runs[0] if vary is None else runs
+
+
+def _reach(pool, key, token):
+    """The value of --pool, the variables that the program needs, and a function that opens the runs which it added."""
+    pool = str(pool or os.environ.get("DRIFTWELL_POOL") or os.environ.get("DRIFTWELL_URL") or ".")
+    is_url, ca = "://" in pool, None
+    if is_url:
+        pool, linked_token = parse_address(pool)
+        key, token = key or os.environ.get("DRIFTWELL_KEY"), token or linked_token or os.environ.get("DRIFTWELL_TOKEN")
+        if not key or not token:
+            raise NotAllowed("submitting to a URL needs key= and token=, or DRIFTWELL_KEY and DRIFTWELL_TOKEN")
+    elif Path(pool, "token").is_file():
+        token, ca = Path(pool, "token").read_text(), Path(pool, "keys/pool.pem")
+    else:
+        raise DriftwellError("give the operator's folder as pool=, or a server's URL, or set DRIFTWELL_POOL")
+
+    def open_runs(added):
+        if not added:
+            return []
+        servers = [{"url": pool}] if is_url else _run_program("status", "--from", pool)[0]["servers"]
+        first = connect([server["url"] for server in servers], token, ca=ca, run=added[0]["id"])
+        return [first, *(first.open(run["id"]) for run in added[1:])]
+
+    return pool, {"DRIFTWELL_KEY": str(key)} if is_url else {}, open_runs
+
+
+def _variations(vary):
+    if not isinstance(vary, Mapping):
+        return vary
+    return [f"{key}={values if isinstance(values, str) or not np.iterable(values) else ','.join(map(str, values))}"
+            for key, values in vary.items()]
 
 
 def _whole_numbers(name, values):
@@ -107,15 +153,20 @@ def _flags(settings):
             yield f"{flag}={','.join(map(str, value))}"
 
 
-def _run_program(*arguments):
+def _run_program(*arguments, environment=None):
+    """The lines of JSON that it prints."""
     program = os.environ.get("DRIFTWELL") or shutil.which("driftwell")
     if not program:
         raise DriftwellError("the driftwell program is not on the PATH; name it in DRIFTWELL")
-    done = subprocess.run([program, *map(str, arguments), "--json"], capture_output=True, text=True)
+    done = subprocess.run([program, *map(str, arguments), "--json"], capture_output=True, text=True,
+                          env={**os.environ, **(environment or {})})
+    printed = [json.loads(line) for line in done.stdout.splitlines()]
     if done.returncode != 0:
         complaint = done.stderr.strip().rpartition("\n")[2].removeprefix("driftwell: ")
-        raise (BadRequest if done.returncode == BAD_INPUT else DriftwellError)(complaint)
+        error = (BadRequest if done.returncode == BAD_INPUT else DriftwellError)(complaint)
+        error.printed = printed
+        raise error
     for line in done.stderr.splitlines():
         if remark := line.partition(f"{INPUT_NAME}: ")[2]:
             logging.getLogger("driftwell").warning(remark)
-    return json.loads(done.stdout)
+    return printed

@@ -46,12 +46,28 @@ HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
   return done(reply.message());
 }
 
+// What it takes to upload particles, to branch a run and to number an order.
+pb::ClusterConfig part_for_submitters(const pb::ClusterConfig& whole) {
+  pb::ClusterConfig part;
+  *part.mutable_runs() = whole.runs();
+  *part.mutable_deletions() = whole.deletions();
+  if (const auto note = whole.notes().find(kUnconfirmedNote); note != whole.notes().end())
+    part.mutable_notes()->insert(*note);
+  for (const pb::MemberEntry& member : whole.members()) {
+    pb::MemberEntry& entry = *part.add_members();
+    entry.set_state(member.state());
+    (*entry.mutable_server() = member.server()).clear_address();
+  }
+  return part;
+}
+
 HttpResponse show_config(const Clock& clock, const Node& node, QueryService& queries, const HttpRequest& request) {
   // Off by default, since it needs a leader. Turn it on before acting on the answer, which then has every confirmed
   // change. The gain was not measured. No journal entry covers it.
   if (Parameters(request).whole("current", 0, 1) == 1U) queries.require_current();
   const auto view = node.view();
   if (!view->is_in_touch(clock.now())) throw out_of_touch(*view);
+  if (request.caller.role == Role::submitter) return {.body = to_json(part_for_submitters(*view->config))};
   pb::ClusterConfig config = *view->config;
   for (auto& note : *config.mutable_notes()) {
     if (!note.first.starts_with(kFormerMemberNote) && note.first != kUnconfirmedNote) note.second.clear();
@@ -92,19 +108,30 @@ SliceRecord decode_upload(ByteView body) try {
 }
 
 // The store would sweep any other away. The announcement may still be on its way here.
-void require_incoming(const Node& node, const Version& version) {
+pb::Hold announcement_of(const Node& node, const Version& version) {
   const auto view = node.view();
-  const auto is_its_upload = [&](const pb::Hold& hold) {
-    return hold.reason() == pb::Hold::UPLOAD && hold.run() == version.run;
-  };
-  if (version.epoch != Epoch{} || std::ranges::none_of(view->config->retention().holds(), is_its_upload)) {
-    throw HttpError(503, "that run is not expected");
+  const auto holds = holds_of(view->config->retention(), version.run, pb::Hold::UPLOAD);
+  if (version.epoch != Epoch{} || holds.empty()) throw HttpError(503, "that run is not expected");
+  return *holds.front();
+}
+
+// With this slice, which may have come before.
+uint64_t particles_uploaded(const Store& store, const SliceInfo& added) {
+  uint64_t count = added.tally.count;
+  for (const Version& version : store.versions(added.version.run)) {
+    for (const SliceInfo& slice : store.slices(version))
+      count += version == added.version && slice.slice == added.slice ? 0 : slice.tally.count;
   }
+  return count;
 }
 
 HttpResponse take_slice(const Node& node, Store& store, const HttpRequest& request) {
   const SliceRecord base = decode_upload(request.body);
-  require_incoming(node, base.info.version);
+  const pb::Hold announced = announcement_of(node, base.info.version);
+  if (request.caller.role == Role::submitter &&
+      (announced.charged_to() != request.caller.name || particles_uploaded(store, base.info) > announced.particles())) {
+    throw HttpError(403, "this key has not announced those particles");
+  }
   store.write({base});
   return done("stored");
 }
@@ -120,16 +147,16 @@ Bytes encode_upload(const SliceRecord& base) {
 
 std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QueryService& queries) {
   return {
-      {"POST", kCommandPath, Role::key_holder,
+      {"POST", kCommandPath, Role::submitter,
        [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
-      {"GET", kConfigPath, Role::administrator,
+      {"GET", kConfigPath, Role::submitter,
        [&clock, &node, &queries](const HttpRequest& request) { return show_config(clock, node, queries, request); }},
       {"GET", kTrustOrderPath, Role::key_holder,
        [&node](const HttpRequest&) { return HttpResponse{.body = to_json(node.view()->config->disks_trusted())}; }},
       {"POST", kHistoryResetPath, Role::key_holder,
        [&clock, &node, &queries](const HttpRequest& request) { return reset_history(clock, node, queries, request); },
        kMaxCommandBytes},
-      {"POST", kSlicePath, Role::key_holder,
+      {"POST", kSlicePath, Role::submitter,
        [&node, &store](const HttpRequest& request) { return take_slice(node, store, request); }, kMaxUploadBytes}};
 }
 

@@ -73,7 +73,7 @@ Authenticated Authenticator::by_signature(const RequestHead& head) {
   }
   // A second operator's key can be revoked like a token. Its commands are checked by the leader.
   const bool needs_pool = request.signer != kPoolSigner && !head.target.starts_with(kCommandPath);
-  const Caller caller{request.signer, Role::key_holder, head.authorization};
+  const Caller caller{request.signer, request.is_submitter ? Role::submitter : Role::key_holder, head.authorization};
   if (needs_pool && !view->is_in_touch(clock_.now())) return refuse_out_of_touch(caller, *view);
   return {.caller = caller,
           .still_valid = [this, request,

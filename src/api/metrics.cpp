@@ -10,6 +10,7 @@
 
 #include <fstream>
 
+#include "cluster/catalog/submitters.h"
 #include "platform/files.h"
 #include "query/alerts.h"
 
@@ -26,8 +27,9 @@ class Sheet {
     prometheus::BuildGauge().Name(name).Help(help).Register(registry_).Add(labels).Set(static_cast<double>(value));
   }
   template <class Number>
-  void counter(const char* name, const char* help, Number value) {
-    prometheus::BuildCounter().Name(name).Help(help).Register(registry_).Add({}).Increment(static_cast<double>(value));
+  void counter(const char* name, const char* help, Number value, const prometheus::Labels& labels = {}) {
+    prometheus::BuildCounter().Name(name).Help(help).Register(registry_).Add(labels).Increment(
+        static_cast<double>(value));
   }
   std::string text() const { return prometheus::TextSerializer().Serialize(registry_.Collect()); }
 
@@ -39,7 +41,7 @@ class Sheet {
 void describe_all_runs(Sheet& sheet, const PoolView& view) {
   uint64_t with_work = 0, failed = 0, steps = 0;
   for (const pb::Run& run : view.config->runs()) {
-    if (run.hidden()) continue;
+    if (run.hidden() || !run.submitter().empty()) continue;
     const History& history = history_of(view.histories, run.id());
     with_work += wants_steps(run, history) ? 1 : 0;
     failed += run.state() == pb::Run::FAILED ? 1 : 0;
@@ -48,6 +50,22 @@ void describe_all_runs(Sheet& sheet, const PoolView& view) {
   sheet.gauge("driftwell_runs_running", "Runs that are meant to advance.", with_work);
   sheet.gauge("driftwell_runs_failed", "Runs that have failed.", failed);
   sheet.gauge("driftwell_runs_steps", "The committed steps of all runs together.", steps);
+}
+
+void describe_usage(Sheet& sheet, const PoolView& view) {
+  for (const auto& lab : view.config->usage().given_by_labs()) {
+    sheet.counter("driftwell_lab_core_seconds_total", "CPU time that a lab has given.", lab.second,
+                  {{"lab", lab.first}});
+  }
+  for (const auto& used : view.config->usage().used_by_submitters()) {
+    sheet.counter("driftwell_submitter_core_seconds_total", "CPU time that a submitter's runs have used.", used.second,
+                  {{"submitter", used.first}});
+  }
+  for (const auto& [name, runs] : runs_by_submitter(*view.config, view.histories)) {
+    const prometheus::Labels labels{{"submitter", name}};
+    sheet.gauge("driftwell_submitter_disk_bytes", "What counts against a submitter's limit.", runs.disk_bytes, labels);
+    sheet.gauge("driftwell_submitter_runs_running", "Its runs that are meant to advance.", runs.unfinished, labels);
+  }
 }
 
 void describe_pool(Sheet& sheet, const PoolView& view, Instant now, uint64_t signed_alerts) {
@@ -67,6 +85,7 @@ void describe_pool(Sheet& sheet, const PoolView& view, Instant now, uint64_t sig
   if (!view.is_in_touch(now)) return;
   sheet.gauge("driftwell_members_present", "Servers that take part in the pool.", view.plan->parents.size());
   describe_all_runs(sheet, view);
+  describe_usage(sheet, view);
   const pb::Shortfall& shortfall = config.retention().shortfall();
   sheet.gauge("driftwell_steps_short_of_copies", "Held steps that have too few copies.", shortfall.steps());
   sheet.gauge("driftwell_bytes_short_of_copies", "About how much repair has left to copy.", shortfall.bytes());

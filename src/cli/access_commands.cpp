@@ -29,6 +29,7 @@ namespace {
 using Member = AccessEditor::Member;
 
 constexpr auto kTimeToRemove = std::chrono::seconds(30);
+constexpr uint64_t kUsualDiskOfASubmitter = 10'000'000'000;
 
 struct Options {
   std::string pool;
@@ -37,6 +38,9 @@ struct Options {
   std::string out;
   std::string key_out;
   bool for_operator = false;
+  bool for_submitter = false;
+  std::optional<double> cores;
+  std::optional<uint64_t> disk_bytes;
   bool undo = false;
   bool force = false;
   uint32_t check_for_s = 600;
@@ -51,12 +55,13 @@ void list_tokens(RemotePool& pool) {
   }
 }
 
-// Writes a second operator's key, and returns its public half.
+// Writes a second operator's or a submitter's key, and returns its public half.
 std::string make_operator_key(const Options& options, const std::string& pool_certificate) {
   pb::OperatorKey key;
   key.set_name(options.name);
   key.set_pool_certificate(pool_certificate);
   key.set_key(make_key());
+  key.set_is_submitter(options.for_submitter);
   const std::string beside_token = (options.out.empty() ? options.name : options.out) + ".key";
   const std::string file = options.key_out.empty() ? beside_token : options.key_out;
   if (std::filesystem::exists(file)) throw InputError("{} exists: remove it, or choose another --key-out", file);
@@ -99,16 +104,26 @@ void issue_token(RemotePool& pool, const Options& options) {
   AccessEditor editor(pool);
   editor.catch_up();
   const auto earlier = editor.access().find(pb::AccessRecord::TOKEN, options.name);
-  if (earlier && !earlier->revoked()) throw InputError("{} has a token: revoke it first", options.name);
+  const bool is_in_force = earlier && !earlier->revoked();
+  const bool has_limits = options.cores || options.disk_bytes;
+  if (is_in_force && !(earlier->has_submitter() && has_limits && options.out.empty() && options.key_out.empty()))
+    throw InputError("{} has a token: revoke it first", options.name);
+  if (!is_in_force && has_limits && !options.for_submitter) throw InputError("--cores and --disk need --submitter");
 
-  NewToken token = make_token(options.name, options.for_operator);
+  NewToken token = is_in_force ? NewToken{.record = *earlier} : make_token(options.name, options.for_operator);
   if (options.for_operator) {
     token.record.set_operator_public_key(make_operator_key(options, pool.key().pool_certificate()));
+  } else if (options.for_submitter && !is_in_force) {
+    token.record.mutable_submitter()->set_public_key(make_operator_key(options, pool.key().pool_certificate()));
+    token.record.mutable_submitter()->set_disk_bytes(kUsualDiskOfASubmitter);
   }
+  if (options.cores) token.record.mutable_submitter()->set_cores(*options.cores);
+  if (options.disk_bytes) token.record.mutable_submitter()->set_disk_bytes(*options.disk_bytes);
   if (!options.out.empty()) write_secret(destination_for(options.out), token.secret + "\n");
   const pb::Command::Note note = editor.sign(token.record);
   editor.commit(note);
   tell_all_or_wait(editor, note, kSureOfTokensFor);
+  if (is_in_force) return spdlog::info("{} has new limits, and keeps its token and its key", options.name);
   if (options.out.empty()) fmt::print("{}\n", token.secret);
 }
 
@@ -305,10 +320,23 @@ void add_access_commands(CLI::App& app) {
   // without its own key. The gain was not measured. See journal/signed-commands.md.
   CLI::Option* const for_operator =
       token.add_flag("--operator", options->for_operator, "Also make a key with which to control the pool");
+  // Off by default, since researchers only read. Turn it on for one who is to run simulations in the pool's idle time.
+  // See journal/submitters.md.
+  token.add_flag("--submitter", options->for_submitter, "Also make a key that can submit runs, and change only those")
+      ->excludes(for_operator);
+  token.add_option("--cores", options->cores, "The most cores that a submitter's runs keep busy (default: no limit)")
+      ->excludes(for_operator);
+  token.add_option("--disk", options->disk_bytes, "The most disk space for a submitter's runs (default: 10GB)")
+      ->transform(size_in_bytes())
+      ->type_name("SIZE")
+      ->excludes(for_operator);
   token.add_option("--out", options->out, "Write the token to this file, and not to stdout");
-  token.add_option("--key-out", options->key_out, "The file for the key (default: OUT.key, or NAME.key)")
-      ->needs(for_operator);
+  token.add_option("--key-out", options->key_out, "The file for the key (default: OUT.key, or NAME.key)");
   token.callback([options] {
+    if (!options->key_out.empty() && !options->for_operator && !options->for_submitter)
+      throw InputError("--key-out requires --operator or --submitter");
+    if (options->cores && !(*options->cores >= 0.01 && *options->cores <= 1e6))
+      throw InputError("--cores is a number from 0.01 to 1e6");
     RemotePool pool(options->pool);
     options->name.empty() ? list_tokens(pool) : issue_token(pool, *options);
   });

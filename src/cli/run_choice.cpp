@@ -21,7 +21,7 @@ CLI::Option* add_run_option(CLI::App& command, std::string& run, const std::stri
   return command.add_option("--run", run, help)->type_name("NAME")->check(is_given);
 }
 
-RunList::RunList(const Json& list) {
+RunList::RunList(const Json& list, std::string submitter) : submitter_(std::move(submitter)) {
   for (const Json& run : list.at("runs")) {
     runs_.push_back({.id = std::stoull(run.at("id").get<std::string>(), nullptr, 16),
                      .name = run.at("name"),
@@ -31,13 +31,14 @@ RunList::RunList(const Json& list) {
                      .last_step = number_or_none(run.at("last_step")),
                      .kept_steps = run.at("kept_steps"),
                      .has_share = !run.value("share", Json()).is_null()});
+    if (run.value("submitter", Json()).is_string()) runs_.back().submitter = run.at("submitter");
   }
 }
 
 std::vector<const ListedRun*> RunList::at_stage(std::string_view stage) const {
   std::vector<const ListedRun*> found;
   for (const ListedRun& run : runs_) {
-    if (run.stage == stage) found.push_back(&run);
+    if ((stage.empty() || run.stage == stage) && run.submitter == submitter_) found.push_back(&run);
   }
   return found;
 }
@@ -45,6 +46,11 @@ std::vector<const ListedRun*> RunList::at_stage(std::string_view stage) const {
 std::string RunList::names() const {
   std::vector<std::string> names(runs_.size());
   std::ranges::transform(runs_, names.begin(), &ListedRun::name);
+  constexpr size_t kMostNames = 20;
+  if (names.size() > kMostNames) {
+    names.resize(kMostNames);
+    names.push_back(fmt::format("and {} more", runs_.size() - kMostNames));
+  }
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
@@ -70,6 +76,8 @@ const ListedRun& RunList::to_read(const std::string& name) const {
   auto found = std::ranges::find_if(
       runs_, [&](const ListedRun& run) { return name.empty() ? run.is_default : run_id_text(run.id) == name; });
   if (found == runs_.end()) found = std::ranges::find(runs_, name, &ListedRun::name);
+  if (found == runs_.end() && name.empty())
+    throw InputError("no run is the default, so name one with --run: {}", names());
   if (found == runs_.end()) throw InputError("the pool has no run named {}; it has {}", name, names());
   return *found;
 }
@@ -85,11 +93,13 @@ const ListedRun& RunList::to_resume(const std::string& name) const {
   if (paused.size() > 1)
     throw InputError("several runs are paused, so choose one with --run; the pool has {}", names());
   if (paused.size() == 1) return *paused.front();
-  return at_work() ? *at_work() : to_read("");
+  if (at_work()) return *at_work();
+  return submitter_.empty() || at_stage("").empty() ? to_read("") : *at_stage("").back();
 }
 
 const ListedRun& RunList::to_discard(const std::string& name) const {
-  if (name.empty() && runs_.size() > 1) {
+  if (name.empty() && !at_stage("").empty()) {
+    if (at_stage("").size() == 1) return *at_stage("").front();
     throw InputError("the pool has several runs, so name the one to replace with --run: {}", names());
   }
   std::vector<std::string> fitting;

@@ -25,13 +25,15 @@ struct ListedRun {
   std::optional<uint64_t> last_step;
   uint64_t kept_steps = 0;
   bool has_share = false;
+  std::string submitter;
 };
 
 // The methods that return a run throw InputError if none fits, or if the user has to choose.
 class RunList {
  public:
-  // Takes the answer of /v1/runs.
-  explicit RunList(const Json& list);
+  // Takes the answer of /v1/runs. A command that names no run means one of the `submitter`'s, or else of the
+  // operator's.
+  explicit RunList(const Json& list, std::string submitter = "");
 
   const std::vector<ListedRun>& all() const { return runs_; }
 
@@ -49,12 +51,14 @@ class RunList {
   const ListedRun* at_work() const;
   // The run that must end before this one can advance, or null.
   const ListedRun* ahead_of(RunId id) const;
+  // Of the user's own. An empty stage stands for any.
   std::vector<const ListedRun*> at_stage(std::string_view stage) const;
 
  private:
   std::string names() const;
 
   std::vector<ListedRun> runs_;
+  std::string submitter_;
 };
 
 // Says what a deletion would take away.

@@ -33,7 +33,8 @@ Json status_of_folders(const RunFolder& folder, const std::string& name) {
   status["run"] = run_json(config, metadata_record.histories, run);
   status["run"]["state"] = status["run"]["stage"] = run.state() == pb::Run::FAILED ? "failed" : "stopped";
   status["kept"] = kept_step_numbers(config, run, metadata_record.histories);
-  status["alerts"] = pool_alerts(config, metadata_record.histories);
+  status["alerts"] = pool_alerts(config, metadata_record.histories, run.id());
+  status.update(usage_json(config, metadata_record.histories, {}));
   for (const pb::MemberEntry& member : config.members()) {
     const pb::Server& server = member.server();
     const bool present = std::any_of(pool.folders().begin(), pool.folders().end(),
@@ -127,6 +128,26 @@ void print_servers(const Json& status) {
   }
 }
 
+void print_usage(const Json& status) {
+  constexpr const char* kRow = "{:<16} {:>8} {:>12} {:>10}  {}\n";
+  for (const auto& [list, title, counted] :
+       {std::tuple("labs", "lab", "servers"), {"submitters", "submitter", "runs"}}) {
+    if (field<Json>(status, list).empty()) continue;
+    fmt::print("\n");
+    fmt::print(kRow, title, counted, "core-hours", "disk/GB", "");
+    for (const Json& row : status[list]) {
+      std::string limits;
+      if (const auto bytes = field<double>(row, "disk_limit_bytes"); bytes > 0)
+        limits = fmt::format("at most {:g} GB", bytes / 1e9);
+      if (const auto cores = field<double>(row, "cores_limit"); cores > 0)
+        limits += fmt::format(" and {:g} cores", cores);
+      fmt::print(kRow, text(row, "name"), field<uint64_t>(row, counted),
+                 fmt::format("{:.3f}", field<double>(row, "core_s") / 3600),
+                 fmt::format("{:.3f}", field<double>(row, "disk_bytes") / 1e9), limits);
+    }
+  }
+}
+
 void show_status(const Options& options) {
   Json status;
   read_pool(
@@ -137,6 +158,7 @@ void show_status(const Options& options) {
       [&](const RunFolder& folder) { status = status_of_folders(folder, options.run); }, Knowledge::last_known);
   if (options.json) return fmt::print("{}\n", status.dump());
   print_run(status);
+  print_usage(status);
   print_servers(status);
 }
 

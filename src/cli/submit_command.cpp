@@ -2,6 +2,8 @@
 #include <spdlog/spdlog.h>
 #include <toml++/toml.h>
 
+#include <cmath>
+
 #include "api/client.h"
 #include "cli/admin/branch.h"
 #include "cli/admin/remote_pool.h"
@@ -14,9 +16,11 @@
 #include "cli/run_options.h"
 #include "cli/scratch_folder.h"
 #include "cli/step_export.h"
+#include "cli/suite.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/retention/storage_params.h"
+#include "query/records.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -31,6 +35,9 @@ struct Options {
   RunOptions run;
   std::optional<uint64_t> branch;
   std::optional<double> share;
+  std::optional<double> until;
+  std::vector<std::string> variations;
+  std::string suite;
   bool replace = false;
   std::string other_run;  // To branch from, or to replace.
   bool json = false;
@@ -79,10 +86,23 @@ void apply_settings(const std::string& file, CLI::App& command) try {
   throw InputError("{}: {}", file, error.what());
 }
 
+// The run ends with its first step that is not before --until. A time that a step misses only by rounding counts as
+// met.
+pb::Run with_end(pb::Run run, const Options& options) {
+  if (!options.until) return run;
+  constexpr double kRounding = 1e-6, kMostSteps = 1e15;
+  const double start = time_of(run, {run.first_step()}), step = from_wire(run.physics()).time_since_start(1);
+  const double steps = (*options.until - start) / step;
+  if (!(steps > -kRounding && steps < kMostSteps))
+    throw InputError("--until {} is never reached from the time {:g} in steps of {:g}", *options.until, start, step);
+  run.set_last_step(run.first_step() + static_cast<uint64_t>(std::max(std::ceil(steps - kRounding), 0.0)));
+  return run;
+}
+
 // Puts the particles on the servers, unless they come from a model.
 pb::Run start_from(RemotePool& pool, const InitialConditions& ic, const pb::Run& settings, const Options& options) {
+  pb::Run run = with_end(describe_run(ic, settings), options);
   print_notes(ic);
-  pb::Run run = describe_run(ic, settings);
   if (ic.model) return run;
   const ScratchFolder scratch(options.scratch);
   *run.mutable_initial() = to_wire(upload(pool, ic, run, scratch.path() / "slices"));
@@ -97,6 +117,8 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
   pb::Run settings = branch_settings(*parent, step);
   options.run.apply(settings);
   settings.set_share(options.share.value_or(0));
+  settings.clear_suite();
+  settings.clear_submitter();
   settings.set_replaces(makes_room);
   // The last step is inherited too, unless the branch would have nothing to compute.
   if (!options.run.steps && parent->last_step() > step.value) settings.set_last_step(parent->last_step());
@@ -104,7 +126,7 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
     spdlog::warn("the branch inherits this: {}", standing.why());
   }
   const pb::Run& source = run_with_step(config, *parent, step);
-  if (auto run = branch_in_place(source, options.physics.choices, settings)) return *run;
+  if (auto run = branch_in_place(source, options.physics.choices, settings)) return with_end(*run, options);
 
   spdlog::warn("step {} has to pass through this machine, since the new physics needs another grid", step.value);
   const ScratchFolder scratch(options.scratch);
@@ -185,6 +207,7 @@ RunId add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, 
   } else {
     pb::Run settings = options.run.new_run();
     settings.set_share(options.share.value_or(0));
+    settings.set_suite(options.suite);
     settings.set_replaces(makes_room);
     const InitialConditions ic = options.physics.resolve();
     run = start_from(pool, ic, settings, options);
@@ -202,6 +225,38 @@ RunId add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, 
   return run.id();
 }
 
+void print_added(RunId id, const std::string& name) {
+  fmt::print("{}\n", Json{{"id", run_id_text(id)}, {"name", name}}.dump());
+  std::fflush(stdout);
+}
+
+// Whatever this machine can find wrong with one of the runs is found before any is added.
+void submit_suite(RemotePool& pool, const RunList& runs, Options options) {
+  options.suite = options.run.name.value_or(name_of_model(options.physics.ic));
+  if (!options.run.name && !pool.submitter().empty()) options.suite = pool.submitter() + "-" + options.suite;
+  const std::vector<Variant> variants = variants_of({options.physics.ic, options.suite}, options.variations);
+  const auto turn_to = [&](const Variant& variant) {
+    options.physics.ic = variant.ic;
+    options.run.name = variant.name;
+  };
+  for (const Variant& variant : variants) {
+    turn_to(variant);
+    check_name_is_free(runs, options, nullptr);
+    with_end(describe_run(options.physics.resolve(), {}), options);
+  }
+  for (size_t added = 0; added < variants.size(); ++added) {
+    turn_to(variants[added]);
+    try {
+      const RunId id = add_run(pool, runs, nullptr, 0, options);
+      if (options.json) print_added(id, variants[added].name);
+    } catch (const InputError& refusal) {
+      if (added == 0) throw;
+      throw InputError("the first {} of {} runs are added, but not {} and those after it: {}", added, variants.size(),
+                       variants[added].name, refusal.what());
+    }
+  }
+}
+
 void submit(const Options& options) {
   if (options.pool.empty()) throw InputError("--pool is required");
   if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
@@ -210,10 +265,14 @@ void submit(const Options& options) {
   }
   if (options.share && !(*options.share > 0 && *options.share <= 1))
     throw InputError("--share is a fraction of the pool, above 0 and at most 1, such as 0.25");
+  if (options.until && options.run.steps) throw InputError("give either --steps or --until");
+  if (!options.variations.empty() && (options.branch || options.replace))
+    throw InputError("--vary makes new runs from a model, so it cannot go with --branch or --replace");
   RemotePool pool(options.pool);
   pool.key();
   const RunList runs = pool.runs();
-  const bool replaces = options.replace && !(runs.all().empty() && options.other_run.empty());
+  if (!options.variations.empty()) return submit_suite(pool, runs, options);
+  const bool replaces = options.replace && !(runs.at_stage("").empty() && options.other_run.empty());
   const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;
   check_name_is_free(runs, options, replaced);
   // The runs that the replaced one had replaced go only once the pool has accepted the new one.
@@ -227,8 +286,7 @@ void submit(const Options& options) {
   }
   if (options.json) {
     const auto added = std::ranges::find(after.all(), id, &ListedRun::id);
-    const std::string name = added != after.all().end() ? added->name : options.run.name.value_or("");
-    fmt::print("{}\n", Json{{"id", run_id_text(id)}, {"name", name}}.dump());
+    print_added(id, added != after.all().end() ? added->name : options.run.name.value_or(""));
   }
 }
 
@@ -243,6 +301,12 @@ void add_submit_command(CLI::App& app) {
       command.add_option("--pool", options->pool, "The operator's folder, or a server's URL (default: DRIFTWELL_POOL)");
   options->physics.add_to(command);
   options->run.add_to(command);
+  command.add_option("--until", options->until, "End at this simulated time, in place of --steps")
+      ->type_name("TIME")
+      ->excludes("--steps");
+  command.add_option("--vary", options->variations, "One run for each value of a model's key. May be repeated")
+      ->type_name("KEY=A,B,C")
+      ->allow_extra_args(false);
   command.add_option("--branch", options->branch, "Start from this kept step of a run, and not from --ic")
       ->check(whole_number(0, INT64_MAX));
   // Off by default, since it slows the run that has the pool. Turn it on for a run that should not wait for that one to
@@ -256,7 +320,7 @@ void add_submit_command(CLI::App& app) {
                  "The run to branch from (default: the default run) or to replace (default: the only one)");
   // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
   // was not measured. No journal entry covers it.
-  command.add_flag("--json", options->json, "Print the new run's ID and name as one line of JSON");
+  command.add_flag("--json", options->json, "Print each new run's ID and name as one line of JSON");
   command.add_option("--scratch", options->scratch, "A folder with room for the particles of a file (default: .)");
   command.callback([options, &command, pool] {
     if (!options->settings_file.empty()) apply_settings(options->settings_file, command);

@@ -197,7 +197,10 @@ void Leader::take(uint32_t stint, pb::Report report) {
   if (stint != 0) {
     if (const Stint* found = find_stint(stint)) found->coordinator->take(std::move(report));
   } else if (report.has_acked()) {
-    for (const pb::DiskReport& disk : report.acked().disks()) disks_.take(disk);
+    for (const pb::DiskReport& disk : report.acked().disks()) {
+      disks_.take(disk);
+      usage_.take(disk);
+    }
     replicator().acked(report.acked().number());
   } else if (leader_epoch_->coordinator) {
     leader_epoch_->coordinator->take(std::move(report));
@@ -213,7 +216,11 @@ void Leader::take(const pb::Request& request, const net::Responder& responder, n
 LogReplicator::Handlers Leader::replicator_handlers() {
   return {.announce = std::bind_front(&Session::announce, parts_.session.get()),
           .fail = std::bind_front(&Session::fail, parts_.session.get()),
-          .before_append = [this] { leader_epoch_->storage->review_holds(); },
+          .before_append =
+              [this] {
+                leader_epoch_->storage->review_holds();
+                usage_.save_if_due(replicator());
+              },
           .slow_to_sync = [this] { return disks_.slow_to_sync(); },
           .committed = [this] { committed(); },
           .date = [this] { return parts_.polls.date_reached(); },

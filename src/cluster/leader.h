@@ -65,6 +65,7 @@ class Leader final : private Leadership {
   SlowLinks slow_links_;
   DepartureList departures_{context_.options.timing};
   PendingCommands pending_{context_};
+  UsageLedger usage_{context_};
 
   // The parts that act on it.
   ReadBarriers read_barriers_{context_};
@@ -74,10 +75,10 @@ class Leader final : private Leadership {
   FaultReview faults_{context_, metadata_, *this, workers_, health_, slow_links_, parts_.step_pace, planner_};
   Dismissals dismissals_{context_, metadata_, *this, departures_, disks_, health_, pending_};
   Joins joins_{context_, metadata_, *this, parts_.polls, departures_, dismissals_, health_, slow_links_};
-  SideRuns sides_{context_, metadata_, *this, parts_.polls, departures_, disks_, workers_};
+  SideRuns sides_{context_, metadata_, *this, parts_.polls, departures_, disks_, workers_, usage_};
   EpochReview review_{context_, metadata_, *this, departures_, disks_, workers_, joins_, sides_};
   CommandRunner commands_{context_, metadata_, *this, pending_, dismissals_, workers_};
-  StatusReporter status_{context_, *this, departures_, disks_, health_, slow_links_, joins_};
+  StatusReporter status_{context_, *this, departures_, disks_, health_, slow_links_, joins_, usage_};
 
   // What passes from one epoch to the next.
   std::unique_ptr<Campaign> campaign_;

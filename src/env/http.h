@@ -14,10 +14,11 @@
 
 namespace driftwell {
 
-// Each may do all that those before it may.
+// Each may do all that those before it may, except that nothing is changed without a signature.
 enum class Role {
   anyone,
   researcher,
+  submitter,      // Has signed the request with a key that can change only its own runs.
   administrator,  // Has shown an operator's token, which reads more than a researcher's but changes nothing.
   key_holder,     // Has signed the request with an operator's key.
 };
@@ -26,6 +27,8 @@ struct Caller {
   std::string name;  // Servers are shared fairly between names.
   Role role = Role::anyone;
   std::string signature;  // A key holder's Authorization header, with which other servers can check the request too.
+
+  bool is_researcher() const { return role == Role::researcher || role == Role::submitter; }
 };
 
 using StringMap = std::map<std::string, std::string>;

@@ -66,6 +66,8 @@ class Executor {
   // While both have work, a side queue gets about `weight` times as much CPU as Queue::compute. Side queues are used
   // only from the loop.
   virtual void set_weight(Queue, double /*weight*/) {}
+  // The CPU time that a side queue's jobs have used so far, with that of their helpers.
+  virtual Duration core_time(Queue) const { return {}; }
   // Says whether a client waits for the work of a queue that gives way to the step. If not, that work may stand still
   // until the step next waits.
   virtual void set_awaited(Queue, bool /*is_awaited*/) {}

@@ -225,6 +225,13 @@ Task ThreadWorkers::as_side_job(Queue queue, Task job) {
     });
     weight.of_thread = weight.wanted;
   }
+  // Helpers serve several queues, so each is taken to have worked as long as this thread, if the process has.
+  job = [this, index, unmetered = std::move(job)] {
+    const Duration own = clock_.thread_cpu_time(), all = process_cpu_time();
+    unmetered();
+    const Duration most = (clock_.thread_cpu_time() - own) * threads_allowed();
+    core_us_[index] += std::min(most, process_cpu_time() - all).count();
+  };
   return [this, queue, weight = weight.of_thread, job = std::move(job)] {
     if (weight >= 1) return job();
     thread_local tbb::task_arena narrow(std::max(1, static_cast<int>(std::lround(weight * threads_allowed()))));

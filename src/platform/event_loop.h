@@ -71,6 +71,7 @@ class ThreadWorkers final : public Executor {
   bool is_busy(Queue queue) const override { return unfinished_[static_cast<size_t>(queue)] > 0; }
   QueueActivity activity(Queue queue) override;
   void set_weight(Queue queue, double weight) override { weights_[static_cast<size_t>(queue)].wanted = weight; }
+  Duration core_time(Queue queue) const override { return Duration(core_us_[static_cast<size_t>(queue)].load()); }
   void set_awaited(Queue queue, bool is_awaited) override {
     waiters_[static_cast<size_t>(queue)].is_awaited = is_awaited;
   }
@@ -92,6 +93,7 @@ class ThreadWorkers final : public Executor {
   std::array<Weight, kQueues> weights_{};
   std::array<std::atomic<size_t>, kQueues> unfinished_{};
   std::array<std::atomic<uint64_t>, kQueues> ended_{};
+  std::array<std::atomic<int64_t>, kQueues> core_us_{};
   StepGate gate_;
   std::array<StepGate::Waiter, kQueues> waiters_;
   std::array<std::unique_ptr<ThreadActivity>, kQueues> activities_;

@@ -63,10 +63,10 @@ std::string describe_dt_pause(const pb::Run& run) {
       run.physics().dt() / cause.over_advised());
 }
 
-std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories) {
+std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories, RunId selected) {
   std::vector<std::string> alerts = alert_texts(config);
   for (const pb::Run& run : config.runs()) {
-    if (run.hidden()) continue;
+    if (run.hidden() || (!run.submitter().empty() && run.id() != selected)) continue;
     const History& history = history_of(histories, run.id());
     for (const std::string& warning : describe_marks(own_marks(run, history, newest_or_first(run, history)))) {
       alerts.push_back(fmt::format("In the run {}: {}", run.name(), warning));

@@ -20,6 +20,7 @@ std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, cons
 std::string describe_dt_pause(const pb::Run& run);
 
 // All but those that the operator has signed.
-std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories);
+// The accuracy of a submitter's run is mentioned only if that run is `selected`.
+std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories, RunId selected = 0);
 
 }  // namespace driftwell

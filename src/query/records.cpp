@@ -5,6 +5,7 @@
 #include "cluster/catalog/holds.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/submitters.h"
 #include "formats/box_size.h"
 #include "query/alerts.h"
 #include "store/wire.h"
@@ -149,6 +150,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
   const pb::Run* replaced = find_run(config, run.replaces());
   const History& history = history_of(histories, run.id());
   const Doubts doubts = doubts_of(config, run);
+  const double largest_share = run.submitter().empty() ? 1 : kShareOfSubmitters;
   return {{"id", run_id_text(run.id())},
           {"name", run.name()},
           {"model", run.model()},
@@ -178,7 +180,9 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
           {"keep_every", run.keep_every()},
           {"keep_bytes", run.keep_bytes()},
           {"snapshot_every", snapshot_period(run)},
-          {"share", is_side_run(run) ? Json(run.share()) : Json()},
+          {"share", is_side_run(run) ? Json(std::min(run.share(), largest_share)) : Json()},
+          {"suite", run.suite().empty() ? Json() : Json(run.suite())},
+          {"submitter", run.submitter().empty() ? Json() : Json(run.submitter())},
           {"audit_share", run.audit_share()},
           {"units", units_json(units_of(run))}};
 }
@@ -208,6 +212,42 @@ Json run_list_json(const pb::ClusterConfig& config, const Histories& histories) 
     if (is_recoverable(run)) list["recoverable"].push_back({{"id", run_id_text(run.id())}, {"name", run.name()}});
   }
   return list;
+}
+
+Json usage_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Reply& leaders) {
+  pb::Usage usage = leaders.has_usage() ? leaders.usage() : config.usage();
+  struct Given {
+    uint64_t servers = 0, cores = 0, disk_bytes = 0;
+  };
+  std::map<std::string, Given> given;
+  std::map<std::string_view, uint64_t> stored;
+  for (const pb::ServerStatus& server : leaders.servers()) stored[server.name()] = server.disk().used_bytes();
+  for (const auto& lab : usage.given_by_labs()) given.try_emplace(lab.first);
+  for (const pb::MemberEntry& member : config.members()) {
+    Given& lab = given[member.server().lab()];
+    lab = {lab.servers + 1, lab.cores + member.server().threads(), lab.disk_bytes + stored[member.server().name()]};
+  }
+  Json json{{"labs", Json::array()}, {"submitters", Json::array()}};
+  for (const auto& [name, lab] : given) {
+    json["labs"].push_back({{"name", name},
+                            {"servers", lab.servers},
+                            {"cores", lab.cores},
+                            {"core_s", (*usage.mutable_given_by_labs())[name]},
+                            {"disk_bytes", lab.disk_bytes}});
+  }
+  std::map<std::string, SubmittedRuns> submitted = runs_by_submitter(config, histories);
+  for (const auto& former : usage.used_by_submitters()) submitted.try_emplace(former.first);
+  for (const auto& [name, runs] : submitted) {
+    const pb::Submitter limits = limits_of(config, name).value_or(pb::Submitter());
+    json["submitters"].push_back({{"name", name},
+                                  {"runs", runs.count},
+                                  {"unfinished_runs", runs.unfinished},
+                                  {"core_s", (*usage.mutable_used_by_submitters())[name]},
+                                  {"disk_bytes", runs.disk_bytes},
+                                  {"cores_limit", limits.cores() > 0 ? Json(limits.cores()) : Json()},
+                                  {"disk_limit_bytes", limits.disk_bytes()}});
+  }
+  return json;
 }
 
 }  // namespace driftwell

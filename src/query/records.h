@@ -45,5 +45,7 @@ inline constexpr std::array kDoubtFields{"unconfirmed", "in_doubt", "false_energ
 // docs/api.md lists the fields. The first is null for a run whose ID is 0.
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
 Json run_list_json(const pb::ClusterConfig& config, const Histories& histories);
+// The fields "labs" and "submitters" of a status. `leaders` is the leader's own, and may be empty.
+Json usage_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Reply& leaders);
 
 }  // namespace driftwell

@@ -39,7 +39,8 @@ pb::OperatorKey read_operator_key(const std::filesystem::path& path) {
     return from_json<pb::OperatorKey>(text);
   } catch (const InputError&) {
     // The parser's own message could quote the key.
-    throw InputError("DRIFTWELL_KEY must name the pool's folder, or a file from `driftwell token --operator`");
+    throw InputError(
+        "DRIFTWELL_KEY must name the pool's folder, or a file from `driftwell token --operator` or `--submitter`");
   }
 }
 
@@ -258,7 +259,7 @@ void RemotePool::trust_disks() {
   }
 }
 
-RunList RemotePool::runs() { return RunList(Json::parse(request("GET", "/v1/runs?current=1").body)); }
+RunList RemotePool::runs() { return RunList(Json::parse(request("GET", "/v1/runs?current=1").body), submitter()); }
 
 void RemotePool::expect_run(const pb::Run& run, uint64_t particles) {
   const auto now = std::chrono::steady_clock::now();

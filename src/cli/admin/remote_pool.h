@@ -49,6 +49,8 @@ class RemotePool {
   void turn_from(const std::set<std::string>& names, const std::vector<pb::AccessReport::Member>& members);
 
   const pb::OperatorKey& key() const;
+  // Empty unless the key is a submitter's.
+  std::string submitter() const { return key_ && key_->is_submitter() ? key_->name() : ""; }
   // The operator's folder, if the key comes from it.
   const std::optional<PoolFolder>& folder() const { return folder_; }
 

@@ -11,6 +11,7 @@
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/catalog/submitters.h"
 #include "cluster/consensus/revocations.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
@@ -71,6 +72,8 @@ pb::Run settings_of(const pb::Run& run) {
   settings.set_audit_share(run.audit_share());
   settings.set_balance_mode(run.balance_mode());
   settings.set_share(run.share());
+  settings.set_suite(run.suite());
+  settings.set_submitter(run.submitter());
   *settings.mutable_labels() = run.labels();
   settings.set_parent(run.parent());
   if (run.has_parent_tally()) *settings.mutable_parent_tally() = run.parent_tally();
@@ -292,6 +295,12 @@ class Rules {
     return order;
   }
 
+  pb::Command read_order_about(const pb::Run* run, const Request& request) const {
+    Order order = read_order(request);
+    require(!run || may_change(order.submitter(), *run), "a submitter has changed another's run");
+    return std::move(order.command);
+  }
+
   bool is_committed(const Request& request) const {
     const auto is_it = [&](const Request& known) { return known.authorization() == request.authorization(); };
     const auto is_in_entry = [&](const auto& entry) { return is_it(entry.second); };
@@ -314,9 +323,11 @@ class Rules {
 
   // Checks the run against its submission, and returns the run that was submitted.
   pb::Run submitted_as(const pb::Run& run) const {
-    const pb::Command command = read_order(run.submission()).command;
+    const Order order = read_order(run.submission());
+    const pb::Command& command = order.command;
     pb::Run submitted = command.submit().run();
     // The leader fills these in.
+    assign_to(order.submitter(), submitted);
     if (submitted.name().empty() && flaw_of_name(run.name()).empty()) submitted.set_name(run.name());
     if (submitted.model().empty() && !submitted.has_initial()) *submitted.mutable_initial() = run.initial();
     submitted.set_replaces(command.submit().replace() ? command.run() : 0);
@@ -337,7 +348,7 @@ class Rules {
   void check_later_orders(const pb::Run& run, pb::Run first, const pb::Run* old) const {
     if (run.hidden() && !is_recoverable(run)) return;
     if (run.has_state_order()) {
-      const pb::Command command = read_order(run.state_order()).command;
+      const pb::Command command = read_order_about(&run, run.state_order());
       const bool is_replaced = is_replacement_of(command, run.id());
       require(is_replaced || (command.has_set_state() && is_about(command, run.id())),
               "no operator has set the state of run {:?}", run.name());
@@ -345,7 +356,7 @@ class Rules {
     }
     if (first.state() == pb::Run::RUNNING && may_be_paused_by_recheck(run)) first.set_state(pb::Run::PAUSED);
     if (run.has_last_step_order()) {
-      const pb::Command command = read_order(run.last_step_order()).command;
+      const pb::Command command = read_order_about(&run, run.last_step_order());
       require(command.has_set_last_step() && is_about(command, run.id()),
               "no operator has set the last step of run {:?}", run.name());
       first.set_last_step(command.set_last_step());
@@ -390,7 +401,10 @@ class Rules {
     const pb::Run* replaced = find_run(old_, order.command.run());
     if (replaced && serial_of(replaced->state_order()) > order.serial) return false;
     if (old_.deletions().contains(submitted.id())) return false;
-    if (next.deletions().contains(submitted.id())) return true;
+    if (const Request* deletion = find_in(next.deletions(), submitted.id())) {
+      const std::string deleter = signatures_.read_order(*deletion).submitter();
+      return deleter.empty() || deleter == order.submitter() || deleter == submitted.submitter();
+    }
     const pb::Run* run = find_run(next, submitted.id());
     if (!run || run->hidden()) return false;
     if (!run->has_last_step() || run->last_step() > run->first_step()) return true;
@@ -436,7 +450,7 @@ class Rules {
   void check_deletions(const Config& next) const {
     for (const auto& [id, request] : next.deletions()) {
       if (const Request* old = find_in(old_.deletions(), id); old && are_equal(*old, request)) continue;
-      const pb::Command command = read_order(request).command;
+      const pb::Command command = read_order_about(find_run(find_run(old_, id) ? old_ : next, id), request);
       const bool is_replaced = is_replacement_of(command, id) && may_have_replaced(request, next);
       require(is_replaced || (command.has_delete_run() && command.run() == id), "no operator has deleted run {}",
               run_id_text(id));

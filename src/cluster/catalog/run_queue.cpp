@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/bytes.h"
 #include "cluster/catalog/holds.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/submitters.h"
 #include "env/runtime.h"
 
 namespace driftwell {
@@ -91,6 +93,35 @@ void add_claims(std::vector<const pb::Run*> queue, const std::set<RunId>& blocke
   claims.push_back({oldest, oldest == queue.front() ? share : share * kPartOfTheOldest});
 }
 
+// A party is a submitter, a suite of the operator's, or any other run by itself.
+auto party_of(const pb::Run& run) {
+  const std::string_view suite = run.submitter().empty() ? run.suite() : std::string_view();
+  return std::tuple(std::string_view(run.submitter()), suite, run.submitter().empty() && suite.empty() ? run.id() : 0);
+}
+
+// Every party's first run comes before any party's second. The submitters draw lots every two minutes, so that all of
+// them advance even if there are more of them than places.
+std::vector<const pb::Run*> queue_of_shared_runs(const pb::ClusterConfig& config, const Histories& histories) {
+  constexpr uint64_t kTurnMs = 120'000;
+  const int most_of_a_party = std::max(3, config.members_size() / 4);  // Small runs then cover all the servers.
+  std::map<decltype(party_of(pb::Run())), int> places;
+  std::map<std::tuple<int, uint64_t, size_t>, const pb::Run*> ranked;
+  for (const pb::Run& run : config.runs()) {
+    if (!is_side_run(run) || run.hidden() || !wants_steps(run, history_of(histories, run.id()))) continue;
+    int& place = places[party_of(run)];
+    const std::string& submitter = run.submitter();
+    if (place == 0 && !submitter.empty() && !limits_of(config, submitter)) place = most_of_a_party;
+    if (place == most_of_a_party || !can_work(config, histories, run)) continue;
+    const uint64_t turn = config.retention().clock_ms() / kTurnMs;
+    const uint64_t lot = submitter.empty() ? 0 : checksum(fmt::format("{} {}", submitter, turn));
+    const std::tuple rank(place++, lot, ranked.size());
+    ranked[rank] = &run;
+  }
+  std::vector<const pb::Run*> queue;
+  for (const auto& entry : ranked) queue.push_back(entry.second);
+  return queue;
+}
+
 }  // namespace
 
 RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, bool frees_memory) {
@@ -125,25 +156,31 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
   SideChoice choice;
   std::vector<Claim> claims;
   add_claims(replays, blocked, is_restoring, claims);
+  for (const RunId id : blocked) {
+    const pb::Run* run = find_run(config, id);
+    if (run && can_work(config, histories, *run)) choice.shares[id] = run->share();
+  }
+  // A run that cannot fit beside the active one takes no place.
+  const uint64_t active_particles = particles_of(config, histories, active_run(config));
   size_t shared = 0;
-  for (const pb::Run& run : config.runs()) {
-    if (!is_side_run(run) || !can_work(config, histories, run)) continue;
-    if (blocked.contains(run.id())) {
-      choice.shares[run.id()] = run.share();
-    } else if (!run.hidden() && ++shared > kMaxSharedRuns) {
-      choice.crowded_out[run.id()] = fmt::format("{} runs have a share of the pool, which is the most", kMaxSharedRuns);
-    } else if (!run.hidden()) {
-      claims.push_back({&run, run.share()});
+  for (const pb::Run* run : queue_of_shared_runs(config, histories)) {
+    if (blocked.contains(run->id())) continue;
+    if (shared < kMaxSharedRuns && claims.size() < 4 * kMaxSharedRuns) {
+      shared += lack_of_memory(active_particles + particles_of(config, histories, *run)).empty() ? 1 : 0;
+      claims.push_back({run, run->share()});
+    } else if (run->submitter().empty() && run->suite().empty()) {
+      choice.crowded_out[run->id()] = fmt::format("{} runs have a share of the pool, which is the most", shared);
     }
   }
   add_claims(
       replays, blocked, [](const pb::Run& run) { return !is_restoring(run) && !is_for_recheck(run); }, claims);
   add_claims(replays, blocked, is_for_recheck, claims);
+  std::ranges::stable_partition(claims, [](const Claim& claim) { return claim.run->submitter().empty(); });
   if (replays_go_first)
     std::stable_partition(claims.begin(), claims.end(), [](const Claim& claim) { return claim.run->hidden(); });
 
   bool has_room_for_a_replay = false;
-  uint64_t particles = particles_of(config, histories, active_run(config));
+  uint64_t particles = active_particles;
   for (const auto& [run, share] : claims) {
     const uint64_t with_it = particles + particles_of(config, histories, *run);
     choice.has_replay |= run->has_replay() && lack_of_memory(with_it - particles).empty();
@@ -161,19 +198,45 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
   return choice;
 }
 
-double weight_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+double weight_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run,
+                 const std::function<bool(RunId)>& has_work_here) {
   constexpr double kLeastOfTheActiveRun = 0.25;
+  std::vector<const pb::Run*> here;
+  std::set<std::string_view> submitters;
+  for (const pb::Run& other : config.runs()) {
+    if (other.has_suspended_at() || !is_side_run(other)) continue;
+    if (other.id() != run.id() && has_work_here && !has_work_here(other.id())) continue;
+    here.push_back(&other);
+    if (!other.submitter().empty()) submitters.insert(other.submitter());
+  }
+  const auto share_of = [&](const pb::Run& each) {
+    const double most = each.submitter().empty() ? 1 : kShareOfSubmitters / static_cast<double>(submitters.size());
+    const auto is_of_its_party = [&](const pb::Run* other) { return party_of(*other) == party_of(each); };
+    return std::min(each.share(), most) / static_cast<double>(std::ranges::count_if(here, is_of_its_party));
+  };
   double sum = 0;
   double largest = 0;
-  for (const pb::Run& other : config.runs()) {
-    if (!is_side_run(other) || other.has_suspended_at()) continue;
-    sum += other.share();
-    largest = std::max(largest, other.share());
+  for (const pb::Run* other : here) {
+    sum += share_of(*other);
+    largest = std::max(largest, share_of(*other));
   }
   const pb::Run& active = active_run(config);
   const bool advances = wants_steps(active, history_of(histories, active.id()));
-  const double weight = run.share() / (advances ? std::max(1 - sum, kLeastOfTheActiveRun) : largest);
+  const double weight = share_of(run) / (advances ? std::max(1 - sum, kLeastOfTheActiveRun) : largest);
   return std::isnormal(weight) && weight > 0 ? weight : 1;
+}
+
+std::string why_queued(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  if (!run.submitter().empty() && !limits_of(config, run.submitter()))
+    return fmt::format("the key of its submitter, {}, has been revoked", run.submitter());
+  size_t earlier = 0;
+  for (const pb::Run& other : config.runs()) {
+    if (other.id() == run.id()) break;
+    earlier += party_of(other) == party_of(run) && wants_steps(other, history_of(histories, other.id())) ? 1 : 0;
+  }
+  if (earlier == 0) return fmt::format("it waits for one of the {} places beside the pool's run", kMaxSharedRuns);
+  return fmt::format("it waits for its turn behind {} earlier runs of {}", earlier,
+                     run.submitter().empty() ? "its suite" : run.submitter());
 }
 
 std::string waiting_alert(RunId run) { return fmt::format("waiting {:x}", run); }

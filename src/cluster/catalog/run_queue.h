@@ -1,5 +1,6 @@
 // Decides which runs advance. Ordinary runs have the pool one after another, as the active run. Side runs, which are
-// the replays and the runs that were submitted with a share, advance beside it. These are pure functions.
+// the replays, submitters' runs and those that were submitted with a share, advance beside it. These are pure
+// functions.
 #pragma once
 
 #include <functional>
@@ -27,8 +28,13 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
                             const std::function<std::string(uint64_t particles)>& lack_of_memory,
                             bool replays_go_first = false);
 
-// The side run's CPU time over that of the active run, while both have work (Executor::set_weight).
-double weight_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
+// The side run's CPU time over that of the active run, while both have work (Executor::set_weight). The runs of a
+// suite or of a submitter divide their share on each server, among those for which `has_work_here` holds.
+double weight_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run,
+                 const std::function<bool(RunId)>& has_work_here = {});
+
+// Why a side run that wants steps is suspended, if no alert says so.
+std::string why_queued(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
 
 // The key of the alert that says why a side run does not advance.
 std::string waiting_alert(RunId run);

@@ -48,7 +48,7 @@ const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& his
   const pb::Run* last = nullptr;
   const pb::Run* last_begun = nullptr;
   for (const pb::Run* run : runs_in_order(config)) {
-    if (run->hidden()) continue;
+    if (run->hidden() || !run->submitter().empty()) continue;
     last = run;
     if (!history_of(histories, run->id()).empty()) last_begun = run;
   }

@@ -29,7 +29,7 @@ bool is_run_id_text(std::string_view text);
 std::string flaw_of_name(std::string_view name);
 
 // The run that a client means if it names none: the last submitted one that has committed a step, or else the last.
-// Its ID is 0 if there is none.
+// Submitters' runs do not count. Its ID is 0 if there is none.
 const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& histories);
 // The run whose slices and commits stand for this step of `run`. That is `run` itself, unless the step lies before the
 // start of a branch.

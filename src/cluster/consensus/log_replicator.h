@@ -43,6 +43,7 @@ class LogReplicator {
 
   const pb::ClusterConfig& config() const { return draft_; }
   pb::ClusterConfig& amend();
+  bool is_amended() const { return amended_; }
   // Changes only the holds, which is much cheaper to send. Does nothing if they are the same.
   void set_retention(pb::Retention retention);
   // Raises, rewords or, with no text, ends the alert of this key. Returns whether that changed anything.

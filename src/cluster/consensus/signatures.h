@@ -12,11 +12,14 @@
 
 namespace driftwell {
 
-// A command that an operator has signed, at any time.
+// A command that an operator or a submitter has signed, at any time.
 struct Order {
   pb::Command command;
   int64_t serial = 0;                      // See Command.serial.
   std::optional<pb::AccessRecord> signer;  // The record that gave a second operator its key. None for the pool's key.
+
+  // Empty for an operator. `read_order` gives a submitter no order but those about runs.
+  std::string submitter() const { return signer && signer->has_submitter() ? signer->name() : ""; }
 };
 
 class Signatures {

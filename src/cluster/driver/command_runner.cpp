@@ -7,10 +7,12 @@
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/bars.h"
+#include "cluster/catalog/capacity.h"
 #include "cluster/catalog/config_check.h"
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/consensus/revocations.h"
@@ -26,11 +28,6 @@ namespace {
 
 constexpr Duration kTimeToCutLinks = std::chrono::seconds(2);  // To a server that has been revoked.
 constexpr size_t kMaxConfigBytes = 4 << 20;
-
-// Removals and revocations are not among these, since they may be the only way to get a second machine back.
-bool is_order_about_a_run(const pb::Command& command) {
-  return command.has_submit() || command.has_delete_run() || command.has_set_state() || command.has_set_last_step();
-}
 
 // Whether a deletion was meant for a replaced run that the operator has brought back since.
 bool has_come_back(const pb::ClusterConfig& config, const pb::Command& deletion) {
@@ -109,6 +106,7 @@ bool CommandRunner::awaits_new_epoch(const pb::Command& command) {
 }
 
 void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_reports) {
+  // Removals and revocations may be the only way to get a second machine back.
   if (is_order_about_a_run(request.command()) && lacks_second_machine(lead_.config(), lead_.participants())) {
     return pending_.respond(
         request, reply_of(pb::Reply::UNAVAILABLE, "an order must be stored on two machines, and only one is here"));
@@ -121,6 +119,7 @@ void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_re
   if (command.has_signed_request() && context_.options.authorize) {
     command.mutable_signed_request()->set_signer_record(verdict.signer_record);
   }
+  if (const std::string why = hold_to_limits(command); !why.empty()) return pending_.respond(request, refuse(why));
   pb::Reply reply = amend_as_others_allow(command);
   if (reply.outcome() == pb::Reply::REFUSED) {
     const bool needs_room = command.has_submit() || command.has_expect_run();
@@ -136,11 +135,25 @@ void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_re
   lead_.replicator().when_committed([this, request, reply] { pending_.respond(request, reply); });
 }
 
+// Makes a submitter's order say whose run it adds. Returns why the order is refused, or nothing.
+std::string CommandRunner::hold_to_limits(pb::Command& command) const try {
+  if (!command.has_signed_request() || !(is_order_about_a_run(command) || command.has_expect_run())) return "";
+  const std::string submitter = context_.signatures.read_order(command.signed_request()).submitter();
+  if (submitter.empty()) return "";
+  std::string why = objection_to_order(lead_.config(), metadata_.histories(), submitter, command);
+  // Only an operator can make a submission void before it has come.
+  if (command.has_delete_run() && !find_run(lead_.config(), command.run())) command.clear_signed_request();
+  if (!why.empty() || !(command.has_submit() || command.has_expect_run())) return why;
+  assign_to(submitter,
+            command.has_submit() ? *command.mutable_submit()->mutable_run() : *command.mutable_expected_settings());
+  return lack_of_memory(particles_submitted(lead_.config(), metadata_.histories(), command), lead_.participants(), {});
+} catch (const Error& error) {
+  return error.what();
+}
+
 // A command that is valid by itself may have been overtaken, by a later one or by the revocation of its signer.
 pb::Reply CommandRunner::amend_as_others_allow(const pb::Command& command) {
-  const bool is_checked = command.has_submit() || command.has_delete_run() || command.has_set_state() ||
-                          command.has_set_last_step() || command.has_note();
-  if (!is_checked) return amend(command);
+  if (!is_order_about_a_run(command) && !command.has_note()) return amend(command);
   pb::ClusterConfig before = lead_.config();
   pb::Reply reply = amend(command);
   const std::string why = check_config(before, lead_.config(), context_.signatures);

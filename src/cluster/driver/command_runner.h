@@ -32,6 +32,7 @@ class CommandRunner {
  private:
   bool awaits_new_epoch(const pb::Command& command);
   void carry_out(const pb::Request& request, bool has_fresh_disk_reports);
+  std::string hold_to_limits(pb::Command& command) const;
   pb::Reply amend_as_others_allow(const pb::Command& command);
   pb::Reply write_note(const pb::Command::Note& note);
   pb::Reply amend(const pb::Command& command);

@@ -33,13 +33,14 @@ const Domains::Slot* Domains::find(RunId run) const {
 
 void Domains::review() {
   const pb::ClusterConfig& config = *metadata_.config();
+  const auto has_work = [this](RunId run) { return find(run) && find(run)->has_work; };
   for (const std::shared_ptr<Slot>& slot : slots_) {
     if (!slot->domain) continue;
     const pb::Run* run = find_run(config, slot->run);
     if (!run || run->has_suspended_at()) {
       if (slot.use_count() == 1) release(*slot);
     } else if (slot->queue != Queue::compute) {
-      context_.executor.set_weight(slot->queue, weight_of(config, metadata_.histories(), *run));
+      context_.executor.set_weight(slot->queue, weight_of(config, metadata_.histories(), *run, has_work));
     }
   }
 }

@@ -15,6 +15,7 @@ class Domains {
     RunId run = 0;
     std::shared_ptr<LocalDomain> domain;  // Null without a run.
     KeptForecasts kept_forecasts;
+    bool has_work = true;  // The run's newest plan gives this server particles.
   };
 
   Domains(Context& context, const MetadataLog& metadata);

@@ -16,6 +16,7 @@ namespace driftwell {
 // An unbroken series of a side run's steps, on a fixed set of servers (side_runs.h).
 struct Stint {
   std::set<ServerId> servers;
+  std::set<ServerId> workers;  // Those of them that are to have slices.
   std::shared_ptr<Planner> planner;
   uint32_t number = 0;                           // 0 until its start has been found.
   std::unique_ptr<StepCoordinator> coordinator;  // Null until its first plan has been announced.

@@ -97,6 +97,8 @@ void RunSession::take_plan(const pb::StepPlan& step_plan) {
 
   if (!before && start_.has_run()) begin(step_plan, layout);
   if (before && worker_) worker_->runner().add_plan(step_plan, layout);
+  if (slot_ && !same && epoch_context_.is_side_run())
+    slot_->has_work = std::ranges::count(plan->slices, context.self, &SlicePlan::owner) > 0;
   relay_.plan_arrived(step);
 }
 

@@ -222,6 +222,7 @@ void Session::take_append(ServerId from, pb::Append append) {
   acked.mutable_acked()->set_number(append.number());
   pb::DiskReport& disk = *acked.mutable_acked()->add_disks() = parts_.store_worker.disk_report();
   disk.set_sync_s(static_cast<float>(seconds(parts_.metadata.sync_time())));
+  disk.set_cpu_ms(parts_.context.executor.process_cpu_time() / std::chrono::milliseconds(1));
   const bool is_excused = std::ranges::count(append.excused(), parts_.context.self) > 0;
   uncommitted_ = std::move(append);
   parts_.metadata.save(lifetime_.guard([this, acked, is_excused] {

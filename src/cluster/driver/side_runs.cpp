@@ -16,15 +16,13 @@ namespace {
 constexpr uint64_t kParticlesWorthAServer = 20'000;
 constexpr size_t kMinServers = 4;
 
-// That many servers, on as many machines and in as many labs as can be. Each run ranks them in an order of its own.
-std::set<ServerId> spread_out(std::vector<ServerTraits> servers, size_t count, RunId run) {
-  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  std::ranges::sort(servers, {}, [&](const ServerTraits& server) { return (server.id ^ run) * kGoldenRatio; });
+// The first servers, as far as that leaves them on as many machines and in as many labs as can be.
+std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t count) {
   std::map<std::string, size_t> on_machine;
-  std::map<std::string, size_t> in_lab;
-  std::map<std::tuple<size_t, size_t, size_t>, ServerId> ranked;
+  std::set<std::string> labs;
+  std::map<std::tuple<size_t, bool, size_t>, ServerId> ranked;
   for (size_t i = 0; i < servers.size(); ++i)
-    ranked[{on_machine[servers[i].machine]++, in_lab[servers[i].lab]++, i}] = servers[i].id;
+    ranked[{on_machine[servers[i].machine]++, !labs.insert(servers[i].lab).second, i}] = servers[i].id;
   std::set<ServerId> best;
   for (auto next = ranked.begin(); best.size() < count; ++next) best.insert(next->second);
   return best;
@@ -70,9 +68,11 @@ void SideRuns::review() {
   const std::map<RunId, Stint>& stints = lead_.epoch()->stints;
   for (auto next = stints.begin(); next != stints.end();) drive_stint((next++)->first);
 
+  for (const pb::Alert& alert : lead_.config().alerts()) choice.crowded_out.try_emplace(alert.run());
   for (const pb::Run& each : lead_.config().runs()) {
-    if (!is_side_run(each)) continue;
     const RunId id = each.id();
+    const bool rests = each.has_suspended_at() && !choice.shares.contains(id) && !choice.crowded_out.contains(id);
+    if (!is_side_run(each) || rests) continue;
     std::string why = choice.crowded_out[id];
     if (const auto share = choice.shares.find(id); share != choice.shares.end()) {
       if (each.has_suspended_at()) find_run(replicator.amend(), id)->clear_suspended_at();
@@ -118,6 +118,10 @@ void SideRuns::drive_stint(RunId id) {
       chosen->second.lacking_since.reset();
       chosen->second.why_waiting.clear();
     }
+  }
+  if (const pb::Run* listed = find_run(lead_.config(), id)) {
+    usage_.charge(lead_.config(), listed->submitter(), coordinator->take_core_s());
+    coordinator->throttle(usage_.is_over_limit(listed->submitter()));
   }
   coordinator->wait_for_room(disks_.outlook().full);
   coordinator->proceed();
@@ -209,11 +213,14 @@ void SideRuns::weigh(RunId id, const Search& search, const pb::Poll::Question& q
 }
 
 void SideRuns::plan(RunId id, const RecoveryPoint& point) {
-  std::set<ServerId> servers = wanted_servers(id, workers_.worker_set(run(id)));
-  servers.insert(context_.self);
+  std::set<ServerId> servers;
   if (point.found) {
     for (const FoundSlice& slice : point.found->slices) servers.insert(slice.holders.begin(), slice.holders.end());
   }
+  stint(id).workers = servers;
+  stint(id).workers = wanted_servers(id, workers_.worker_set(run(id)));
+  servers.insert(stint(id).workers.begin(), stint(id).workers.end());
+  servers.insert(context_.self);
   // The start was chosen for the servers of the poll. Whoever has come or gone since is left to the next stint.
   std::erase_if(stint(id).servers, [&](ServerId server) { return !servers.contains(server) && may_take_part(server); });
   const Version start = point.found ? point.found->version : Version{id, {}, lead_.number()};
@@ -280,7 +287,17 @@ std::set<ServerId> SideRuns::wanted_servers(RunId id, const WorkerSet& all) cons
   const size_t count = std::max<size_t>(
       {kMinServers, all.copies, particles * context_.options.particle_weight / kParticlesWorthAServer});
   if (run(id).hidden() || count >= able.size()) return everyone;
-  std::set<ServerId> few = spread_out(std::move(able), count, id);
+  // The run stays where it is, or else goes where the fewest others work. The leader has enough to do.
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  std::map<ServerId, size_t> load{{context_.self, 1}};
+  for (const auto& entry : lead_.epoch()->stints) {
+    for (const ServerId server : entry.second.workers) load[server] += 2;
+  }
+  const auto is_new = [&](const ServerTraits& server) { return !stint(id).workers.contains(server.id); };
+  std::ranges::sort(able, {}, [&](const ServerTraits& server) {
+    return std::tuple(is_new(server), load[server.id], (server.id ^ id) * kGoldenRatio);
+  });
+  std::set<ServerId> few = spread_out(able, count);
   std::set<ServerId> others = ids_of(lead_.participants());
   for (const ServerId server : few) others.erase(server);
   return can_do_without(lead_.participants(), others, run(id), 2 * particles) ? few : everyone;

@@ -9,6 +9,7 @@
 #include "cluster/catalog/run_queue.h"
 #include "cluster/consensus/campaign.h"
 #include "cluster/driver/leadership.h"
+#include "cluster/driver/usage_ledger.h"
 #include "cluster/driver/worker_choice.h"
 
 namespace driftwell {
@@ -16,14 +17,15 @@ namespace driftwell {
 class SideRuns {
  public:
   SideRuns(Context& context, MetadataLog& metadata, Leadership& lead, Polls& polls, const DepartureList& departures,
-           const DiskPlanner& disks, const WorkerChoice& workers)
+           const DiskPlanner& disks, const WorkerChoice& workers, UsageLedger& usage)
       : context_(context),
         metadata_(metadata),
         lead_(lead),
         polls_(polls),
         departures_(departures),
         disks_(disks),
-        workers_(workers) {}
+        workers_(workers),
+        usage_(usage) {}
 
   // Begins, drives and ends stints. Call it at every tick and after every commit.
   void review();
@@ -74,6 +76,7 @@ class SideRuns {
   const DepartureList& departures_;
   const DiskPlanner& disks_;
   const WorkerChoice& workers_;
+  UsageLedger& usage_;
   std::map<RunId, Chosen> chosen_;
   bool lack_memory_ = false;
   std::optional<Instant> borrowing_since_;

@@ -59,6 +59,7 @@ pb::Reply StatusReporter::status() const {
 
   const std::set<ServerId> slow_links = slow_links_.spared(context_.now());
   pb::Reply reply;
+  *reply.mutable_usage() = usage_.totals(lead_.config());
   reply.set_run(lead_.replicator().opening_run());
   if (const std::optional<Step> shown = lead_.replicator().newest_shown()) reply.set_step(shown->value);
   for (const pb::MemberEntry& member : lead_.config().members()) {

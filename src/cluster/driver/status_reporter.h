@@ -3,20 +3,23 @@
 
 #include "cluster/driver/joins.h"
 #include "cluster/driver/leadership.h"
+#include "cluster/driver/usage_ledger.h"
 
 namespace driftwell {
 
 class StatusReporter {
  public:
   StatusReporter(const Context& context, const Leadership& lead, const DepartureList& departures,
-                 const DiskPlanner& disks, const HealthMonitor& health, const SlowLinks& slow_links, const Joins& joins)
+                 const DiskPlanner& disks, const HealthMonitor& health, const SlowLinks& slow_links, const Joins& joins,
+                 const UsageLedger& usage)
       : context_(context),
         lead_(lead),
         departures_(departures),
         disks_(disks),
         health_(health),
         slow_links_(slow_links),
-        joins_(joins) {}
+        joins_(joins),
+        usage_(usage) {}
 
   void answer(const net::Responder& responder);
 
@@ -31,6 +34,7 @@ class StatusReporter {
   const HealthMonitor& health_;
   const SlowLinks& slow_links_;
   const Joins& joins_;
+  const UsageLedger& usage_;
   Instant statuses_since_{};
   int statuses_ = 0;
 };

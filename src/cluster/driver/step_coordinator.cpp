@@ -103,6 +103,7 @@ void StepCoordinator::fail_run(const std::string& why) {
   pb::Run& run = *find_run(parts_.replicator.amend(), start_.run);
   run.set_state(pb::Run::FAILED);
   run.set_failure(why);
+  if (!run.submitter().empty()) return;  // Alerts are for the operator.
   const std::string sequel =
       has_advanced(run, history()) ? "" : describe_failed_replacement(parts_.replicator.config(), run);
   parts_.replicator.set_alert(failure_alert(run.id()), sequel.empty() ? why : why + ". " + sequel, run.id());
@@ -114,7 +115,7 @@ void StepCoordinator::proceed() {
 
   // A step is planned while the one before it runs, from the loads of the one before that.
   const Step next = planned_ + 1;
-  if (planning_ || held_ || !wants_more_steps() || next > observed_ + 2) return;
+  if (planning_ || held_ || is_throttled_ || !wants_more_steps() || next > observed_ + 2) return;
   if (next > (committed ? committed->step : start_.step) + kRunAheadSteps) return;
   if (latest_.wants_preview && previews_.empty()) return;
 
@@ -205,6 +206,7 @@ void StepCoordinator::note_finished(const pb::Report::Loads& loads) {
   commit.set_step(observed_.value);
   *commit.mutable_tally() = to_wire(from_wire(loads.totals().tally()));
   *commit.mutable_costs() = mean_costs(loads.totals());
+  core_s_ += commit.costs().core_s();
   describe(Diagnostics::decode(loads.diagnostics()).result(physics_), commit);
   const Instant now = parts_.context.now();
   commit.set_interval_s(seconds(now - std::exchange(last_finished_, now)));

@@ -46,6 +46,10 @@ class StepCoordinator {
   bool held() const { return held_; }
   // Begins no steps while the disks are full.
   void wait_for_room(bool waits) { waiting_for_room_ = waits; }
+  // Puts off the next step, although the run wants it.
+  void throttle(bool waits) { is_throttled_ = waits; }
+  // The CPU time of the steps that have been computed since the last call.
+  double take_core_s() { return std::exchange(core_s_, 0); }
   // Step `step` cannot be computed, so the run ends with the one before.
   void fail_at(Step step, const std::string& why);
 
@@ -90,6 +94,8 @@ class StepCoordinator {
   bool planning_ = false;
   bool held_ = false;
   bool waiting_for_room_ = false;
+  bool is_throttled_ = parts_.stint != 0;
+  double core_s_ = 0;
   std::optional<std::pair<Step, std::string>> fail_at_;
 
   std::map<Step, std::shared_ptr<const Plan>> plans_;  // Until the step is checked.

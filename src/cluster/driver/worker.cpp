@@ -60,7 +60,10 @@ void Worker::moved_many_particles() {
 }
 
 void Worker::step_ended(double cost, pb::Costs& costs) {
-  if (is_side_run()) return;
+  if (is_side_run()) {
+    const Duration before = std::exchange(core_time_, context_.executor.core_time(parts_.queue));
+    return costs.set_core_s(seconds(core_time_ - before));
+  }
   parts_.straggler_detector.end_step(context_.now(), cost);
   if (cost > 0) parts_.straggler_detector.had_cpu(costs.mean_cpu_s(), costs.mean_busy_s());
   Links::Traffic traffic = parts_.epoch_context.links.take_traffic();

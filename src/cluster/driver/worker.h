@@ -49,6 +49,7 @@ class Worker final : private RunHost {
   Context& context_;
   uint64_t bytes_sent_;  // By the end of the last step.
   uint64_t bytes_written_;
+  Duration core_time_ = context_.executor.core_time(parts_.queue);
   Lifetime lifetime_;
   StepRunner runner_;
 };

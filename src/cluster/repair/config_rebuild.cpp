@@ -265,6 +265,7 @@ void end_impossible_pins(Config& config, const RetentionInputs& inputs, Signatur
 // The leader forgets old cold starts and expired signatures. The voters are left out, since it soon names new ones.
 void copy_what_mends_itself(const Config& old, Config& config) {
   for (const pb::ColdStart& start : old.cold_starts()) add_cold_start(config, start);
+  if (old.usage().ByteSizeLong() <= kMaxUnsignedNoteBytes) *config.mutable_usage() = old.usage();
   if (old.used_signatures().size() <= kMaxUsedSignatures) *config.mutable_used_signatures() = old.used_signatures();
 }
 

@@ -78,11 +78,13 @@ std::string expect_upload(pb::Retention& retention, const RetentionInputs& input
       return "the pool has deleted this upload, since it had stalled or another run needed its room; submit again";
     }
     if (std::string why = admit_run(retention, inputs, run, announcement.particles()); !why.empty()) return why;
-    auto surplus = std::ranges::count_if(retention.holds(), is_upload) + 1 - kMaxUploads;
-    erase_holds(retention, [&](const Hold& hold) { return is_upload(hold) && surplus-- > 0; });
+    const auto is_own = [&](const Hold& hold) { return is_upload(hold) && hold.charged_to() == run.submitter(); };
+    auto surplus = std::ranges::count_if(retention.holds(), is_own) + 1 - kMaxUploads;
+    erase_holds(retention, [&](const Hold& hold) { return is_own(hold) && surplus-- > 0; });
     Hold& hold = *retention.add_holds();
     hold.set_reason(Hold::UPLOAD);
     hold.set_run(run.id());
+    hold.set_charged_to(run.submitter());
     hold.set_particles(announcement.particles());
   }
   holds_of(retention, run.id(), Hold::UPLOAD).front()->set_expires_ms(expiry_after(kLongestSilenceOfAnUpload, inputs));

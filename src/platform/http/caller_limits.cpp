@@ -33,7 +33,7 @@ CallerLimits::Reservation CallerLimits::reserve_request(const Caller& caller) {
   if (usage_of(caller)[kRequests] >= limits_.requests_of_caller) {
     throw HttpError(429, "this client has {} requests in progress on this server", limits_.requests_of_caller);
   }
-  if (caller.role == Role::researcher && researchers_[kRequests] >= limits_.requests_of_researchers) {
+  if (caller.is_researcher() && researchers_[kRequests] >= limits_.requests_of_researchers) {
     throw HttpError(429, "this server has too many requests in progress; wait, or ask another");
   }
   return add(caller, kRequests, 1);
@@ -87,12 +87,12 @@ bool CallerLimits::fits_own_limit(uint64_t held, uint64_t more) const {
 }
 
 bool CallerLimits::fits_shared_limit(const Caller& caller, Resource resource) const {
-  return caller.role != Role::researcher || researchers_[resource] < limits_.bytes_of_researchers;
+  return !caller.is_researcher() || researchers_[resource] < limits_.bytes_of_researchers;
 }
 
 CallerLimits::Reservation CallerLimits::add(const Caller& caller, Resource resource, uint64_t amount) {
   callers_[{caller.role, caller.name}][resource] += amount;
-  if (caller.role == Role::researcher) researchers_[resource] += amount;
+  if (caller.is_researcher()) researchers_[resource] += amount;
   return {this, [=, self = shared_from_this()](const void*) { self->subtract(caller, resource, amount); }};
 }
 
@@ -102,7 +102,7 @@ void CallerLimits::subtract(const Caller& caller, Resource resource, uint64_t am
   DW_CHECK(entry != callers_.end());
   entry->second[resource] -= amount;
   if (entry->second == Usage{}) callers_.erase(entry);
-  if (caller.role == Role::researcher) researchers_[resource] -= amount;
+  if (caller.is_researcher()) researchers_[resource] -= amount;
   if (resource == kPlannedBytes || resource == kUnreadBytes) freed_.notify_all();
 }
 

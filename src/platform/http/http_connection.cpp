@@ -404,7 +404,10 @@ void HttpConnection::authenticate(Role needed) {
   if (head.authorization.empty()) throw HttpError(401, "send a token, as 'Authorization: Bearer TOKEN'");
   exchange_->sender = services_.config.authenticate(head);
   if (exchange_->sender.refusal) std::rethrow_exception(exchange_->sender.refusal);
-  if (exchange_->sender.caller.role >= needed) return;
+  const Caller& caller = exchange_->sender.caller;
+  const bool lacks_signature = needed == Role::submitter && head.method == "POST" && caller.signature.empty();
+  if (caller.role >= needed && !lacks_signature) return;
+  if (caller.role == Role::submitter) throw HttpError(403, "this needs an operator's key, and not a submitter's");
   if (needed == Role::administrator) throw HttpError(403, "this needs an operator's token");
   throw HttpError(403, "this must be signed with an operator's key: name the pool's folder, or set DRIFTWELL_KEY");
 }

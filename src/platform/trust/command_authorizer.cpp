@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
 #include "platform/proto_json.h"
@@ -63,6 +64,7 @@ VerifiedRequest check_signature(const AccessList& access, pb::Command command, s
       !google::protobuf::util::MessageDifferencer::Equals(command, from_json<pb::Command>(original.body()))) {
     throw DataError("it is not the command that was signed");
   }
+  require_right_to(command, request);
   return request;
 }
 
@@ -90,6 +92,15 @@ pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Co
   request.set_body(to_json(command));
   request.set_authorization(sign_request(key, "POST", kCommandPath, request.body(), now));
   return request;
+}
+
+void require_right_to(const pb::Command& command, const VerifiedRequest& request) {
+  constexpr int64_t kLongestLeadSeconds = 3600;  // An operator must be able to give a later order.
+  if (!request.is_submitter) return;
+  if (!is_order_about_a_run(command) && !command.has_expect_run())
+    throw DataError("a submitter's key can only submit runs, and change its own");
+  if (std::max(command.serial(), command.gone().submitted_until()) > request.signed_at + kLongestLeadSeconds)
+    throw DataError("the order's serial number is too far ahead of its date");
 }
 
 bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time) try {

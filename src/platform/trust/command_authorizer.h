@@ -5,11 +5,12 @@
 // - A token or a revocation needs a record that the pool's key has signed, and that is not older than the one it
 // replaces.
 // - The leader may write other notes for itself.
+// - A submitter may sign orders about runs. The leader's catalog then checks whose runs they are.
 // - Everything else needs an operator's signed request. Each signature counts once, whoever leads.
 #pragma once
 
 #include "cluster/node.h"
-#include "platform/trust/access_list.h"
+#include "platform/trust/signed_request.h"
 
 namespace driftwell {
 
@@ -19,6 +20,9 @@ constexpr const char* kCommandPath = "/v1/admin/commands";
 // The command as an operator signs it, for a configuration that is written without a leader.
 pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Command& command,
                                         WallTime now = std::chrono::system_clock::now());
+
+// Throws DataError if the signer is a submitter, and the command is not one for submitters.
+void require_right_to(const pb::Command& command, const VerifiedRequest& request);
 
 // For NodeOptions.is_signed. The signature may be hours old, since handing over a server's data can take that long.
 bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time);

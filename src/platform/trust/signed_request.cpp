@@ -16,7 +16,8 @@ std::string text_to_sign(uint64_t pool, std::string_view claims, std::string_vie
 
 std::optional<pb::AccessRecord> operator_record(const AccessList& access, const std::string& name) {
   std::optional<pb::AccessRecord> record = access.find(pb::AccessRecord::TOKEN, name);
-  if (!record || record->revoked() || record->operator_public_key().empty()) return std::nullopt;
+  if (!record || record->revoked() || (record->operator_public_key().empty() && !record->has_submitter()))
+    return std::nullopt;
   return record;
 }
 
@@ -59,7 +60,8 @@ VerifiedRequest verify_request(const AccessList& access, std::string_view author
   if (request.signer != kPoolSigner) {
     const std::optional<pb::AccessRecord> record = operator_record(access, request.signer);
     if (!record) throw DataError("the key is not an operator's, or has been revoked");
-    public_key = record->operator_public_key();
+    request.is_submitter = record->has_submitter();
+    public_key = request.is_submitter ? record->submitter().public_key() : record->operator_public_key();
     request.signer_serial = record->serial();
   }
   const Bytes signature = from_hex(authorization.substr(claims.size() + 1));

@@ -25,6 +25,7 @@ struct VerifiedRequest {
   std::string signer;
   uint64_t signer_serial = 0;  // Of the record that gave the signer's key. It is 0 for the pool's own key.
   uint64_t nonce = 0;          // Random, and different for every signature.
+  bool is_submitter = false;
   std::time_t signed_at = 0;
   WallTime expires;
   std::string body_hash;
@@ -34,8 +35,8 @@ struct VerifiedRequest {
   bool signer_is_valid(const AccessList& access) const;
 };
 
-// Throws DataError, with the reason, unless an operator of this pool has signed the request lately. The caller must
-// still check the body, and that the nonce is new.
+// Throws DataError, with the reason, unless an operator or a submitter of this pool has signed the request lately. The
+// caller must still check the body, that the nonce is new, and that a submitter may ask for it.
 // Without `now`, the age of the signature is not checked.
 VerifiedRequest verify_request(const AccessList& access, std::string_view authorization, std::string_view method,
                                std::string_view target, std::optional<WallTime> now = std::chrono::system_clock::now());

@@ -44,7 +44,8 @@ std::string why_waiting(const PoolView& view) {
     return fmt::format("it waits for its copy of step {}", newest.value);
   if (is_side_run(view.run())) {
     const auto alert = std::ranges::find(view.config->alerts(), waiting_alert(view.selected), &pb::Alert::key);
-    return alert == view.config->alerts().end() ? "" : alert->text();
+    if (alert != view.config->alerts().end()) return alert->text();
+    return view.run().has_suspended_at() ? why_queued(*view.config, view.histories, view.run()) : "";
   }
   if (!wants_steps(active, history_of(view.histories, active.id()))) return "it is about to start";
   return fmt::format("it waits for its turn while the pool works on run {}", active.name());
@@ -145,7 +146,7 @@ Json name_of(const PoolView& view, ServerId server) {
 
 std::vector<std::string> alerts_of(const PoolView& view, std::vector<std::string> signed_alerts) {
   std::vector<std::string> alerts = std::move(signed_alerts);
-  std::ranges::move(pool_alerts(*view.config, view.histories), std::back_inserter(alerts));
+  std::ranges::move(pool_alerts(*view.config, view.histories, view.selected), std::back_inserter(alerts));
   return alerts;
 }
 
@@ -292,6 +293,7 @@ HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> sign
                {"alerts", alerts_of(view, std::move(signed_alerts))},
                {"short_of_copies", describe(config.retention().shortfall())},
                {"servers", describe_servers(view, *reply)}});
+  json.update(usage_json(config, view.histories, *reply));
   HttpResponse response = json_response(json);
   // The header promises that the step will last, which a server that has long been cut off cannot know.
   if (!view.history().empty() && pool.commands.will_stay({view.selected, Step{view.history().newest().step()}})) {

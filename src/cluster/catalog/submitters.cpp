@@ -1,0 +1,111 @@
+#include "cluster/catalog/submitters.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/errors.h"
+#include "cluster/catalog/runs.h"
+#include "cluster/catalog/snapshot_schedule.h"
+#include "dynamics/model.h"
+
+namespace driftwell {
+namespace {
+
+constexpr uint64_t kMaxUnfinishedRuns = 1000;  // Of one submitter.
+constexpr std::string_view kTokenNote = "token/";
+
+// The first step, the newest with its log, and those that are kept or written as snapshots. It follows from what was
+// signed, so a run that has been accepted is never stopped by the limit.
+double disk_bytes_of(const pb::Run& run, uint64_t particles) {
+  constexpr double kStoredBytes = 41, kSnapshotBytes = 64, kStepsOfAnyRun = 3;
+  const double copies = static_cast<double>(particles) * copies_of(run);
+  const double steps = run.has_last_step() ? static_cast<double>(run.last_step() - run.first_step()) : HUGE_VAL;
+  const auto every = [&](uint64_t period) { return period == 0 ? 0 : std::ceil(steps / static_cast<double>(period)); };
+  const double for_kept_steps = run.keep_bytes() > 0 ? static_cast<double>(run.keep_bytes()) : HUGE_VAL;
+  return std::max(copies, 1.0) * (kStepsOfAnyRun * kStoredBytes + every(snapshot_period(run)) * kSnapshotBytes) +
+         std::min(every(run.keep_every()) * std::max(copies, 1.0) * kStoredBytes, for_kept_steps);
+}
+
+}  // namespace
+
+void assign_to(const std::string& submitter, pb::Run& run) {
+  if (submitter.empty()) return;
+  run.set_submitter(submitter);
+  if (run.share() == 0) run.set_share(1);
+}
+
+// Only the leader applies the limits, so the record's signature would prove nothing here.
+std::optional<pb::Submitter> limits_of(const pb::ClusterConfig& config, const std::string& submitter) {
+  const auto note = config.notes().find(std::string(kTokenNote) + submitter);
+  pb::SignedRecord sealed;
+  pb::AccessRecord record;
+  if (note == config.notes().end() || !sealed.ParseFromString(note->second) || !record.ParseFromString(sealed.record()))
+    return std::nullopt;
+  return record.has_submitter() && !record.revoked() ? std::optional(record.submitter()) : std::nullopt;
+}
+
+std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& config, const Histories& histories) {
+  std::map<std::string, SubmittedRuns> all;
+  for (const auto& note : config.notes()) {
+    if (note.first.starts_with(kTokenNote) && limits_of(config, note.first.substr(kTokenNote.size())))
+      all[note.first.substr(kTokenNote.size())];
+  }
+  for (const pb::Run& run : config.runs()) {
+    // A deleted run that is still listed keeps steps for its branches, or is about to go.
+    if (run.submitter().empty() || (run.hidden() && std::ranges::count(config.runs(), run.id(), &pb::Run::parent) == 0))
+      continue;
+    SubmittedRuns& own = all[run.submitter()];
+    own.count += run.hidden() ? 0 : 1;
+    own.unfinished += wants_steps(run, history_of(histories, run.id())) ? 1 : 0;
+    own.disk_bytes += disk_bytes_of(run, particles_of(config, histories, run));
+  }
+  return all;
+}
+
+uint64_t particles_submitted(const pb::ClusterConfig& config, const Histories& histories, const pb::Command& command) {
+  if (command.has_expect_run()) return command.particles();
+  const pb::Run& run = command.submit().run();
+  if (!run.model().empty()) return Model::parse(run.model())->count();
+  const pb::Run* parent = run.has_initial() ? nullptr : find_run(config, run.parent());
+  return particles_of(config, histories, parent ? *parent : run);
+}
+
+std::string objection_to_order(const pb::ClusterConfig& config, const Histories& histories,
+                               const std::string& submitter, const pb::Command& command) {
+  const bool adds = command.has_submit() || command.has_expect_run();
+  const pb::Run* named = find_run(config, command.run());
+  if (!adds && command.run() == 0) return "name one of your runs with --run";
+  if (named && !may_change(submitter, *named)) {
+    return fmt::format("run {} belongs to {}, and a submitter can change only its own runs", named->name(),
+                       named->submitter().empty() ? "the operator" : named->submitter());
+  }
+  pb::Run run = command.has_expect_run() ? command.expected_settings() : command.submit().run();
+  if (adds ? find_run(config, run.id()) != nullptr : !named || !command.has_set_last_step()) return "";
+
+  SubmittedRuns own = runs_by_submitter(config, histories)[submitter];
+  const uint64_t particles =
+      adds ? particles_submitted(config, histories, command) : particles_of(config, histories, *named);
+  if (!adds) {
+    own.disk_bytes -= disk_bytes_of(*named, particles);
+    (run = *named).set_last_step(command.set_last_step());
+    if (disk_bytes_of(run, particles) <= disk_bytes_of(*named, particles)) return "";
+  } else if (run.has_initial() && run.initial().count() != particles) {
+    return "the run does not have the number of particles that was announced";
+  } else if (own.unfinished >= kMaxUnfinishedRuns) {
+    return fmt::format("{} has {} unfinished runs, which is the most; wait, or delete some", submitter, own.unfinished);
+  }
+  if (run.has_last_step() && run.last_step() < run.first_step()) return "the last step lies before the first";
+  const double needed = disk_bytes_of(run, particles);
+  const auto limit = static_cast<double>(limits_of(config, submitter).value_or(pb::Submitter()).disk_bytes());
+  if (std::isinf(needed))
+    return "a submitter's run that keeps steps or snapshots needs an end: give --steps or --until";
+  if (own.disk_bytes + needed <= limit) return "";
+  return fmt::format(
+      "the run needs {:.1f} MB of disk space, and the other runs of {} take {:.1f} MB of its limit of {:.1f} MB; keep "
+      "fewer steps, delete a run, or ask the operator for more",
+      needed / 1e6, submitter, own.disk_bytes / 1e6, limit / 1e6);
+}
+
+}  // namespace driftwell
