@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures what a replay, a restoration or a second run costs the live run of a local pool.
+"""Measures what a replay, a restoration or other runs cost the live run of a local pool.
 
 Each server gets one of the cores on which this script may run. It prints one line of JSON for each case.
 """
@@ -22,6 +22,7 @@ from typing import Any
 
 CORES = sorted(os.sched_getaffinity(0))
 RETENTION_S = 45
+COSTS = "mean_busy_s", "slowest_busy_s", "mean_cpu_s", "hedges_asked", "hedges_used", "migrants", "most_particles"
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -52,6 +53,33 @@ class Pool:
         url = f"{self.servers()[0]['url']}/v1/runs/{run}/{route}"
         with urllib.request.urlopen(urllib.request.Request(url, headers=headers, method=method), timeout=30) as answer:
             return json.load(answer)
+
+    def submit(self, *flags: object) -> None:
+        command = [self.program, "submit", "--pool", str(self.folder), *map(str, flags)]
+        done = subprocess.run(command, capture_output=True, text=True)
+        assert done.returncode == 0, done.stderr[-500:]
+
+    def submit_as_researcher(self, name: str, *flags: object) -> "subprocess.Popen[bytes]":
+        token = self.folder.parent / name
+        issue = [self.program, "token", name, "--pool", self.folder, "--submitter", "--disk", "1TB", "--out", token]
+        subprocess.run(list(map(str, issue)), check=True, capture_output=True)
+        command = [self.program, "submit", "--pool", self.servers()[0]["url"], "--name", name, *map(str, flags)]
+        return subprocess.Popen(command, stderr=subprocess.DEVNULL, env={**os.environ, "DRIFTWELL_KEY": f"{token}.key"})
+
+    def unfinished_runs(self) -> int:
+        return sum(submitter["unfinished_runs"] for submitter in self.ask("status")["submitters"])
+
+    def cpu_s(self) -> float:
+        """Of all the servers."""
+        stats = [Path(f"/proc/{server['pid']}/stat").read_text().split() for server in self.servers()]
+        return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+    def costs(self, run: str = "live") -> dict[str, float]:
+        """Means over the last steps."""
+        first = max(self.ask("status", run=run)["step"] - 20, 2)
+        steps = [commit["costs"] for commit in self.ask(f"history?from={first}", run=run)["commits"]]
+        steps = [{**step["seconds"], **{key: step[key] for key in COSTS}} for step in steps]
+        return {key: round(sum(step.get(key, 0) for step in steps) / len(steps), 3) for key in steps[-1]}
 
     def replays(self) -> Any:
         with suppress(OSError):
@@ -134,26 +162,90 @@ def two_runs(options: argparse.Namespace) -> dict[str, float]:
     with started(options, CORES[:len(CORES) // 2]) as pool:
         time.sleep(options.seconds)
         alone = pool.step_s(2 * options.seconds)
+        explain(options, "half", pool.costs())
     with started(options, CORES) as pool:
-        subprocess.run([pool.program, "submit", "--pool", pool.folder, "--ic", options.ic, "--name", "second",
-                        "--share", "0.5"], check=True, capture_output=True)
+        pool.submit("--ic", options.ic, "--name", "second", "--share", 0.5)
+        wait_until(lambda: pool.ask("status", run="second")["step"])
         time.sleep(options.seconds)
         began, first = time.monotonic(), pool.ask("status", run="second")["step"]
         live = pool.step_s(2 * options.seconds)
         second = (time.monotonic() - began) / (pool.ask("status", run="second")["step"] - first)
+        for run in "live", "second":
+            explain(options, run, pool.costs(run))
     return {"step_on_half_s": alone, "live_over_half": live / alone, "second_over_half": second / alone}
 
 
+def suite(options: argparse.Namespace) -> dict[str, float]:
+    """A researcher's small runs get a fifth of the pool. `evolve` computes one at a time on each of as many cores."""
+    flags = ["--ic", "merger:n=1e5", "--steps", str(options.suite_steps)]
+    with tempfile.TemporaryDirectory() as scratch:
+        began = time.monotonic()
+        subprocess.run([options.program, "evolve", *flags, "--threads", "1", "--out", f"{scratch}/out.hdf5"],
+                       check=True, capture_output=True)
+        evolve_s = (time.monotonic() - began) * options.suite_runs / (len(CORES) / 5)
+    with started(options, CORES) as pool:
+        time.sleep(options.seconds)
+        before = pool.step_s(options.seconds)
+        began = time.monotonic()
+        submitting = pool.submit_as_researcher("ada", *flags, "--vary", f"seed=1..{options.suite_runs}")
+        beside = pool.step_s(3600, lambda: submitting.poll() is None or pool.unfinished_runs())
+        suite_s, longest = time.monotonic() - began, max(pool.gaps(began))
+        assert submitting.wait() == 0
+        explain(options, "small", pool.costs(f"ada-seed-{options.suite_runs // 2}"))
+        alone = (before + pool.step_s(options.seconds)) / 2
+        return {"step_s": alone, "pace_lost": 1 - alone / beside, "longest_gap_steps": longest / alone,
+                "suite_s": suite_s, "over_evolve": suite_s / evolve_s}
+
+
+def finished_runs(options: argparse.Namespace) -> dict[str, float]:
+    """The live run is paused while they are made, so that its steps are as hard afterwards as before."""
+    with started(options, CORES) as pool:
+        def measure() -> tuple[float, float]:
+            time.sleep(options.seconds)
+            began, cpu_s = time.monotonic(), pool.cpu_s()
+            step_s = pool.step_s(2 * options.seconds)
+            return step_s, (pool.cpu_s() - cpu_s) / (time.monotonic() - began) * step_s
+
+        def order(command: str) -> None:
+            subprocess.run([pool.program, command, "--pool", pool.folder], check=True, capture_output=True)
+
+        alone, cpu_alone = measure()
+        order("pause")
+        began = time.monotonic()
+        flags = ["--ic", "plummer:n=1000", "--steps", 2, "--vary", f"seed=1..{options.finished_runs // 10}"]
+        for submitting in [pool.submit_as_researcher(f"user{number}", *flags) for number in range(10)]:
+            assert submitting.wait() == 0
+        while pool.unfinished_runs():
+            time.sleep(1)
+        making_s = time.monotonic() - began
+        order("resume")
+        time.sleep(RETENTION_S)
+        beside, cpu_beside = measure()
+        return {"step_s": alone, "pace_lost": 1 - alone / beside, "cpu_added": cpu_beside / cpu_alone - 1,
+                "making_s": making_s}
+
+
+def explain(options: argparse.Namespace, run: str, costs: dict[str, float]) -> None:
+    if options.costs:
+        print(json.dumps({"run": run, **costs}), flush=True)
+
+
 def main() -> None:
-    cases = {case.__name__: case for case in (replay, restoration, two_runs)}
+    cases = {case.__name__: case for case in (replay, restoration, two_runs, suite, finished_runs)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program")
     parser.add_argument("cases", nargs="+", choices=cases)
-    parser.add_argument("--ic", default=f"merger:n={500_000 * len(CORES)}")
+    parser.add_argument("--ic", help="the live run (default: a merger of 500,000 particles for each core)")
+    parser.add_argument("--cores", type=int, default=len(CORES), help="for the servers")
+    parser.add_argument("--suite-runs", type=int, default=200)
+    parser.add_argument("--suite-steps", type=int, default=50)
+    parser.add_argument("--finished-runs", type=int, default=3000)
+    parser.add_argument("--costs", action="store_true", help="also print where the runs' steps spend their time")
     parser.add_argument("--seconds", type=float, default=10, help="the length of one measurement")
     parser.add_argument("--servers-a-core", type=int, default=1, help="for a machine with few cores")
     options = parser.parse_args()
-    CORES[:] = sorted(CORES * options.servers_a_core)
+    options.ic = options.ic or f"merger:n={500_000 * options.cores}"
+    CORES[:] = sorted(CORES[:options.cores] * options.servers_a_core)
     for name in options.cases:
         figures = {key: round(value, 3) for key, value in cases[name](options).items()}
         print(json.dumps({"case": name, "servers": len(CORES), **figures}), flush=True)

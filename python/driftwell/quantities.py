@@ -70,7 +70,7 @@ def _choose_bases(values: dict[str, Any]) -> Bases:
         return tuple(float(values.get(name) or default) for name, default in zip(UNIT_SETTINGS, defaults))
 
     def own_unit(name: str, usual: float) -> float:
-        unit = _unit_of(values[name])
+        unit = _unit_of(values.get(name))
         return usual if unit is None else _size_in_cgs(name, unit, ARRAYS[name])
 
     length, mass, velocity = own = asked_or(tuple(map(own_unit, ARRAYS, GADGET)))

@@ -1,0 +1,123 @@
+"""Researchers with a submitter's key run their own simulations beside the operator's."""
+
+import json
+import re
+import time
+
+import pytest
+
+from support.program import driftwell, json_lines, wait_until
+from support.runs import Runs
+
+LIVE = "plummer:n=600,seed=1"
+SMALL = "plummer:n=400"
+
+
+class Submitter:
+    def __init__(self, runs, name, *limits):
+        self.runs, self.name, token = runs, name, runs.pool.dir.parent / name
+        runs.operate("token", name, "--submitter", "--out", token, *limits)
+        self.environment = {"DRIFTWELL_KEY": f"{token}.key"}
+
+    def __call__(self, *arguments, check=True):
+        return driftwell(*arguments, "--pool", self.runs.pool.servers[-1].url, env=self.environment, check=check)
+
+    def refusal(self, *arguments):
+        refused = self(*arguments, check=False)
+        assert refused.returncode == 2, refused.stderr
+        return refused.stderr
+
+    def usage(self):
+        return next(entry for entry in self.runs.get(None, "status")["submitters"] if entry["name"] == self.name)
+
+
+@pytest.fixture
+def runs(start_pool):
+    return Runs(start_pool("--ic", LIVE, "--name", "live", "--steps", 3, "--servers", 4, "--stay"))
+
+
+def test_a_suite_outlasts_faults_and_never_becomes_the_default(runs, start_pool, reference):
+    ada = Submitter(runs, "ada")
+    added = ada("submit", "--ic", SMALL, "--vary", "seed=2..5,9", "--dt", 0.01, "--until", 0.3, "--json")
+    names = [run["name"] for run in json_lines(added.stdout)]
+    assert names == [f"ada-plummer-seed-{seed}" for seed in (2, 3, 4, 5, 9)]
+    runs.pool.servers[0].kill()
+    for name in names:
+        assert runs.wait_for(name)["submitter"] == "ada"
+        assert runs.digests(name) == reference(f"{SMALL},seed={name[-1]}", 30, "--dt", 0.01)
+    assert runs.get(None, "status")["run"]["name"] == "live"
+
+    assert runs.pool.stop() == 0
+    runs = ada.runs = Runs(start_pool("--steps", 3, "--stay"))
+    ada("resume", "--run", names[0], "--steps", 32)
+    wait_until(lambda: runs.listed()[names[0]]["step"] == 32, "the run to go on")
+    assert [name for name, run in runs.listed().items() if run["default"]] == ["live"]
+
+
+def test_a_submitter_changes_only_its_own_runs(runs, reference, tmp_path):
+    ada, bob = Submitter(runs, "ada"), Submitter(runs, "bob")
+    runs.wait_for("live")
+    runs.export(tmp_path / "start.hdf5", "--step", 0)
+    ada("submit", "--ic", tmp_path / "start.hdf5", "--name", "upload", "--steps", 4, "--scratch", tmp_path)
+    ada("submit", "--branch", 3, "--run", "live", "--name", "branch", "--steps", 4)
+    assert [runs.wait_for(name)["digest"] for name in ("upload", "branch")] == [reference(LIVE, 4)[4]] * 2
+
+    for name, owner in ("live", "the operator"), ("upload", "ada"):
+        for order in (["pause", "--run"], ["stop", "--run"], ["resume", "--steps", 9, "--run"], ["delete"],
+                      ["submit", "--ic", SMALL, "--replace", "--run"]):
+            assert f"belongs to {owner}" in bob.refusal(*order, name)
+    assert "belongs to the operator" in bob.refusal("pause")
+    for order in ["remove", "server-1"], ["leave", "server-1"], ["pardon", "--all"], ["token", "eve"]:
+        assert "submitter's" in bob.refusal(*order)
+    assert {run["state"] for run in runs.listed().values()} == {"running"}
+
+    ada("submit", "--ic", SMALL, "--steps", 2, "--name", "upload", "--replace", "--run", "upload")
+    wait_until(lambda: runs.get("upload", "status")["n"] == 400, "the replacement")
+    ada("delete", "upload")
+    runs.operate("delete", "branch")
+    assert list(runs.listed()) == ["live"]
+
+
+def test_limits_on_disk_and_a_revoked_key(runs):
+    ada = Submitter(runs, "ada", "--disk", "460kB")  # Each run takes 0.1 MB.
+    assert "needs an end" in ada.refusal("submit", "--ic", SMALL, "--keep-every", 5)
+    assert "limit of 0.5 MB" in ada.refusal("submit", "--ic", SMALL, "--keep-every", 1, "--steps", 50)
+    assert "the first 4 of 5 runs are added" in ada.refusal("submit", "--ic", SMALL, "--name", "s", "--vary", "seed=1..5")
+    wait_until(lambda: all(runs.listed()[f"s-seed-{seed}"]["step"] for seed in (1, 2, 3)), "three runs to advance")
+    assert "behind 3 earlier runs of ada" in runs.get("s-seed-4", "status")["waiting"]
+
+    runs.operate("token", "ada", "--disk", "1000TB")
+    ada("submit", "--ic", SMALL, "--name", "s", "--vary", "seed=5")
+    assert "memory" in ada.refusal("submit", "--ic", "plummer:n=1e11", "--steps", 1)
+    runs.operate("revoke", "token", "ada")
+    wait_until(lambda: "has been revoked" in runs.get("s-seed-1", "status")["waiting"], "the runs to wait")
+    assert "revoked" in ada.refusal("delete", "s-seed-1")
+    assert runs.get(None, "status")["alerts"] == []
+
+
+def test_cores_are_limited_and_counted(runs):
+    ada, bob = Submitter(runs, "ada", "--cores", 0.02), Submitter(runs, "bob")
+    began = time.monotonic()
+    ada("submit", "--ic", "plummer:n=3000", "--name", "limited")
+    bob("submit", "--ic", "plummer:n=3000", "--name", "free")
+    wait_until(lambda: bob.usage()["core_s"] > 1 and (runs.listed()["limited"]["step"] or 0) > 8, "both runs to advance")
+    bob("pause")
+    step_s = bob.usage()["core_s"] / runs.listed()["free"]["step"]
+    assert 0 < ada.usage()["core_s"] < 0.02 * (time.monotonic() - began + 1) + 10 * step_s
+
+    assert all(lab["core_s"] > 0 and lab["disk_bytes"] > 0 for lab in runs.get(None, "status")["labs"])
+    used = r'driftwell_submitter_core_seconds_total{submitter="bob"} [1-9]'
+    metrics = wait_until(lambda: re.search(used, runs.pool.request("/metrics").body.decode()), "the metrics").string
+    assert "driftwell_lab_core_seconds_total{lab=" in metrics
+
+
+def test_bad_variations_and_ends_add_nothing(runs):
+    for flags, why in [(["--vary", "seed"], "KEY=A,B,C"), (["--vary", "seed=1,1"], "twice"),
+                       (["--vary", "seed=1,x"], "seed must be"), (["--vary", "sede=1,2"], "no parameter 'sede'"),
+                       (["--vary", "seed=1..5000"], "at most"), (["--vary", "seed=1", "--replace"], "--replace"),
+                       (["--until", -1], "never reached"), (["--until", 1, "--steps", 1], "--steps")]:
+        refused = runs.operate("submit", "--ic", SMALL, *flags, check=False)
+        assert refused.returncode == 2 and why in refused.stderr, refused.stderr
+    assert list(runs.listed()) == ["live"]
+    runs.operate("submit", "--ic", SMALL, "--name", "back", "--dt", -0.01, "--substeps", 2, "--until", -0.05)
+    assert runs.wait_for("back")["step"] == 3
