@@ -67,8 +67,13 @@ HttpResponse show_config(const Clock& clock, const Node& node, QueryService& que
   if (Parameters(request).whole("current", 0, 1) == 1U) queries.require_current();
   const auto view = node.view();
   if (!view->is_in_touch(clock.now())) throw out_of_touch(*view);
-  if (request.caller.role == Role::submitter) return {.body = to_json(part_for_submitters(*view->config))};
-  pb::ClusterConfig config = *view->config;
+  pb::ClusterConfig config =
+      request.caller.role == Role::submitter ? part_for_submitters(*view->config) : *view->config;
+  if (const auto only = request.parameters.find("run"); only != request.parameters.end()) {
+    const auto is_other = [&](const pb::Run& run) { return !run.hidden() && run_id_text(run.id()) != only->second; };
+    auto& runs = *config.mutable_runs();
+    runs.erase(std::remove_if(runs.begin(), runs.end(), is_other), runs.end());
+  }
   for (auto& note : *config.mutable_notes()) {
     if (!note.first.starts_with(kFormerMemberNote) && note.first != kUnconfirmedNote) note.second.clear();
   }

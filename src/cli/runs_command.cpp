@@ -15,7 +15,7 @@ namespace {
 
 struct Options {
   std::string pool;
-  std::string name;
+  std::vector<std::string> names;
   bool json = false;
 };
 
@@ -76,19 +76,26 @@ void list_runs(const Options& options) {
   }
 }
 
-void delete_run(const Options& options) {
-  if (options.name.empty()) throw InputError("name the run to delete");
+// No run is deleted unless all of the names are right.
+void delete_runs(const Options& options) {
   RemotePool pool(options.pool);
-  if (const std::optional<pb::Run> replaced = find_recoverable_run(pool, options.name)) {
-    return spdlog::info("{}", delete_for_good(pool, replaced->id(), replaced->replaced_by()));
+  const RunList runs = pool.runs();
+  std::vector<pb::Run> replaced;
+  std::vector<ListedRun> listed;
+  for (const std::string& name : options.names) {
+    if (name.empty()) throw InputError("name the run to delete");
+    const std::optional<pb::Run> run = find_recoverable_run(pool, name);
+    run ? replaced.push_back(*run) : listed.push_back(runs.to_discard(name));
   }
-  const ListedRun run = pool.runs().to_discard(options.name);
-  spdlog::info("deleting run {}: {}", run.name, describe_contents(run));
-  spdlog::info("{}", delete_for_good(pool, run.id));
+  for (const pb::Run& run : replaced) spdlog::info("{}", delete_for_good(pool, run.id(), run.replaced_by()));
+  for (const ListedRun& run : listed) {
+    spdlog::info("deleting run {}: {}", run.name, describe_contents(run));
+    spdlog::info("{}", delete_for_good(pool, run.id));
+  }
   // The operator may have meant to call the replacement off, and have come a moment late.
-  const pb::ClusterConfig config = pool.config();
+  const pb::ClusterConfig config = pool.config_about(0);
   for (const pb::Run& old : config.runs()) {
-    if (is_recoverable(old) && old.replaced_by() == run.id)
+    if (is_recoverable(old) && std::ranges::count(listed, old.replaced_by(), &ListedRun::id) > 0)
       spdlog::info("{}", describe_recoverable(old.name(), run_id_text(old.id())));
   }
 }
@@ -112,9 +119,9 @@ void add_runs_commands(CLI::App& app) {
   listing.callback([options] { list_runs(*options); });
 
   CLI::App& deleting = *app.add_subcommand("delete", "Delete a run, and those of its steps that no branch shares");
-  deleting.add_option("name", options->name, "The run's name")->required();
+  deleting.add_option("name", options->names, "The run's name, or those of several")->required();
   add_pool_option(deleting, options->pool)->required();
-  deleting.callback([options] { delete_run(*options); });
+  deleting.callback([options] { delete_runs(*options); });
 }
 
 }  // namespace driftwell

@@ -8,6 +8,7 @@
 
 #include "api/admin_routes.h"
 #include "cli/local/run_folder.h"
+#include "cluster/catalog/deletions.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/retention/storage_params.h"
 #include "platform/files.h"
@@ -54,13 +55,28 @@ bool has_live_servers(const RunFolder& run) {
          (run.in_use() || std::ranges::any_of(run.server_dirs(), folder_is_locked));
 }
 
-// An order that was never given has the number 0. The signature is checked, so a server cannot make a number up.
+// Orders that a server shows are checked, so that it cannot make one up.
+struct OrderReader {
+  explicit OrderReader(const pb::OperatorKey& key)
+      : access(key.pool_certificate()), signatures(invitation(key), access) {}
+  static pb::Invitation invitation(const pb::OperatorKey& key) {
+    pb::Invitation pool;
+    pool.set_pool_certificate(key.pool_certificate());
+    return pool;
+  }
+
+  const AccessList access;
+  PoolSignatures signatures;
+};
+
+// An order that was never given has the number 0.
 int64_t serial_of(const pb::Command::SignedRequest& order, const pb::OperatorKey& key) {
-  if (order.authorization().empty()) return 0;
-  const AccessList access(key.pool_certificate());
-  pb::Invitation pool;
-  pool.set_pool_certificate(key.pool_certificate());
-  return PoolSignatures(pool, access).read_order(order).serial;
+  return order.authorization().empty() ? 0 : OrderReader(key).signatures.read_order(order).serial;
+}
+
+Deletions deletions_in(const pb::ClusterConfig& config, const pb::OperatorKey& key) {
+  OrderReader reader(key);
+  return {config, reader.signatures};
 }
 
 }  // namespace
@@ -226,10 +242,14 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
 // An earlier order may have been signed by a clock that was ahead.
 void RemotePool::order_after_earlier_orders(pb::Command& command) {
   const bool is_about_a_run = command.has_set_state() || command.has_set_last_step() || command.submit().replace();
-  if ((!is_about_a_run && !command.has_remove()) || command.serial() != 0) return;
-  const pb::ClusterConfig known = config();
+  if ((!is_about_a_run && !command.has_remove() && !command.has_delete_run()) || command.serial() != 0) return;
+  const pb::ClusterConfig known = config_about(command.run());
+  const pb::Run* run = find_run(known, command.run());
   pb::Command::SignedRequest earlier;
-  if (const pb::Run* run = is_about_a_run ? find_run(known, command.run()) : nullptr) {
+  if (run && command.has_delete_run()) {
+    earlier = run->submission();
+    if (run->number() != 0) *command.mutable_gone() = deletions_in(known, key()).with(run->number(), submitter());
+  } else if (run && is_about_a_run) {
     earlier = command.has_set_last_step() ? run->last_step_order() : run->state_order();
   } else if (command.has_remove() && known.removals().contains(command.remove())) {
     earlier = known.removals().at(command.remove());
@@ -241,7 +261,17 @@ void RemotePool::order_after_earlier_orders(pb::Command& command) {
 
 std::string RemotePool::command(pb::Command command) {
   order_after_earlier_orders(command);
-  return nlohmann::json::parse(request("POST", kCommandPath, to_json(command)).body).value("message", "");
+  constexpr int kAttempts = 10;  // Others may be deleting runs all the while.
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return nlohmann::json::parse(request("POST", kCommandPath, to_json(command)).body).value("message", "");
+    } catch (const InputError& refusal) {
+      if (attempt == kAttempts || std::string_view(refusal.what()).find(kSubmittedBeforeADeletion) == std::string::npos)
+        throw;
+      const std::string owner = submitter().empty() ? command.submit().run().submitter() : submitter();
+      command.set_serial(std::max(command.serial(), deletions_in(config_about(0), key()).submitted_until(owner) + 1));
+    }
+  }
 }
 
 // Without a leader the servers may know different orders, so only the one that has refused can say what to go above.
@@ -276,6 +306,11 @@ void RemotePool::expect_run(const pb::Run& run, uint64_t particles) {
 
 pb::ClusterConfig RemotePool::config() {
   return from_json<pb::ClusterConfig>(request("GET", std::string(kConfigPath) + "?current=1").body);
+}
+
+pb::ClusterConfig RemotePool::config_about(RunId run) {
+  const std::string target = fmt::format("{}?current=1&run={}", kConfigPath, run_id_text(run));
+  return from_json<pb::ClusterConfig>(request("GET", target).body);
 }
 
 pb::ClusterConfig RemotePool::last_known_config() {

@@ -58,7 +58,8 @@ class RemotePool {
   // clock may be wrong.
   HttpResponse request(const std::string& method, const std::string& target, ByteView body = {});
 
-  // Gives the command a serial number if it needs one and has none. `command` does this itself.
+  // Gives the command a serial number if it needs one and has none, and has a deletion sum up the earlier ones.
+  // `command` does this itself.
   void order_after_earlier_orders(pb::Command& command);
   // Returns what the leader says, once a majority has stored the change.
   std::string command(pb::Command command);
@@ -67,8 +68,9 @@ class RemotePool {
   // From now on the servers take and keep the first step of this run.
   // Call it often during the upload, or the pool deletes that. Most of those calls send nothing.
   void expect_run(const pb::Run& run, uint64_t particles);
-  // These two have every change that was confirmed before the call.
+  // These three have every change that was confirmed before the call.
   pb::ClusterConfig config();
+  pb::ClusterConfig config_about(RunId run);  // Its other runs are only the hidden ones.
   RunList runs();
   // This one needs nothing of the leader.
   pb::ClusterConfig last_known_config();

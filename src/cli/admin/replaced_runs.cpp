@@ -21,7 +21,7 @@ bool can_be_read(RemotePool& pool, RunId run, Step step) {
 
 std::optional<pb::Run> find_recoverable_run(RemotePool& pool, const std::string& id) {
   if (id.size() != run_id_text(0).size()) return std::nullopt;
-  const pb::ClusterConfig config = pool.config();
+  const pb::ClusterConfig config = pool.config_about(0);
   for (const pb::Run& run : config.runs()) {
     if (is_recoverable(run) && run_id_text(run.id()) == id) return run;
   }
@@ -44,7 +44,7 @@ std::string delete_for_good(RemotePool& pool, RunId run, RunId replaced_by) {
 }
 
 std::vector<RunId> runs_superseded_by(RemotePool& pool, const ListedRun& run) {
-  const pb::ClusterConfig config = pool.config();
+  const pb::ClusterConfig config = pool.config_about(run.id);
   std::vector<RunId> superseded;
   for (const pb::Run& other : config.runs()) {
     if (is_recoverable(other) && other.replaced_by() == run.id) superseded.push_back(other.id());

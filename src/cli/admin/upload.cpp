@@ -40,7 +40,7 @@ std::map<std::string, std::string> states_of_servers(RemotePool& pool) {
 class Uploader {
  public:
   Uploader(RemotePool& pool, size_t copies) : pool_(pool), copies_(copies) {
-    const pb::ClusterConfig config = pool.config();
+    const pb::ClusterConfig config = pool.config_about(0);
     std::map<std::string, std::string> states = states_of_servers(pool);
     for (const pb::MemberEntry& member : config.members()) {
       const std::string& state = states[member.server().name()];

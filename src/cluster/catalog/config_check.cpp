@@ -9,6 +9,7 @@
 #include "balance/balancer.h"
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/config_size.h"
+#include "cluster/catalog/deletions.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/catalog/submitters.h"
@@ -114,6 +115,7 @@ class Rules {
         signatures_(signatures),
         old_records_(records_in(committed, signatures)),
         old_runs_(ends_of_use(committed)),
+        old_deletions_(committed, signatures),
         allows_unsigned_(committed.members().empty() ? signatures.has_unsigned_past() : !committed.is_checked()) {}
 
   void check_identity(const Config& next) const {
@@ -151,7 +153,9 @@ class Rules {
 
   void check_runs(const Config& next) const {
     const std::map<RunId, Step> in_use = ends_of_use(next);
+    const Deletions deletions(next, signatures_);
     std::set<RunId> earlier;
+    std::set<uint64_t> numbers;
     for (const pb::Run& run : next.runs()) {
       require(run.id() != 0 && !earlier.contains(run.id()), "run {:?} has no ID of its own", run.name());
       check_run(run, in_use.contains(run.id()));
@@ -162,12 +166,18 @@ class Rules {
       if (in_use.contains(run.id()) && run.parent() != 0) {
         require(earlier.contains(run.parent()), "the parent of run {:?} is missing", run.name());
       }
-      require(run.hidden() || !next.deletions().contains(run.id()), "the deleted run {:?} is back", run.name());
+      const bool was_deleted = next.deletions().contains(run.id()) || deletions.include(run);
+      require(run.hidden() || !was_deleted, "the deleted run {:?} is back", run.name());
+      require(!run.has_submission() || run.number() == 0 || numbers.insert(run.number()).second,
+              "run {:?} has no number of its own", run.name());
+      require(!run.has_submission() || !may_be_forgotten(run, run.submission()), "run {:?} {}", run.name(),
+              kSubmittedBeforeADeletion);
       earlier.insert(run.id());
     }
     check_order(next);
-    check_deletions(next);
-    check_recoverable_runs(next);
+    require(deletions.follow(old_deletions_), "it forgets that some runs are deleted");
+    check_deletions(next, deletions);
+    check_recoverable_runs(next, deletions);
   }
 
   // `is_in_use` is false for a replay, and for what is left of a run or a replay that has gone.
@@ -316,7 +326,7 @@ class Rules {
   const pb::Run* check_unchanged(const pb::Run& run) const {
     const pb::Run* old = old_runs_.contains(run.id()) && !allows_unsigned_ ? find_run(old_, run.id()) : nullptr;
     require(!old || (!run.has_replay() && are_equal(settings_of(run), settings_of(*old)) &&
-                     are_equal(run.submission(), old->submission())),
+                     are_equal(run.submission(), old->submission()) && run.number() == old->number()),
             "the settings of run {:?} have changed", run.name());
     return old;
   }
@@ -393,17 +403,21 @@ class Rules {
     }
   }
 
+  bool may_be_forgotten(const pb::Run& run, const Request& submission) const {
+    return !find_run(old_, run.id()) && serial_of(submission) <= old_deletions_.submitted_until(run.submitter());
+  }
+
   // A replacement deletes its run once it has computed a step. Nobody signs that step, but the operator's orders show
   // whether there may have been one, and whether the operator has thought better of it since.
   bool may_have_replaced(const Request& submission, const Config& next) const {
     const Order order = read_order(submission);
-    const pb::Run& submitted = order.command.submit().run();
+    pb::Run submitted = order.command.submit().run();
+    assign_to(order.submitter(), submitted);
     const pb::Run* replaced = find_run(old_, order.command.run());
     if (replaced && serial_of(replaced->state_order()) > order.serial) return false;
-    if (old_.deletions().contains(submitted.id())) return false;
+    if (old_.deletions().contains(submitted.id()) || may_be_forgotten(submitted, submission)) return false;
     if (const Request* deletion = find_in(next.deletions(), submitted.id())) {
-      const std::string deleter = signatures_.read_order(*deletion).submitter();
-      return deleter.empty() || deleter == order.submitter() || deleter == submitted.submitter();
+      return may_change(signatures_.read_order(*deletion).submitter(), submitted);
     }
     const pb::Run* run = find_run(next, submitted.id());
     if (!run || run->hidden()) return false;
@@ -426,10 +440,12 @@ class Rules {
   }
 
   // Nothing that cannot be undone happens to a run on a leader's word, and only the operator undoes a replacement.
-  void check_recoverable_runs(const Config& next) const {
+  void check_recoverable_runs(const Config& next, const Deletions& deletions) const {
     for (const auto& [id, deletion] : old_.deletions()) {
       const Request* now = find_in(next.deletions(), id);
       const pb::Run* run = find_run(next, id);
+      const pb::Run* old = find_run(old_, id);
+      if (!run && !now && (deletions.sum_up(old_deletions_, id) || (old && deletions.include(*old)))) continue;
       const bool is_withdrawn = run && !run->hidden() && serial_of(run->state_order()) > serial_of(deletion);
       require(is_recoverable_in(old_, id) ? now || is_withdrawn : now && !is_recoverable_in(next, id),
               "it forgets that run {} is deleted", run_id_text(id));
@@ -447,7 +463,7 @@ class Rules {
     }
   }
 
-  void check_deletions(const Config& next) const {
+  void check_deletions(const Config& next, const Deletions& deletions) const {
     for (const auto& [id, request] : next.deletions()) {
       if (const Request* old = find_in(old_.deletions(), id); old && are_equal(*old, request)) continue;
       const pb::Command command = read_order_about(find_run(find_run(old_, id) ? old_ : next, id), request);
@@ -458,6 +474,7 @@ class Rules {
     for (const pb::Run& old : old_.runs()) {
       const pb::Run* run = find_run(next, old.id());
       if (old.hidden() || (run && !run->hidden()) || next.deletions().contains(old.id()) || allows_unsigned_) continue;
+      if (!run && deletions.include(old)) continue;
       const auto is_unsigned_replacement = [&](const pb::Run& other) {
         return !other.hidden() && !other.has_submission() && other.replaces() == old.id();
       };
@@ -500,6 +517,7 @@ class Rules {
   Signatures& signatures_;
   const AccessRecords old_records_;
   const std::map<RunId, Step> old_runs_;  // Those that are in use.
+  const Deletions old_deletions_;
   // A version without signatures may have changed anything since the committed configuration.
   const bool allows_unsigned_;
 };

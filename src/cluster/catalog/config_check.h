@@ -4,8 +4,8 @@
 //
 // `committed` is the newest configuration that the server knows to be committed, or an empty one. It must not be one
 // that the server has merely accepted, since an honest leader may give that up. Every later configuration of an honest
-// leader passes, however many revisions lie between. That is so because the configuration keeps, for good, the order
-// that deleted each run and the last that removed each server.
+// leader passes, however many revisions lie between. That is so because the configuration keeps an order that
+// covers each deleted run (deletions.h), and the last that removed each server.
 #pragma once
 
 #include "cluster/consensus/signatures.h"

@@ -9,6 +9,7 @@
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/capacity.h"
 #include "cluster/catalog/config_check.h"
+#include "cluster/catalog/deletions.h"
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/run_list.h"
@@ -228,12 +229,20 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
     }
     case pb::Command::kSubmit: {
       const std::string lack = lack_of_version(lead_.participants(), command.submit().run().physics().version());
+      Deletions(lead_.config(), context_.signatures).skip_taken_numbers(replicator.amend(), command.submit().run());
       return lack.empty() ? submit_run(replicator.amend(), inputs, command) : refuse(lack);
     }
-    case pb::Command::kDeleteRun:
+    case pb::Command::kDeleteRun: {
       if (command.run() == 0) return refuse("name the run to delete");
       if (has_come_back(lead_.config(), command)) return refuse("the run has been brought back meanwhile");
-      return delete_run(replicator.amend(), inputs.histories, command.run(), command.signed_request());
+      // Once the order is forgotten, only that number tells an absent server that the run may go.
+      const pb::Run* run = find_run(lead_.config(), command.run());
+      if (run && command.has_gone() && !has_number(command.gone(), run->number()))
+        return refuse("the order does not name the run's number");
+      pb::Reply reply = delete_run(replicator.amend(), inputs.histories, command.run(), command.signed_request());
+      Deletions(lead_.config(), context_.signatures).forget_in(replicator.amend());
+      return reply;
+    }
     case pb::Command::kDrain:
     case pb::Command::kRemove:
       return dismissals_.send_away(command);

@@ -4,7 +4,9 @@
 #include <gmock/gmock.h>
 
 #include "cluster/catalog/config_size.h"
+#include "cluster/catalog/deletions.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/submitters.h"
 #include "platform/proto_json.h"
 #include "platform/test_bed.h"
 #include "platform/trust/command_authorizer.h"
@@ -35,7 +37,11 @@ class ConfigCheckTest : public testing::Test {
   }
 
   // Each signature is a second later than the one before.
-  pb::Command::SignedRequest sign(const pb::Command& command) { return sign_command(key_, command, now_ += 1s); }
+  pb::Command::SignedRequest sign(const pb::Command& command) {
+    pb::Command::SignedRequest request = sign_command(key_, command, now_ += 1s);
+    request.set_signer_record(signer_record_);
+    return request;
+  }
 
   pb::MemberEntry& join(Config& config, const std::string& name, const pb::Invitation& lab) {
     pb::Server server;
@@ -105,6 +111,7 @@ class ConfigCheckTest : public testing::Test {
 
   TestBed pool_;
   pb::OperatorKey key_;
+  Bytes signer_record_;
   WallTime now_ = std::chrono::system_clock::now();
   const pb::Invitation north_ = pool_.authority.invite("north", 1h, {});
   const pb::Invitation south_ = pool_.authority.invite("south", 1h, {}, /*max_servers=*/2);
@@ -257,6 +264,58 @@ TEST_F(ConfigCheckTest, ARunGoesOnlyByItsOwnDeletion) {
                 (*next.mutable_deletions())[kFirst] = deletion_of(kSecond);
               }),
               HasSubstr("no operator has deleted"));
+}
+
+TEST_F(ConfigCheckTest, AForgottenRunStaysDeletedAndNoOtherGoesWithIt) {
+  find_run(config_, kFirst)->set_number(1);
+  std::vector<Config> revisions{Config(), config_};
+  std::vector<pb::Run> deleted;
+  for (RunId id = 2; id < 7; ++id) {
+    submit(config_, id).set_number(id);
+    revisions.push_back(config_);
+    deleted.push_back(*find_run(config_, id));
+    pb::Command command;
+    command.set_delete_run(true);
+    command.set_run(id);
+    *command.mutable_gone() = Deletions(config_, signatures_).with(id, "");
+    EXPECT_THAT(command.gone().bounds(), testing::ElementsAre(2, id + 1));
+    (*config_.mutable_deletions())[id] = sign(command);
+    config_.mutable_runs()->RemoveLast();
+    Deletions(config_, signatures_).forget_in(config_);
+    EXPECT_EQ(config_.deletions().size(), 1);
+    revisions.push_back(config_);
+  }
+  for (size_t next = 1; next < revisions.size(); ++next) {
+    for (size_t old = 0; old < revisions.size(); ++old)
+      EXPECT_EQ(check(revisions[old], revisions[next]).empty(), old <= next) << old << " " << next;
+  }
+  for (const pb::Run& run : deleted) {
+    EXPECT_NE(check_change([&](Config& next) { *next.add_runs() = run; }), "");
+    EXPECT_NE(check_change([&](Config& next) { (*next.add_runs() = run).set_number(9); }), "");
+  }
+  EXPECT_NE(check_change([](Config& next) { next.clear_runs(); }), "");
+  EXPECT_NE(check_change([](Config& next) { next.clear_deletions(); }), "");
+  EXPECT_NE(check_change([](Config& next) { find_run(next, kFirst)->set_number(7); }), "");
+  for (const uint64_t number : {1, 3, 7})
+    EXPECT_EQ(check_change([&](Config& next) { submit(next, 7).set_number(number); }).empty(), number == 7);
+}
+
+TEST_F(ConfigCheckTest, NoLeaderCanLendASubmitterAnOperatorsRights) {
+  key_.set_name("ada");
+  key_.set_key(make_key());
+  pb::AccessRecord record = make_token("ada", false).record;
+  record.mutable_submitter()->set_public_key(public_half_of_key(key_.key()));
+  signer_record_ = sign_record(pool_.authority.signer(), record);
+
+  EXPECT_THAT(check_change([&](Config& next) { submit(next, kSecond); }), HasSubstr("not the one that was submitted"));
+  EXPECT_EQ(check_change([&](Config& next) { assign_to("ada", submit(next, kSecond)); }), "");
+  EXPECT_THAT(check_change([&](Config& next) { set_state(next, pb::Run::PAUSED); }), HasSubstr("another's run"));
+  EXPECT_THAT(check_change([&](Config& next) { remove(next, "b"); }), HasSubstr("submitter's key"));
+  const auto delete_first = [&](Config& next) {
+    (*next.mutable_deletions())[kFirst] = deletion_of(kFirst);
+    next.clear_runs();
+  };
+  EXPECT_THAT(check_change(delete_first), HasSubstr("another's run"));
 }
 
 TEST_F(ConfigCheckTest, AReplacementThatWasGivenUpDeletesNothing) {
