@@ -567,6 +567,7 @@ pb::NodeStatus Member::node_status() const {
   status.mutable_known_answers()->insert(known_answers().begin(), known_answers().end());
   status.set_promised(metadata_.promised().value);
   *status.mutable_history_ends() = backlog_.history_ends();
+  for (const uint64_t block : blocks_of(metadata_.config())) status.add_run_blocks(block);
   *status.mutable_disk() = store_worker_.disk_report();
   status.set_informed(metadata_.informed());
   status.set_caught_up(log_is_current_);

@@ -157,8 +157,10 @@ class Rules {
     std::set<RunId> earlier;
     std::set<uint64_t> numbers;
     for (const pb::Run& run : next.runs()) {
-      require(run.id() != 0 && !earlier.contains(run.id()), "run {:?} has no ID of its own", run.name());
-      check_run(run, in_use.contains(run.id()));
+      require(run.id() != 0 && !run.has_block() && !earlier.contains(run.id()), "run {:?} has no ID of its own",
+              run.name());
+      const bool is_as_committed = !allows_unsigned_ && !run.hidden() && find_run(old_, run.id()) == &run;
+      if (!is_as_committed) check_run(run, in_use.contains(run.id()));
       if (!in_use.contains(run.id())) check_unused_run(run, next);
       // The leader ends a replay whose run has gone.
       const pb::Run* replayed = run.has_replay() ? find_run(next, run.replay().run()) : nullptr;
@@ -392,11 +394,13 @@ class Rules {
   // The order decides which run is meant by a query or a command that names none.
   void check_order(const Config& next) const {
     if (allows_unsigned_) return;
-    ptrdiff_t last_place = 0;
+    std::unordered_map<RunId, int> places;
+    for (int place = 0; place < old_.runs_size(); ++place) places[old_.runs(place).id()] = place;
+    int last_place = 0;
     for (const pb::Run& run : next.runs()) {
       if (run.hidden()) continue;
-      const ptrdiff_t place = std::ranges::find(old_.runs(), run.id(), &pb::Run::id) - old_.runs().begin();
-      const pb::Run* old = place < old_.runs_size() ? &old_.runs(static_cast<int>(place)) : nullptr;
+      const int place = places.contains(run.id()) ? places.at(run.id()) : old_.runs_size();
+      const pb::Run* old = place < old_.runs_size() ? &old_.runs(place) : nullptr;
       const bool is_new = !old || (old->hidden() && !is_recoverable(*old));
       require(is_new || place >= last_place, "run {:?} is out of order", run.name());
       last_place = is_new ? old_.runs_size() : place;

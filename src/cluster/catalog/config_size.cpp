@@ -7,7 +7,7 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kMaxUnsignedBytes = 8 << 20;  // Without the retention.
-constexpr int kMaxListedRuns = 2048;           // With replays, and with deleted runs.
+constexpr int kMaxUnsignedRuns = 2048;
 
 size_t signed_bytes(const pb::Command::SignedRequest& order) {
   constexpr size_t kSignatureBytes = 1024;  // With the record of its signer.
@@ -23,7 +23,10 @@ size_t signed_bytes(const pb::ClusterConfig& config, Signatures& signatures) {
   for (const auto& deletion : config.deletions()) bytes += signed_bytes(deletion.second);
   for (const auto& removal : config.removals()) bytes += signed_bytes(removal.second);
   // The run repeats the settings that were submitted.
-  for (const pb::Run& run : config.runs()) bytes += 2 * run.submission().body().size();
+  for (const pb::Run& run : config.runs()) {
+    bytes += signed_bytes(run.submission()) + run.submission().body().size();
+    if (!run.hidden()) bytes += signed_bytes(run.state_order()) + signed_bytes(run.last_step_order());
+  }
   std::set<uint32_t> certificates;
   for (const pb::MemberEntry& member : config.members()) {
     const uint32_t index = member.enrolment().certificate_index();
@@ -40,7 +43,10 @@ bool exceeds(const pb::Retention& retention, int parts) {
 }
 
 bool exceeds(const pb::ClusterConfig& config, Signatures& signatures, int parts) {
-  if (exceeds(config.retention(), parts) || config.runs_size() > kMaxListedRuns / parts) return true;
+  const auto is_unsigned = [](const pb::Run& run) { return !run.has_submission(); };
+  if (exceeds(config.retention(), parts) ||
+      std::ranges::count_if(config.runs(), is_unsigned) > kMaxUnsignedRuns / parts)
+    return true;
   const size_t bytes = config.ByteSizeLong() - config.retention().ByteSizeLong();
   const size_t limit = kMaxUnsignedBytes / parts;
   return bytes > limit && bytes > limit + signed_bytes(config, signatures);

@@ -1,20 +1,36 @@
 #include "cluster/consensus/config.h"
 
 #include <map>
+#include <unordered_map>
 
 namespace driftwell {
 namespace {
 
+constexpr int kShortList = 32;
+
+// A long list is searched outward from `place`, where such a run was last found. Runs seldom move, and never far.
 template <class Test>
-const pb::Run* last_run_that(const pb::ClusterConfig& config, Test test) {
-  const auto found = std::find_if(config.runs().rbegin(), config.runs().rend(), test);
-  return found == config.runs().rend() ? nullptr : &*found;
+const pb::Run* run_that(const pb::ClusterConfig& config, int& place, Test test) {
+  const int size = config.runs_size();
+  const int from = size <= kShortList ? size : std::min(place, size);
+  for (int distance = 0; distance <= std::max(from, size - from); ++distance) {
+    for (const int next : {from - distance, from + distance}) {
+      if (next >= 0 && next < size && test(config.runs(next))) return &config.runs(place = next);
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
 
 const pb::Run* find_run(const pb::ClusterConfig& config, RunId id) {
-  return last_run_that(config, [&](const pb::Run& run) { return run.id() == id; });
+  constexpr size_t kMostPlaces = 1 << 14;
+  thread_local std::unordered_map<RunId, int> places;
+  const bool is_short = config.runs_size() <= kShortList;
+  if (!is_short && id == 0) return nullptr;
+  if (places.size() > kMostPlaces) places.clear();
+  int any = 0;
+  return run_that(config, is_short ? any : places[id], [&](const pb::Run& run) { return run.id() == id; });
 }
 
 pb::Run* find_run(pb::ClusterConfig& config, RunId id) {
@@ -22,8 +38,9 @@ pb::Run* find_run(pb::ClusterConfig& config, RunId id) {
 }
 
 const pb::Run& active_run(const pb::ClusterConfig& config) {
+  thread_local int place = 0;
   const pb::Run* active =
-      last_run_that(config, [](const pb::Run& run) { return !run.has_suspended_at() && !is_side_run(run); });
+      run_that(config, place, [](const pb::Run& run) { return !run.has_suspended_at() && !is_side_run(run); });
   return active ? *active : pb::Run::default_instance();
 }
 

@@ -168,8 +168,10 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
   if (std::any_of(members.begin(), members.end(), is_pending)) waiters_.push_back([this] { schedule(); });
 }
 
-// A server that has had no append in this epoch gets the whole configuration, and the commits that it lacks.
-void LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append) {
+// A server that has had no append in this epoch gets the configuration, and the commits that it lacks. Returns the
+// blocks of runs that all servers of the tree have.
+std::set<uint64_t> LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append) {
+  std::set<uint64_t> blocks = blocks_of(metadata_.config());
   MetadataLog::HistoryEnds lacking;
   for (const ServerId id : tree) {
     if (!caught_up_.insert(id).second) continue;
@@ -177,6 +179,7 @@ void LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Appen
     const pb::NodeStatus& status = participants_.at(id);
     pb::MemberEntry* member = find_member(draft_, id);
     if (member && (!status.caught_up() || is_replaced(draft_, status))) member->set_taken_in_epoch(draft_.epoch());
+    std::erase_if(blocks, [&](uint64_t block) { return !std::ranges::binary_search(status.run_blocks(), block); });
     const MetadataLog::HistoryEnds& ends = status.history_ends();
     for (const pb::Run& run : draft_.runs()) {
       const uint64_t end = ends.contains(run.id()) ? ends.at(run.id()) : 0;
@@ -184,6 +187,7 @@ void LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Appen
     }
   }
   metadata_.add_commits_after(lacking, *append.mutable_commits());
+  return blocks;
 }
 
 // A commit needs only a majority of synced logs, but each further one helps the next election. So most are waited for.
@@ -250,7 +254,7 @@ void LogReplicator::issue() {
   append.set_date(handlers_.date());
   append.set_median_date(static_cast<uint32_t>(handlers_.median_date()));
   issued_on_ = context_.options.date();
-  catch_up_newcomers(tree, append);
+  const std::set<uint64_t> known_blocks = catch_up_newcomers(tree, append);
   excuse_slow_disks(tree, append);
   add_steps(append);
   if (amended_ || retention_changed_) {
@@ -258,7 +262,7 @@ void LogReplicator::issue() {
     draft_.mutable_retention()->set_clock_ms(metadata_.clock_ms());
   }
   if (amended_) {
-    *append.mutable_config() = draft_;
+    *append.mutable_config() = abridged(draft_, known_blocks);
   } else if (retention_changed_) {
     append.mutable_update()->set_revision(draft_.revision());
     *append.mutable_update()->mutable_retention() = draft_.retention();

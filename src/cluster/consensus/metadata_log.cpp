@@ -33,17 +33,22 @@ std::map<RunId, Step> irreplaceable_ends(std::map<RunId, Step> fixed, const pb::
   return fixed;
 }
 
+// The configuration to which the record leads.
+SharedConfig config_after(const SharedConfig& known, const pb::MetadataRecord& record, MatchBlocks match) {
+  if (!record.has_config() && !record.has_update()) return known;
+  pb::ClusterConfig config = record.has_config() ? record.config() : abridged(known, blocks_of(known));
+  if (record.has_update()) {
+    config.set_revision(record.update().revision());
+    *config.mutable_retention() = record.update().retention();
+  }
+  return unabridged(std::move(config), known, match);
+}
+
+// The state has that configuration already.
 void absorb(MetadataLog::State& state, const pb::MetadataRecord& record, const LogRules& rules) {
   state.promised = std::max(state.promised, Epoch{record.promised()});
-  if (record.has_config() || record.has_update()) {
-    auto config = std::make_shared<pb::ClusterConfig>(record.has_config() ? record.config() : *state.config);
-    if (record.has_update()) {
-      config->set_revision(record.update().revision());
-      *config->mutable_retention() = record.update().retention();
-    }
-    state.config = std::move(config);
-  }
-  if (record.has_committed_config()) state.committed = std::make_shared<pb::ClusterConfig>(record.committed_config());
+  if (record.has_committed_config())
+    state.committed = unabridged(record.committed_config(), state.config, MatchBlocks::by_first_run);
   if (record.config_is_committed()) state.committed = state.config;
   std::map<RunId, Step> fixed = rules.fixed_ends(state.floor, *state.config);
   std::map<RunId, Step> irreplaceable = irreplaceable_ends(fixed, *state.config);
@@ -61,7 +66,7 @@ void absorb(MetadataLog::State& state, const pb::MetadataRecord& record, const L
 
 void add_committed_config(const MetadataLog::State& state, pb::MetadataRecord& record) {
   if (state.committed == state.config) return record.set_config_is_committed(true);
-  *record.mutable_committed_config() = *state.committed;
+  *record.mutable_committed_config() = abridged(state.committed, blocks_of(state.config));
 }
 
 Bytes whole_record(const MetadataLog::State& state) {
@@ -91,12 +96,13 @@ MetadataLog::State MetadataLog::read_state(Disk& disk, const LogRules& rules) {
       const auto record = parse<pb::MetadataRecord>(bytes);
       if (record.has_legacy_floor()) legacy_floor = {record.legacy_floor()};
       knows_committed |= record.committed_case() != pb::MetadataRecord::COMMITTED_NOT_SET;
+      state.config = config_after(state.config, record, MatchBlocks::by_first_run);
       absorb(state, record, rules);
     }
   } catch (const DataError&) {
     contents.damaged = true;
   }
-  state.config = std::make_shared<pb::ClusterConfig>(rules.upgraded(*state.config, legacy_floor));
+  state.config = unabridged(rules.upgraded(*state.config, legacy_floor), nullptr);
   state.committed = std::make_shared<pb::ClusterConfig>(rules.upgraded(*state.committed, legacy_floor));
   if (!knows_committed) state.committed = state.config;  // An older version wrote it, and it is not checked.
   if (state.history_epoch == Epoch{}) state.history_epoch = {state.config->epoch()};  // It is the best guess.
@@ -214,26 +220,27 @@ std::string MetadataLog::doubt_about(const pb::ClusterConfig* config, const Comm
 
 void MetadataLog::learn(pb::MetadataRecord news) {
   if (config_version(news.config()) <= config_version(*state_.config)) news.clear_config();
-  if (const std::string why = news.has_config() ? objection_to(news.config()) : ""; !why.empty()) {
-    throw DataError("a cluster configuration is refused: {}", why);
-  }
   const uint64_t revision = (news.has_config() ? news.config() : *state_.config).revision();
   if (news.update().revision() <= revision) news.clear_update();
+  const SharedConfig next = config_after(state_.config, news, MatchBlocks::by_checksum);
+  if (const std::string why = news.has_config() ? objection_to(*next) : ""; !why.empty()) {
+    throw DataError("a cluster configuration is refused: {}", why);
+  }
   if (rules_.is_oversized(news.update().retention())) throw DataError("a list of holds is refused: it is too large");
   if (news.has_config() && (news.config().members_size() < state_.config->members_size() ||
                             revocations_checksum(news.config()) != revocations_checksum(*state_.config))) {
     forget_finished();
   }
-  withdrawn_.review(state_.histories, *state_.config, news);
+  withdrawn_.review(state_.histories, *state_.config, *next, news);
   is_amended_ |= news.has_config();
   news.set_promised(news.config().epoch());
   news.set_incomplete(state_.incomplete);
   // A forged one must not outrank the leaders to come.
   const uint64_t history_epoch = std::min(news.history_epoch(), std::max(state_.promised.value, news.promised()));
   news.set_history_epoch(history_epoch);
-  const pb::ClusterConfig& next = news.has_config() ? news.config() : *state_.config;
-  const auto irreplaceable = irreplaceable_ends(rules_.fixed_ends(state_.floor, next), next);
+  const auto irreplaceable = irreplaceable_ends(rules_.fixed_ends(state_.floor, *next), *next);
   must_rewrite_ |= settle_disputes(state_.histories, state_.history_epoch, irreplaceable, news);
+  state_.config = next;
   absorb(state_, news, rules_);
   news.set_history_epoch(state_.history_epoch.value);
   if (news.has_config()) announce_members();
@@ -320,6 +327,8 @@ Duration MetadataLog::sync_time() const {
 void MetadataLog::write() {
   unsaved_.set_promised(state_.promised.value);
   unsaved_.set_incomplete(state_.incomplete);
+  if (unsaved_.has_config()) *unsaved_.mutable_config() = abridged(state_.config, saved_blocks_);
+  if (unsaved_.has_config() || must_rewrite_) saved_blocks_ = blocks_of(state_.config);
   if (std::exchange(committed_is_unsaved_, false)) add_committed_config(state_, unsaved_);
   if (std::exchange(floor_is_unsaved_, false)) *unsaved_.mutable_floor() = state_.floor;
   const auto too_long = std::make_shared<bool>();

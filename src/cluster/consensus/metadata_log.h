@@ -10,6 +10,7 @@
 #include "cluster/consensus/epoch_limiter.h"
 #include "cluster/consensus/finished_steps.h"
 #include "cluster/consensus/rules.h"
+#include "cluster/consensus/run_blocks.h"
 #include "cluster/consensus/withdrawn_commits.h"
 #include "store/journal.h"
 
@@ -62,6 +63,7 @@ class MetadataLog {
   // or nothing. A wrong clock can make it doubt the truth, so it must not go on as if it had heard the sender out.
   std::string doubt_about(const pb::ClusterConfig* config, const Commits& commits) const;
   // Takes what is new, and ignores the rest. Throws DataError, and changes nothing, if it objects to the configuration.
+  // That may be abridged (run_blocks.h).
   void learn(pb::MetadataRecord news);
   // The present configuration is committed.
   void mark_committed();
@@ -111,6 +113,7 @@ class MetadataLog {
   Journal journal_;  // Used on Queue::metadata.
   Epoch synced_promise_;
   pb::MetadataRecord unsaved_;
+  std::set<uint64_t> saved_blocks_;  // Of the journal's last configuration.
   bool changed_ = false;
   bool must_rewrite_ = true;
   bool is_amended_ = false;  // The configuration may differ from the committed one in more than its holds.

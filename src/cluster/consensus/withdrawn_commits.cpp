@@ -12,17 +12,18 @@ constexpr size_t kMaxCommitsOfARun = 1 << 14;
 
 }  // namespace
 
-void WithdrawnCommits::review(const Histories& histories, const pb::ClusterConfig& config, pb::MetadataRecord& news) {
+void WithdrawnCommits::review(const Histories& histories, const pb::ClusterConfig& config,
+                              const pb::ClusterConfig& next, pb::MetadataRecord& news) {
   if (news.has_config()) {
-    if (revocations_checksum(news.config()) != revocations_checksum(config)) commits_.clear();
-    std::erase_if(commits_, [&](const auto& entry) { return !find_run(news.config(), entry.first); });
-  }
-  for (const pb::Run& run : news.config().runs()) {
-    if (run.has_suspended_at()) remember(run.id(), history_of(histories, run.id()), {run.suspended_at()});
+    if (revocations_checksum(next) != revocations_checksum(config)) commits_.clear();
+    std::erase_if(commits_, [&](const auto& entry) { return !find_run(next, entry.first); });
+    for (const pb::Run& run : next.runs()) {
+      if (run.has_suspended_at()) remember(run.id(), history_of(histories, run.id()), {run.suspended_at()});
+    }
   }
   std::set<RunId> disputed;
   for (pb::Commit& commit : *news.mutable_commits()) {
-    const RunId run = commit.run() != 0 ? commit.run() : active_run(news.has_config() ? news.config() : config).id();
+    const RunId run = commit.run() != 0 ? commit.run() : active_run(next).id();
     const History& history = history_of(histories, run);
     const pb::Commit* known = history.find({commit.step()});
     if (known && from_wire(known->tally()) != from_wire(commit.tally()) && disputed.insert(run).second) {

@@ -14,7 +14,8 @@ class WithdrawnCommits {
  public:
   // Remembers the commits that `news` may take back, and puts them in the place of those in `news` that repeat them.
   // A revocation ends that memory, since the first account of a step may itself have been a hostile leader's.
-  void review(const Histories& histories, const pb::ClusterConfig& config, pb::MetadataRecord& news);
+  void review(const Histories& histories, const pb::ClusterConfig& config, const pb::ClusterConfig& next,
+              pb::MetadataRecord& news);
 
  private:
   void remember(RunId run, const History& history, Step from);

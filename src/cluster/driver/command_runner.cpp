@@ -155,11 +155,13 @@ std::string CommandRunner::hold_to_limits(pb::Command& command) const try {
 // A command that is valid by itself may have been overtaken, by a later one or by the revocation of its signer.
 pb::Reply CommandRunner::amend_as_others_allow(const pb::Command& command) {
   if (!is_order_about_a_run(command) && !command.has_note()) return amend(command);
-  pb::ClusterConfig before = lead_.config();
+  const SharedConfig& known = metadata_.config();
+  const SharedConfig before = unabridged(abridged(lead_.config(), blocks_of(known)), known);
   pb::Reply reply = amend(command);
-  const std::string why = check_config(before, lead_.config(), context_.signatures);
+  const SharedConfig after = unabridged(abridged(lead_.config(), blocks_of(before)), before);
+  const std::string why = check_config(*before, *after, context_.signatures);
   if (why.empty()) return reply;
-  lead_.replicator().amend() = std::move(before);
+  lead_.replicator().amend() = *before;
   return refuse(why);
 }
 

@@ -23,12 +23,9 @@ bool is_for_earlier_incarnation(const pb::StepPlan& step_plan, const Context& co
 }
 
 // A poll can bring an append's configuration before the append itself has come, so the very same one is not old.
-bool has_old_revision(const pb::Append& append, const pb::ClusterConfig& known) {
+bool has_old_revision(const pb::Append& append, const SharedConfig& config, const pb::ClusterConfig& known) {
   using google::protobuf::util::MessageDifferencer;
-  if (append.has_config()) {
-    return config_version(append.config()) <= config_version(known) &&
-           !MessageDifferencer::Equals(append.config(), known);
-  }
+  if (config) return config_version(*config) <= config_version(known) && !MessageDifferencer::Equals(*config, known);
   if (!append.has_update() || append.update().revision() > known.revision()) return false;
   return append.update().revision() < known.revision() ||
          !MessageDifferencer::Equals(append.update().retention(), known.retention());
@@ -183,21 +180,19 @@ void Session::take_append(ServerId from, pb::Append append) {
       Epoch{(append.has_config() ? append.config() : *parts_.metadata.config()).epoch()} != epoch()) {
     throw DataError("an append came out of turn");
   }
+  const SharedConfig config = append.has_config() ? unabridged(append.config(), parts_.metadata.config()) : nullptr;
   // After a forged revision the leader's own would be acknowledged and ignored. A new epoch starts again from 0.
-  if (has_old_revision(append, *parts_.metadata.config())) {
+  if (has_old_revision(append, config, *parts_.metadata.config())) {
     // If its plan came very late, this server may have stood for election meanwhile, and heard of the revision then.
     if (!confirmed_ && !uncommitted_) return close();
     throw DataError("an append has an old revision of the cluster configuration");
   }
   mark_committed(append.number() - 1, false);
-  if (append.has_config() && !accept("a cluster configuration", from, parts_.metadata.objection_to(append.config()))) {
-    return;
-  }
-  const pb::ClusterConfig* config = append.has_config() ? &append.config() : nullptr;
+  if (config && !accept("a cluster configuration", from, parts_.metadata.objection_to(*config))) return;
   pb::Message message;
   *message.mutable_append() = append;
   parts_.backlog.put_before(*append.mutable_commits());
-  if (!accept("an append", from, parts_.metadata.doubt_about(config, append.commits()))) return;
+  if (!accept("an append", from, parts_.metadata.doubt_about(config.get(), append.commits()))) return;
   links_.send(layout->children, Lane::step, message);
 
   active_->forget_plans_before(step);

@@ -10,7 +10,7 @@ namespace {
 using std::chrono::system_clock;
 
 // Several times the largest configuration. A member can make any number of signatures, so there must be a limit.
-constexpr size_t kMaxRememberedBytes = 16 << 20;
+constexpr size_t kMaxRememberedBytes = 32 << 20;
 
 // The first line keeps it from passing for a certificate, which the same key signs. Each text has its length before it.
 std::string text_to_sign(uint64_t pool, const pb::Server& server, int64_t signed_at) {
