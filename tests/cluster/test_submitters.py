@@ -41,7 +41,7 @@ def test_a_suite_outlasts_faults_and_never_becomes_the_default(runs, start_pool,
     added = ada("submit", "--ic", SMALL, "--vary", "seed=2..5,9", "--dt", 0.01, "--until", 0.3, "--json")
     names = [run["name"] for run in json_lines(added.stdout)]
     assert names == [f"ada-plummer-seed-{seed}" for seed in (2, 3, 4, 5, 9)]
-    runs.pool.servers[0].kill()
+    runs.pool.servers[1].kill()
     for name in names:
         assert runs.wait_for(name)["submitter"] == "ada"
         assert runs.digests(name) == reference(f"{SMALL},seed={name[-1]}", 30, "--dt", 0.01)
@@ -67,8 +67,9 @@ def test_a_submitter_changes_only_its_own_runs(runs, reference, tmp_path):
                       ["submit", "--ic", SMALL, "--replace", "--run"]):
             assert f"belongs to {owner}" in bob.refusal(*order, name)
     assert "belongs to the operator" in bob.refusal("pause")
-    for order in ["remove", "server-1"], ["leave", "server-1"], ["pardon", "--all"], ["token", "eve"]:
+    for order in ["remove", "server-1"], ["leave", "server-1"], ["pardon", "--all"]:
         assert "submitter's" in bob.refusal(*order)
+    assert "only the pool's own key" in bob.refusal("token", "eve")
     assert {run["state"] for run in runs.listed().values()} == {"running"}
 
     ada("submit", "--ic", SMALL, "--steps", 2, "--name", "upload", "--replace", "--run", "upload")

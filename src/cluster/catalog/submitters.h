@@ -2,6 +2,8 @@
 // pure functions. run_queue.h shares the cores between submitters, and driver/usage_ledger.h counts what they use.
 #pragma once
 
+#include <optional>
+
 #include "cluster/consensus/history.h"
 #include "proto/trust.pb.h"
 

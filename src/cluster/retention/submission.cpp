@@ -21,10 +21,9 @@ namespace {
 
 using Hold = pb::Hold;
 
-// Every server keeps the history of each run in memory, which takes a few megabytes at most. The second limit also
-// counts the deleted runs that stay as the ancestors of a branch.
-constexpr size_t kMaxRuns = 100;
-constexpr int kMaxRunsWithAncestors = 500;
+// Every server keeps each run and its history in memory. A deleted run stays while it is the ancestor of a branch.
+constexpr size_t kMaxRuns = 4000;
+constexpr int kMaxDeletedRuns = 499;
 
 // Why the run is senseless, or nothing.
 std::string flaw_of(const pb::Run& run) {
@@ -106,15 +105,16 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     old = find_run(config, command.run());
     if (!old || old->hidden()) return refuse("the run to replace has been deleted");
   }
-  if (runs.size() - (old ? 1 : 0) >= kMaxRuns) {
-    return refuse(fmt::format("the pool has {} runs, which is the most", kMaxRuns));
+  const size_t most = run.submitter().empty() ? kMaxRuns : kMaxRuns - 100;  // The last places are the operator's.
+  if (runs.size() - (old ? 1 : 0) >= most) {
+    return refuse(fmt::format("the pool has {} runs, and takes no more until some are deleted", runs.size()));
   }
-  if (config.runs_size() - std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxRunsWithAncestors) {
+  if (std::ranges::count_if(config.runs(), is_deleted) >= kMaxDeletedRuns) {
     return refuse(
-        fmt::format("the pool has {} runs with the deleted ancestors of its branches, which is the most; export a "
+        fmt::format("the pool has {} replaced runs and deleted ancestors of branches, which is the most; export a "
                     "step of the branch with the most ancestors, delete that branch, and submit the file, or delete "
                     "the replaced runs that `driftwell runs` lists",
-                    kMaxRunsWithAncestors));
+                    kMaxDeletedRuns));
   }
   const auto is_taken = [&](const std::string& name) {
     return std::ranges::any_of(runs, [&](const pb::Run* other) { return other->name() == name && other != old; });

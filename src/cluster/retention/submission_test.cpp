@@ -114,10 +114,12 @@ TEST_F(RunListTest, ReplacedParentsDoNotCountAsRuns) {
 }
 
 TEST_F(RunListTest, AFullListTakesOnlyAReplacement) {
-  for (RunId id = 1; id <= 100; ++id) ASSERT_EQ(submit(id).outcome(), pb::Reply::DONE);
-  EXPECT_THAT(submit(101).message(), HasSubstr("100 runs"));
+  for (RunId id = 1; id < 100; ++id) ASSERT_EQ(submit(id).outcome(), pb::Reply::DONE);
+  for (RunId id = 1000; config.runs_size() < 3999; ++id) (*config.add_runs() = config.runs(50)).set_id(id);
+  ASSERT_EQ(submit(100).outcome(), pb::Reply::DONE);
+  EXPECT_THAT(submit(101).message(), HasSubstr("4000 runs"));
   EXPECT_EQ(submit(101, 0, 0, 100).outcome(), pb::Reply::DONE);
-  EXPECT_THAT(submit(102, 0, 0, 99).message(), HasSubstr("100 runs"));
+  EXPECT_THAT(submit(102, 0, 0, 99).message(), HasSubstr("4001 runs"));
 }
 
 TEST_F(RunListTest, ANameCannotPassForAnId) {
