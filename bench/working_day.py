@@ -93,7 +93,6 @@ def parse_options():
     command = add_command("server", run_server, "--program --bare-program --day --logs --start-file --disk-gib")
     command.add_argument("--index", type=int, required=True, help="from 0")
     command.add_argument("--data", type=absolute, required=True, help="a folder for the server's data")
-    command.add_argument("--sorted-steps", help="is passed on to `driftwell server`")
     command.add_argument("--disk-image", type=absolute,
                          help="mount a new file system from this file on --data, and play the disk's faults on it")
 
@@ -145,7 +144,6 @@ def run_schedule(options):
              for fault in day.faults if fault.kind in actions
              for at_s, begins, action in zip((fault.start_s, fault.end_s), (True, False), actions[fault.kind])]
     print(json.dumps(dict(site_of_server=[each.site for each in day.servers], links=day.links,
-                          steps=sorted(steps, key=lambda step: step["at_s"]))))
 
 
 def run_client(options):

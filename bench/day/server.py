@@ -34,8 +34,6 @@ def server_command(options, plan):
     command = [options.program, "server", "--dir", options.data / "server", "--name", server.name,
                "--machine", server.name, "--address", server.address, "--threads", plan.threads,
                "--log-level", "debug", "--invitation", options.day / f"{server.lab}.invitation"]
-    if options.sorted_steps:
-        command += ["--sorted-steps", options.sorted_steps]
     first_of_lab = plan.first_of_each_lab()[server.lab]
     if options.index == 0:
         command.append("--found")

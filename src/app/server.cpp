@@ -189,7 +189,6 @@ class Server {
                              ? config_.memory_bytes / kQueryShareOfLimit
                              : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
     if (config_.query_share) query.cpu_share = *config_.query_share;
-    query.sorted_steps = config_.sorted_steps;
     return query;
   }
 

@@ -8,7 +8,6 @@
 
 #include "platform/address.h"
 #include "platform/trust/credentials.h"
-#include "query/sorted_steps.h"
 
 namespace driftwell {
 
@@ -35,7 +34,6 @@ struct ServerConfig {
   uint64_t disk_bytes = 0;
   uint64_t bytes_per_second = 0;
   std::optional<double> query_share;  // Of the threads.
-  SortedSteps sorted_steps = SortedSteps::disk;
 
   // The one that was given, or else the one kept from an earlier start. Throws InputError if there is neither.
   pb::Invitation invitation_in_force() const;

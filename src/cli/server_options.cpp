@@ -78,13 +78,6 @@ void ServerOptions::add_limits(CLI::App& command) {
       ->type_name("SIZE");
   command.add_option("--query-share", given_.query_share,
                      "The share of its threads that queries may take (default 0.1)");
-  static const std::map<std::string, SortedSteps> kPlaces{
-      {"disk", SortedSteps::disk}, {"memory", SortedSteps::memory}, {"none", SortedSteps::none}};
-  command
-      .add_option_function<std::string>(
-          "--sorted-steps", [this](const std::string& place) { given_.sorted_steps = kPlaces.at(place); },
-          "Where the steps that are sorted for queries may go (default disk)")
-      ->check(CLI::IsMember(kPlaces));
 }
 
 void ServerOptions::resolve_addresses(ServerConfig& config) const {

@@ -7,6 +7,8 @@
 
 #include <algorithm>
 
+#include "env/cache_files.h"
+
 namespace driftwell {
 namespace {
 
@@ -14,6 +16,10 @@ namespace {
 constexpr size_t kStagingBytes = 1 << 20;
 
 constexpr const char* kSpareFile = "spare-room";
+
+// Cache files leave this part of the capacity empty. On a disk of 8 GiB, that admits a cutout of five million
+// particles.
+constexpr uint64_t kCapacityOverEmptyPart = 5;
 
 [[noreturn]] void fail(const char* action, const std::filesystem::path& path) {
   if (errno == ENOSPC || errno == EDQUOT) throw DiskFullError("the disk is full: cannot {} {}", action, path.string());
@@ -71,9 +77,16 @@ class PosixDisk::File final : public Disk::Appender {
   uint64_t append(std::span<const ByteView> parts) override {
     size_t total = 0;
     for (const ByteView part : parts) total += part.size();
-    disk_.claim(padded(total), may_use_spare_room_);
-
     const uint64_t start = end_;
+    if (const std::string name = path_.filename(); is_cache_file(name)) {
+      disk_.claim_for_cache(name, padded(total));
+      write_parts(parts);
+      disk_.measure_free_space();
+      return start;
+    }
+
+    disk_.claim(padded(total), may_use_spare_room_);
+    disk_.shrink_cache();
     try {
       write_parts(parts);
     } catch (const DiskError&) {
@@ -121,6 +134,8 @@ class PosixDisk::File final : public Disk::Appender {
         done += count;
       } else if (errno == EINVAL && std::exchange(direct_, false)) {
         ::fcntl(file_.get(), F_SETFL, 0);  // Some file systems accept the flag, and then refuse the write.
+      } else if (errno == ENOSPC && disk_.evict_one()) {
+        continue;
       } else if (errno != EINTR && !(errno == ENOSPC && may_use_spare_room_ &&
                                      disk_.release_spare_room(std::exchange(to_release, 2 * to_release)))) {
         fail("write", path_);
@@ -154,6 +169,10 @@ PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
   // The last process may have died between a write and its sync, and this one will count on all that it finds.
   for (const std::string& name : list()) {
     if (name == kSpareFile) continue;
+    if (is_cache_file(name)) {
+      cached_bytes_ += cache_files_[name] = size(name).value_or(0);
+      continue;
+    }
     used_ += static_cast<int64_t>(size(name).value_or(0));
     const Descriptor file(::open((folder_ / name).c_str(), O_RDONLY | O_CLOEXEC));
     if (file) ::fdatasync(file.get());
@@ -165,7 +184,54 @@ PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
 Disk::Space PosixDisk::space() const {
   const auto used = static_cast<uint64_t>(std::max<int64_t>(used_, 0));
   const uint64_t limit = limit_bytes_;
-  return {used, std::min(used + free_bytes_, limit > 0 ? limit : UINT64_MAX)};
+  return {used, std::min(used + cached_bytes_ + free_bytes_, limit > 0 ? limit : UINT64_MAX)};
+}
+
+void PosixDisk::set_limit(uint64_t bytes) {
+  limit_bytes_ = bytes;
+  shrink_cache();
+}
+
+void PosixDisk::count_as_used(int64_t bytes) {
+  used_ += bytes;
+  if (bytes > 0) shrink_cache();
+}
+
+bool PosixDisk::has_room_in_cache(uint64_t bytes) const {
+  const Space now = space();
+  return now.used + cached_bytes_ + bytes <= now.capacity - now.capacity / kCapacityOverEmptyPart;
+}
+
+void PosixDisk::shrink_cache() {
+  while (cached_bytes_ > 0 && !has_room_in_cache(0) && evict_one()) continue;
+}
+
+void PosixDisk::claim_for_cache(const std::string& name, uint64_t bytes) {
+  while (!has_room_in_cache(bytes)) {
+    if (!evict_one(name)) throw DiskFullError("{} has no room for more cache files", folder_.string());
+  }
+  const std::lock_guard lock(cache_mutex_);
+  cache_files_[name] += bytes;
+  cached_bytes_ += bytes;
+}
+
+bool PosixDisk::evict_one(const std::string& before) {
+  std::unique_lock lock(cache_mutex_);
+  if (cache_files_.empty() || (!before.empty() && cache_files_.begin()->first >= before)) return false;
+  const std::string name = cache_files_.begin()->first;
+  lock.unlock();
+  remove_cache_file(name);
+  return true;
+}
+
+// If the file cannot be deleted, the next measurement finds that its room is not free.
+void PosixDisk::remove_cache_file(const std::string& name) {
+  ::unlink((folder_ / name).c_str());
+  const std::lock_guard lock(cache_mutex_);
+  if (const auto removed = cache_files_.extract(name)) {
+    free_bytes_ += removed.mapped();
+    cached_bytes_ -= removed.mapped();
+  }
 }
 
 void PosixDisk::keep_spare_room() {
@@ -179,6 +245,7 @@ void PosixDisk::measure_free_space() {
   if (::fstatvfs(directory_.get(), &status) != 0) return;
   free_bytes_ = uint64_t{status.f_bavail} * status.f_frsize;
   if (free_bytes_ >= 4 * kSpareBytes) grow_spare_room(kSpareBytes);
+  if (wants_spare_room_) shrink_cache();  // Otherwise this may be a program that only reads a server's folder.
 }
 
 void PosixDisk::grow_spare_room(uint64_t bytes) {
@@ -276,6 +343,7 @@ std::vector<std::string> PosixDisk::list() {
 }
 
 void PosixDisk::remove(const std::string& name) {
+  if (is_cache_file(name)) return remove_cache_file(name);
   const uint64_t freed = size(name).value_or(0);
   if (::unlink((folder_ / name).c_str()) == 0) {
     used_ -= static_cast<int64_t>(freed);

@@ -1,9 +1,11 @@
 // A folder on a real disk. Writes bypass the page cache where the file system allows it, which takes a thirtieth of
 // the CPU time, and keeps a server's slices from pushing its owner's files out of memory.
+// Cache files (env/cache_files.h) count as free space, and give way to all others.
 #pragma once
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -33,9 +35,9 @@ class PosixDisk final : public Disk {
   // room of the files that are removed.
   void keep_spare_room();
 
-  // For FolderQuota, which counts the files outside this folder.
-  void set_limit(uint64_t bytes) { limit_bytes_ = bytes; }
-  void count_as_used(int64_t bytes) { used_ += bytes; }
+  // For FolderQuota, which counts the files outside this folder. Both may block, to delete cache files.
+  void set_limit(uint64_t bytes);
+  void count_as_used(int64_t bytes);
 
  private:
   class File;
@@ -45,6 +47,12 @@ class PosixDisk final : public Disk {
   auto operate(Call call);
   // Counts `bytes` more against the limit.
   void claim(uint64_t bytes, bool may_pass_limit);
+  void claim_for_cache(const std::string& name, uint64_t bytes);
+  bool has_room_in_cache(uint64_t bytes) const;
+  // Deletes the first cache file, if its name comes before `before` or that is empty. Returns whether it did.
+  bool evict_one(const std::string& before = {});
+  void shrink_cache();
+  void remove_cache_file(const std::string& name);
   // Asks the file system how much is free. Blocks.
   void measure_free_space();
   void grow_spare_room(uint64_t bytes);
@@ -60,8 +68,11 @@ class PosixDisk final : public Disk {
   std::atomic<bool> wants_spare_room_ = false;
   std::mutex spare_mutex_;  // Held while the spare file's size changes.
   std::atomic<uint64_t> spare_bytes_ = 0;
-  mutable std::mutex operations_mutex_;  // Guards the two below.
-  std::set<uint64_t> operations_;        // Those under way.
+  std::mutex cache_mutex_;  // Guards the sizes of the cache files. Never held while the disk is used.
+  std::map<std::string, uint64_t> cache_files_;
+  std::atomic<uint64_t> cached_bytes_ = 0;  // Their sum. It is no part of `used_`.
+  mutable std::mutex operations_mutex_;     // Guards the two below.
+  std::set<uint64_t> operations_;           // Those under way.
   uint64_t last_operation_ = 0;
   mutable std::atomic<uint64_t> oldest_operation_ = 0;  // When it was last looked up.
 };

@@ -38,6 +38,27 @@ TEST(PosixDisk, KeepsToItsLimitAcrossRestarts) {
   EXPECT_EQ(append(*file, {large}), 0);
 }
 
+TEST(PosixDisk, CacheFilesCountAsFreeAndGiveWayInTheOrderOfTheirNames) {
+  using Names = std::vector<std::string>;
+  const TestBed scratch;
+  const Bytes large(2 << 20, 'x');
+  const auto folder = scratch.folder / "disk";
+  for (const char* name : {"cache-3", "cache-2", "cache-4", "cache-5"})
+    append(*PosixDisk(folder).create(name), {large});
+
+  PosixDisk disk(folder, 10 << 20);
+  EXPECT_EQ(disk.space().used, 0U);
+  EXPECT_THROW(append(*disk.create("cache-1"), {large}), DiskFullError);
+  disk.remove("cache-1");
+  append(*disk.create("cache-6"), {large});
+  append(*disk.create("slices"), {large, large});
+  EXPECT_EQ(disk.list(), (Names{"cache-5", "cache-6", "slices"}));
+  disk.count_as_used(1 << 20);
+  EXPECT_EQ(disk.list(), (Names{"cache-6", "slices"}));
+  append(*disk.create("more"), {large, large});
+  EXPECT_EQ(disk.list(), (Names{"more", "slices"}));
+}
+
 TEST(PosixDisk, AFileThatWasDeletedCannotBeSynced) {
   const TestBed scratch;
   PosixDisk disk(scratch.folder / "disk");

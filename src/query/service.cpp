@@ -67,7 +67,6 @@ struct QueryService::Parts {
             .cpu_share = config.cpu_share,
             .memory_bytes = config.memory_bytes / kMemoryParts * (kMemoryParts - kAnswerParts - kAssemblyParts),
             .small_run_particles_per_server = config.small_run_particles_per_server,
-            .sorted_steps = config.sorted_steps,
             .hold = [this](const StepKey& step) { commands.pin_in_background(step); },
             .copy_slice = config.copy_slice};
   }

@@ -14,7 +14,6 @@
 #include "env/threads.h"
 #include "net/endpoint.h"
 #include "query/params.h"
-#include "query/sorted_steps.h"
 #include "store/store.h"
 
 namespace driftwell {
@@ -32,7 +31,6 @@ struct QueryConfig {
   DiskQuota* disk_quota = nullptr;        // For the files in both. If it is null, only the file system limits them.
   uint64_t seed = 0;                      // Must differ at every start.
   double small_run_particles_per_server = query_params::kSmallRunParticlesPerServer;
-  SortedSteps sorted_steps = SortedSteps::disk;
   SliceCopier copy_slice;  // As Node::copy_slice. If it is unset, every slice is rebuilt from the store.
   // The alerts that the operator has signed, for the status. Called on any thread.
   std::function<std::vector<std::string>()> signed_alerts = [] { return std::vector<std::string>(); };

@@ -7,8 +7,8 @@ namespace {
 
 // Beyond half of the usable space, visited steps take whichever form is smaller.
 constexpr uint64_t kAmpleDivisor = 2;
-// About three quarters of what a particle takes in a base.
-constexpr uint64_t kBytesThatPayForABase = 25;
+// A base takes 33 bytes a particle, and a cache file 26. But only the cache file gives way when the disk is short.
+constexpr uint64_t kBytesThatPayForABase = 16;
 // Beyond this share of the usable space, the store spends CPU time to keep its logs short.
 constexpr uint64_t kShortOfSpaceParts = 2, kShortOfSpaceDivisor = 3;
 // A little below the share at which the leader gives a server no new steps (kFullShare).
@@ -84,13 +84,21 @@ DiskRoom room_on(const Disk::Space& space) {
   return space.used > space.usable() / kAmpleDivisor ? DiskRoom::tight : DiskRoom::ample;
 }
 
-bool can_afford_base(const Catalog& catalog, const Retention& retention, const Catalog::Entry& entry, DiskRoom room) {
-  const auto run = retention.runs.find(entry.info.version.run);
-  if (room == DiskRoom::ample || run == retention.runs.end()) return true;
+// The slices share their log files, so they are judged together. A base that is there already counts in favour.
+bool own_bases_pay(const Catalog& catalog, const Retention& retention, const Version& version) {
+  const auto run = retention.runs.find(version.run);
+  const auto slices = catalog.versions().find(version);
+  if (run == retention.runs.end() || slices == catalog.versions().end()) return false;
   // The steps before it may still be recent, but they will not stay so.
   Retention visits;
   visits.runs[run->first].visited = run->second.visited;
-  return catalog.bytes_freed_by_a_base(entry, visits) >= kBytesThatPayForABase * entry.info.tally.count;
+  uint64_t freed = 0, particles = 0;
+  for (const auto& [slice, entry] : slices->second) {
+    if (!entry.made_here) continue;
+    freed += entry.base ? entry.base->size : catalog.bytes_freed_by_a_base(entry, visits);
+    particles += entry.info.tally.count;
+  }
+  return visits.holds(version.run, version.step) && freed >= kBytesThatPayForABase * particles;
 }
 
 uint32_t steps_between_bases(uint32_t compaction_steps, uint64_t count, uint64_t arrivals) {

@@ -23,8 +23,8 @@ enum class DiskRoom {
 
 DiskRoom room_on(const Disk::Space& space);
 
-// As Store::can_afford_base.
-bool can_afford_base(const Catalog& catalog, const Retention& retention, const Catalog::Entry& entry, DiskRoom room);
+// Whether bases for this server's own slices of that visited step take less room than cache files beside their logs.
+bool own_bases_pay(const Catalog& catalog, const Retention& retention, const Version& version);
 
 // How often an owner sends a slice as a new base, if `arrivals` of its `count` particles are new in each step. A change
 // holds every arrival whole, so a slice that churns needs a shorter log to take the same room. The result divides

@@ -1,8 +1,7 @@
 // Says in which blocks of a series of particles an ID may be.
 //
 // IDs are scattered over all slices, so every slice is asked about every ID of a query, and nearly always lacks it. The
-// table takes 4.5 bytes an ID, and names a wrong block about once in a million lookups. It never misses an ID that is
-// there.
+// table never misses an ID that is there, but sometimes names a block in vain.
 #pragma once
 
 #include <cstdint>
@@ -28,19 +27,23 @@ class IdTable {
     auto operator<=>(const Hit&) const = default;
   };
 
+  // With 256 blocks, a small table takes 3.25 bytes an ID and errs once in 4,000 lookups. A precise one takes a byte
+  // more, and errs once in a million.
+  enum class Kind { small, precise };
+
   // Each block but the last has that many of the IDs, in their order.
-  explicit IdTable(std::span<const uint64_t> ids = {}, size_t block_particles = 1);
+  explicit IdTable(std::span<const uint64_t> ids = {}, size_t block_particles = 1, Kind kind = Kind::precise);
 
   // Sorted by block, and without repeats.
   std::vector<Hit> find(std::span<const uint64_t> ids) const;
-  size_t bytes() const { return (starts_.size() + entries_.size()) * sizeof(uint32_t); }
+  size_t bytes() const { return starts_.size() * sizeof(uint32_t) + marks_.size() * sizeof(uint16_t) + tails_.size(); }
 
  private:
-  size_t bucket_of(uint64_t hash) const { return (hash >> 32) * (starts_.size() - 1) >> 32; }
-
   uint32_t block_mask_ = 0;
-  std::vector<uint32_t> starts_;   // Of each bucket's entries, and then their end.
-  std::vector<uint32_t> entries_;  // The low half of a hash, with the block's number in its lowest bits.
+  size_t tail_bytes_ = 0;
+  std::vector<uint32_t> starts_;  // Of each bucket's entries, and then their end.
+  std::vector<uint16_t> marks_;   // Of each entry: the lowest bits of its hash.
+  std::vector<uint8_t> tails_;    // Of each entry: its block's number, below as many more bits of the hash as fit.
 };
 
 }  // namespace driftwell

@@ -250,6 +250,13 @@ std::vector<IndexedBlock> read_directory(ByteView payload) {
   return blocks;
 }
 
+ByteView part_for_readers(ByteView payload) {
+  const std::vector<IndexedBlock> blocks = read_directory(payload);
+  if (blocks.empty()) return payload;
+  const IndexedBlock::Extent& last = blocks.back().extents.back();
+  return payload.substr(0, last.offset + last.size);
+}
+
 Particles unpack_base(ByteView payload) {
   if (!is_indexed(payload)) return unpack(payload);
   const std::vector<IndexedBlock> blocks = read_directory(payload);

@@ -57,6 +57,9 @@ Bytes pack_indexed(const Particles& particles, size_t min_block_particles = kInd
 bool is_indexed(ByteView payload);
 std::vector<IndexedBlock> read_directory(ByteView payload);
 
+// The directory and the blocks, without what only a rebuild of the slice needs.
+ByteView part_for_readers(ByteView payload);
+
 // The particles of a base of either kind, in their original order.
 Particles unpack_base(ByteView payload);
 

@@ -88,8 +88,8 @@ TEST(IndexedSlice, ReplacesAPlainBaseAndChangesStillFollowIt) {
     EXPECT_EQ(disk.bytes_written(), written);
   }
   Store restarted(disk, {});
-  EXPECT_EQ(restarted.read_base(0, plain.info.version, 10, SIZE_MAX), indexed.payload->substr(10));
-  EXPECT_EQ(restarted.read_base(0, run.version(), 0, 10), std::nullopt);
+  EXPECT_EQ(restarted.read_sorted(0, plain.info.version, 10, SIZE_MAX), indexed.payload->substr(10));
+  EXPECT_EQ(restarted.read_sorted(0, run.version(), 0, 10), std::nullopt);
   EXPECT_TRUE(restarted.load(run.physics(), 0, run.version()).particles == run.particles(0));
 }
 

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <thread>
 
+#include "env/cache_files.h"
 #include "env/memory_disk.h"
 #include "store/base_record.h"
 #include "store/catalog.h"
@@ -129,14 +130,22 @@ TEST_F(VisitedStepsTest, ABackupThatIsShortOfRoomCompactsOnlyALongLog) {
   EXPECT_FALSE(store.has_base(1, version(30)));
 }
 
-TEST_F(VisitedStepsTest, AShortDiskCanAffordOnlyABaseThatFreesItsOwnRoom) {
-  retention.runs[kRun].visited = {Step{2}, Step{4}, Step{10}};
-  retention.runs[kRun].held = {{Step{0}}};
+TEST_F(VisitedStepsTest, ASortedSliceReplacesOnlyALongLogAndIsOtherwiseCachedWhileItsStepLasts) {
+  retention.runs[kRun].visited = {Step{3}, Step{4}, Step{10}};
   collect();
-  EXPECT_TRUE(store.can_afford_base(0, version(4)));
-  disk.set_capacity(2 * disk.space().used);
-  EXPECT_FALSE(store.can_afford_base(0, version(4)));
-  EXPECT_TRUE(store.can_afford_base(0, version(10)));
+  for (const uint64_t step : {4, 10}) {
+    const SliceState slice = store.load(*retention.runs[kRun].physics, 0, version(step));
+    store.write_sorted(slice.info, share(base_payload(pack_indexed(slice.particles), slice.last_kicks)));
+    EXPECT_TRUE(is_indexed(store.read_sorted(0, version(step), 0, 100).value()));
+  }
+  EXPECT_FALSE(store.has_base(0, version(4)));
+  EXPECT_TRUE(store.has_base(0, version(10)));
+  EXPECT_TRUE(Store(disk, {}).may_have_sorted(0, version(4))) << "after a restart";
+
+  retention.runs[kRun].visited = {Step{3}, Step{5}};
+  collect();
+  EXPECT_FALSE(store.may_have_sorted(0, version(4)));
+  EXPECT_TRUE(std::ranges::none_of(disk.list(), is_cache_file));
 }
 
 // Its checksums are right, as they would be if it had been spoilt in a peer's memory.

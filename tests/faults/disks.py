@@ -89,7 +89,7 @@ def unpack_base(payload):
     return particles
 
 
-def read_base(payload):
+def read_sorted(payload):
     """The particles, and their last kicks as a row of three words each, or None."""
     if payload[-8:] != KICKS_MAGIC:
         return unpack_base(payload), None
@@ -205,7 +205,7 @@ class Disk:
                 return None
             name, payload = self.changes[name]
             payloads.append(payload)
-        particles, last_kicks = read_base(self.bases[name])
+        particles, last_kicks = read_sorted(self.bases[name])
         for payload in reversed(payloads):
             for change in split_into_substeps(payload, physics):
                 particles, last_kicks = apply_change(particles, last_kicks, change, physics)

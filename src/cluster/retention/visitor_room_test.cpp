@@ -40,14 +40,13 @@ class Server {
     for (const SliceId slice : {0, 1}) write(slice, step, step == Step{0});  // Kept steps renew the bases.
   }
 
-  // As query/holder/eviction.h does, with 768 MiB of which a step takes 33 bytes a particle, and its IDs 5.
+  // As query/holder/slice_cache.h does, with 768 MiB of which a step takes 33 bytes a particle, and its IDs 5.
   void publish(Step step) {
     const auto pinned = static_cast<double>(retention_.runs[kRun].visited.size());
     in_memory_.push_back(step);
     while (!in_memory_.empty() &&
            share_.owned * (kBaseBytes * static_cast<double>(in_memory_.size()) + 5 * pinned) > 700) {
-      const Catalog::Entry* entry = catalog_.find(0, {kRun, in_memory_.front()});
-      if (entry && can_afford_base(catalog_, retention_, *entry, room_on(space()))) write(0, in_memory_.front(), true);
+      if (own_bases_pay(catalog_, retention_, {kRun, in_memory_.front()})) write(0, in_memory_.front(), true);
       in_memory_.pop_front();
     }
   }

@@ -6,18 +6,14 @@ QueryEngine::QueryEngine(net::Endpoint& net, Executor& executor, Store& store, c
     : net_(net),
       view_(empty_view()),
       scheduler_(net.overlay.clock(), executor, options.threads, options.cpu_share),
-      holder_(net, store, scheduler_, view_, options.memory_bytes, options.sorted_steps, options.copy_slice),
+      holder_(net, store, scheduler_, view_, options.memory_bytes, options.copy_slice),
       locator_(net, store, view_),
-      latest_(net, view_, options.small_run_particles_per_server,
-              options.sorted_steps == SortedSteps::none ? query_params::kMaxLagWithoutSorting : query_params::kMaxLag,
-              [this, publishes = options.sorted_steps != SortedSteps::none](RunId run) {
-                if (publishes) publisher_.notice_demand(run);
-              }),
+      latest_(net, view_, options.small_run_particles_per_server, query_params::kMaxLag,
+              [this](RunId run) { publisher_.notice_demand(run); }),
       publisher_(net, latest_, locator_, view_, options.hold) {}
 
 void QueryEngine::update(ViewPtr view) {
   view_ = std::move(view);
-  holder_.notice_view();
   latest_.notice_view();
   publisher_.notice_view();
 }

@@ -16,7 +16,6 @@ struct QueryEngineOptions {
   double cpu_share = 0.1;              // and the share of them that queries may take while the step computes.
   uint64_t memory_bytes = 512U << 20;  // For the slices that are open.
   double small_run_particles_per_server = query_params::kSmallRunParticlesPerServer;
-  SortedSteps sorted_steps = SortedSteps::disk;
   // Asks the leader to keep a step that is about to become the latest. Runs on the loop, and may be unset.
   std::function<void(const StepKey&)> hold;
   SliceCopier copy_slice;  // If it is unset, every slice is rebuilt from the store.

@@ -357,15 +357,13 @@ TEST(Latest, ALargeRunMovesOnInTimeToAStepThatIsStoredForReading) {
 // Visitors stay on every step that has been the latest. A sorted slice takes about 0.8 MB here.
 class VisitedPool : public TestEngines {
  public:
-  VisitedPool(uint64_t memory_bytes, SortedSteps sorted_steps)
-      : TestEngines(3, 60'000,
-                    {.memory_bytes = memory_bytes, .small_run_particles_per_server = 0, .sorted_steps = sorted_steps}) {
+  explicit VisitedPool(uint64_t memory_bytes)
+      : TestEngines(3, 60'000, {.memory_bytes = memory_bytes, .small_run_particles_per_server = 0}) {
     for (uint64_t newest = 1; newest <= 24; ++newest) {
       step();
       show(0, 3);
       run(4s);
       const uint64_t visited = latest(0).value();
-      most_lag = std::max(most_lag, newest - visited);
       if (answers.contains(visited)) continue;
       *config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {visited}, 2);
       answers[visited] = sums(*this, 0, visited);
@@ -377,25 +375,17 @@ class VisitedPool : public TestEngines {
   std::string written() const {
     std::string letters;
     for (const auto& entry : answers) {
-      letters += hosts[1].store.has_base(1, {SampleRun::kRun, {entry.first}, Epoch{1}}) ? 'w' : '-';
+      letters += hosts[1].store.may_have_sorted(1, {SampleRun::kRun, {entry.first}, Epoch{1}}) ? 'w' : '-';
     }
     return letters;
   }
 
   std::map<uint64_t, Bytes> answers;
-  uint64_t most_lag = 0;
 };
 
 TEST(SortedSteps, AreWrittenOnlyWhenTheyMustLeaveTheMemory) {
-  EXPECT_THAT(VisitedPool(100 << 20, SortedSteps::disk).written(), testing::MatchesRegex("-{5,8}"));
-  EXPECT_THAT(VisitedPool(3 << 20, SortedSteps::disk).written(), testing::MatchesRegex("w{3,6}-{2,3}"));
-  EXPECT_THAT(VisitedPool(3 << 20, SortedSteps::memory).written(), testing::MatchesRegex("-{5,8}"));
-}
-
-TEST(SortedSteps, WithoutThemLatestIsFreshAndNothingIsWritten) {
-  const VisitedPool pool(3 << 20, SortedSteps::none);
-  EXPECT_EQ(pool.written(), std::string(24, '-'));
-  EXPECT_EQ(pool.most_lag, 0U);
+  EXPECT_THAT(VisitedPool(100 << 20).written(), testing::MatchesRegex("-{5,8}"));
+  EXPECT_THAT(VisitedPool(3 << 20).written(), testing::MatchesRegex("w{3,6}-{2,3}"));
 }
 
 TEST(Latest, CountsTheTimeInWhichTheRunStoodStill) {

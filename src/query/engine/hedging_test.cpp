@@ -121,22 +121,21 @@ TEST(Hedging, ASmallQueryDoesNotWaitBehindThePublisher) {
   EXPECT_LT(timed.took, 20ms);
 }
 
-// The backup's threads for replays are stuck, so it can stand in only if it needs none.
-TEST(Hedging, ABackupHasIndexedTheLogOfAVisitedStepBeforeItsOwnerFails) {
+TEST(Hedging, ABackupReplaysALargeSliceForAStuckOwnerButNotForABusyOne) {
   TestEngines pool(3, 180'000);
-  for (int step = 0; step < 3; ++step) pool.step();
-  *pool.config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {3}, 2);
+  pool.step();
   pool.show(0, 3);
-  const pb::QueryTask task = picking({pool.sample.particles(1).id[7]});
-  const Tally from_owner = ask(pool, task, 3).found;
-  pool.run(query_params::kIndexAheadEvery + 1s);
-  occupy(pool.hosts[2], WorkClass::preparing);
-  occupy(pool.hosts[2], WorkClass::indexing);
-  pool.cut_off({1});
-  const Timed timed = ask(pool, task, 3);
-  EXPECT_EQ(timed.found.count, 1U);
-  EXPECT_EQ(timed.found, from_owner);
-  EXPECT_LT(timed.took, 400ms);
+  const Tally whole = ask(pool, picking(), 1).found;
+  pool.hosts[1].executor.job_time = 100ms;
+  for (int piece = 0; piece < 30; ++piece) {
+    pool.hosts[1].engine.scheduler().submit({.work_class = WorkClass::small, .run = [] { return 0; }});
+  }
+  EXPECT_GE(ask(pool, picking(), 1).took, 3s);
+
+  pool.hosts[1].executor.job_time = 1h;
+  const Timed timed = ask(pool, picking(), 1);
+  EXPECT_EQ(timed.found, whole);
+  EXPECT_LT(timed.took, 1500ms);
 }
 
 }  // namespace

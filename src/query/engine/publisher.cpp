@@ -16,7 +16,7 @@ void Publisher::wait() {
   const PoolView view = view_->for_run(in_demand_.value_or(0));
   if (!in_demand_ || view.leader != view.self || latest_.is_always_newest(*in_demand_)) {
     stage_ = Stage::idle;
-  } else if (latest_.lag_left(*in_demand_) > publishing_time_ + kRaiseBeforeMaxLag) {
+  } else if (latest_.lag_left(*in_demand_) > kPublishingTime + kRaiseBeforeMaxLag) {
     stage_ = Stage::waiting;
     net_.overlay.clock().after(kCheckLagEvery, lifetime_.guard([this] { wait(); }));
   } else {
@@ -30,11 +30,8 @@ void Publisher::index(const StepKey& step) {
   stage_ = Stage::indexing;
   net_.overlay.event("published a step for queries");
   if (hold_) hold_(step);
-  net_.overlay.clock().after(publishing_time_, lifetime_.guard([this, step] { raise(step); }));
-  publish(step, next_latest_, [this, began = net_.overlay.clock().now()] {
-    const Duration took = net_.overlay.clock().now() - began;
-    publishing_time_ = std::clamp(took + kSparePublishingTime, kMinPublishingTime, kMaxPublishingTime);
-  });
+  net_.overlay.clock().after(kPublishingTime, lifetime_.guard([this, step] { raise(step); }));
+  publish(step, next_latest_);
 }
 
 // The store would index a kept step only once it is old, and would then have to replay its log.
@@ -45,18 +42,18 @@ void Publisher::notice_view() {
   const std::optional<Step> kept = newest_kept_step(view.config->retention(), view.selected, view.history().end());
   if (!kept || latest_.is_always_newest(view.selected)) return;
   const StepKey newest{view.selected, *kept};
-  if (std::exchange(newest_kept_, newest) != newest) publish(newest, next_kept_, [] {});
+  if (std::exchange(newest_kept_, newest) != newest) publish(newest, next_kept_);
 }
 
-void Publisher::publish(const StepKey& step, net::Handle& scan, const Task& ended) {
+void Publisher::publish(const StepKey& step, net::Handle& scan) {
   // A provisional map could lack an owner, whose backups would then index and write its slices.
-  locator_.locate({step}, true, [this, &scan, ended](const QueryOutcome<StepMaps>& outcome) {
+  locator_.locate({step}, true, [this, &scan](const QueryOutcome<StepMaps>& outcome) {
     const auto* maps = std::get_if<StepMaps>(&outcome);
     if (maps == nullptr) return;
     ScanRequest request{.maps = *maps, .parts = parts_touched(*maps, {})};
     request.task.set_publish(true);
     request.task.set_urgency(pb::QueryTask::WIDE);
-    scan = start_scan(net_, locator_, view_, std::move(request), [ended](const auto&) { ended(); });
+    scan = start_scan(net_, locator_, view_, std::move(request), [](const auto&) {});
   });
 }
 

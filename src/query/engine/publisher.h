@@ -7,7 +7,6 @@
 
 #include "query/engine/latest.h"
 #include "query/engine/scan.h"
-#include "query/params.h"
 
 namespace driftwell {
 
@@ -29,7 +28,7 @@ class Publisher {
 
   void wait();
   void index(const StepKey& step);
-  void publish(const StepKey& step, net::Handle& scan, const Task& ended);
+  void publish(const StepKey& step, net::Handle& scan);
   void raise(const StepKey& step);
 
   net::Endpoint& net_;
@@ -40,7 +39,6 @@ class Publisher {
 
   Stage stage_ = Stage::idle;
   std::optional<RunId> in_demand_;
-  Duration publishing_time_ = query_params::kMinPublishingTime;
   StepKey newest_kept_;
   net::Handle next_latest_;  // The scans that sort the two kinds of step for reading.
   net::Handle next_kept_;

@@ -11,7 +11,6 @@
 #include "query/holder/log_indexer.h"
 #include "query/holder/slice_cache.h"
 #include "query/scheduler.h"
-#include "query/sorted_steps.h"
 
 namespace driftwell {
 
@@ -20,10 +19,7 @@ class Holder {
  public:
   // Keeps the references. `view` is always the newest.
   Holder(net::Endpoint& net, Store& store, QueryScheduler& scheduler, const ViewPtr& view, uint64_t memory_bytes,
-         SortedSteps sorted_steps, SliceCopier copy_slice);
-
-  // To be called whenever `view` has changed.
-  void notice_view() { logs_.notice_view(); }
+         SliceCopier copy_slice);
 
  private:
   struct ParsedTask;
@@ -60,7 +56,6 @@ class Holder {
   const ViewPtr& view_;
   SliceCache slices_;
   LogIndexer logs_;
-  const SortedSteps sorted_steps_;
   const SliceCopier copy_slice_;
 
   struct Waiter {

@@ -5,7 +5,8 @@
 // exists only in memory costs far more to make again than blocks do, so such slices may keep up to half. For the same
 // reason, the logs through which IDs are followed may keep up to a third.
 //
-// An owner's new slice is *reserved*: it is freed last, so that eviction.h can first decide what becomes of it.
+// To write a sorted slice costs less than to rebuild it once. So a new one is *reserved*: it is freed last, and
+// `make_room` has it written first if visitors may still need it.
 #pragma once
 
 #include <functional>
@@ -33,16 +34,15 @@ class SliceCache {
   // in bulk, and not just for a few IDs.
   void put(const SliceKey& key, std::shared_ptr<ServedSlice> slice, bool scanned);
   void erase(const SliceKey& key) { entries_.erase(key); }
-  // Whether the slice is scanned often, in any of its steps.
-  bool is_busy(SliceId slice) const;
 
   // As `put`, for a slice that exists only in memory.
   void reserve(const SliceKey& key, std::shared_ptr<ServedSlice> slice);
   void end_reservation(const SliceKey& key);
   // What must happen before a slice of that size can be reserved.
   struct Shortage {
-    std::vector<SliceKey> leaving;  // The oldest reserved slices of pinned steps. The caller ends their reservations.
-    bool remains = false;           // Even then there is no room.
+    // The oldest reserved slices that have visitors. The caller writes them, and then ends their reservations.
+    std::vector<std::pair<SliceKey, std::shared_ptr<ServedSlice>>> leaving;
+    bool remains = false;  // Even then there is no room.
   };
   Shortage make_room(uint64_t bytes);
 
@@ -57,6 +57,8 @@ class SliceCache {
     Instant used{};
     Instant scanned{};
     bool is_reserved = false;
+    bool is_leaving = false;
+    uint64_t bytes = 0;  // When it was last put.
   };
   struct LogEntry {
     std::shared_ptr<IndexedLog> log;
@@ -72,7 +74,6 @@ class SliceCache {
   Clock& clock_;
   const uint64_t max_bytes_;
   const std::function<bool(const Version&)> is_pinned_;
-  std::map<SliceId, double> scans_;  // They fade with each sweep.
   std::map<SliceKey, Entry> entries_;
   std::map<SliceKey, LogEntry> logs_;
   bool sweep_due_ = false;

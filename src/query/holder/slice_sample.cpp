@@ -43,6 +43,4 @@ SliceSample SliceSample::draw(const ServedSlice& slice, uint64_t salt) {
   return sample;
 }
 
-size_t SliceSample::bytes() const { return particles.size() * sizeof(Particle); }
-
 }  // namespace driftwell

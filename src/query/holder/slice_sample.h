@@ -1,4 +1,4 @@
-// A fixed sample of a slice, unpacked and in memory. It has the particles that `sample=kFixedSampleShare` selects.
+// A fixed sample of a slice, which stays in memory. It has the particles that `sample=kFixedSampleShare` selects.
 // Samples by the hash of the ID are nested, so it also holds every smaller sample, and a scan for one reads nothing
 // else.
 #pragma once
@@ -13,7 +13,7 @@ namespace driftwell {
 
 class ServedSlice;
 
-// It takes under a byte of memory for each particle of the slice. journal/cheap-wide-queries.md compares it with
+// Packed, it takes half a byte of memory for each particle of the slice. journal/cheap-wide-queries.md compares it with
 // summaries.
 constexpr double kFixedSampleShare = 1.0 / 64;
 
@@ -27,8 +27,6 @@ inline uint64_t hash_limit_of(double share) { return static_cast<uint64_t>(std::
 struct SliceSample {
   // Reads all of the slice. Blocks, and throws as ServedSlice does.
   static SliceSample draw(const ServedSlice& slice, uint64_t salt);
-
-  size_t bytes() const;
 
   uint64_t salt = 0;
   Particles particles;          // Block by block,
