@@ -144,6 +144,7 @@ def run_schedule(options):
              for fault in day.faults if fault.kind in actions
              for at_s, begins, action in zip((fault.start_s, fault.end_s), (True, False), actions[fault.kind])]
     print(json.dumps(dict(site_of_server=[each.site for each in day.servers], links=day.links,
+                          steps=sorted(steps, key=lambda step: step["at_s"]))))
 
 
 def run_client(options):
