@@ -74,3 +74,15 @@ without a forecast adds two hops. We did not measure new links apart from these.
 
 The first trial on 80 real machines with a slow founder never formed its pool. The founder handed the lead to a fast server that had only just asked to join. That server knew no
 members, so it could not win, and the founder was elected again 7 s later. A successor must now be enrolled, and a leader without a run does not step down for being slow.
+
+## Two kinds that remained
+
+[Later days on 80 machines](days-on-80-machines.md) still had up to eight epochs without a fault, of two kinds.
+
+**At the start of a run,** each of five starts had at least one. In the last, there were five, and only one of the accused had stood still. All servers were sending and receiving 130 MB at once, through tunnels that use the same core, and a sound peer went unheard for up to 3.4 s or more.
+Each new epoch generated and sent the particles again. The flood also spoilt the CPU probes, so four of five such epochs changed the leader.
+Now silence is excused for as long as those bytes take at 12 MB/s, which is 11 s for two million particles, and ever less over the first 20 steps.
+We did not raise the suspicion timeout itself, since elections count in it and it shrinks only slowly.
+
+**Later,** servers with a tenth of a core stood still for 1.3 to 1.8 s while they answered queries. They owned no slices, so no step was waiting for them, and yet each ended an epoch. At 600 servers there are 30 of them.
+So we built a timeout for each peer after all. If steps are long, a link of which one end owns nothing gets up to two more timeouts.

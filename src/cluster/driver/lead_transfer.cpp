@@ -45,7 +45,8 @@ bool LeadTransfer::yield_if_slow(const Participants& participants, Epoch epoch) 
   if (participants.size() < kMinPoolForAFastLeader || own == participants.end() || has_whole_core(own->second)) {
     return false;
   }
-  if (lead_.config().runs().empty()) return false;
+  // A new leader must learn all speeds anew, and often moves the cuts for that.
+  if (lead_.config().runs().empty() || !own_speed_.surely_lacks_a_core()) return false;
   Participants fast = participants;
   std::erase_if(fast, [](const auto& entry) { return !has_whole_core(entry.second); });
   pb::Relief relief;

@@ -1,13 +1,16 @@
 #include "cluster/driver/links.h"
 
+#include <algorithm>
+
 #include "cluster/health/params.h"
 #include "store/wire.h"
 
 namespace driftwell {
 
-Links::Links(Context& context, Epoch epoch, Handler handler)
+Links::Links(Context& context, Epoch epoch, Handler handler, Grace grace)
     : context_(context),
       handler_(std::move(handler)),
+      grace_(std::move(grace)),
       channel_(context.net.overlay, epoch.value, std::bind_front(&Links::deliver, this)) {
   context_.net.overlay.take_usage();
 }
@@ -57,7 +60,8 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
 
   std::set<ServerId> slow;
   channel_.set_ack_delay(steps_are_late ? net::kProbeEvery : std::max(net::kMaxAckDelay, timeout));
-  for (const net::Channel::Wait& wait : channel_.tick()) {
+  for (net::Channel::Wait& wait : channel_.tick()) {
+    if (wait.silence > noticeable) wait.silence -= grace_(wait.peer);
     const int limit = !wait.established ? health::kFirstContactSilence
                       : wait.watched    ? health::kWatchedSilence
                                         : health::kUnwatchedSilence;
@@ -74,7 +78,9 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   const net::Topology& topology = overlay.topology();
   for (const ServerId peer : overlay.broken_links(health::kUnwatchedSilence * timeout)) {
     const bool same_group = &topology.group_of(peer) == &topology.group_of(context_.self);
-    if (same_group && topology.groups().size() > 1) add_silent(peer, false);
+    if (!same_group || topology.groups().size() == 1) continue;
+    if (std::ranges::count(overlay.broken_links(health::kUnwatchedSilence * timeout + grace_(peer)), peer) > 0)
+      add_silent(peer, false);
   }
   // The state of this server's other links helps the leader to see what the delays have in common. One broken link by
   // itself is gone around at no cost, but several in a late step are the start of a cut.

@@ -14,7 +14,9 @@ namespace driftwell {
 class Links {
  public:
   using Handler = std::function<void(ServerId from, pb::Message, SharedBytes payload)>;
-  Links(Context& context, Epoch epoch, Handler handler);
+  // How much of a peer's silence does not count.
+  using Grace = std::function<Duration(ServerId peer)>;
+  Links(Context& context, Epoch epoch, Handler handler, Grace grace);
   Links(const Links&) = delete;
 
   // A `payload` travels beside the message, and is never copied.
@@ -46,6 +48,7 @@ class Links {
 
   Context& context_;
   Handler handler_;
+  Grace grace_;
   net::Channel channel_;
   std::set<ServerId> gone_;
   Traffic traffic_;

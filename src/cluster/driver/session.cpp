@@ -9,6 +9,8 @@
 #include "cluster/catalog/runs.h"
 #include "cluster/consensus/log_replicator.h"
 #include "cluster/consensus/log_text.h"
+#include "cluster/health/grace.h"
+#include "cluster/health/params.h"
 
 namespace driftwell {
 namespace {
@@ -48,7 +50,8 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
       leader_(leader),
       handlers_(std::move(handlers)),
       epoch_(epoch),
-      links_(parts.context, epoch, std::bind_front(&Session::dispatch, this)),
+      links_(parts.context, epoch, std::bind_front(&Session::dispatch, this),
+             std::bind_front(&Session::grace_for, this)),
       active_(make_run_session(0)),
       failure_reports_(parts.context, epoch, leader) {
   parts.store_worker.abandon();
@@ -293,6 +296,21 @@ void Session::fail_in(uint32_t stint, const std::exception_ptr& failure) {
     failure_report.set_stuck(error.what());
   }
   complain(std::move(failure_report));
+}
+
+Duration Session::grace_for(ServerId peer) const {
+  if (!active_->worker()) return {};
+  const Layout& layout = *active_->layouts().rbegin()->second;
+  const MetadataLog& metadata = parts_.metadata;
+  const Duration timeout = parts_.context.suspicion_timeout;
+  Duration grace{};
+  if (!layout.is_worker || !std::ranges::binary_search(layout.workers, peer))
+    grace = grace_without_slices(parts_.step_pace.usual().value_or(Duration{}), timeout);
+  const uint64_t commits = metadata.history().end().value;
+  if (commits >= health::kStepsOfAStart || layout.workers.empty()) return grace;
+  const uint64_t particles = parts_.context.options.particle_weight *
+                             particles_of(*metadata.config(), metadata.histories(), active_run(*metadata.config()));
+  return std::max(grace, grace_at_the_start(particles / layout.workers.size(), commits, timeout));
 }
 
 void Session::report_delays(bool was_paused) {

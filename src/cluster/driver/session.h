@@ -77,6 +77,7 @@ class Session {
   void announce_active_servers(const Layout& layout);
   void watch_neighbours();
   bool has_left(ServerId server) const;
+  Duration grace_for(ServerId peer) const;
   void report_delays(bool was_paused);
   void fail_in(uint32_t stint, const std::exception_ptr& failure);
 

@@ -13,21 +13,24 @@ namespace {
 constexpr double kNearlyWholeCore = 0.6;
 constexpr Duration kProbeAgainAfter = std::chrono::seconds(15);
 
-double rounded(double share) { return share < kNearlyWholeCore ? share : 1; }
-
 }  // namespace
+
+void OwnSpeed::take_probe(double share) {
+  cpu_share_ = share < kNearlyWholeCore ? share : 1;
+  low_probes_ = cpu_share_ < 1 ? low_probes_ + 1 : 0;
+}
 
 void OwnSpeed::tick() {
   if (cpu_share_ < 1 && detector_.busy_s() > 0 && context_.now() >= next_probe_) {
     next_probe_ = context_.now() + kProbeAgainAfter;
-    context_.executor.cpu_probe(kCpuProbeSpan, [this](double share) { cpu_share_ = rounded(share); });
+    context_.executor.cpu_probe(kCpuProbeSpan, [this](double share) { take_probe(share); });
   }
 }
 
 void OwnSpeed::probe(Task done) {
   next_probe_ = context_.now() + kProbeAgainAfter;
   context_.executor.cpu_probe(kCpuProbeSpan, [this, began = context_.now(), done = std::move(done)](double share) {
-    cpu_share_ = rounded(share);
+    take_probe(share);
     if (cpu_share_ < 1) spdlog::info("This server gets only {:.0f}% of a core", 100 * share);
     detector_.cpu_probed(share, context_.now() - began);
     done();

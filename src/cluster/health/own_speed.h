@@ -17,15 +17,20 @@ class OwnSpeed {
   void tick();
   // Of a core, when this server last measured that, or 0 if it never has.
   double cpu_share() const { return cpu_share_; }
-  // Whether that is far less than it usually gets.
+  // A burst of traffic can take half of a sound core for a moment, so it takes a worse probe, or two in a row.
+  bool surely_lacks_a_core() const { return cpu_share_ < kShareOfAStraggler || low_probes_ > 1; }
+  // Whether its share is far less than it usually gets.
   bool has_lost_cpu() const { return detector_.has_lost_cpu(cpu_share_); }
   StragglerDetector& detector() { return detector_; }
   void describe(pb::NodeStatus& status) const;
 
  private:
+  void take_probe(double share);
+
   Context& context_;
   StragglerDetector detector_;
   double cpu_share_ = 0;
+  unsigned low_probes_ = 0;  // In a row.
   Instant next_probe_{};
 };
 

@@ -37,6 +37,13 @@ constexpr double kReportEvery = 1.0 / 4;
 constexpr int kWatchedSilence = 1;
 constexpr int kUnwatchedSilence = 3;
 constexpr int kFirstContactSilence = 6;
+// See grace.h. A server sends and receives a packed particle for each of its own. With two million each, sound virtual
+// machines were then silent for over 3.4 s, and the cuts had settled by the tenth step.
+constexpr double kFirstBytesPerParticle = 66;
+constexpr Duration kLongestFirstSilence = 15s;
+constexpr uint64_t kStepsOfAStart = 20;
+// At most. Servers with a tenth of a core stood still for up to 1.8 s, several times in a row.
+constexpr int kGraceWithoutSlices = 2;
 // A server names the links that have stalled within this time, when it answers an election or asks to join.
 constexpr int kTroubleRemembered = 2;
 
