@@ -1,13 +1,12 @@
 # A server without `--memory` ran out of memory
 
-**This bug is open.**
-
 **Found by.** [A working day on 80 machines](days-on-80-machines.md) of 4 GiB each, with 3d496ce.
 
 **How it showed.** A fast server grew from 2.7 to 3.7 GB in the eighth minute, as its particles rose from 3.5 to 4.9 million. It kept that memory when it had no particles left.
-The kernel killed it two minutes later, while replays ran. It started again and rejoined, and N and the identity sum held. The largest peak of version 0.5.0 on the same day was 2.6 GB.
+It fell silent twice, which cost two epochs, and the kernel killed it while replays ran. Four more servers passed 3.6 GB. N and the identity sum held.
 
-**Likely cause.** Without `--memory`, queries get a quarter of the machine and particles the other three quarters, which leaves nothing for the system or for gaps in the heap.
-That was safe while a run seldom filled its part. Hot slices, hedged walks and replays now use what the run leaves. We have not traced which of them grew here.
+**Cause.** Each use of memory had a budget of its own, and the budgets added up to the whole machine. None counted messages, work in progress or the gaps in the heap, and the heap gave nothing back.
 
-**What to try.** No fix has been tried. Count each use in the status, let the caches fill only what leaves a margin, and give memory back when a server loses its particles.
+**Fix.** [One account](one-memory-account.md), which measures the process.
+
+**Tests.** `env/memory_account_test.cpp`, `HotSlicesTest.MakeWayForTheParticlesOfAnotherRun`, and `test_servers_give_back_the_memory_of_particles_that_they_no_longer_own`.

@@ -10,6 +10,7 @@
 
 #include <fstream>
 
+#include "env/memory_account.h"
 #include "platform/files.h"
 #include "query/alerts.h"
 
@@ -112,6 +113,12 @@ void describe_process(Sheet& sheet) {
   std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
   sheet.gauge("process_resident_memory_bytes", "Memory in use.", resident_pages * ::getpagesize());
   sheet.gauge("process_peak_resident_memory_bytes", "The most that was ever in use.", usage.ru_maxrss << 10);
+  const MemoryAccount& account = MemoryAccount::of_process();
+  sheet.gauge("driftwell_particle_memory_bytes", "What the runs' particles should take.",
+              account.claimed(MemoryUse::particles));
+  sheet.gauge("driftwell_hot_slice_memory_bytes", "Backups that are kept in memory.",
+              account.claimed(MemoryUse::hot_slices));
+  sheet.gauge("driftwell_query_memory_bytes", "Slices that are open for queries.", account.claimed(MemoryUse::queries));
   std::error_code error;
   sheet.gauge("process_open_fds", "Open files and sockets.",
               std::distance(fs::directory_iterator("/proc/self/fd", error), {}));

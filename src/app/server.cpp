@@ -21,6 +21,7 @@
 #include "platform/folder_quota.h"
 #include "platform/http/http_server.h"
 #include "platform/machine.h"
+#include "platform/memory_watch.h"
 #include "platform/network/tcp_network.h"
 #include "platform/posix_disk.h"
 #include "platform/strangers.h"
@@ -184,7 +185,7 @@ class Server {
                       .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
     query.copy_slice = [this](auto&&... arguments) { node_->copy_slice(arguments...); };
     query.signed_alerts = [this] { return credentials_.access().alerts(); };
-    // The run may fill most of an owner's limit, but seldom most of a machine.
+    // The run may fill most of an owner's limit, but seldom most of a machine. If it does, the account allows less.
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit
                              : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
@@ -361,6 +362,7 @@ class Server {
   Descriptor lock_;
   EventLoop loop_;
   const Instant started_ = loop_.now();
+  MemoryWatch memory_watch_{MemoryAccount::of_process(), usable_memory_bytes(config_)};
   Credentials credentials_;
   CertificateRenewer certificate_renewer_;
   PeerAuthorizer peer_authorizer_{credentials_.access(), names_of(other_seeds(config_, credentials_))};

@@ -95,6 +95,7 @@ void HotSlices::settle() {
     entries_[record.info.slice].records.try_emplace(record.info.version, record);
   }
   std::erase_if(entries_, [](const auto& each) { return !each.second.state && each.second.records.empty(); });
+  room_ = std::min(most_room_, claim_.room());
   bytes_ = 0;
   for (const auto& [slice, entry] : entries_) bytes_ += entry.bytes();
   bool has_dropped_particles = false;
@@ -110,14 +111,13 @@ void HotSlices::settle() {
   for (const auto& [slice, entry] : entries_) {
     if (entry.state || std::ranges::any_of(entry.records, is_base)) hot_.insert(slice);
   }
+  claim_.set(bytes_);
   lock.unlock();
   if (has_dropped_particles) return_free_memory();
 }
 
 void HotSlices::set_room(uint64_t bytes) {
-  std::unique_lock lock(mutex_);
-  room_ = bytes;
-  lock.unlock();
+  most_room_ = bytes;
   settle();
 }
 
@@ -130,6 +130,7 @@ void HotSlices::clear() {
   was_short_ = false;
   const uint64_t freed = std::exchange(bytes_, 0);
   lock.unlock();
+  claim_.set(0);
   if (freed > 0) return_free_memory();
 }
 

@@ -9,6 +9,7 @@
 #include <set>
 #include <vector>
 
+#include "env/memory_account.h"
 #include "store/store.h"
 
 namespace driftwell {
@@ -16,7 +17,8 @@ namespace driftwell {
 // Used on Queue::compute, except where a method says otherwise. No method uses the disk.
 class HotSlices {
  public:
-  explicit HotSlices(const Store& store) : store_(store) {}
+  explicit HotSlices(const Store& store, MemoryAccount& account = MemoryAccount::of_process())
+      : store_(store), claim_(account, MemoryUse::hot_slices) {}
 
   // Any thread. Takes a record that is on its way to this server's store, if there is room.
   void add(const SliceRecord& record);
@@ -27,7 +29,7 @@ class HotSlices {
   // Any thread. Whether the record of that version has come to this server, even if it is not stored yet.
   bool has_come(SliceId slice, const Version& version) const;
 
-  // Drops slices until the rest fit. At first there is no room.
+  // Drops slices until the rest fit. At first there is no room. The account may allow less.
   void set_room(uint64_t bytes);
   void clear();
 
@@ -71,6 +73,8 @@ class HotSlices {
   const Store& store_;
   std::map<SliceId, Entry> entries_;
   Step no_reading_before_;
+  MemoryAccount::Claim claim_;
+  uint64_t most_room_ = 0;
 
   mutable std::mutex mutex_;  // Guards all below. It is never held while particles are computed.
   std::vector<SliceRecord> arrived_;

@@ -56,7 +56,8 @@ class HotSlicesTest : public testing::Test, Executor {
   SampleRun run_{2, kParticles, 1};
   MemoryDisk disk_;
   Store store_{disk_, {}};
-  HotSlices hot_{store_};
+  MemoryAccount account_;
+  HotSlices hot_{store_, account_};
   SliceWarmer warmer_{2, *this, Queue::compute, store_, hot_, run_.physics()};
   int reads_ = 0;
 
@@ -94,6 +95,16 @@ TEST_F(HotSlicesTest, StillHasTheCommittedStepAfterALoan) {
   EXPECT_TRUE(gives(0));
   run_ = committed;
   EXPECT_TRUE(gives(0));
+}
+
+TEST_F(HotSlicesTest, MakeWayForTheParticlesOfAnotherRun) {
+  account_.measured(0, 100 * kBytesOfBoth);
+  take_steps(2);
+  EXPECT_EQ(account_.claimed(MemoryUse::hot_slices), kBytesOfBoth);
+  MemoryAccount::Claim replay(account_, MemoryUse::particles);
+  replay.set(75 * kBytesOfBoth);
+  take_steps(1);
+  EXPECT_EQ(hot_.bytes(), 0U);
 }
 
 TEST_F(HotSlicesTest, IsNoCopy) {

@@ -163,25 +163,28 @@ void LocalDomain::keep_backed_up_slices_hot(const Layout& layout, Step step) {
   }
 }
 
-// The arrivals are not yet in `slices_`.
-uint64_t LocalDomain::bytes_for_owned(uint64_t arrivals) {
-  uint64_t owned = arrivals;
-  for (const auto& [id, slice] : slices_) owned += slice.stepper.particles().size();
-  most_owned_ = std::max(most_owned_, owned);
-  const double reserved =
-      std::max(static_cast<double>(arrivals), kShareOfArrivalsReserved * static_cast<double>(owned));
-  return static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
-                               reserved * balance::kMemoryBytesArrived);
+uint64_t LocalDomain::owned_count() const {
+  uint64_t count = 0;
+  for (const auto& [id, slice] : slices_) count += slice.stepper.particles().size();
+  return count;
 }
 
-// Guests and hot slices make way for the owned particles.
+// Guests and hot slices make way for the owned particles. The arrivals are not yet in `slices_`.
 void LocalDomain::fit_hot_slices(uint64_t arrivals) {
-  owned_bytes_ = bytes_for_owned(arrivals);
+  const uint64_t owned = owned_count() + arrivals;
+  most_owned_ = std::max(most_owned_, owned);
+  const auto bytes_with = [&](double arriving) {
+    return static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
+                                 arriving * balance::kMemoryBytesArrived);
+  };
+  used_bytes_ = bytes_with(static_cast<double>(arrivals));
+  owned_bytes_ = std::max(used_bytes_, bytes_with(kShareOfArrivalsReserved * static_cast<double>(owned)));
   if (memory_bytes_ != 0 && owned_bytes_ + guests_bytes_ > memory_bytes_) free_guests_memory();
   leave_the_rest_to_hot_slices();
 }
 
 void LocalDomain::leave_the_rest_to_hot_slices() {
+  claim_.set(used_bytes_ + guests_bytes_);
   const uint64_t needed = owned_bytes_ + guests_bytes_;
   hot_.set_room(memory_bytes_ == 0 ? UINT64_MAX : memory_bytes_ - std::min(memory_bytes_, needed));
 }
@@ -189,6 +192,15 @@ void LocalDomain::leave_the_rest_to_hot_slices() {
 void LocalDomain::stand_by(const Assignment& assignment, Step committed) {
   take_ownership(assignment, committed);
   slices_.clear();
+  fit_hot_slices();
+}
+
+void LocalDomain::free_passes() {
+  if (std::exchange(most_owned_, 0) == 0) return;
+  DW_CHECK(!pass_);
+  finished_pass_.reset();
+  free_guests_memory();
+  gravity_ = std::make_unique<Gravity>(physics_);
   fit_hot_slices();
 }
 
@@ -239,6 +251,7 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
     SliceRecord& record = output.deliveries[i].record;
     record.payload = base_of(slices_.at(record.info.slice).stepper, physics_);
   });
+  if (2 * owned_count() < most_owned_) free_passes();
   output.preview = preview(assignment);
   output.targets = targets_;
   output.takeovers = std::exchange(takeovers_, {});

@@ -125,6 +125,8 @@ class LocalDomain {
 
   // A step in which this server owns nothing.
   void stand_by(const Assignment& assignment, Step committed);
+  // Gives back the memory of the force passes. Nobody may need the finished one any more.
+  void free_passes();
 
   // After an error the slices in memory cannot be trusted. The finished pass stays, as others may still need it.
   void clear();
@@ -154,7 +156,7 @@ class LocalDomain {
   void load(SliceId slice, const Version& version, HotSlices::Use use);
   void keep_backed_up_slices_hot(const Layout& layout, Step step);
   void free_guests_memory();
-  uint64_t bytes_for_owned(uint64_t arrivals);
+  uint64_t owned_count() const;
   void fit_hot_slices(uint64_t arrivals = 0);
   void leave_the_rest_to_hot_slices();
   GuestTurn give_up_guest(const Error& error);
@@ -174,8 +176,10 @@ class LocalDomain {
   std::map<SliceId, Slice> slices_;
   std::map<SliceId, SliceState> prepared_;
   HotSlices hot_;
+  MemoryAccount::Claim claim_{MemoryAccount::of_process(), MemoryUse::particles};
   uint64_t memory_bytes_;
-  uint64_t owned_bytes_ = 0;            // What is set aside for the owned particles.
+  uint64_t used_bytes_ = 0;             // By the owned particles and their arrivals.
+  uint64_t owned_bytes_ = 0;            // What is set aside for them, with room for more arrivals.
   uint64_t most_owned_ = 0;             // `gravity_` keeps the memory for so many particles.
   Takeovers takeovers_;                 // Since the last StepOutput.
   std::map<Route, Particles> staying_;  // Migrants between this server's own slices.

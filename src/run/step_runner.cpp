@@ -352,11 +352,14 @@ std::optional<Job> StepRunner::begin_step() {
   context_.distribution.reset();
   context_.black_holes_known_to.reset();
   replicator_.send_all();
-  return Job{"drift",
-             [&domain = context_.domain, assignment = found->second, committed = committed_] {
-               domain.stand_by(*assignment, committed);
-             },
-             [this] { end_step({}); }};
+  if (finished_pass_ && finished_pass_->round.step <= committed_) finished_pass_.reset();
+  return Job{
+      "drift",
+      [&domain = context_.domain, assignment = found->second, committed = committed_, is_done = !finished_pass_] {
+        domain.stand_by(*assignment, committed);
+        if (is_done) domain.free_passes();
+      },
+      [this] { end_step({}); }};
 }
 
 std::optional<Job> StepRunner::draw_sample() {

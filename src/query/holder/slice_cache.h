@@ -12,6 +12,7 @@
 #include <map>
 
 #include "env/lifetime.h"
+#include "env/memory_account.h"
 #include "env/runtime.h"
 #include "query/holder/served_slice.h"
 #include "store/indexed_log.h"
@@ -21,9 +22,11 @@ namespace driftwell {
 // Used on the loop.
 class SliceCache {
  public:
-  // A reserved slice stays without being used for as long as `is_pinned` says so of its step.
-  SliceCache(Clock& clock, uint64_t max_bytes, std::function<bool(const Version&)> is_pinned)
-      : clock_(clock), max_bytes_(max_bytes), is_pinned_(std::move(is_pinned)) {}
+  // A reserved slice stays without being used for as long as `is_pinned` says so of its step. The account may allow
+  // less than `max_bytes`.
+  SliceCache(Clock& clock, uint64_t max_bytes, std::function<bool(const Version&)> is_pinned,
+             MemoryAccount& account = MemoryAccount::of_process())
+      : clock_(clock), claim_(account, MemoryUse::queries), most_bytes_(max_bytes), is_pinned_(std::move(is_pinned)) {}
 
   // Null unless the slice is open.
   std::shared_ptr<ServedSlice> find(const SliceKey& key) const;
@@ -68,9 +71,13 @@ class SliceCache {
   uint64_t log_bytes() const;
   void free_one_log();
   void sweep_later();
+  void follow_account_later();
 
   Clock& clock_;
-  const uint64_t max_bytes_;
+  MemoryAccount::Claim claim_;
+  const uint64_t most_bytes_;
+  uint64_t max_bytes_ = most_bytes_;  // What the account allows of that.
+  bool follows_account_ = false;
   const std::function<bool(const Version&)> is_pinned_;
   std::map<SliceId, double> scans_;  // They fade with each sweep.
   std::map<SliceKey, Entry> entries_;

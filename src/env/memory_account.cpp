@@ -1,0 +1,59 @@
+#include "env/memory_account.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace driftwell {
+namespace {
+
+// Shares of the limit. The caches fill the memory up to the first. Free memory goes back to the system from the second
+// on. A heap with 1 GB of changing slices had gaps of half as much, and to give them back costs page faults later.
+constexpr double kAim = 0.75, kTrimAbove = 0.88;
+// Queries need some slices open to be answered at all. The particles are never planned to take this part.
+constexpr double kLeastForQueries = 1.0 / 16;
+constexpr uint64_t kBytesWorthATrim = 32 << 20;
+
+uint64_t part(double share, uint64_t bytes) { return static_cast<uint64_t>(share * static_cast<double>(bytes)); }
+uint64_t excess(uint64_t bytes, uint64_t over) { return bytes - std::min(bytes, over); }
+
+}  // namespace
+
+MemoryAccount& MemoryAccount::of_process() {
+  static MemoryAccount account;
+  return account;
+}
+
+void MemoryAccount::Claim::set(uint64_t bytes) {
+  const uint64_t before = std::exchange(bytes_, bytes);
+  account_.claimed_[static_cast<size_t>(use_)] += bytes - before;
+}
+
+uint64_t MemoryAccount::all_claimed() const {
+  return claimed(MemoryUse::particles) + claimed(MemoryUse::hot_slices) + claimed(MemoryUse::queries);
+}
+
+uint64_t MemoryAccount::room_for(MemoryUse use) const {
+  const uint64_t limit = limit_;
+  if (limit == 0) return UINT64_MAX;
+  uint64_t taken = unclaimed_;
+  for (size_t earlier = 0; earlier < static_cast<size_t>(use); ++earlier) taken += claimed_[earlier];
+  return std::max(excess(part(kAim, limit), taken), use == MemoryUse::queries ? part(kLeastForQueries, limit) : 0);
+}
+
+// Memory that a cache has freed stays resident. If it counted as unclaimed, each cut would call for the next. So that
+// figure rises only after a trim.
+bool MemoryAccount::measured(uint64_t resident, uint64_t limit) {
+  limit_ = limit;
+  const uint64_t now_claimed = all_claimed();
+  if (resident < part(kAim, limit)) unclaimed_ = std::min<uint64_t>(unclaimed_, excess(resident, now_claimed));
+  most_claimed_ = std::max(most_claimed_, now_claimed);
+  const bool has_freed_much = most_claimed_ - now_claimed > std::max(kBytesWorthATrim, now_claimed);
+  return has_freed_much || resident > part(kTrimAbove, limit);
+}
+
+void MemoryAccount::trimmed(uint64_t resident) {
+  most_claimed_ = all_claimed();
+  unclaimed_ = excess(resident, most_claimed_);
+}
+
+}  // namespace driftwell
