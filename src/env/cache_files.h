@@ -6,7 +6,7 @@
 
 namespace driftwell {
 
-inline constexpr std::string_view kCacheFilePrefix = "cache-";
+inline constexpr std::string_view kCacheFilePrefix = "driftwell-cache-";
 
 inline bool is_cache_file(std::string_view name) { return name.starts_with(kCacheFilePrefix); }
 
