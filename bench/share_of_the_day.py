@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Plays a local working day in which each of a few servers holds as much query work as one of 80 would.
 
-    share_of_the_day.py --servers 3 --particles 3e6 --no-speeds --no-faults ...     the options of `working_day.py local`
+    share_of_the_day.py --servers 3 --particles 3e6 --no-speeds --no-faults ...   options as in `working_day.py local`
 
 A wide query scans the same part of every server in a pool of any size, and every list of IDs reaches every server. But
 the particles of lists and cutouts are shared among all servers. So lists are made shorter, and cutouts rarer.
