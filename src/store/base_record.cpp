@@ -17,9 +17,17 @@ Bytes base_payload(Bytes particles, ByteView last_kicks) {
   if (last_kicks.empty()) return particles;
   ByteWriter trailer;
   trailer.put<uint64_t>(last_kicks.size());
-  particles.reserve(particles.size() + last_kicks.size() + trailer.size() + kMagic.size());
-  particles.append(last_kicks).append(trailer.take()).append(kMagic);
-  return particles;
+  // A string that grows takes twice its size, and a sorted slice stays in memory for minutes.
+  const size_t size = particles.size() + last_kicks.size() + trailer.size() + kMagic.size();
+  Bytes payload;
+  if (particles.capacity() >= size) {
+    payload = std::move(particles);
+  } else {
+    payload.reserve(size);
+    payload += particles;
+  }
+  payload.append(last_kicks).append(trailer.take()).append(kMagic);
+  return payload;
 }
 
 BaseParts split_base_payload(ByteView payload) {

@@ -50,3 +50,11 @@ def test_hot_slices_give_way_when_a_server_must_own_more(tmp_path):
             if name:
                 labs.servers[name].kill()
         assert max(peak_bytes(labs.servers[name]) for name in "abc") <= MEMORY
+
+
+def test_servers_give_back_the_memory_of_particles_that_they_no_longer_own(tmp_path):
+    with pool_of(tmp_path, "ab") as labs:
+        labs.operate("submit", "--ic", "merger:n=600000", "--steps", 3, "--balance", "fixed", "--share", 0.5)
+        wait_until(lambda: status_of(labs)["step"] == 3, "the last step", 3 * TIMEOUT_S)
+        wait_until(lambda: all(memory_of(each)["RssAnon"] < peak_bytes(each) / 2 for each in labs.servers.values()),
+                   "half of the memory to be given back")
