@@ -90,6 +90,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Deleting etcd](deleting-etcd.md): it decided nothing, and no existing engine fits.
 - [Runs side by side](runs-side-by-side.md): replays and shared runs advance within the epoch, and nothing takes turns.
+- [Researchers' own runs](submitters.md): keys, limits, fair shares and suites.
+- [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.
 - [Six layers in `src/cluster`](layers-of-the-cluster.md): the build enforces their order, and the leader only joins its parts.
 - [Disposable etcd](disposable-etcd.md) (replaced): councils were thrown away, never repaired.
 - [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
@@ -466,7 +468,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
 - [The address of `run --listen` cut a slow query after 90 s](bug-proxy-cuts-slow-queries.md)
 - [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
-- [The cluster configuration grows with each deleted run (open)](bug-deletions-fill-the-configuration.md)
+- [The cluster configuration grew with each deleted run](bug-deletions-fill-the-configuration.md)
 - [The end of a track went backward](bug-tracks-went-backward.md)
 - [The end of one pinned block could cost another its replayed step](bug-inner-block-costs-a-replayed-pin.md)
 - [The end of one pinned block could cost another its step](bug-inner-block-costs-the-pin.md)

@@ -1,15 +1,16 @@
-# The cluster configuration grows with each deleted run (open)
+# The cluster configuration grew with each deleted run
 
 **Found by.** An independent tester of long use.
 
-**How it shows.** Each `submit --replace` added about 1,300 bytes to the configuration for good. By reading, after some 4,000 of them the leader would have refused every new token, since the configuration was full.
+**Cause.** The configuration kept the signed order that deleted each run, of several hundred bytes, for good. A server that has been away needs proof that a run is gone, and every server needs it to refuse the run's old submission.
 
-**Cause.** The configuration keeps the signed order that deleted each run. For a replacement that was the whole submission.
+**What was rejected.** A signed list of the living runs, or a date before which all are gone, would come from a server, and a hostile one could have any run deleted by leaving it out.
+Forgetting orders after a week would let a hostile leader delete runs on every server that has been stopped for that long.
 
-**What is fixed.** Deletions no longer count towards that limit, which has no test. A replacement's entry gives way to a plain deletion, of a few hundred bytes, when the run [goes for good](bug-member-deletes-a-run.md).
+**Fix.** Runs are numbered in the order of their submission, and every server now checks that a number is used once and never changes. Each deletion names the numbers of all deleted runs, as ranges.
+The command line takes those from the earlier orders, whose signatures it checks, so an order covers no run that its signer has not deleted. It also names the date of the last earlier deletion, and no submission from before then counts as new.
+The leader then drops the earlier orders. What stays is one order for the operators and one for each submitter, with a range for each unbroken series of the runs that they deleted.
 
-**What is left.** Those bytes stay. A server that has been away needs the order to believe that a run is gone, and a server with an empty disk needs it to refuse the run's old submission. One signed list of the living
-runs could stand for all earlier deletions. But the operator's machine would have that list from a server, and a hostile one could then have a run deleted by leaving it out. Any other summary has the same flaw. If it is shorter than the list of deleted IDs, it covers some runs that
-the signer has not seen deleted, such as all that were submitted between two dates. Servers that know such a run to be alive cannot refuse the summary either, since that is also how it looks to a server that has been away. A lost run is worse than these bytes.
+The number of the run that is being deleted is a server's word, as the ID that belongs to its name has always been. Orders of earlier releases are not forgotten.
 
-**Test.** `tests/known_issues/test_many_deleted_runs.py`.
+**Tests.** `tests/cluster/test_many_deleted_runs.py`, and `AForgottenRunStaysDeletedAndNoOtherGoesWithIt` for absent servers and hostile leaders.
