@@ -1,6 +1,5 @@
 """Researchers with a submitter's key run their own simulations beside the operator's."""
 
-import json
 import re
 import time
 
@@ -83,7 +82,7 @@ def test_limits_on_disk_and_a_revoked_key(runs):
     ada = Submitter(runs, "ada", "--disk", "460kB")  # Each run takes 0.1 MB.
     assert "needs an end" in ada.refusal("submit", "--ic", SMALL, "--keep-every", 5)
     assert "limit of 0.5 MB" in ada.refusal("submit", "--ic", SMALL, "--keep-every", 1, "--steps", 50)
-    assert "the first 4 of 5 runs are added" in ada.refusal("submit", "--ic", SMALL, "--name", "s", "--vary", "seed=1..5")
+    assert "first 4 of 5 runs are added" in ada.refusal("submit", "--ic", SMALL, "--name", "s", "--vary", "seed=1..5")
     wait_until(lambda: all(runs.listed()[f"s-seed-{seed}"]["step"] for seed in (1, 2, 3)), "three runs to advance")
     assert "behind 3 earlier runs of ada" in runs.get("s-seed-4", "status")["waiting"]
 
@@ -101,7 +100,7 @@ def test_cores_are_limited_and_counted(runs):
     began = time.monotonic()
     ada("submit", "--ic", "plummer:n=3000", "--name", "limited")
     bob("submit", "--ic", "plummer:n=3000", "--name", "free")
-    wait_until(lambda: bob.usage()["core_s"] > 1 and (runs.listed()["limited"]["step"] or 0) > 8, "both runs to advance")
+    wait_until(lambda: bob.usage()["core_s"] > 1 and (runs.listed()["limited"]["step"] or 0) > 8, "both to advance")
     bob("pause")
     step_s = bob.usage()["core_s"] / runs.listed()["free"]["step"]
     assert 0 < ada.usage()["core_s"] < 0.02 * (time.monotonic() - began + 1) + 10 * step_s
