@@ -19,6 +19,10 @@ struct Packet {
   SharedBytes body;  // May be null, or hundreds of megabytes. Sent without a copy.
 };
 
+// A transport cannot tell at once that a packet is stuck or lost.
+constexpr Duration kLossNoticedWithin = std::chrono::milliseconds(200);
+constexpr Duration kLossDoubtedFor = std::chrono::seconds(3);
+
 // May be called from any thread. Handlers run on the loop.
 class Network {
  public:
@@ -43,6 +47,9 @@ class Network {
   // For each peer whose link has a full queue, how much longer than usual the link may stand still although both ends
   // are well. A full queue drops packets, and the longer it is, the later they are sent again.
   virtual std::map<ServerId, Duration> expected_stalls() const { return {}; }
+  // A hint that the peer's machine has taken all packets for it that are older than kLossNoticedWithin, and that none
+  // has been lost within kLossDoubtedFor. It says nothing about the peer's process.
+  virtual bool has_delivered(ServerId /*peer*/) const { return false; }
 };
 
 }  // namespace driftwell

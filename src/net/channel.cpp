@@ -7,7 +7,9 @@ namespace driftwell::net {
 
 using Kind = pb::ChannelFrame;
 
-bool Channel::Peer::is_awaited() const { return watched || owing_since(); }
+bool Channel::Peer::is_behind() const {
+  return std::ranges::any_of(streams, [](const Stream& stream) { return stream.is_behind(); });
+}
 
 std::optional<Instant> Channel::Peer::owing_since() const {
   std::optional<Instant> oldest;
@@ -57,17 +59,18 @@ void Channel::send(ServerId to, Lane lane, Message message) {
   Peer& peer = await(to);
   Stream& stream = peer.streams[static_cast<size_t>(lane)];
   transmit(to, peer, lane, stream.sent(), message);
+  ++peer.unacknowledged_messages;
   peer.unacknowledged_bytes += message.body->size();
   const std::chrono::duration<double> transfer(static_cast<double>(message.body->size()) / kMinBytesPerSecond);
   stream.all_due = std::max(stream.all_due, clock_.now()) + std::chrono::duration_cast<Duration>(transfer);
   stream.unacknowledged.push_back({std::move(message), clock_.now(), stream.all_due});
 }
 
-void Channel::transmit(ServerId to, const Peer& peer, Lane lane, uint64_t number, const Message& message) {
+void Channel::transmit(ServerId to, Peer& peer, Lane lane, uint64_t number, const Message& message) {
   pb::Frame head = frame_with_counts(Kind::MESSAGE, peer);
   head.mutable_channel()->set_number(number);
   head.mutable_channel()->set_head(message.head);
-  overlay_.send(to, lane, std::move(head), message.body);
+  if (overlay_.send(to, lane, std::move(head), message.body) != to) peer.forwarded = clock_.now();
 }
 
 void Channel::receive(const Arrival& arrival) {
@@ -100,6 +103,7 @@ void Channel::take_counts(Peer& peer, const pb::ChannelFrame& frame) {
   for (int lane = 0; lane < std::min(frame.received_size(), static_cast<int>(kLanes)); ++lane) {
     Stream& stream = peer.streams[lane];
     for (; stream.acknowledged < std::min(frame.received(lane), stream.sent()); ++stream.acknowledged) {
+      --peer.unacknowledged_messages;
       peer.unacknowledged_bytes -= stream.unacknowledged.front().message.body->size();
       stream.unacknowledged.pop_front();
       peer.silent_since = clock_.now();
@@ -141,16 +145,29 @@ void Channel::watch(const std::set<ServerId>& peers) {
   }
 }
 
+// A stalled link shows in the transport, and a process that hangs is found by those who watch it.
+void Channel::ask_transport(ServerId server, Peer& peer) const {
+  const Instant now = clock_.now();
+  const Instant oldest = peer.owing_since().value_or(now);
+  peer.is_delivered = peer.incarnation != 0 && !peer.watched && !peer.is_behind() && peer.forwarded < oldest &&
+                      now - oldest < kMaxAckDelayIfDelivered && overlay_.has_delivered(server);
+  if (!peer.is_delivered) return;
+  peer.delivered_until = now - kLossNoticedWithin;
+  peer.silent_since = std::max(peer.silent_since, peer.delivered_until);
+}
+
 bool Channel::needs_ping(const Peer& peer) const {
   const Instant now = clock_.now();
   if (now - peer.pinged < kProbeEvery) return false;
   // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.
-  if (std::any_of(peer.streams.begin(), peer.streams.end(), std::mem_fn(&Stream::is_behind))) return true;
+  if (peer.is_behind()) return true;
+  if (peer.is_delivered) return peer.unacknowledged_bytes > kBulkyBytesIfDelivered;
   if (peer.unacknowledged_bytes > kBulkyBytes) return true;
   // A watched peer's own pings count as answers, so only one end of a link needs to ping.
   if (peer.watched && now - peer.answered >= kProbeEvery) return true;
   const bool acks_lazily = peer.incarnation != 0 && !peer.watched;
-  return now - peer.owing_since().value_or(now) >= (acks_lazily ? ack_delay_ : kProbeEvery);
+  const Instant in_doubt_since = std::max(peer.owing_since().value_or(now), peer.delivered_until);
+  return now - in_doubt_since >= (acks_lazily ? ack_delay_ : kProbeEvery);
 }
 
 void Channel::ping(ServerId server, Peer& peer) {
@@ -174,6 +191,7 @@ std::vector<Channel::Wait> Channel::tick() {
   std::vector<Wait> waits;
   for (auto& [server, peer] : peers_) {
     if (!peer.is_awaited()) continue;
+    ask_transport(server, peer);
     if (std::exchange(peer.excused_since, peer.silent_since) != peer.silent_since) peer.excused = {};
     peer.excused = std::max(peer.excused, overlay_.health().expected_stall(server));
     const Duration silence = clock_.now() - peer.silent_since - peer.excused;

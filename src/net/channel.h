@@ -2,8 +2,9 @@
 // and in order on its lane, for as long as both processes live.
 //
 // Small packets cost a server as much CPU as its large ones, so acknowledgements are lazy: they ride on messages that
-// go the other way, and a peer is pinged for one only when it is overdue. A message is sent again only once it is known
-// to be lost. The channel never gives up on a peer. It reports who keeps it waiting, and its owner decides what to do.
+// go the other way. A peer is pinged for one only when it is overdue, and later still if the transport has seen no
+// trouble. A message is sent again only once it is known to be lost. The channel never gives up on a peer. It reports
+// who keeps it waiting, and its owner decides what to do.
 #pragma once
 
 #include <array>
@@ -82,7 +83,11 @@ class Channel {
     uint64_t incarnation = 0;  // 0 until it has been heard.
     bool watched = false;
     bool established = false;
+    size_t unacknowledged_messages = 0;
     size_t unacknowledged_bytes = 0;
+    bool is_delivered = false;  // The transport's word is taken for those, as of the last tick.
+    Instant delivered_until{};
+    Instant forwarded{};  // When a message last went through another server, for which the transport cannot speak.
     Instant silent_since{};
     // The longest stall that a full queue has explained since `excused_since`, which follows `silent_since`.
     Duration excused{};
@@ -90,7 +95,8 @@ class Channel {
     Instant pinged{};
     Instant answered{};
 
-    bool is_awaited() const;
+    bool is_awaited() const { return watched || unacknowledged_messages > 0; }
+    bool is_behind() const;
     // When the oldest message that it has not acknowledged was sent.
     std::optional<Instant> owing_since() const;
     Duration overdue(Instant now) const;
@@ -99,7 +105,8 @@ class Channel {
   Peer& await(ServerId server);
   pb::Frame frame(pb::ChannelFrame::Kind kind, uint64_t number = 0) const;
   pb::Frame frame_with_counts(pb::ChannelFrame::Kind kind, const Peer& peer) const;
-  void transmit(ServerId to, const Peer& peer, Lane lane, uint64_t number, const Message& message);
+  void transmit(ServerId to, Peer& peer, Lane lane, uint64_t number, const Message& message);
+  void ask_transport(ServerId server, Peer& peer) const;
   bool needs_ping(const Peer& peer) const;
   void ping(ServerId server, Peer& peer);
   void take_counts(Peer& peer, const pb::ChannelFrame& frame);

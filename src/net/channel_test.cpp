@@ -62,6 +62,48 @@ TEST_F(ChannelTest, DoesNotRepeatAMessageThatIsOnlySlow) {
   EXPECT_EQ(bodies, 1);
 }
 
+class DeliveredChannelTest : public ChannelTest {
+ protected:
+  DeliveredChannelTest() {
+    send(0);
+    run(1s);
+    pool_.delivered = {2};
+  }
+};
+
+TEST_F(DeliveredChannelTest, SpendsNoPingOnWhatTheTransportHasDelivered) {
+  int packets = 0;
+  pool_.filter = [&](ServerId, ServerId, const pb::Frame& frame, auto&) {
+    return packets += frame.has_channel(), true;
+  };
+  channels_[0].set_ack_delay(kProbeEvery);
+  send(1);
+  EXPECT_LE(run(3s).at(0).silence, kLossNoticedWithin);
+  EXPECT_EQ(packets, 1);
+}
+
+TEST_F(DeliveredChannelTest, CountsASilenceFromTheSendingIfTheLinkProvesBroken) {
+  pool_.silent = {2};
+  send(1);
+  run(kLossNoticedWithin);
+  pool_.delivered.clear();
+  EXPECT_EQ(run(1s).at(0).silence, 1s + kLossNoticedWithin);
+}
+
+TEST_F(DeliveredChannelTest, RepairsALossThatTheTransportHasNotSeen) {
+  pool_.silent = {2};
+  send(1);
+  pool_.silent.clear();
+  EXPECT_TRUE(run(kMaxAckDelayIfDelivered + 2s).empty());
+  EXPECT_EQ(received_, (std::vector{0, 1}));
+}
+
+TEST_F(DeliveredChannelTest, ReportsAWatchedPeerWhoseMachineAloneAnswers) {
+  channels_[0].watch({2});
+  pool_.silent = {2};
+  EXPECT_EQ(run(1s).at(0).silence, 1s);
+}
+
 TEST_F(ChannelTest, ReportsAWatchedPeerThatHearsNothing) {
   channels_[0].watch({2});
   channels_[1].watch({1});

@@ -88,13 +88,13 @@ bool Overlay::is_active(ServerId server) const {
 
 // ---- Sending and receiving ----
 
-void Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body, SendOptions how) {
+ServerId Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body, SendOptions how) {
   if (to == self()) {
     frame.set_incarnation(incarnation_);
     clock_.after({}, lifetime_.guard([this, lane, frame = std::move(frame), body = std::move(body)] {
       deliver(self(), lane, frame, body);
     }));
-    return;
+    return to;
   }
   const auto detour = detours_.find(to);
   const bool has_room = links_.contains(to) || links_.size() < kMaxLinks;
@@ -106,6 +106,7 @@ void Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body, Se
   if (body) recent_bytes_[to] += static_cast<double>(body->size());
   if (body && frame.has_channel()) usage_.peers.insert(hop);
   transmit(hop, to, lane, std::move(frame), std::move(body));
+  return hop;
 }
 
 // Returns the first hop. A peer whose packets come through a forwarder is not silent, so no probe would look for a

@@ -84,8 +84,8 @@ class Overlay {
 
   // ---- Sending and receiving ----
 
-  // Never blocks. A packet for this server itself arrives later, like any other.
-  void send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr, SendOptions how = {});
+  // Never blocks. A packet for this server itself arrives later, like any other. Returns the first hop.
+  ServerId send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr, SendOptions how = {});
   // Sets the one handler for a kind of frame. If the handler throws DataError, the packet is counted as bad.
   void on_frame(pb::Frame::KindCase kind, std::function<void(const Arrival&)> handler);
   // Adds a handler for hints that a peer's process is gone.
@@ -101,6 +101,8 @@ class Overlay {
   bool has_return_route(ServerId server) const;
   // Whether the route to that server needs no new link, as far as this server can tell.
   bool is_established(ServerId server) const;
+  // Whether packets for that server go directly, and have arrived so far (Network::has_delivered).
+  bool has_delivered(ServerId server) const { return network_.has_delivered(server) && next_hop(server) == server; }
   // The active servers whose direct links have answered nothing for so long. A link that has never worked does not
   // count while it has a detour.
   std::vector<ServerId> broken_links(Duration silence) const;

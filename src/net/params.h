@@ -50,10 +50,13 @@ constexpr double kMinBulkBytes = 64 << 10;  // Of a count that is halved at each
 
 // In steps of about a second, nearly all acknowledgements ride on the messages of the next step.
 constexpr Duration kMaxAckDelay = 1350ms;
+// While the transport says that it has delivered the messages, a ping would only find a loss behind it, which is rare.
+constexpr Duration kMaxAckDelayIfDelivered = 4s;
 // A message is not overdue before it could have been sent at this rate, a tenth of a gigabit link.
 constexpr double kMinBytesPerSecond = 12e6;
 // Unacknowledged messages of more than this size are worth a ping, to free their memory.
 constexpr size_t kBulkyBytes = 1 << 20;
+constexpr size_t kBulkyBytesIfDelivered = 4 << 20;
 constexpr uint64_t kMaxEarlyMessages = 4096;
 
 // ---- Calls and trees ----
@@ -82,6 +85,7 @@ constexpr size_t kMaxUnmergedBytes = 8 << 20;
 static_assert(kTick < kProbeEvery && 2 * kProbeEvery <= kSuspectAfter && kSuspectAfter < kDefaultMaxSilence);
 static_assert(kKeepaliveEvery < kLearnedRouteLasts, "a link that is kept warm must count as a learned route");
 static_assert(2 * kKeepaliveEvery < kWarmFor && kWarmFor < kLinkKeptFor);
+static_assert(kMaxAckDelay < kMaxAckDelayIfDelivered);
 static_assert(kMaxSingleGroup + kMaxBulkPeers < kMaxLinks);
 
 }  // namespace driftwell::net

@@ -61,6 +61,7 @@ class TestPool : public Clock {
   std::set<std::pair<ServerId, ServerId>> dead_links;  // In one direction each.
   std::map<ServerId, std::set<ServerId>> contacts;     // To whom each server has sent directly.
   std::map<ServerId, Duration> expected_stalls;        // On everybody's links to these.
+  std::set<ServerId> delivered;                        // Every transport claims to have reached these.
   // Sees each packet as it is sent, and returns whether it passes. May be unset.
   std::function<bool(ServerId from, ServerId to, const pb::Frame&, const SharedBytes& body)> filter;
   std::function<bool()> repeats;  // Whether the next packet that passes arrives twice. May be unset.
@@ -77,6 +78,7 @@ class TestPool : public Clock {
     void on_hangup(std::function<void(ServerId)>) override {}
     uint64_t bytes_sent() const override { return 0; }
     std::map<ServerId, Duration> expected_stalls() const override { return pool.expected_stalls; }
+    bool has_delivered(ServerId peer) const override { return pool.delivered.contains(peer); }
 
     TestPool& pool;
     ServerId self;

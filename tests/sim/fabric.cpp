@@ -19,7 +19,7 @@ Fabric::Port::~Port() { fabric_.sites_.at(self_).port = nullptr; }
 
 void Fabric::Port::set_address(ServerId server, const std::string& address) {
   const auto site = fabric_.sites_.find(server);
-  if (site != fabric_.sites_.end() && site->second.address == address) known_.insert(server);
+  if (site != fabric_.sites_.end() && site->second.address == address) known_[server];
 }
 
 void Fabric::Port::on_packet(Lane lane, std::function<void(ServerId, Packet)> handler) {
@@ -32,35 +32,57 @@ void Fabric::Port::send(ServerId to, Lane lane, Packet packet) {
   const size_t size = packet.head.size() + (packet.body ? packet.body->size() : 0);
   bytes_sent_ += size;
   timeline.remember(size + to);
-  if (!known_.contains(to)) return timeline.count("network", "(sim) packet for an unknown address");
+  const auto known = known_.find(to);
+  if (known == known_.end()) return timeline.count("network", "(sim) packet for an unknown address");
+  Peer& peer = known->second;
   const bool passes = fabric_.passes(self_, to);
   const bool arrives = passes && fabric_.sites_.at(to).port;
   Instant departure = fabric_.contacts ? fabric_.contacts->send(self_, to, arrives) : timeline.now();
   if (fabric_.handling_time) departure += fabric_.handling_time(self_, lane, packet);
   if (lane == Lane::background && departure < fabric_.background_is_slow_until) departure += kSlowBackgroundDelay;
-  if (!passes || timeline.chance.happens(weather.lost)) return;
+  if (!passes || timeline.chance.happens(weather.lost)) return note_loss(to);
 
-  const auto deliver_after = [&](Duration delay) {
-    timeline.after(delay,
-                   [&fabric = fabric_, from = self_, to, lane, packet] { fabric.arrive(from, to, lane, packet); });
+  const auto deliver_after = [&](Duration delay, Packet sent) {
+    timeline.after(delay, [&fabric = fabric_, from = self_, to, lane, sent = std::move(sent)]() mutable {
+      fabric.arrive(from, to, lane, std::move(sent));
+    });
   };
-  if (timeline.chance.happens(weather.repeated)) deliver_after(timeline.chance.skewed(1ms, 5s));
-  if (timeline.chance.happens(weather.late)) return deliver_after(timeline.chance.skewed(1ms, 3s));
-  Instant& arrival = last_arrival_[{to, lane}];
+  if (timeline.chance.happens(weather.repeated)) deliver_after(timeline.chance.skewed(1ms, 5s), packet);
+  if (timeline.chance.happens(weather.late)) {
+    note_loss(to);
+    return deliver_after(timeline.chance.skewed(1ms, 3s), std::move(packet));
+  }
+  Instant& arrival = peer.last_arrival[static_cast<size_t>(lane)];
   arrival = std::max(
       arrival, std::max(departure, fabric_.departure_despite_losses(self_, to, size)) + fabric_.latency(self_, to));
-  deliver_after(arrival - timeline.now());
+  if (arrival - timeline.now() > kLossNoticedWithin / 2) peer.in_doubt_until = std::max(peer.in_doubt_until, arrival);
+  deliver_after(arrival - timeline.now(), std::move(packet));
+}
+
+void Fabric::Port::note_loss(ServerId peer) {
+  const auto known = known_.find(peer);
+  if (known == known_.end()) return;
+  known->second.in_doubt_until = std::max(known->second.in_doubt_until, fabric_.timeline_.now() + kLossDoubtedFor);
+}
+
+// Its acknowledgements need the way back.
+bool Fabric::Port::has_delivered(ServerId peer) const {
+  const auto known = known_.find(peer);
+  return known != known_.end() && fabric_.timeline_.now() >= known->second.in_doubt_until &&
+         fabric_.passes(peer, self_);
 }
 
 void Fabric::arrive(ServerId from, ServerId to, Lane lane, Packet packet) {
   const Site& site = sites_.at(to);
-  if (!passes(from, to)) return;
-  if (!site.port) return site.refusing ? hint_hangup(to, from) : void();
-  site.port->known_.insert(from);  // As real links do, which open with the caller's address.
+  if (const bool is_cut = !passes(from, to); is_cut || !site.port) {
+    if (Port* sender = sites_.at(from).port) sender->note_loss(to);
+    return !is_cut && site.refusing ? hint_hangup(to, from) : void();
+  }
+  site.port->known_[from];  // As real links do, which open with the caller's address.
   if (tap) tap(from, to, lane, packet);
   const Duration handling = handling_time ? handling_time(to, lane, packet) : Duration{};
-  site.port->runtime_.after(handling, [port = site.port, from, lane, packet = std::move(packet)] {
-    if (const auto& handler = port->handlers_[static_cast<size_t>(lane)]) handler(from, packet);
+  site.port->runtime_.after(handling, [port = site.port, from, lane, packet = std::move(packet)]() mutable {
+    if (const auto& handler = port->handlers_[static_cast<size_t>(lane)]) handler(from, std::move(packet));
   });
 }
 
@@ -110,7 +132,8 @@ void Fabric::set_loss(const std::set<ServerId>& side, const std::set<ServerId>& 
   }
   // A connection that is still stalled is replaced, so new packets do not wait behind it.
   for (const auto& [server, site] : sites_) {
-    if (site.port && share == 0) site.port->last_arrival_.clear();
+    if (!site.port || share != 0) continue;
+    for (auto& [id, peer] : site.port->known_) peer.last_arrival = {};
   }
 }
 

@@ -38,15 +38,21 @@ class Fabric {
     void on_packet(Lane lane, std::function<void(ServerId, Packet)> handler) override;
     void on_hangup(std::function<void(ServerId)> handler) override { on_hangup_ = std::move(handler); }
     uint64_t bytes_sent() const override { return bytes_sent_; }
+    bool has_delivered(ServerId peer) const override;
 
    private:
     friend Fabric;
 
+    struct Peer {
+      std::array<Instant, kLanes> last_arrival{};
+      Instant in_doubt_until{};
+    };
+    void note_loss(ServerId peer);
+
     Fabric& fabric_;
     ServerId self_;
     Runtime& runtime_;
-    std::set<ServerId> known_;
-    std::map<std::pair<ServerId, Lane>, Instant> last_arrival_;
+    std::unordered_map<ServerId, Peer> known_;
     std::array<std::function<void(ServerId, Packet)>, kLanes> handlers_;
     std::function<void(ServerId)> on_hangup_;
     uint64_t bytes_sent_ = 0;

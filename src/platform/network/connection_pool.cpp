@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "platform/network/queueing_delay.h"
 #include "platform/network/wire_version.h"
 
 namespace driftwell {
@@ -10,10 +9,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// A link is doubted once urgent packets have brought nothing for this long, and is stale after as long again.
 constexpr Duration kBeat = 1s;
-// A link with no packets for this long beats only this often: after a prepare round the leader has one to every server.
+// Unasked, a link beats only this often. A packet can cost a machine as much as 50 kB (journal/packets-of-a-step.md).
 constexpr Duration kQuiet = 10s;
-constexpr Duration kStale = 2s;  // Of silence when beats are due, before another link is dialled,
+constexpr Duration kStale = 2s;  // Beyond that, before another link is dialled,
 constexpr Duration kDead = 20s;  // and of any silence, before this one is closed.
 constexpr Duration kIdle = 40s;  // With nothing but beats. Peers change with the plan, and hosts limit connections.
 // A link that breaks this soon after a packet is dialled again. One that the other side closes as idle must not be.
@@ -59,9 +59,25 @@ void ConnectionPool::set_address(ServerId server, const std::string& address) {
 void ConnectionPool::enqueue(ServerId to, Lane lane, Packet packet) {
   Peer& peer = peer_of(to);
   peer.wanted_until = clock_.now() + kWantedFor;
-  if (!peer.outbox.push(lane, std::move(packet), clock_.now())) ++counters_.packets_dropped;
+  if (!peer.outbox.push(lane, std::move(packet), clock_.now())) {
+    ++counters_.packets_dropped;
+    note_loss(peer);
+  }
   unflushed_.insert(to);
+  // Whoever is kept waiting by a peer probes it on this lane.
+  if (lane != Lane::control || !peer.link) return;
+  Link& link = *peer.link;
+  if (link.first_urgent_packet <= link.last_read()) link.first_urgent_packet = clock_.now();
+  if (clock_.now() - link.first_urgent_packet >= kBeat) doubt(link);
 }
+
+void ConnectionPool::doubt(Link& link) {
+  if (link.doubted > link.last_read()) return;
+  link.doubted = clock_.now();
+  link.owes_question = true;
+}
+
+void ConnectionPool::note_loss(Peer& peer) { peer.may_have_lost_until = clock_.now() + kLossDoubtedFor; }
 
 void ConnectionPool::flush() {
   call_own_address();  // Before the first call to a member, so that a namesake most often exits before it has joined.
@@ -100,7 +116,7 @@ void ConnectionPool::tick() {
   }
   counters_.open_links = links_.size();
   watch_queues();
-  expect_stalls();
+  publish_state_of_links();
   if (!accepting_) accept_next();
   call_own_address();
 }
@@ -120,26 +136,39 @@ void ConnectionPool::watch_queues() {
   size_t queued = 0;
   for (const auto& [id, peer] : peers_) {
     if (!peer.link || clock_.now() - peer.link->last_packet > kInUseFor) continue;
-    const std::optional<Duration> delay = queueing_delay(peer.link->descriptor(), kInUseFor);
-    const uint32_t resent = retransmissions(peer.link->descriptor());
-    if (std::exchange(peer.link->retransmissions, resent) != resent)
-      peer.link->lossy_until = clock_.now() + kLossRemembered;
-    const bool drops_packets = clock_.now() < peer.link->lossy_until;
-    in_use += delay || drops_packets ? 1 : 0;
-    queued += delay > long_queue || drops_packets ? 1 : 0;
+    Link& link = *peer.link;
+    const TcpDelivery& delivery = link.delivery();
+    const bool is_timed =
+        delivery.is_known() && clock_.now() - std::max(link.last_acknowledgement(), link.last_read()) <= kInUseFor;
+    if (std::exchange(link.retransmissions, delivery.retransmissions) != delivery.retransmissions) {
+      link.lossy_until = clock_.now() + kLossRemembered;
+    }
+    const bool drops_packets = clock_.now() < link.lossy_until;
+    in_use += is_timed || drops_packets ? 1 : 0;
+    queued += (is_timed && delivery.queueing_delay() > long_queue) || drops_packets ? 1 : 0;
   }
   counters_.is_held_back = std::exchange(has_held_back_, false);  // The kernel sees nothing of that queue.
   counters_.is_congested = counters_.is_held_back || (queued >= 2 && 2 * queued > in_use);
 }
 
-void ConnectionPool::expect_stalls() {
+void ConnectionPool::publish_state_of_links() {
+  static_assert(2 * kTick <= kLossNoticedWithin);
+  const Instant now = clock_.now();
   std::map<ServerId, Duration> stalls;
+  std::vector<ServerId> delivered;
   for (const auto& [id, peer] : peers_) {
-    if (!peer.link || clock_.now() - peer.link->last_packet > 2 * kStale) continue;
-    if (const Duration stall = expected_stall(peer.link->descriptor()); stall > Duration{}) stalls[id] = stall;
+    if (!peer.link) continue;
+    Link& link = *peer.link;
+    const uint64_t due = std::exchange(link.written_by_last_tick, link.window().written());
+    const bool keeps_up =
+        link.delivery().is_known() && link.window().acknowledged() >= due && !peer.outbox.has_older_than(now - kTick);
+    if (keeps_up && fresh(&link) && now >= peer.may_have_lost_until) delivered.push_back(id);
+    const Duration stall = link.delivery().expected_stall();
+    if (stall > Duration{} && now - link.last_packet <= 2 * kStale) stalls[id] = stall;
   }
   const std::lock_guard lock(counters_.mutex);
   counters_.expected_stalls.swap(stalls);
+  counters_.delivered.swap(delivered);
 }
 
 ConnectionPool::Peer& ConnectionPool::peer_of(ServerId id) {
@@ -148,12 +177,11 @@ ConnectionPool::Peer& ConnectionPool::peer_of(ServerId id) {
   return peer;
 }
 
-bool ConnectionPool::quiet(const Link& link) const { return clock_.now() - link.last_packet > kQuiet; }
-
 bool ConnectionPool::fresh(const Link* link) const {
   if (!link) return false;
-  const Duration silence = clock_.now() - std::max({link->last_read(), link->roused, awake_since_});
-  return silence < (quiet(*link) ? kQuiet + kStale : kStale);
+  const auto since = [&](Instant time) { return clock_.now() - std::max(time, awake_since_); };
+  const bool lacks_answer = link->doubted > link->last_read() && since(link->doubted) >= kBeat;
+  return !lacks_answer && since(link->last_read()) < kQuiet + kStale;
 }
 
 void ConnectionPool::pump(Peer& peer) {
@@ -166,7 +194,7 @@ void ConnectionPool::pump(Peer& peer) {
   if (!held_back && frame.empty()) await_room(peer);
   has_held_back_ |= held_back && !peer.outbox.empty(Lane::store);
   if (frame.empty()) return;
-  if (quiet(*peer.link)) peer.link->roused = clock_.now();
+  if (std::exchange(peer.link->owes_question, false)) frame.insert(frame.begin(), beat_frame(Beat::asking).front());
   peer.link->last_packet = clock_.now();
   const size_t bytes = peer.link->write(std::move(frame));
   counters_.bytes_sent += bytes;
@@ -191,8 +219,12 @@ void ConnectionPool::tend(Link& link) {
   if (!link.identity) return;
   if (now - link.last_packet > kIdle) return retire(link);
   if (link.window().outstanding() > 0) link.update_window();
-  const bool due = now - link.last_write() >= (quiet(link) ? kQuiet : kBeat);
-  if (due && link.writable()) counters_.bytes_sent += link.write(beat_frame());
+  // A question can be slow to come behind a long packet, which a new link would have to carry again.
+  if (link.unfinished_bytes() == 0) link.between_packets = now;
+  const bool is_due = link.owes_question || link.owes_beat() || now - link.last_write() >= kQuiet ||
+                      now - std::max(link.last_write(), link.between_packets) >= kBeat;
+  if (!is_due || !link.writable()) return;
+  counters_.bytes_sent += link.write(beat_frame(std::exchange(link.owes_question, false) ? Beat::asking : Beat::plain));
 }
 
 void ConnectionPool::review(Link& link) {
@@ -258,6 +290,7 @@ void ConnectionPool::retire(Link& link) {
   if (link.peer == 0) return;
   Peer& peer = peer_of(link.peer);
   peer.forget_attempt(link);
+  if (link.identity) note_loss(peer);
   if (peer.link != &link) return;
   peer.link = nullptr;
   peer.outbox.rewind();

@@ -2,8 +2,8 @@
 // network's thread.
 //
 // TCP alone is too slow to recover: after a partition of 30 s, a connection may wait nearly as long again before it
-// retransmits. So both ends of a link beat, and when one falls silent a new one is dialled beside it. The old link is
-// kept for a while, so that nothing is lost if the peer was only slow.
+// retransmits. So when urgent packets bring no answer, the peer is asked for a beat, and if none comes, a new link is
+// dialled beside the old one. That is kept for a while, so that nothing is lost if the peer was only slow.
 #pragma once
 
 #include <atomic>
@@ -35,8 +35,9 @@ class ConnectionPool final : Link::Owner {
     std::atomic<size_t> open_links = 0;
     std::atomic<bool> is_congested = false;
     std::atomic<bool> is_held_back = false;
-    std::mutex mutex;
-    std::map<ServerId, Duration> expected_stalls;  // Under the mutex.
+    std::mutex mutex;  // For the rest.
+    std::map<ServerId, Duration> expected_stalls;
+    std::vector<ServerId> delivered;  // Rising. See Network::has_delivered.
   };
 
   // Listens at once, or throws Error.
@@ -63,6 +64,7 @@ class ConnectionPool final : Link::Owner {
     Instant wanted_until{};
     Instant next_hangup{};
     Instant next_dial{};
+    Instant may_have_lost_until{};
     bool was_reached = false;
     int hangups = 0;      // In a row, on calls that it had not greeted yet.
     bool gone = false;    // Its port is closed, or who answers there will not do.
@@ -96,7 +98,8 @@ class ConnectionPool final : Link::Owner {
   void retire(Link& link);
 
   Peer& peer_of(ServerId id);
-  bool quiet(const Link& link) const;
+  void doubt(Link& link);
+  void note_loss(Peer& peer);
   bool fresh(const Link* link) const;
   void pump(Peer& peer);
   void await_room(const Peer& peer);
@@ -104,7 +107,7 @@ class ConnectionPool final : Link::Owner {
   void review(Link& link);
   void limit_unfinished_packets();
   void watch_queues();
-  void expect_stalls();
+  void publish_state_of_links();
   void tend(Peer& peer);
   void keep_dialling(Peer& peer);
   Link* dial(Peer& peer);

@@ -152,6 +152,7 @@ void ConnectionPool::on_greeting(Link& link, const pb::Greeting& greeting) {
     return turn_away(link, identity.name, why);
   }
   if (const std::string other = other_address_of(id, greeting.address()); !link.dialled() && !other.empty()) {
+    doubt(*peer_of(id).link);  // If that process has died, the next call is taken.
     return turn_away(link, identity.name, std::string(kNameInUseAt) + other);
   }
   if (link.dialled() && !greeting.refusal().empty()) {
@@ -271,6 +272,7 @@ void ConnectionPool::adopt(Peer& peer, Link& link) {
   // A peer that calls again has lost the old link, unless both dialled at once, in which case either will do.
   if (peer.link != &link) peer.outbox.rewind();
   peer.link = &link;
+  note_loss(peer);
   stop_dialling(peer);
   pump(peer);
 }

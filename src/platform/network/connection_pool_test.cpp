@@ -57,6 +57,66 @@ TEST(ConnectionPool, ALinkThatThePeerClosesAsIdleIsNotDialledAgain) {
   EXPECT_EQ(b.counters.open_links, 0U);
 }
 
+// The second server has a context of its own, so that it can hang.
+class LinkedPools : public testing::Test {
+ protected:
+  LinkedPools() {
+    a_.pool.set_address(server_id("b"), fmt::format("127.0.0.1:{}", b_.pool.port()));
+    send(Lane::step);
+    while (b_.packets == 0) exchange();
+  }
+
+  void send(Lane lane, size_t bytes = 1) {
+    a_.pool.enqueue(server_id("b"), lane, {"head", share(Bytes(bytes, 0))});
+    a_.pool.flush();
+  }
+  void exchange() {
+    first_context_->run_for(1ms);
+    if (!hangs_) second_context_->run_for(1ms);
+  }
+  void run(Duration span, std::optional<Lane> sends_on = {}) {
+    for (const Instant end = clock_.time + span; clock_.time < end; exchange()) {
+      clock_.time += ConnectionPool::kTick;
+      if (sends_on) send(*sends_on);
+      a_.pool.tick();
+      if (!hangs_) b_.pool.tick();
+    }
+  }
+
+  const TestBed bed_;
+  ManualClock clock_;
+  const std::shared_ptr<boost::asio::io_context> first_context_ = std::make_shared<boost::asio::io_context>();
+  const std::shared_ptr<boost::asio::io_context> second_context_ = std::make_shared<boost::asio::io_context>();
+  Endpoint a_{clock_, bed_.enrol("a"), first_context_};
+  Endpoint b_{clock_, bed_.enrol("b"), second_context_};
+  bool hangs_ = false;
+};
+
+TEST_F(LinkedPools, APeerBeatsOnlyWhenUrgentPacketsBringNoAnswer) {
+  run(5s, Lane::step);
+  EXPECT_EQ(b_.counters.bytes_sent, 0U);
+  run(4s, Lane::control);
+  EXPECT_GT(b_.counters.bytes_sent, 0U);
+  EXPECT_EQ(a_.counters.open_links, 1U);
+}
+
+TEST_F(LinkedPools, ASecondLinkIsDialledAfterTwoSecondsWithoutAnAnswer) {
+  hangs_ = true;
+  run(1900ms, Lane::control);
+  EXPECT_EQ(a_.counters.open_links, 1U);
+  run(300ms, Lane::control);
+  EXPECT_EQ(a_.counters.open_links, 2U);
+}
+
+TEST_F(LinkedPools, SaysThatItHasDeliveredOnlyWhileNothingIsStuck) {
+  run(kLossDoubtedFor + 3s);
+  EXPECT_EQ(a_.counters.delivered, std::vector{server_id("b")});
+  hangs_ = true;
+  send(Lane::store, 50 << 20);
+  run(kLossNoticedWithin);
+  EXPECT_TRUE(a_.counters.delivered.empty());
+}
+
 // Joining a pool can take less time than the call to one's own address.
 TEST(ConnectionPool, AProcessWhoseAddressLeadsToItsNamesakeYieldsEvenIfItHasJoinedMeanwhile) {
   const TestBed bed;

@@ -53,9 +53,9 @@ class FrameBuilder {
 
 }  // namespace
 
-Frame beat_frame() {
+Frame beat_frame(Beat beat) {
   FrameBuilder frame;
-  frame.add({.beat = 1});
+  frame.add({.beat = beat});
   return frame.finish();
 }
 
@@ -116,6 +116,11 @@ void Outbox::rewind() {
   for (Line& line : lanes_) line.sent = 0;
 }
 
+bool Outbox::has_older_than(Instant time) const {
+  return std::ranges::any_of(
+      lanes_, [&](const Line& line) { return !line.packets.empty() && line.packets.front().since < time; });
+}
+
 size_t Outbox::drop_older_than(Instant time) {
   size_t dropped = 0;
   for (Line& line : lanes_) {
@@ -126,7 +131,8 @@ size_t Outbox::drop_older_than(Instant time) {
 
 void Inbox::begin_piece() {
   piece_ = ByteReader(header_).get<PieceHeader>();
-  if (piece_.beat) return header_.clear();
+  is_asked_ |= piece_.beat == Beat::asking;
+  if (piece_.beat != Beat::none) return header_.clear();
   if (piece_.bytes > kFrameBytes) throw DataError("a piece of {} bytes is too large", piece_.bytes);
   if (piece_.lane >= kLanes) throw DataError("there is no lane {}", piece_.lane);
   Partial& partial = lanes_[piece_.lane];
@@ -155,7 +161,7 @@ void Inbox::feed(ByteView bytes, const Deliver& deliver) {
     if (header_.size() < sizeof(PieceHeader)) {
       if (!fill(header_, sizeof(PieceHeader), bytes)) return;
       begin_piece();
-      if (piece_.beat) continue;
+      if (piece_.beat != Beat::none) continue;
     }
     Partial& partial = lanes_[piece_.lane];
     ByteView arrived = bytes.substr(0, piece_.bytes);

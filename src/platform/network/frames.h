@@ -5,6 +5,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "env/network.h"
@@ -16,11 +17,14 @@ namespace driftwell {
 constexpr size_t kFrameBytes = 256 << 10;
 constexpr size_t kMaxPacketBytes = size_t{1} << 31;
 
+// A piece with no bytes, which only shows that the link works. It may ask to be shown the same.
+enum class Beat : uint8_t { none, plain, asking };
+
 struct PieceHeader {
   uint8_t lane = 0;
   uint8_t first = 0;  // Starts a packet, and abandons any that was unfinished on this lane.
   uint8_t has_body = 0;
-  uint8_t beat = 0;  // Has no bytes, and only shows that the sender is alive.
+  Beat beat = Beat::none;
   uint32_t bytes = 0;
   uint32_t head_bytes = 0;  // Of the whole packet.
   uint32_t body_bytes = 0;
@@ -33,7 +37,7 @@ struct FramePart {
 };
 using Frame = std::vector<FramePart>;
 
-Frame beat_frame();
+Frame beat_frame(Beat beat = Beat::plain);
 
 // Moves bytes from the front of `from` until `to` has `full` of them, and returns whether it has.
 bool fill(Bytes& to, size_t full, ByteView& from);
@@ -50,6 +54,7 @@ class Outbox {
   Frame next_frame(Lane last = Lane::background, size_t most_bytes = kFrameBytes);
   // Starts half-sent packets afresh, for a new connection.
   void rewind();
+  bool has_older_than(Instant time) const;
   // Returns how many were dropped.
   size_t drop_older_than(Instant time);
 
@@ -81,6 +86,8 @@ class Inbox {
   void feed(ByteView bytes, const Deliver& deliver);
   // What has come of the packets that are not whole yet.
   size_t unfinished_bytes() const;
+  // Whether a Beat::asking has come since the last call.
+  bool take_question() { return std::exchange(is_asked_, false); }
 
  private:
   struct Partial {
@@ -96,6 +103,7 @@ class Inbox {
   Bytes header_;       // Incomplete between pieces.
   PieceHeader piece_;  // `bytes` counts down.
   std::array<Partial, kLanes> lanes_;
+  bool is_asked_ = false;
 };
 
 }  // namespace driftwell

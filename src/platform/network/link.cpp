@@ -84,6 +84,7 @@ void Link::greet(const pb::Greeting& greeting) {
 
 size_t Link::write(Frame frame) {
   last_write_ = clock_.now();
+  owes_beat_ = false;
   return send(std::move(frame));
 }
 
@@ -103,7 +104,12 @@ size_t Link::send(Frame frame) {
   return size_of(frame);
 }
 
-void Link::update_window() { window_.observe(delivery(descriptor()), clock_.now()); }
+void Link::update_window() {
+  const uint64_t before = window_.acknowledged();
+  delivery_ = measure_delivery(socket_.native_handle());
+  window_.observe(delivery_, clock_.now());
+  if (window_.acknowledged() > before) last_acknowledgement_ = clock_.now();
+}
 
 void Link::flush() {
   std::vector<asio::const_buffer> buffers;
@@ -150,6 +156,7 @@ void Link::digest(ByteView bytes) {
   if (closed_ || bytes.empty()) return;
   if (!identity) throw DataError("it is not welcome");
   inbox_.feed(bytes, [this](Lane lane, Packet packet) { owner_.on_packet(*this, lane, std::move(packet)); });
+  owes_beat_ |= inbox_.take_question();
 }
 
 void Link::take_greeting(ByteView& bytes) {

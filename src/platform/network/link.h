@@ -51,12 +51,11 @@ class Link : public std::enable_shared_from_this<Link> {
 
   size_t unfinished_bytes() const { return inbox_.unfinished_bytes(); }
 
-  int descriptor() { return socket_.native_handle(); }
-
   bool writable() const { return !writing_ && !closed_; }
   // Asks the kernel what has been delivered.
   void update_window();
   const SendWindow& window() const { return window_; }
+  const TcpDelivery& delivery() const { return delivery_; }
   void greet(const pb::Greeting& greeting);
   // Needs a writable link. Returns the bytes sent, TLS's own included.
   size_t write(Frame frame);
@@ -65,6 +64,9 @@ class Link : public std::enable_shared_from_this<Link> {
   // Only what a welcome peer sends counts. Until then this is when the link was started.
   Instant last_read() const { return last_read_; }
   Instant last_write() const { return last_write_; }
+  Instant last_acknowledgement() const { return last_acknowledgement_; }
+  // The peer has asked for a beat, and nothing has been written since.
+  bool owes_beat() const { return owes_beat_; }
 
   // For the owner's use.
   ServerId peer = 0;
@@ -72,9 +74,14 @@ class Link : public std::enable_shared_from_this<Link> {
   std::string address;               // The one that the peer advertises.
   std::optional<Identity> identity;  // Set while the peer is welcome.
   Instant last_packet{};
+  Instant between_packets{};  // The last tick at which no packet had come only in part.
   uint32_t retransmissions = 0;
   Instant lossy_until{};
-  Instant roused{};  // When a packet was last sent after a long quiet.
+  uint64_t written_by_last_tick = 0;
+  // These two count only while they are later than `last_read`.
+  Instant first_urgent_packet{};
+  Instant doubted{};
+  bool owes_question = false;
 
  private:
   void begin(TlsSession::Side side);
@@ -97,6 +104,8 @@ class Link : public std::enable_shared_from_this<Link> {
   Inbox inbox_;
   Frame unsent_;  // Waits behind the write that is under way.
   SendWindow window_;
+  TcpDelivery delivery_;
+  bool owes_beat_ = false;
   bool dialled_ = false;
   bool connected_ = false;
   bool greeting_sent_ = false;
@@ -105,6 +114,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool closed_ = false;
   Instant last_read_;
   Instant last_write_;
+  Instant last_acknowledgement_{};
 };
 
 }  // namespace driftwell

@@ -17,7 +17,9 @@ class SendWindow {
   void note_written(size_t bytes) { written_ += bytes; }
   void observe(const TcpDelivery& delivery, Instant now);
 
+  uint64_t written() const { return written_; }
   // As of the last observation.
+  uint64_t acknowledged() const { return acknowledged_; }
   size_t outstanding() const { return written_ - acknowledged_; }
   // For more bulk data. It is 0 while that would not be worth a frame, and while the link is being drained.
   size_t room() const;

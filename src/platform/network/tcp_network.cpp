@@ -1,5 +1,6 @@
 #include "platform/network/tcp_network.h"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <mutex>
@@ -162,6 +163,11 @@ bool TcpNetwork::is_held_back() const { return impl_->counters.is_held_back; }
 std::map<ServerId, Duration> TcpNetwork::expected_stalls() const {
   const std::lock_guard lock(impl_->counters.mutex);
   return impl_->counters.expected_stalls;
+}
+
+bool TcpNetwork::has_delivered(ServerId peer) const {
+  const std::lock_guard lock(impl_->counters.mutex);
+  return std::ranges::binary_search(impl_->counters.delivered, peer);
 }
 
 uint16_t TcpNetwork::port() const { return impl_->connection_pool->port(); }

@@ -46,6 +46,7 @@ class TcpNetwork final : public Network {
   bool is_congested() const override;
   bool is_held_back() const override;
   std::map<ServerId, Duration> expected_stalls() const override;
+  bool has_delivered(ServerId peer) const override;
 
   uint16_t port() const;
   size_t open_links() const;
