@@ -10,6 +10,7 @@ void Helper::begin(SharedAssignment assignment, Round round) {
   round_ = round;
   offered_ = Offered::nothing;
   waiting_.clear();
+  taken_in_.clear();
   guest_.reset();
   if (is_worth_offering()) ping();
 }
@@ -23,7 +24,8 @@ std::map<ServerId, std::vector<SliceId>> Helper::hot_slices_by_owner() const {
   std::map<ServerId, std::vector<SliceId>> slices;
   for (const SliceId slice : assignment_->layout->held) {
     const ServerId owner = assignment_->layout->find(slice)->owner;
-    if (owner != context_.self && context_.domain.hot_slices().is_hot(slice)) slices[owner].push_back(slice);
+    if (owner == context_.self || taken_in_.contains(slice)) continue;
+    if (context_.domain.hot_slices().is_hot(slice)) slices[owner].push_back(slice);
   }
   return slices;
 }
@@ -86,7 +88,8 @@ void Helper::take_requests() {
                           letter.came};
     const SlicePlan* slice = assignment_->layout->find(request.terms->slice());
     const bool is_possible = slice && slice->owner == letter.from && request.terms->latest_end_s() >= 0 &&
-                             assignment_->previous_layout && assignment_->previous_layout->find(slice->id);
+                             assignment_->previous_layout && assignment_->previous_layout->find(slice->id) &&
+                             !taken_in_.contains(slice->id);
     is_possible ? waiting_.push_back(request) : answer(request);
   }
   std::ranges::stable_sort(waiting_, std::greater(), [](const Request& request) {
@@ -135,6 +138,7 @@ std::optional<Job> Helper::begin_guest() {
   if (next == waiting_.end()) return std::nullopt;
   context_.host.event("guest taken in");
   guest_ = *next;
+  taken_in_.insert(guest_->terms->slice());
   waiting_.erase(next);
   guest_began_ = clock_.now();
   domain_has_guest_ = true;

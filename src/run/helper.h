@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <random>
+#include <set>
 #include <vector>
 
 #include "run/job.h"
@@ -59,6 +60,8 @@ class Helper {
   Offered offered_ = Offered::nothing;
   std::vector<Request> waiting_;  // The latest owner's is first.
   std::optional<Request> guest_;
+  // In this round. None is taken in twice, since the cells for a guest that was given up may still be on their way.
+  std::set<SliceId> taken_in_;
   Instant guest_began_;
   bool guest_has_work_ = false;
   bool domain_has_guest_ = false;  // Also one that nobody waits for any more.
