@@ -66,6 +66,7 @@ constexpr Duration kDefaultMaxSilence = 600ms;
 // A query may wait seconds for its turn, among a hundred others. So once its callee has said that it is working, the
 // checks of that call come ever less often, down to this.
 constexpr Duration kLongestBetweenChecks = 1s;
+constexpr int kGrowthBetweenChecks = 4;  // The time until the next, over that which the call has taken.
 // A callee remembers a finished call for this long after the caller last asked about it.
 constexpr Duration kResponseKeptFor = 10s;
 // A smaller response is left to expire, which saves a packet.

@@ -129,7 +129,8 @@ void Rpc::take_from_callee(const Arrival& arrival) {
     overlay_.event("request resent");
     send_request(id, call);
   } else if (frame.kind() == Kind::WORKING && call.options.lane >= Lane::query) {
-    call.until_check = std::clamp(call.checked - call.began, kProbeEvery, kLongestBetweenChecks);
+    call.until_check =
+        std::clamp(kGrowthBetweenChecks * (call.checked - call.began), kProbeEvery, kLongestBetweenChecks);
   } else if (frame.kind() == Kind::RESPONDED) {
     send_to_callee(call, Lane::control, rpc_frame(Kind::RESEND, id, frame.attempt()));
   } else if (frame.kind() == Kind::RESPONSE && frame.has_error()) {
