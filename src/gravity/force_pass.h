@@ -62,8 +62,17 @@ struct RangeForecast {
 
 struct OwnedRange {
   size_t range;
-  const Particles* particles;  // Exactly those of the range, in any order. Must not change until the pass is finished.
+  const Particles* particles;  // Exactly those of the range, in any order. Only `admit` lets them change in a pass.
 };
+
+// Particles that have been put into the i-th OwnedRange, among those that it had. They now begin at `place`.
+struct Latecomers {
+  size_t i;
+  uint32_t place;
+  uint32_t count;
+};
+// How many a pass admits that began with `count` particles. With more, little of its early work would last.
+constexpr size_t most_latecomers(size_t count) { return count / 16 + 4096; }
 
 // One server's part. Calls never overlap. Bad bytes throw DataError.
 class ForcePass {
@@ -87,6 +96,12 @@ class ForcePass {
   };
 
   virtual ~ForcePass() = default;
+
+  // Before the first `advance`, while some particles have yet to come: builds for some milliseconds on those that are
+  // there, and returns whether there is more to do. It sends nothing, and changes no result.
+  virtual bool build_early() = 0;
+  // After that, and before the first `advance`: the rest have come. They are listed in the order of their places.
+  virtual void admit(std::span<const Latecomers> latecomers) = 0;
 
   // A cell message may come at any time, even before the first `advance` and after the pass is finished.
   virtual void receive_cell_message(ServerId from, Bytes bytes) = 0;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <tbb/global_control.h>
 
+#include <deque>
 #include <mutex>
 #include <numeric>
 
@@ -42,6 +43,46 @@ TEST(ForcePass, GivesTheSameBitsForAnyCuts) {
         ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
       }
     }
+  }
+}
+
+// Some of each range's particles come late. Most lie in one stretch of the curve, so that buckets stay as they are,
+// grow, overflow, and appear where there were none.
+TEST(ForcePass, GivesTheSameBitsIfItBuildsBeforeTheLastParticlesCome) {
+  uint64_t seed = 0;
+  for (const size_t count : {100, 5000, 9000, 30'000, 30'000, 60'000, 60'000, 150'000, 300'000}) {
+    SCOPED_TRACE(++seed);
+    std::mt19937_64 random(seed);
+    const Particles particles = menagerie(count, seed);
+    SimulatedPass simulated_pass(menagerie_physics(), particles,
+                                 random_decomposition(particles, 4, 1 + seed % 3, seed));
+    std::deque<Particles> growing;
+    const auto begin = [&](ServerId id, auto decomposition, std::vector<OwnedRange> owned, auto forecasts) {
+      const std::vector<OwnedRange> whole = owned;
+      std::vector<Latecomers> latecomers;
+      for (size_t i = 0; i < owned.size(); ++i) {
+        const Particles& all = *whole[i].particles;
+        std::vector<Key> keys;
+        for (size_t place = 0; place < all.size(); ++place)
+          keys.push_back(key_of(all.get(place).position, all.id[place]));
+        std::vector<Key> rising = keys;
+        std::sort(rising.begin(), rising.end());
+        const size_t first = random() % (all.size() + 1), end = std::min(first + random() % 900, all.size());
+        owned[i].particles = &growing.emplace_back();
+        for (uint32_t place = 0; place < all.size(); ++place) {
+          const bool is_late =
+              random() % all.size() < 3 || std::binary_search(rising.data() + first, rising.data() + end, keys[place]);
+          is_late ? latecomers.push_back({i, place, 1}) : growing.back().push_back(all.get(place));
+        }
+      }
+      std::unique_ptr<ForcePass> pass = simulated_pass.gravity(id).begin(id, decomposition, owned, forecasts);
+      while (pass->build_early() && random() % 8 != 0) continue;
+      for (size_t i = 0; i < owned.size(); ++i) growing[growing.size() - owned.size() + i] = *whole[i].particles;
+      pass->admit(latecomers);
+      return pass;
+    };
+    simulated_pass.run(shuffled(seed), begin);
+    ASSERT_TRUE(same_bits(simulated_pass.forces(), compute_forces(menagerie_physics(), particles)));
   }
 }
 

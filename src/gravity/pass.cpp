@@ -7,6 +7,7 @@
 #include "gravity/pass_hooks.h"
 #include "gravity/profile.h"
 #include "gravity/threads.h"
+#include "gravity/tree/admission.h"
 
 namespace driftwell::fmm {
 namespace {
@@ -32,6 +33,20 @@ Pass::Pass(const Rules& rules, Domain domain, Brief brief, Workspace& workspace)
     : Pass(rules, std::move(domain), std::vector<RangeForecast>(), workspace) {
   count_ = brief.count;
   brief_ = std::move(brief);
+}
+
+bool Pass::build_early() {
+  DW_CHECK(stage_ == Stage::sorting && !brief_);
+  if (buckets_) return buckets_->build(turn(kParticlesBuiltInTurn));
+  Admission::reserve(domain_, workspace_.sort);
+  buckets_.emplace(rules_, domain_, forecasts_, workspace_);
+  return true;
+}
+
+void Pass::admit(std::span<const Latecomers> latecomers) {
+  DW_CHECK(stage_ == Stage::sorting && buckets_);
+  domain_.recount();
+  if (!latecomers.empty()) buckets_->admit(latecomers, forecasts_);
 }
 
 void Pass::receive_cell_message(ServerId from, Bytes bytes) {
@@ -84,7 +99,7 @@ ForcePass::Output Pass::sort() {
     buckets_.emplace(rules_, domain_, std::move(brief_->edges), workspace_);
     return {.more = true};
   }
-  buckets_.emplace(rules_, domain_, forecasts_, workspace_);
+  if (!buckets_) buckets_.emplace(rules_, domain_, forecasts_, workspace_);
   return {buckets_->border_messages(), true};
 }
 

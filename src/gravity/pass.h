@@ -19,6 +19,8 @@ class Pass : public ForcePass {
   // A guest.
   Pass(const Rules& rules, Domain domain, Brief brief, Workspace& workspace);
 
+  bool build_early() override;
+  void admit(std::span<const Latecomers> latecomers) override;
   void receive_cell_message(ServerId from, Bytes bytes) override;
   void receive_top(std::vector<Bytes> summaries, uint64_t count) override;
   Output advance() override;
@@ -52,7 +54,7 @@ class Pass : public ForcePass {
   size_t turn(size_t particles) const;
 
   const Rules& rules_;
-  const Domain domain_;
+  Domain domain_;
   const std::vector<RangeForecast> forecasts_;
   Workspace& workspace_;
   const Workspace::Lease lease_;

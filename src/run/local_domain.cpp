@@ -4,6 +4,7 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "balance/params.h"
 #include "dynamics/model.h"
@@ -350,7 +351,7 @@ Departures LocalDomain::address(std::map<Route, Particles> migrants, const Assig
 
 std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const SharedBatches& batches,
                                           std::vector<RangeForecast> ranges) {
-  pass_.reset();
+  if (!std::exchange(is_pass_early_, false)) pass_.reset();
   const Layout& layout = *assignment.layout;
   struct Source {
     const Particles* particles = nullptr;
@@ -370,7 +371,9 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     for (const pb::Migrants::Transfer& transfer : batch->transfers()) {
       const bool is_own = std::binary_search(layout.owned.begin(), layout.owned.end(), transfer.range());
       if (!is_own) throw DataError("migrants came for a slice of another server");
-      sources.try_emplace({transfer.range(), transfer.source_slice()}, Source{.packed = &transfer.particles()});
+      const Route route{transfer.range(), transfer.source_slice()};
+      // Of two on one route, an early pass may have had the other.
+      if (!sources.try_emplace(route, Source{.packed = &transfer.particles()}).second) pass_.reset();
     }
   }
   fit_hot_slices(all_arrivals);
@@ -378,13 +381,18 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
   std::vector<OwnedRange> owned(layout.owned.size());
   std::vector<uint64_t> counts(owned.size());
   std::vector<DelegatedSlices::Slice> steppers(owned.size());
+  std::vector<std::vector<Latecomers>> latecomers(owned.size());
   each_in_parallel(owned.size(), [&](size_t i) {
     const size_t range = layout.owned[i];
+    Slice& slice = slices_.at(layout.plan->slices[range].id);
     Particles arrivals;
     for (auto next = sources.lower_bound({range, 0}); next != sources.end() && next->first.first == range; ++next) {
+      const size_t before = arrivals.size();
       next->second.packed ? arrivals.append(unpack(*next->second.packed)) : arrivals.append(*next->second.particles);
+      if (arrived_.contains(next->first)) continue;
+      latecomers[i].push_back({i, static_cast<uint32_t>(slice.stepper.particles().size() + before),
+                               static_cast<uint32_t>(arrivals.size() - before)});
     }
-    Slice& slice = slices_.at(layout.plan->slices[range].id);
     slice.arrivals = arrivals.size();
     slice.stepper.arrive(std::move(arrivals));
     owned[i] = {range, &slice.stepper.particles()};
@@ -392,9 +400,25 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     counts[i] = slice.stepper.particles().size();
   });
 
-  pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(ranges));
+  arrived_.clear();
+  for (const auto& [route, source] : sources) arrived_.insert(route);
+  std::vector<Latecomers> all;
+  for (const std::vector<Latecomers>& some : latecomers) all.insert(all.end(), some.begin(), some.end());
+  uint64_t late_count = 0;
+  for (const Latecomers& some : all) late_count += some.count;
+  if (pass_ && late_count <= most_latecomers(std::reduce(counts.begin(), counts.end()) - late_count)) {
+    pass_->admit(all);
+  } else {
+    pass_.reset();
+    pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(ranges));
+  }
   delegated_.begin(*pass_, std::move(steppers));
   return counts;
+}
+
+bool LocalDomain::build_early() {
+  is_pass_early_ = true;
+  return pass_->build_early();
 }
 
 PassTurn LocalDomain::advance_pass(CellMessages messages) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "dynamics/leapfrog.h"
@@ -99,6 +100,8 @@ class LocalDomain {
   // record has the same bytes whoever computes it and whoever sent them.
   std::vector<uint64_t> arrive(const Assignment& assignment, const SharedBatches& batches,
                                std::vector<RangeForecast> ranges);
+  // See ForcePass::build_early. The next `arrive` must have the same batches and more, and keeps what it can of this.
+  bool build_early();
   PassTurn advance_pass(CellMessages messages);
   TreeSummary summarize(const Assignment& assignment, double reach_margin) const;
   void receive_top(TopOfTree top);
@@ -184,6 +187,8 @@ class LocalDomain {
   std::optional<BlackHoleStep> black_holes_;  // Of the leapfrog step that is under way, or else of the last.
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
+  std::set<Route> arrived_;     // In that pass.
+  bool is_pass_early_ = false;  // It awaits more.
   std::unique_ptr<ForcePass> finished_pass_;
   DelegatedSlices delegated_;
   uint64_t guests_bytes_ = 0;  // `guests_gravity_` keeps the memory of its largest guest.

@@ -73,6 +73,20 @@ std::optional<SharedBatches> MigrantExchange::collect(Round round, const std::se
   return received_;
 }
 
+std::optional<SharedBatches> MigrantExchange::most_batches(Round round, const std::set<ServerId>& senders) const {
+  const RoundInbox& inbox = context_.inboxes[round];
+  const auto not_awaited = static_cast<size_t>(kShareOfSendersNotAwaited * static_cast<double>(senders.size()));
+  const bool most_have_sent = inbox.migrants.size() + std::max<size_t>(not_awaited, 1) >= senders.size();
+  if (!most_have_sent || kept_ < context_.least_count_to_build_early || !inbox.offers.empty()) return std::nullopt;
+  uint64_t arrivals = 0;
+  for (const auto& [sender, batch] : inbox.migrants) arrivals += batch.count();
+  if (arrivals > most_latecomers(kept_)) return std::nullopt;  // No memory has been checked yet.
+
+  SharedBatches batches = received_;
+  for (const auto& [sender, batch] : inbox.migrants) batches.push_back(std::make_shared<const pb::Migrants>(batch));
+  return batches;
+}
+
 // No offer is accepted unless there is room for all of them.
 void MigrantExchange::accept_offers(Round round, const RoundInbox& inbox) {
   for (const auto& [sender, batch] : inbox.migrants) arrivals_ += batch.count();

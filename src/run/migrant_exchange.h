@@ -25,6 +25,8 @@ class MigrantExchange {
   // Once all of `senders` have sent theirs in this round, returns all batches of this leapfrog step so far.
   // Throws NoRoomError or DataError.
   std::optional<SharedBatches> collect(Round round, const std::set<ServerId>& senders);
+  // Copies of the batches so far, if most of `senders` have sent theirs, and they are few enough to be taken in early.
+  std::optional<SharedBatches> most_batches(Round round, const std::set<ServerId>& senders) const;
 
  private:
   bool may_send_unasked(ServerId to, uint64_t count, uint64_t own_count) const;

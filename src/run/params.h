@@ -24,6 +24,12 @@ constexpr double kMinShareKept = 0.5;
 // or if such batches from all servers would together be at most this many times the sender's own particles.
 constexpr uint64_t kUnaskedMigrantsFactor = 2;
 
+// A server that waits for migrants begins its tree once at most this share of its senders, or one, have yet to write.
+// Sooner, it would build many buckets twice (journal/building-before-the-migrants.md).
+constexpr double kShareOfSendersNotAwaited = 0.25;
+// The tree of fewer particles takes under 5 ms.
+constexpr uint64_t kLeastCountToBuildEarly = 100'000;
+
 // Migrants sent and received. This much keeps one core busy for about half a second, with the records that follow.
 constexpr size_t kBytesOfALargeMove = 24 << 20;
 

@@ -8,6 +8,7 @@
 #include "run/inbox.h"
 #include "run/local_domain.h"
 #include "run/meter.h"
+#include "run/params.h"
 #include "run/run_host.h"
 #include "run/walk_gauge.h"
 
@@ -21,6 +22,7 @@ struct RunContext {
   const double reach_margin;
   Meter meter;
   WalkGauge gauge;
+  uint64_t least_count_to_build_early = kLeastCountToBuildEarly;
 
   std::map<Round, RoundInbox> inboxes;
 

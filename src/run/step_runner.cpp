@@ -31,9 +31,9 @@ std::vector<SliceId> given_away(const Assignment& assignment, ServerId self) {
   return handovers(assignment, [&](ServerId old_owner, ServerId) { return old_owner == self; });
 }
 
-Hedging hedging_of(const pb::Run& run) {
-  return run.balance_mode() == static_cast<uint32_t>(BalanceMode::scrambled) ? Hedging::at_random : Hedging::when_late;
-}
+bool is_scrambled(const pb::Run& run) { return run.balance_mode() == static_cast<uint32_t>(BalanceMode::scrambled); }
+
+Hedging hedging_of(const pb::Run& run) { return is_scrambled(run) ? Hedging::at_random : Hedging::when_late; }
 
 void log_costs(Step step, uint64_t particles, const pb::Costs& costs) {
   std::string details;
@@ -82,6 +82,7 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
       forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
       step_{plan.step()},
       committed_(start_.step) {
+  if (is_scrambled(run_)) context_.least_count_to_build_early = 0;
   // They are used only once, so that a bad one cannot spoil epoch after epoch.
   KeptForecasts kept = std::exchange(kept_forecasts_, {});
   start_distribution_ = kept.distributions[start_];
@@ -260,7 +261,8 @@ std::optional<Job> StepRunner::next_job() {
   if (std::optional<Job> job = hedge()) return job;
   if (hedger_.holds_walk()) return std::nullopt;
   if (std::optional<Job> job = advance_step()) return job;
-  return draw_sample();
+  if (std::optional<Job> job = draw_sample()) return job;
+  return task_ ? task_->build_early() : std::nullopt;
 }
 
 // A backup has a slice only as it was between steps, so only the first leapfrog step of a step can be hedged.

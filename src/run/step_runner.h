@@ -6,6 +6,7 @@
 //   server.
 //   3. The next job of the current step.
 //   4. Drawing a sample of the last force pass for an audit.
+//   5. Building the next tree, as far as that is possible without the last migrants.
 //
 // With none ready the server is idle, and its records, its hot slices and other servers' audits get the CPU.
 #pragma once

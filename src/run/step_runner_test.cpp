@@ -262,6 +262,15 @@ TEST(StepRunner, NeedsOneRoundInEveryStepButTheFirst) {
   }
 }
 
+TEST(StepRunner, BuildsBeforeTheLastMigrantsAndWritesTheSameRecordsWhoeverIsLast) {
+  const Particles particles = random_particles(3 * (kLeastCountToBuildEarly + 10'000), 1);
+  const std::vector plans(4, plan_for(particles, {1, 1, 2, 3, 2, 3}, 3));
+  const SmallPool one(particles, plans, {.seed = 1}), other(particles, plans, {.seed = 2});
+  EXPECT_TRUE(one.events.contains("tree begun before the last migrants"));
+  EXPECT_EQ(one.tallies, serial_tallies(particles, 3));
+  EXPECT_TRUE(one.records == other.records);
+}
+
 TEST(StepRunner, ForeseesMigrationWhenCutsMoveAndSlicesChangeHands) {
   const Particles particles = random_particles(40'000, 2);
   std::vector plans(5, plan_for(particles, {1, 1, 2, 2, 3, 3, 4, 4}, 4));

@@ -142,8 +142,28 @@ std::optional<Job> StepTask::take_in_migrants() {
       [this](std::vector<uint64_t> counts) {
         counts_ = std::move(counts);
         pass_has_work_ = true;
+        early_build_ = EarlyBuild::not_begun;
         stage_ = Stage::build;
       });
+}
+
+std::optional<Job> StepTask::build_early() {
+  if (stage_ != Stage::migrate || unsent_ || early_build_ == EarlyBuild::done) return std::nullopt;
+  const auto note = [this](bool more) { early_build_ = more ? EarlyBuild::under_way : EarlyBuild::done; };
+  if (early_build_ == EarlyBuild::under_way) {
+    return make_job(
+        "tree", [&domain = context_.domain] { return domain.build_early(); }, note);
+  }
+  std::optional<SharedBatches> batches = migrants_->most_batches(round_, forecast_->senders);
+  if (!batches) return std::nullopt;
+  context_.host.event("tree begun before the last migrants");
+  return make_job(
+      "tree",
+      [&domain = context_.domain, assignment = assignment_, batches = std::move(*batches), ranges = forecast_->ranges] {
+        domain.arrive(*assignment, batches, ranges);
+        return domain.build_early();
+      },
+      note);
 }
 
 std::optional<Job> StepTask::build() {

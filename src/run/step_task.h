@@ -42,6 +42,8 @@ class StepTask {
   // Takes what it needs from the inboxes, and returns its next job, or nothing if it must wait for a message. Do not
   // call it while one of its jobs is under way. Throws DataError or NoRoomError.
   std::optional<Job> next_job();
+  // While it has no next job: work on its tree that need not wait for the last migrants. It overwrites the last forces.
+  std::optional<Job> build_early();
 
   Stage stage() const { return stage_; }
   // The phase to charge while it has no job.
@@ -93,6 +95,7 @@ class StepTask {
   std::optional<TopOfTree> top_;  // Until the force pass has it.
   bool pass_has_work_ = false;    // It can go on without a further message.
   bool is_planted_ = false;
+  enum class EarlyBuild { not_begun, under_way, done } early_build_ = EarlyBuild::not_begun;
   double pass_cost_ = 0;
   double cost_ = 0;  // Of all its passes.
   StepOutput output_;

@@ -1,6 +1,7 @@
 #include "gravity/exchange/buckets.h"
 
 #include "gravity/threads.h"
+#include "gravity/tree/admission.h"
 #include "world/vectorized.h"
 
 namespace driftwell::fmm {
@@ -10,11 +11,15 @@ Buckets::Buckets(const Rules& rules, const Domain& domain, std::span<const Range
     : rules_(rules),
       domain_(domain),
       workspace_(workspace),
-      sorted_(sort_into_key_runs(rules, domain, workspace.sort)),
-      claims_(make_claims(domain, sorted_.key_runs)) {
+      sorted_(sort_into_key_runs(rules, domain, workspace.sort)) {
+  lay_out(forecasts);
+}
+
+void Buckets::lay_out(std::span<const RangeForecast> forecasts) {
+  claims_ = make_claims(domain_, sorted_.key_runs);
   buckets_.reserve(sorted_.key_runs.size());
   for (const KeyRun& key_run : sorted_.key_runs) buckets_.push_back({key_run});
-  const Neighbours neighbours = find_neighbours(domain, forecasts);
+  const Neighbours neighbours = find_neighbours(domain_, forecasts);
   counts_hold_ = neighbours.counts_hold;
   for (const ServerId neighbour : neighbours.servers) borders_[neighbour];
   if (borders_.empty()) join_shared_buckets();
@@ -28,6 +33,28 @@ Buckets::Buckets(const Rules& rules, const Domain& domain, BorderMessage edges, 
       counts_hold_(true) {
   for (const KeyRun& key_run : sorted_.key_runs) buckets_.push_back({key_run});
   join(borders_[domain.self()].emplace(std::move(edges)).claims);
+}
+
+// No particle has left, so a bucket with the same name and count has the same particles.
+void Buckets::admit(std::span<const Latecomers> latecomers, std::span<const RangeForecast> forecasts) {
+  const Admission admission(domain_, latecomers);
+  admission.merge_into(sorted_, rules_);
+  const std::vector<Bucket> early = std::exchange(buckets_, {});
+  lay_out(forecasts);
+
+  std::vector<const Cell*> kept;
+  for (Bucket& bucket : buckets_) {
+    const auto old =
+        std::ranges::lower_bound(early, bucket.own.name, {}, [](const Bucket& each) { return each.own.name; });
+    if (old == early.end() || old->own.name != bucket.own.name || !old->summary ||
+        old->summary->count != slots(bucket).size()) {
+      continue;
+    }
+    bucket.box = old->box;
+    kept.push_back(&bucket.summary.emplace(*old->summary).cell);
+  }
+  deal(kept.size(), [&](size_t i) { admission.renumber(*kept[i]); });
+  built_ = kept.size();
 }
 
 std::vector<ForcePass::CellMessage> Buckets::border_messages() const {

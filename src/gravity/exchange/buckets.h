@@ -25,6 +25,9 @@ class Buckets {
   // The same for a guest, whose shared buckets are the claims of `edges`.
   Buckets(const Rules& rules, const Domain& domain, BorderMessage edges, Workspace& workspace);
 
+  // Before any border is sent or received: the domain has grown. The buckets that gain no particle stay built.
+  void admit(std::span<const Latecomers> latecomers, std::span<const RangeForecast> forecasts);
+
   // One message for each neighbour.
   std::vector<ForcePass::CellMessage> border_messages() const;
   void receive_border(ServerId from, ByteView bytes);
@@ -42,6 +45,7 @@ class Buckets {
   }
 
  private:
+  void lay_out(std::span<const RangeForecast> forecasts);
   BorderMessage border_message(ServerId neighbour) const;
   void join_shared_buckets();
   void join(std::span<const Claim> shared_buckets);

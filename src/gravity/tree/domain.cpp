@@ -5,7 +5,12 @@
 namespace driftwell::fmm {
 
 Domain::Domain(ServerId self, std::shared_ptr<const Decomposition> decomposition, std::vector<OwnedRange> owned)
-    : self_(self), decomposition_(std::move(decomposition)), owned_(std::move(owned)), first_slots_{0} {
+    : self_(self), decomposition_(std::move(decomposition)), owned_(std::move(owned)) {
+  recount();
+}
+
+void Domain::recount() {
+  first_slots_ = {0};
   for (const OwnedRange& range : owned_) {
     DW_CHECK(range.particles->size() < UINT32_MAX - size());
     first_slots_.push_back(size() + range.particles->size());

@@ -27,6 +27,8 @@ class Domain {
   // The cuts that have different owners on their two sides.
   std::vector<Key> borders() const;
 
+  // The ranges have grown.
+  void recount();
   uint32_t size() const { return first_slots_.back(); }
   uint32_t first_slot(size_t range) const { return first_slots_[range]; }
 

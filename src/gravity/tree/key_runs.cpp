@@ -7,12 +7,10 @@
 
 #include "gravity/threads.h"
 #include "gravity/tree/coarse_sorter.h"
-#include "world/hilbert.h"
 
 namespace driftwell::fmm {
 namespace {
 
-constexpr int kShortestStagedName = 3 * (hilbert::kLevels - 32);
 constexpr uint32_t kSmallestBatch = 1 << 15;
 constexpr uint32_t kBatchesPerThread = 3;
 
@@ -57,7 +55,7 @@ class Sorter {
     deal(batches_.size(), [&](size_t i) { count_by_key_run(batches_[i]); });
     assign_places();
     deal(batches_.size(), [&](size_t i) { move(batches_[i]); });
-    return {refined(), slots_, staged_};
+    return {refine_key_runs(domain_, rough_, slots_), slots_, staged_};
   }
 
  private:
@@ -125,35 +123,6 @@ class Sorter {
     }
   }
 
-  // Splits by their keys the few key runs that are too full, or that reach outside the domain.
-  std::vector<KeyRun> refined() const {
-    std::vector<std::vector<KeyRun>> parts(rough_.size());
-    tbb::parallel_for(size_t{0}, rough_.size(), [&](size_t i) {
-      const KeyRun& key_run = rough_[i];
-      if (key_run.is_bucket) return parts[i].push_back(key_run);
-      const std::vector<KeyedSlot> keyed =
-          sort_by_key(domain_, slots_.subspan(key_run.begin, key_run.end - key_run.begin));
-      for (size_t j = 0; j < keyed.size(); ++j) slots_[key_run.begin + j] = keyed[j].slot;
-      split(key_run.name, keyed, key_run.begin, true, parts[i]);
-    });
-    std::vector<KeyRun> key_runs;
-    for (const std::vector<KeyRun>& part : parts) key_runs.insert(key_runs.end(), part.begin(), part.end());
-    return key_runs;
-  }
-
-  void split(const Prefix& node, std::span<const KeyedSlot> keyed, uint32_t begin, bool parent_is_full,
-             std::vector<KeyRun>& key_runs) const {
-    const Prefix tight = common_prefix(keyed);
-    const bool fits = keyed.size() <= kBucketSize;
-    if (tight.length == kKeyBits || (fits && domain_.contains(tight))) {
-      const uint32_t end = begin + keyed.size();
-      return key_runs.push_back({tight, begin, end, parent_is_full && domain_.contains(node), false});
-    }
-    const size_t lower = count_in_lower(keyed, tight);
-    split(tight.child(false), keyed.first(lower), begin, !fits, key_runs);
-    split(tight.child(true), keyed.subspan(lower), begin + lower, !fits, key_runs);
-  }
-
   const Rules& rules_;
   const Domain& domain_;
   const CoarseSorter coarse_sorter_;
@@ -166,7 +135,34 @@ class Sorter {
   std::vector<KeyRun> rough_;
 };
 
+void split(const Domain& domain, const Prefix& node, std::span<const KeyedSlot> keyed, uint32_t begin,
+           bool parent_is_full, std::vector<KeyRun>& key_runs) {
+  const Prefix tight = common_prefix(keyed);
+  const bool fits = keyed.size() <= kBucketSize;
+  if (tight.length == kKeyBits || (fits && domain.contains(tight))) {
+    const uint32_t end = begin + keyed.size();
+    return key_runs.push_back({tight, begin, end, parent_is_full && domain.contains(node), false});
+  }
+  const size_t lower = count_in_lower(keyed, tight);
+  split(domain, tight.child(false), keyed.first(lower), begin, !fits, key_runs);
+  split(domain, tight.child(true), keyed.subspan(lower), begin + lower, !fits, key_runs);
+}
+
 }  // namespace
+
+std::vector<KeyRun> refine_key_runs(const Domain& domain, std::span<const KeyRun> rough, std::span<uint32_t> slots) {
+  std::vector<std::vector<KeyRun>> parts(rough.size());
+  tbb::parallel_for(size_t{0}, rough.size(), [&](size_t i) {
+    const KeyRun& key_run = rough[i];
+    if (key_run.is_bucket) return parts[i].push_back(key_run);
+    const std::vector<KeyedSlot> keyed = sort_by_key(domain, slots.subspan(key_run.begin, key_run.end - key_run.begin));
+    for (size_t j = 0; j < keyed.size(); ++j) slots[key_run.begin + j] = keyed[j].slot;
+    split(domain, key_run.name, keyed, key_run.begin, true, parts[i]);
+  });
+  std::vector<KeyRun> key_runs;
+  for (const std::vector<KeyRun>& part : parts) key_runs.insert(key_runs.end(), part.begin(), part.end());
+  return key_runs;
+}
 
 SortedParticles sort_into_key_runs(const Rules& rules, const Domain& domain, SortMemory& memory) {
   return Sorter(rules, domain, memory).sort();

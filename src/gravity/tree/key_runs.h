@@ -8,6 +8,7 @@
 #include "gravity/rules.h"
 #include "gravity/tree/arena.h"
 #include "gravity/tree/domain.h"
+#include "world/hilbert.h"
 
 namespace driftwell::fmm {
 
@@ -25,6 +26,8 @@ struct Staged {
   float mass;
 };
 
+constexpr int kShortestStagedName = 3 * (hilbert::kLevels - 32);
+
 struct SortedParticles {
   std::vector<KeyRun> key_runs;  // In the order of the curve.
   std::span<uint32_t> slots;
@@ -38,6 +41,9 @@ struct SortMemory {
 };
 
 SortedParticles sort_into_key_runs(const Rules& rules, const Domain& domain, SortMemory& memory);
+
+// Splits by their keys the few key runs that are too full, or that reach outside the domain.
+std::vector<KeyRun> refine_key_runs(const Domain& domain, std::span<const KeyRun> rough, std::span<uint32_t> slots);
 
 // A particle as a node of its own.
 struct KeyedSlot {

@@ -79,6 +79,8 @@ class ModelledPass final : public ForcePass {
     message_bytes_ += modelled_bytes(bytes);
   }
 
+  bool build_early() override { return false; }
+  void admit(std::span<const Latecomers>) override {}  // No particle moves.
   std::vector<uint32_t> doubtful_forces(size_t) const override { return {}; }
 
   Output advance() override {
