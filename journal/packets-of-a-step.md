@@ -1,0 +1,32 @@
+# The packets of a step
+
+**The problem.** On [80 one-core virtual machines](days-on-80-machines.md), a calm step of 2.1 s cost the mean server 0.59 s in its compute thread, 0.13 s in its network thread and loop,
+and 0.39 s outside the process, mostly in the machine's tunnel. A server that owned nothing still paid 0.15 s. The logs could not tell the price of a byte from that of a packet:
+they fit both 9 ms a megabyte, and 0.3 ms a packet.
+
+## What went
+
+| Packets | Before | Now |
+|---|---|---|
+| A link's keep-alives | One a second each way, on every link that was used in the last 10 s | One in 10 s, or when the peer asks. It asks once its probes have brought nothing for a second, so a dead link is dialled again as soon as before |
+| Pings for an acknowledgement | After 1.35 s, which is less than a step. After 150 ms if one of the last three steps was late | Only if the kernel has not seen the bytes arrive, or after 4 s |
+| Checks of a query that is being worked on | After 0.15, 0.3, 0.6 and 1.2 s | After 0.15 and 0.75 s |
+
+The kernel's word says nothing about the peer's process, but that is watched by its neighbours in the relay tree. It does not cover a forwarded message, which is pinged for as before.
+**Behind a proxy that acknowledges bytes and then loses them,** a broken link between two workers is now noticed up to 4 s later.
+
+Each tick also asked the kernel three or four times for the state of each link. It now asks once, and only while bytes are on their way.
+
+## What was tried for the cells
+
+`force_bench --ic merger:n=80e6 --servers 80 --group-size 10` gave these means for a server. It sends 13,600 leaves of about 130 bytes, and 23,000 closed cells of about 45.
+Eight replies hold nine tenths of the bytes. We kept the first row, since each other one pays in bytes for what it saves in messages, or the reverse.
+
+| | Messages | Cells, kB | Summaries received, kB |
+|---|---|---|---|
+| As it is | 79 | 3,250 | 173 |
+| Summaries four times as fine | 65 | 3,200 | 256 |
+| Sixteen times as fine | 60 | 3,150 | 357 |
+| Finer ones where 4 servers are near, in place of 16 | 65 | 3,190 | 227 |
+| Requests with no margin on the tolerance | 89 | 3,070 | 169 |
+| With a margin of 0.35, in place of 0.6 | 127 | 3,550 | 157 |
