@@ -207,6 +207,32 @@ TEST(Store, AVeryTightDiskEndsTheLogsOfAllSlicesTogether) {
   EXPECT_EQ(store.versions(kRun).size(), 2);
 }
 
+TEST(Store, TheLogOfASlowRunKeepsNoneOfAFastRunsOnTheDisk) {
+  SampleRun fast(1, 20'000, 1);
+  SampleRun slow(1, 100, 2);
+  MemoryDisk disk;
+  Store store(disk, {.log_bytes = 200'000});
+  const auto write_slow = [&](std::vector<SliceRecord> records) {
+    records[0].info.version.run = kRun + 1;
+    if (records[0].parent) records[0].parent->run = kRun + 1;
+    store.write(records);
+  };
+  store.write(fast.bases());
+  write_slow(slow.bases());
+  const uint64_t base_bytes = disk.space().used;
+  for (int step = 0; step < 20; ++step) {
+    store.write(fast.step());
+    write_slow(slow.step());
+  }
+  Retention retention;
+  retention.runs[kRun] = {fast.physics(), {{fast.version().step, fast.version().step}}};
+  retention.runs[kRun + 1] = {slow.physics(), {StepRange{}}};
+  store.retain(retention);
+  while (store.collect_garbage()) continue;
+  EXPECT_LT(disk.space().used, base_bytes * 3 / 2);
+  EXPECT_EQ(store.versions(kRun + 1).size(), 21);
+}
+
 TEST(Store, AFullDiskKeepsNoLogThatABaseWouldShrink) {
   SampleRun run(1, 20'000, 1);
   MemoryDisk disk;
