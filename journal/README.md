@@ -260,6 +260,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replacement that was refused for room deleted a recoverable run](bug-replacement-without-room-deletes-a-run.md)
 - [A replacement with a bad input deleted a recoverable run](bug-refused-replacement-deletes-a-run.md)
 - [A replacement with a mistake in its flags deleted a recoverable run](bug-mistaken-replacement-deletes-a-run.md)
+- [A replay beside the run kept tight disks full](bug-replay-fills-tight-disks.md)
 - [A replay failed at a spoiled step, though the step could be reached from the other side](bug-replay-past-a-spoiled-step.md)
 - [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
 - [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)

@@ -7,6 +7,7 @@
 #include "cluster/retention/storage_params.h"
 #include "dynamics/grid_change.h"
 #include "store/base_record.h"
+#include "store/compaction_schedule.h"
 #include "store/indexed_slice.h"
 #include "store/wire.h"
 
@@ -71,14 +72,24 @@ void StoreWorker::store(SliceRecord record) {
 
 void StoreWorker::abandon() {
   waiting_.clear();
+  waiting_for_room_since_.reset();
   epoch_.emplace();
   orders_.clear();
   copy_fetcher_.take_orders({}, {});
   context_.store.retain(std::nullopt);
 }
 
+// Short steps can fill a tight disk faster than it is compacted, and sooner than the leader hears of it. So their
+// records wait while room is being freed, which paces the runs. The wait is too short to be taken for a fault.
+bool StoreWorker::waits_for_room() {
+  const Instant since = std::exchange(waiting_for_room_since_, std::nullopt).value_or(context_.now());
+  if (!is_freeing_room_ || room_on(context_.disk.space()) < DiskRoom::very_tight) return false;
+  if (context_.now() - since < context_.options.timing.suspicion / 2) waiting_for_room_since_ = since;
+  return waiting_for_room_since_.has_value();
+}
+
 void StoreWorker::write() {
-  if (is_writing_) return;
+  if (is_writing_ || waiting_.empty() || waits_for_room()) return;
   // When a slice changes hands, the new owner's record can overtake the old one's.
   std::vector<SliceRecord> batch;
   std::erase_if(waiting_, [&](const SliceRecord& record) {
@@ -138,8 +149,11 @@ pb::DiskReport StoreWorker::disk_report() const {
   const Disk::Space space = context_.disk.space();
   pb::DiskReport report;
   report.set_server(context_.self);
-  // The store gives up its floor before the disk gets tight, so the leader must not make room for it.
-  report.set_used_bytes(space.used - std::min(space.used, context_.store.floor_bytes()));
+  // The leader must make no room for what the store is about to free: its floor, and logs that are being compacted. A
+  // server that hands over its slices for a passing peak only causes higher peaks on the others.
+  const bool keeps_up = context_.now() - last_without_garbage_ < 2 * context_.options.timing.suspicion;
+  const uint64_t used = keeps_up ? std::min(space.used, used_without_garbage_) : space.used;
+  report.set_used_bytes(used - std::min(used, context_.store.floor_bytes()));
   report.set_usable_bytes(space.usable());
   report.set_write_bytes_per_s(static_cast<float>(speed_.bytes_per_second()));
   report.set_refuses_writes(context_.now() < refusing_until_);
@@ -218,6 +232,7 @@ void StoreWorker::tick() {
   }
   end_needless_refusal();
   has_garbage_ |= context_.store.must_lower_floor();
+  if (waiting_for_room_since_) write();
   copy_source_.tick();
   next_background_job();
 }
@@ -251,7 +266,15 @@ void StoreWorker::collect_garbage() {
   collected_last_ = true;
   const auto more = std::make_shared<bool>();
   background_job([this, more] { *more = context_.store.collect_garbage(); },
-                 [this, more](const std::exception_ptr&) { has_garbage_ |= *more; });
+                 [this, more](const std::exception_ptr&) {
+                   has_garbage_ |= *more;
+                   is_freeing_room_ = *more;
+                   if (!*more) {
+                     last_without_garbage_ = context_.now();
+                     used_without_garbage_ = context_.disk.space().used;
+                   }
+                   if (waiting_for_room_since_) write();
+                 });
 }
 
 void StoreWorker::scrub() {

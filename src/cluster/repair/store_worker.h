@@ -55,6 +55,7 @@ class StoreWorker {
     std::vector<Grid> new_grids;  // The particles must be rounded to each in turn, and the last is the branch's.
   };
 
+  bool waits_for_room();
   void write();
   void next_background_job();
   void collect_garbage();
@@ -79,7 +80,11 @@ class StoreWorker {
   Instant last_commit_or_refusal_{};
 
   bool has_garbage_ = false;
-  bool collected_last_ = false;  // The last background job was to collect garbage.
+  bool is_freeing_room_ = false;  // The last collection has left more to do.
+  std::optional<Instant> waiting_for_room_since_;
+  Instant last_without_garbage_{};
+  uint64_t used_without_garbage_ = UINT64_MAX;  // At that time.
+  bool collected_last_ = false;                 // The last background job was to collect garbage.
   bool in_background_job_ = false;
   std::deque<LocalOrder> orders_;
   std::set<RunId> retained_runs_;                         // Those that the store was last told of.

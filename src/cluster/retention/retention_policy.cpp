@@ -61,7 +61,8 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   Step first = is_active ? inputs.of(run).oldest_owed : newest;
   if (window.notice_ms() == 0) {
     const double step_s = sustained_step_s(history);
-    const bool advances = step_s > 0 && wants_steps(run, history) && !inputs.disks.crowded;
+    const bool is_crowded = inputs.disks.crowded || inputs.disks.fullest_share > kReadersShare;
+    const bool advances = step_s > 0 && wants_steps(run, history) && !is_crowded;
     const uint64_t steps_to_pin = advances ? static_cast<uint64_t>(std::ceil(seconds(kTimeToPin) / step_s)) : 0;
     first = std::max(first, newest - std::min(newest.value, steps_to_pin));
     const Step oldest_owed = std::max(Step{window.first()}, is_active ? inputs.of(run).oldest_owed : Step{});
