@@ -68,6 +68,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
+- [Building before the migrants](building-before-the-migrants.md): the slowest server's neighbours no longer add their trees to the step.
+- [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
 - [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
@@ -263,6 +265,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A replacement that was refused for room deleted a recoverable run](bug-replacement-without-room-deletes-a-run.md)
 - [A replacement with a bad input deleted a recoverable run](bug-refused-replacement-deletes-a-run.md)
 - [A replacement with a mistake in its flags deleted a recoverable run](bug-mistaken-replacement-deletes-a-run.md)
+- [A replay beside the run kept tight disks full](bug-replay-fills-tight-disks.md)
 - [A replay failed at a spoiled step, though the step could be reached from the other side](bug-replay-past-a-spoiled-step.md)
 - [A replayed step was gone the moment that it was released](bug-released-replay-is-gone-at-once.md)
 - [A researcher's token could fill the log, and forge its lines](bug-token-writes-to-the-log.md)
