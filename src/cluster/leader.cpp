@@ -16,7 +16,7 @@ Leader::Leader(Parts parts, Campaign::Outcome won, std::shared_ptr<const Plan> l
     : Leadership(parts.metadata),
       parts_(std::move(parts)),
       health_(context_, inherited),
-      last_plan_(std::move(last_plan)) {
+      runs_({context_, metadata_, *this, parts_.polls, disks_, workers_, usage_}, std::move(last_plan)) {
   spdlog::info("This server leads the pool now");
   context_.event("leader elected");
   open(std::move(won));
@@ -38,25 +38,15 @@ void Leader::open(Campaign::Outcome won) {
 
   health_.begin_epoch(config(), won.present);
   workers_.review_disks(won.present);
-  auto leader_epoch = std::make_unique<LeaderEpoch>(*parts_.session);
-  leader_epoch->answered = ids_of(won.present);
-  leader_epoch->cold_start = won.cold_start;
-  leader_epoch->trust = won.trust;
-  const Duration waited = context_.now() - lacking_since_.value_or(context_.now());
-  leader_epoch->participants =
-      workers_.choose_participants(std::move(won.present), *last_plan_, waited, leader_epoch->recovery_point);
-  adopt_finished_steps(leader_epoch->recovery_point, active_run(config()), metadata_.history(),
-                       metadata_.finished_steps(), leader_epoch->participants);
-  for (auto& entry : leader_epoch->participants) entry.second.clear_slices();
-  leader_epoch->seen = ids_of(leader_epoch->participants);
-  leader_epoch->opened = context_.now();
-  leader_epoch_ = std::move(leader_epoch);
+  leader_epoch_ = std::make_unique<LeaderEpoch>(*parts_.session);
+  leader_epoch_->answered = ids_of(won.present);
+  leader_epoch_->cold_start = won.cold_start;
+  leader_epoch_->trust = won.trust;
+  leader_epoch_->opened = context_.now();
+  runs_.open_epoch(std::move(won.present));
+  leader_epoch_->seen = ids_of(participants());
 
   const RecoveryPoint& recovery_point = leader_epoch_->recovery_point;
-  const bool lacking = recovery_point.replays || recovery_point.replays_after;
-  lacking_since_ = lacking ? std::optional(lacking_since_.value_or(context_.now())) : std::nullopt;
-  if (recovery_point.replays_after)
-    leader_epoch_->holders_awaited_until = *lacking_since_ + *recovery_point.replays_after;
   spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, participants().size(),
                std::max<size_t>(config().members_size(), participants().size()),
                recovery_point.blocked_reason.why.empty() ? "" : ": " + recovery_point.blocked_reason.why);
@@ -67,44 +57,16 @@ void Leader::open(Campaign::Outcome won) {
   }
   if (!recovery_point.blocked_reason.why.empty())
     context_.event(recovery_point.replays ? "replay begun" : "waited for a slice");
-
-  const auto planned = std::make_shared<Planned>();
-  context_.attempt(
-      Queue::plan,
-      [planned, planner = planner_, recovery_point, run = active_run(config()), worker_set = workers_.worker_set(),
-       previous = last_plan_] {
-        *planned = recovery_point.steps ? planner->open(run, worker_set, recovery_point.found, *previous)
-                                        : Planner::idle(worker_set, *previous);
-      },
-      leader_epoch_->lifetime.guard([this, planned](const std::exception_ptr& failure) {
-        if (in_epoch()) failure ? parts_.session->fail(failure) : announce(std::move(*planned));
-      }));
 }
 
-void Leader::announce(Planned planned) {
+void Leader::begin_to_run(const Version& start, std::shared_ptr<const Plan> plan, const Task& coordinate) {
   DW_CHECK(stage_ == Stage::planning);
   stage_ = Stage::running;
   LeaderEpoch& leader_epoch = *leader_epoch_;
-  Session& session = *parts_.session;
   const RecoveryPoint& recovery_point = leader_epoch.recovery_point;
-  const Version start =
-      recovery_point.found ? recovery_point.found->version : Version{active_run(config()).id(), {}, epoch_};
-
-  const pb::Run* run = recovery_point.steps ? &active_run(config()) : nullptr;
-  pb::Message message = opening_message(config(), run, start, std::move(planned.step_plan));
-  pb::StepPlan& step_plan = *message.mutable_step_plan();
-  step_plan.set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
-  for (const auto& entry : leader_epoch.participants) *step_plan.add_contacts() = contact_of(entry.second);
-  pb::StepPlan::Start& wire = *step_plan.mutable_start();
-  list_forecasters(leader_epoch.participants, *planned.plan, wire);
-  wire.set_waiting(recovery_point.blocked_reason.why);
-  wire.mutable_waiting_for()->Add(recovery_point.blocked_reason.servers.begin(),
-                                  recovery_point.blocked_reason.servers.end());
-  session.announce(std::move(message));
-
   leader_epoch.replicator =
       std::make_unique<LogReplicator>(context_, metadata_, member_rules(), epoch_, leader_epoch.participants,
-                                      start.step, planned.plan, replicator_handlers());
+                                      start.step, std::move(plan), replicator_handlers());
   transfer_.review_succession();
   const bool has_start = recovery_point.found || recovery_point.steps;
   leader_epoch.storage = std::make_unique<StorageManager>(
@@ -116,12 +78,7 @@ void Leader::announce(Planned planned) {
   record_cold_start();
   for (const auto& entry : leader_epoch.participants) joins_.note_missing_changes(entry.second);
   joins_.note_newcomers();
-  if (recovery_point.steps) {
-    leader_epoch.coordinator = std::make_unique<StepCoordinator>(
-        StepCoordinator::Parts{context_, metadata_, session, *leader_epoch.replicator, leader_epoch.participants,
-                               planner_, [this](const Plan& current) { return workers_.next_worker_set(current); }},
-        start, std::move(planned), recovery_point.adopted);
-  }
+  coordinate();
   // This may suspend the epoch's run, so it comes after the coordinator has read that run's physics.
   if (needs_rebuilding(config(), context_.signatures)) {
     spdlog::warn("No honest leader can have made this cluster configuration, so it is rebuilt");
@@ -159,7 +116,6 @@ void Leader::prepare_next_epoch() {
   if (stage_ == Stage::stopped) return;
   DW_CHECK(stage_ == Stage::ending);
   stage_ = Stage::preparing;
-  if (leader_epoch_->coordinator) last_plan_ = leader_epoch_->coordinator->latest().plan;
   Campaign::Options campaign_options{
       .incumbent = true, .cpu_probes = leader_epoch_->held_up, .above = joins_.highest_promise()};
   campaign_options.yields = [this](const Participants& present, Epoch epoch) {
@@ -194,16 +150,14 @@ void Leader::resign(Campaign::Outcome lost, bool retires) {
 
 void Leader::take(uint32_t stint, pb::Report report) {
   if (!is_running()) return;
-  if (stint != 0) {
-    if (const Stint* found = find_stint(stint)) found->coordinator->take(std::move(report));
-  } else if (report.has_acked()) {
+  if (stint == 0 && report.has_acked()) {
     for (const pb::DiskReport& disk : report.acked().disks()) {
       disks_.take(disk);
       usage_.take(disk);
     }
     replicator().acked(report.acked().number());
-  } else if (leader_epoch_->coordinator) {
-    leader_epoch_->coordinator->take(std::move(report));
+  } else if (const Stint* found = find_stint(stint)) {
+    found->coordinator->take(std::move(report));
   }
 }
 
@@ -241,8 +195,7 @@ AuditJudge::Handlers Leader::audit_handlers() {
 }
 
 void Leader::committed() {
-  if (leader_epoch_->coordinator) leader_epoch_->coordinator->proceed();
-  sides_.review();
+  runs_.review();
   dismissals_.dismiss_departed();
   review_.review_epoch();
   if (!is_running()) return;
@@ -258,25 +211,19 @@ void Leader::tick(bool was_paused) {
   replicator().tick();
   read_barriers_.issue(replicator(), epoch_);
   if (workers_.is_disk_review_due()) workers_.review_disks(participants());
-  if (leader_epoch_->coordinator) leader_epoch_->coordinator->wait_for_room(disks_.outlook().full);
   // This comes first, or each new epoch would seem to change who is leaving, and void all inventories.
   dismissals_.review_departures();
   leader_epoch_->storage->tick(steps_under_way());
-  sides_.review();
+  if (was_paused && coordinator()) leader_epoch_->opened = context_.now();  // No run has stalled meanwhile.
+  runs_.review();
   joins_.welcome();
   dismissals_.dismiss_departed();
   review_.review_epoch();
 
-  StepCoordinator* coordinator = leader_epoch_->coordinator.get();
-  if (!coordinator || !in_epoch()) return;
+  if (!coordinator() || !in_epoch()) return;
   transfer_.review_own_speed();
-  coordinator->proceed();
   faults_.review_stragglers();
-  if (!coordinator->replaying()) {
-    lacking_since_.reset();
-    replicator().set_alert("recomputing", "");
-  }
-  faults_.review_stall(was_paused);
+  if (!coordinator()->replaying()) replicator().set_alert("recomputing", "");
 }
 
 }  // namespace driftwell

@@ -44,7 +44,7 @@ class Leader final : private Leadership {
 
  private:
   void open(Campaign::Outcome won);
-  void announce(Planned planned);
+  void begin_to_run(const Version& start, std::shared_ptr<const Plan> plan, const Task& coordinate) override;
   void record_cold_start();
   void committed();
   void reopen(const std::string& why, const std::set<ServerId>& suspected = {}) override;
@@ -58,7 +58,6 @@ class Leader final : private Leadership {
   Context& context_ = parts_.context;
 
   // What the leader knows.
-  std::shared_ptr<Planner> planner_ = std::make_shared<Planner>(context_.random(), context_.options.particle_weight);
   DiskPlanner disks_{context_.options.timing.retention};
   InventoryLedger inventory_ledger_;
   HealthMonitor health_;
@@ -72,19 +71,17 @@ class Leader final : private Leadership {
   AuditJudge audits_{context_, metadata_, departures_, audit_handlers()};
   WorkerChoice workers_{context_, metadata_, *this, departures_, disks_, health_, slow_links_};
   LeadTransfer transfer_{context_, metadata_, *this, departures_, health_, parts_.own_speed};
-  FaultReview faults_{context_, metadata_, *this, workers_, health_, slow_links_, parts_.step_pace, planner_};
+  FaultReview faults_{context_, metadata_, *this, workers_, health_, slow_links_, parts_.step_pace};
   Dismissals dismissals_{context_, metadata_, *this, departures_, disks_, health_, pending_};
   Joins joins_{context_, metadata_, *this, parts_.polls, departures_, dismissals_, health_, slow_links_};
-  SideRuns sides_{context_, metadata_, *this, parts_.polls, departures_, disks_, workers_, usage_};
-  EpochReview review_{context_, metadata_, *this, departures_, disks_, workers_, joins_, sides_};
+  RunDrivers runs_;
+  EpochReview review_{context_, metadata_, *this, departures_, disks_, workers_, joins_, runs_};
   CommandRunner commands_{context_, metadata_, *this, pending_, dismissals_, workers_};
   StatusReporter status_{context_, *this, departures_, disks_, health_, slow_links_, joins_, usage_};
 
   // What passes from one epoch to the next.
   std::unique_ptr<Campaign> campaign_;
-  std::shared_ptr<const Plan> last_plan_;
   std::set<ServerId> suspected_;
-  std::optional<Instant> lacking_since_;
   Lifetime lifetime_;
 };
 

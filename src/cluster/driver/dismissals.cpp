@@ -206,7 +206,7 @@ void Dismissals::confirm(const pb::Request& request) {
 // leader may leave it out. Then it lets the steps under way settle, and steps down.
 void Dismissals::hand_over() {
   LeaderEpoch& leader_epoch = *lead_.epoch();
-  if (StepCoordinator* coordinator = leader_epoch.coordinator.get()) {
+  if (StepCoordinator* coordinator = lead_.coordinator()) {
     const std::vector<SlicePlan>& slices = coordinator->latest().plan->slices;
     const auto is_mine = [&](const SlicePlan& slice) { return holds(slice, context_.self); };
     if (lead_.stepping() && std::any_of(slices.begin(), slices.end(), is_mine)) return;

@@ -9,7 +9,7 @@ namespace driftwell {
 
 void EpochReview::review_epoch() {
   LeaderEpoch& leader_epoch = *lead_.epoch();
-  StepCoordinator* coordinator = leader_epoch.coordinator.get();
+  StepCoordinator* coordinator = lead_.coordinator();
   if (!lead_.is_running() || !leader_epoch.replicator->committed_plan()) return;
   if (leader_epoch.replicator->is_settled() &&
       active_run(lead_.config()).id() != leader_epoch.replicator->opening_run()) {
@@ -66,9 +66,9 @@ void EpochReview::review_runs() {
   const Duration waited = context_.now() - lead_.epoch()->opened;
   const bool has_waited =
       !lead_.epoch()->recovery_point.replays_after && waited > context_.options.timing.wait_for_holders;
-  const RunId next = sides_.borrow_memory() ? 0
-                                            : choose_run(lead_.config(), metadata_.histories(),
-                                                         !coordinator && has_waited, sides_.lack_memory());
+  const RunId next = runs_.borrow_memory() ? 0
+                                           : choose_run(lead_.config(), metadata_.histories(),
+                                                        !coordinator && has_waited, runs_.lack_memory());
   if (next == active.id()) return;
   // The steps under way are committed first, unless they never can be.
   lead_.epoch()->winding_down |= coordinator && coordinator->wants_more_steps();

@@ -3,7 +3,7 @@
 
 #include "cluster/driver/joins.h"
 #include "cluster/driver/leadership.h"
-#include "cluster/driver/side_runs.h"
+#include "cluster/driver/run_drivers.h"
 #include "cluster/driver/worker_choice.h"
 
 namespace driftwell {
@@ -11,7 +11,7 @@ namespace driftwell {
 class EpochReview {
  public:
   EpochReview(Context& context, const MetadataLog& metadata, Leadership& lead, const DepartureList& departures,
-              const DiskPlanner& disks, const WorkerChoice& workers, const Joins& joins, const SideRuns& sides)
+              const DiskPlanner& disks, const WorkerChoice& workers, const Joins& joins, const RunDrivers& runs)
       : context_(context),
         metadata_(metadata),
         lead_(lead),
@@ -19,7 +19,7 @@ class EpochReview {
         disks_(disks),
         workers_(workers),
         joins_(joins),
-        sides_(sides) {}
+        runs_(runs) {}
 
   // Opens a new epoch for changes that no next step will carry.
   void review_epoch();
@@ -34,7 +34,7 @@ class EpochReview {
   const DiskPlanner& disks_;
   const WorkerChoice& workers_;
   const Joins& joins_;
-  const SideRuns& sides_;
+  const RunDrivers& runs_;
 };
 
 }  // namespace driftwell

@@ -16,11 +16,9 @@ void FaultReview::take(const net::Path& path, const pb::FailureReport& failure_r
                describe(lead_.config(), path));
   const Stint* stint = lead_.find_stint(failure_report.stint());
   if (failure_report.has_off_grid()) {
-    StepCoordinator* coordinator = stint ? stint->coordinator.get() : nullptr;
-    if (failure_report.stint() == 0) coordinator = lead_.coordinator();
-    if (coordinator) coordinator->fail_at({failure_report.step()}, failure_report.off_grid());
+    if (stint) stint->coordinator->fail_at({failure_report.step()}, failure_report.off_grid());
   } else if (failure_report.has_no_room_for()) {
-    overflow(from, failure_report.no_room_for(), stint ? stint->planner : planner_);
+    if (stint) overflow(from, failure_report.no_room_for(), stint->planner);
   } else if (failure_report.has_overdue()) {
     lead_.epoch()->stragglers.add(from, {failure_report.step()}, context_.now());
   } else if (failure_report.has_stuck()) {
@@ -110,25 +108,9 @@ void FaultReview::review_stragglers() {
   context_.event("step taken from a straggler");
   lead_.epoch()->held_up = true;
   context_.executor.submit(
-      Queue::plan, [planner = planner_, slow] { planner->slowed(slow); }, [] {});
+      Queue::plan, [planner = lead_.find_stint(0)->planner, slow] { planner->slowed(slow); }, [] {});
   const auto first = lead_.participant(*slow.begin());
   lead_.reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
-}
-
-void FaultReview::review_stall(bool was_paused) {
-  const StepCoordinator* coordinator = lead_.coordinator();
-  if (was_paused) lead_.epoch()->opened = context_.now();
-  if (const auto& committed = lead_.replicator().committed_version(); committed && committed->epoch == lead_.number()) {
-    const std::chrono::duration<double> few_steps(kRunAheadSteps * metadata_.history().typical_step_s());
-    if (few_steps < stall_limit_ / 2) stall_limit_ = std::max(kFirstStallLimit, stall_limit_ / 2);
-  }
-  const Instant progress = std::max(coordinator->last_progress(), lead_.epoch()->opened);
-  if (!coordinator->quiet() && coordinator->wants_more_steps() &&
-      context_.now() - progress > stall_limit_ * coordinator->substeps()) {
-    stall_limit_ *= 2;
-    context_.event("stall");
-    lead_.reopen("no step has been stored for a long time");
-  }
 }
 
 bool FaultReview::may_have_an_only_copy(ServerId server) const {

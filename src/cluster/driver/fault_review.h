@@ -11,28 +11,22 @@ namespace driftwell {
 class FaultReview {
  public:
   FaultReview(Context& context, const MetadataLog& metadata, Leadership& lead, const WorkerChoice& workers,
-              HealthMonitor& health, SlowLinks& slow_links, const StepPace& step_pace, std::shared_ptr<Planner> planner)
+              HealthMonitor& health, SlowLinks& slow_links, const StepPace& step_pace)
       : context_(context),
         metadata_(metadata),
         lead_(lead),
         workers_(workers),
         health_(health),
         slow_links_(slow_links),
-        step_pace_(step_pace),
-        planner_(std::move(planner)) {}
+        step_pace_(step_pace) {}
 
   void take(const net::Path& path, const pb::FailureReport& failure_report);
   void take(const net::Path& path, pb::Delays delays);
   void review_health();
-  // These two need a step coordinator.
+  // This needs a step coordinator.
   void review_stragglers();
-  void review_stall(bool was_paused);
 
  private:
-  // The last resort against an epoch in which every server is sound, but waits for another. It doubles each time until
-  // a step is stored, so a step that is merely long ends.
-  static constexpr Duration kFirstStallLimit = std::chrono::minutes(5);
-
   void review_block(ServerId server, const pb::Delays& report);
   bool has_advanced() const;
   bool may_have_an_only_copy(ServerId server) const;
@@ -46,13 +40,11 @@ class FaultReview {
   HealthMonitor& health_;
   SlowLinks& slow_links_;
   const StepPace& step_pace_;
-  std::shared_ptr<Planner> planner_;
   Overwork overwork_;
   bool has_relieved_in_vain_ = false;        // No step has been stored since the last relief for delays.
   std::optional<Epoch> told_to_give_up_in_;  // Until a later epoch has stored a step.
   Instant fills_are_slow_until_{};
   std::map<ServerId, Instant> last_blocked_;  // When each server last said that its work was blocked.
-  Duration stall_limit_ = kFirstStallLimit;
 };
 
 }  // namespace driftwell

@@ -9,7 +9,6 @@ const pb::ClusterConfig& Leadership::config() const {
 }
 
 StepCoordinator* Leadership::coordinator_of(RunId run) const {
-  if (run == replicator().opening_run()) return coordinator();
   return leader_epoch_->stints.contains(run) ? leader_epoch_->stints.at(run).coordinator.get() : nullptr;
 }
 
@@ -27,7 +26,8 @@ bool Leadership::is_in_a_stint(ServerId server) const {
 
 bool Leadership::has_side_work(ServerId server) const {
   return std::ranges::any_of(leader_epoch_->stints, [&](const auto& entry) {
-    return entry.second.coordinator && entry.second.coordinator->has_slices_for(server);
+    return entry.first != leader_epoch_->run && entry.second.coordinator &&
+           entry.second.coordinator->has_slices_for(server);
   });
 }
 
@@ -41,19 +41,19 @@ const pb::NodeStatus* Leadership::participant(ServerId server) const {
 }
 
 bool Leadership::stepping() const {
-  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  const StepCoordinator* coordinator = this->coordinator();
   return coordinator && coordinator->wants_more_steps() && !coordinator->replaying() && !coordinator->held() &&
          !leader_epoch_->winding_down;
 }
 
 bool Leadership::steps_under_way() const {
-  const StepCoordinator* coordinator = leader_epoch_->coordinator.get();
+  const StepCoordinator* coordinator = this->coordinator();
   return coordinator && !coordinator->failing() && (coordinator->wants_more_steps() || !coordinator->quiet());
 }
 
 Step Leadership::last_step_begun() const {
   const Step end = metadata_.history().end();
-  const StepCoordinator* coordinator = leader_epoch_ ? leader_epoch_->coordinator.get() : nullptr;
+  const StepCoordinator* coordinator = leader_epoch_ ? this->coordinator() : nullptr;
   return coordinator ? std::max(coordinator->planned() + 1, end) : end + kRunAheadSteps;
 }
 

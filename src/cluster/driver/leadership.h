@@ -13,17 +13,17 @@
 
 namespace driftwell {
 
-// An unbroken series of a side run's steps, on a fixed set of servers (side_runs.h).
+// An unbroken series of a run's steps (run_driver.h).
 struct Stint {
-  std::set<ServerId> servers;
+  std::set<ServerId> servers;  // Of a side run. The active run has all participants.
   std::set<ServerId> workers;  // Those of them that are to have slices.
   std::shared_ptr<Planner> planner;
-  uint32_t number = 0;                           // 0 until its start has been found.
-  std::unique_ptr<StepCoordinator> coordinator;  // Null until its first plan has been announced.
+  std::optional<uint32_t> number;                // See pb::Message. Absent until its start has been found.
+  std::unique_ptr<StepCoordinator> coordinator;  // Null until its first plan has been announced, or without steps.
   Lifetime lifetime;
 };
 
-// What lasts for one epoch. The step coordinator is absent while there is nothing to compute.
+// What lasts for one epoch.
 struct LeaderEpoch {
   explicit LeaderEpoch(Session& own_session) : session(own_session) {}
 
@@ -35,10 +35,10 @@ struct LeaderEpoch {
   std::map<ServerId, std::pair<pb::NodeStatus, Step>> released;
   std::optional<pb::ColdStart> cold_start;
   pb::TrustOrder trust;
+  RunId run = 0;  // The one that was active when it opened.
   RecoveryPoint recovery_point;
   std::unique_ptr<LogReplicator> replicator;
   std::unique_ptr<StorageManager> storage;
-  std::unique_ptr<StepCoordinator> coordinator;
   std::map<RunId, Stint> stints;
   std::map<RunId, Step> planned_until;  // The last step that the ended stints of each run have planned.
   Stragglers stragglers;
@@ -66,8 +66,8 @@ class Leadership {
   // These need an epoch, and the replicator exists only once that has begun to run.
   Participants& participants() const { return leader_epoch_->participants; }
   LogReplicator& replicator() const { return *leader_epoch_->replicator; }
-  StepCoordinator* coordinator() const { return leader_epoch_->coordinator.get(); }
-  StepCoordinator* coordinator_of(RunId run) const;  // Of the epoch's own run or of a side run, or null.
+  StepCoordinator* coordinator() const { return coordinator_of(leader_epoch_->run); }
+  StepCoordinator* coordinator_of(RunId run) const;  // Null if the run has none.
   const Stint* find_stint(uint32_t number) const;    // Null unless it has a coordinator.
   bool is_in_a_stint(ServerId server) const;
   bool has_side_work(ServerId server) const;
@@ -76,6 +76,8 @@ class Leadership {
   bool stepping() const;
   bool steps_under_way() const;
 
+  // The epoch's first plan has been announced. This opens its log, calls `coordinate`, and then takes up commands.
+  virtual void begin_to_run(const Version& start, std::shared_ptr<const Plan> plan, const Task& coordinate) = 0;
   // Ends the epoch. The next prepare round does not wait for the `suspected`.
   virtual void reopen(const std::string& why, const std::set<ServerId>& suspected = {}) = 0;
   // Gives up the lead, and lets others have it for a while.

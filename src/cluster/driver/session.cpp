@@ -49,7 +49,7 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
       epoch_(epoch),
       links_(parts.context, epoch, std::bind_front(&Session::dispatch, this),
              std::bind_front(&Session::grace_for, this)),
-      active_(make_run_session(0)),
+      active_((stints_[0] = make_run_session(0)).get()),
       failure_reports_(parts.context, epoch, leader) {
   parts.store_worker.abandon();
 }
@@ -106,7 +106,7 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
   if (!accept("a plan", from, objection_to(message.step_plan().start()))) return;
   // No stint begins until all of its servers know of it, so one that is not known has ended.
   const uint32_t stint = message.stint();
-  if (stint == 0 || stints_.contains(stint)) run_session(stint).take(from, std::move(message), std::move(payload));
+  if (stints_.contains(stint)) stints_.at(stint)->take(from, std::move(message), std::move(payload));
 }
 
 // The active run's plans also say who takes part in the epoch, and how patient they are to be.
@@ -234,8 +234,9 @@ void Session::take_append(ServerId from, pb::Append append) {
 
 void Session::follow_stints(const pb::Append& append) {
   std::map<uint32_t, std::unique_ptr<RunSession>> earlier = std::exchange(stints_, {});
+  stints_.insert(earlier.extract(0));
   for (const pb::Append::Side& side : append.sides()) {
-    if (side.stint() == 0 || stints_.size() == kSideQueues) continue;
+    if (side.stint() == 0 || stints_.size() > kSideQueues) continue;
     stints_.insert(earlier.extract(side.stint()));
     std::unique_ptr<RunSession>& stint = stints_[side.stint()];
     if (!stint) stint = make_run_session(side.stint());
@@ -265,7 +266,6 @@ void Session::mark_committed(uint64_t number, bool pass_on) {
 }
 
 void Session::stored() {
-  if (active_->worker()) active_->worker()->runner().stored();
   for (const auto& entry : stints_) {
     if (Worker* worker = entry.second->worker()) worker->runner().stored();
   }
@@ -285,7 +285,7 @@ void Session::fail_in(uint32_t stint, const std::exception_ptr& failure) {
     failure_report.set_no_room_for(error.count);
   } catch (const OffGridError& error) {
     failure_report.set_off_grid(error.what());
-    failure_report.set_step(run_session(stint).worker()->runner().step().value);
+    failure_report.set_step(stints_.at(stint)->worker()->runner().step().value);
   } catch (const Error& error) {
     spdlog::warn("This epoch cannot go on: {}", error.what());
     parts_.context.event("epoch stuck");
@@ -332,7 +332,6 @@ void Session::close() {
   pb::Datagram datagram;
   datagram.set_close(epoch().value);
   for (const ServerId child : children) parts_.context.notify(child, datagram);
-  active_->close();
   for (const auto& entry : stints_) entry.second->close();
 }
 

@@ -66,7 +66,6 @@ class Session {
  private:
   void dispatch(ServerId from, pb::Message message, SharedBytes payload = nullptr);
   std::unique_ptr<RunSession> make_run_session(uint32_t stint);
-  RunSession& run_session(uint32_t stint) const { return stint == 0 ? *active_ : *stints_.at(stint); }
   bool follow_plan(const pb::StepPlan& step_plan, const Layout& layout, const Layout* before);
   void follow_stints(const pb::Append& append);
   void take_append(ServerId from, pb::Append append);
@@ -86,8 +85,8 @@ class Session {
   Handlers handlers_;
   const Epoch epoch_;
   Links links_;
-  std::unique_ptr<RunSession> active_;  // Even an epoch with no run to compute has a plan, for the sake of its tree.
   std::map<uint32_t, std::unique_ptr<RunSession>> stints_;
+  RunSession* const active_;  // Stint 0. Even an epoch with no run to compute has a plan, for the sake of its tree.
   FailureReports failure_reports_;
 
   BlockedReason blocked_reason_;

@@ -53,7 +53,7 @@ pb::Reply StatusReporter::status() const {
   // The slices that it lists are those of the active run, unless only a side run advances.
   const StepCoordinator* coordinator = lead_.coordinator();
   for (const auto& [run, stint] : lead_.epoch()->stints) {
-    if (stint.coordinator && !lead_.steps_under_way()) coordinator = stint.coordinator.get();
+    if (stint.coordinator && stint.number > 0U && !lead_.steps_under_way()) coordinator = stint.coordinator.get();
   }
   if (coordinator) describe_work(coordinator->latest(), servers);
 

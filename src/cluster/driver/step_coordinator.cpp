@@ -24,21 +24,14 @@ bool has_new_holder(const Plan& before, const Plan& after) {
 
 }  // namespace
 
-pb::Message opening_message(const pb::ClusterConfig& config, const pb::Run* run, const Version& start,
-                            pb::StepPlan step_plan) {
-  step_plan.set_step(start.step.value);
-  pb::StepPlan::Start& wire = *step_plan.mutable_start();
-  if (run) *wire.mutable_run() = *run;
-  if (const pb::Run* replayed = find_run(config, wire.run().replay().run())) *wire.mutable_replayed_run() = *replayed;
-  *wire.mutable_version() = to_wire(start);
-  pb::Message message;
-  *message.mutable_step_plan() = std::move(step_plan);
-  return message;
-}
-
-void list_forecasters(const Participants& participants, const Plan& plan, pb::StepPlan::Start& start) {
+void describe_epoch(const Participants& participants, const BlockedReason& blocked, const Plan& plan,
+                    pb::StepPlan& step_plan) {
+  pb::StepPlan::Start& start = *step_plan.mutable_start();
+  start.set_waiting(blocked.why);
+  start.mutable_waiting_for()->Add(blocked.servers.begin(), blocked.servers.end());
   const auto is_start = [&](const pb::Version& version) { return from_wire(version) == from_wire(start.version()); };
   for (const auto& [id, node_status] : participants) {
+    *step_plan.add_contacts() = contact_of(node_status);
     if (plan.parents.contains(id) && std::ranges::any_of(node_status.forecasts(), is_start)) start.add_forecasters(id);
   }
 }
@@ -56,7 +49,7 @@ StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, st
       observed_(start.step),
       checked_(start.step),
       last_progress_(parts_.context.now()) {
-  plans_[start.step] = latest_.plan;
+  plans_[start.step] = parts_.last_plan = latest_.plan;
   proceed();
 }
 
@@ -165,7 +158,7 @@ void StepCoordinator::announce(Planned planned) {
     planned.workloads = std::move(latest_.workloads);
   }
   latest_ = std::move(planned);
-  plans_[planned_] = latest_.plan;
+  plans_[planned_] = parts_.last_plan = latest_.plan;
   proceed();
 }
 

@@ -12,13 +12,10 @@
 
 namespace driftwell {
 
-// Makes the first plan of an epoch or a stint into its message. `run` is null if there is nothing to compute.
-pb::Message opening_message(const pb::ClusterConfig& config, const pb::Run* run, const Version& start,
-                            pb::StepPlan step_plan);
-
-// Tells the servers of an epoch's opening plan which of them have kept the forecast of its start
-// (run/kept_forecasts.h).
-void list_forecasters(const Participants& participants, const Plan& plan, pb::StepPlan::Start& start);
+// Adds to an epoch's opening plan who takes part, why the run waits, and which servers have kept the forecast of its
+// start (run/kept_forecasts.h).
+void describe_epoch(const Participants& participants, const BlockedReason& blocked, const Plan& plan,
+                    pb::StepPlan& step_plan);
 
 class StepCoordinator {
  public:
@@ -31,7 +28,8 @@ class StepCoordinator {
     std::shared_ptr<Planner> planner;
     // The servers for the plan after `current`.
     std::function<WorkerSet(const Plan& current)> worker_set;
-    uint32_t stint = 0;  // See pb::Message.
+    std::shared_ptr<const Plan>& last_plan;  // Is set to each plan in turn.
+    uint32_t stint = 0;                      // See pb::Message.
   };
   // The opening plan has been announced. `adopted` is RecoveryPoint::adopted.
   StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted);

@@ -2,12 +2,41 @@
 
 #include <algorithm>
 
+#include "balance/params.h"
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/capacity.h"
 #include "cluster/consensus/succession.h"
 
 namespace driftwell {
 namespace {
+
+// With fewer particles each, a further server adds more waiting than it takes work away.
+constexpr uint64_t kParticlesWorthAServer = 20'000;
+constexpr size_t kMinServers = 4;
+
+// The first servers, as far as that leaves them on as many machines and in as many labs as can be.
+std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t count) {
+  std::map<std::string, size_t> on_machine;
+  std::set<std::string> labs;
+  std::map<std::tuple<size_t, bool, size_t>, ServerId> ranked;
+  for (size_t i = 0; i < servers.size(); ++i)
+    ranked[{on_machine[servers[i].machine]++, !labs.insert(servers[i].lab).second, i}] = servers[i].id;
+  std::set<ServerId> best;
+  for (auto next = ranked.begin(); best.size() < count; ++next) best.insert(next->second);
+  return best;
+}
+
+// Takes the memory of another run's particles off each server's limit. A limit of 0 would mean none.
+void leave_memory_for(const Planned& other, uint64_t particle_weight, WorkerSet& worker_set) {
+  std::map<ServerId, uint64_t> owned;
+  for (const SlicePlan& slice : other.plan->slices) {
+    if (other.counts.contains(slice.id)) owned[slice.owner] += other.counts.at(slice.id) * particle_weight;
+  }
+  for (ServerTraits& server : worker_set.servers) {
+    const uint64_t taken = owned[server.id] * static_cast<uint64_t>(balance::kMemoryBytesOwned);
+    if (server.memory_bytes > 0) server.memory_bytes -= std::min(taken, server.memory_bytes - 1);
+  }
+}
 
 double median_or_one(std::vector<double> values) {
   std::erase_if(values, [](double value) { return !(std::isnormal(value) && value > 0); });
@@ -185,6 +214,77 @@ void WorkerChoice::spare_slow_links(WorkerSet& worker_set) const {
       !lack_of_memory(lead_.epoch()->recovery_point.particles, rest, {}).empty())
     return;
   for (ServerTraits& server : worker_set.servers) server.draining |= spared.contains(server.id);
+}
+
+// ---- Side runs ----
+
+// The start was chosen for the servers of the poll. Whoever has come or gone since is left to the next stint.
+void WorkerChoice::choose_servers_of_stint(const pb::Run& run, const std::optional<WholeVersion>& start) {
+  Stint& stint = lead_.epoch()->stints.at(run.id());
+  if (start) {
+    for (const FoundSlice& slice : start->slices) stint.workers.insert(slice.holders.begin(), slice.holders.end());
+  }
+  const std::set<ServerId> holders = std::exchange(stint.workers, wanted_servers(run, worker_set(run)));
+  std::erase_if(stint.servers, [&](ServerId server) {
+    return server != context_.self && !holders.contains(server) && !stint.workers.contains(server) &&
+           may_take_part(server);
+  });
+}
+
+// A server must get the appends, and must not be about to go.
+bool WorkerChoice::may_take_part(ServerId server) const {
+  return server == context_.self ||
+         (lead_.replicator().committed_plan()->parents.contains(server) && !departures_.is_free(server));
+}
+
+// A replay is short, and stays where its run has left the slices.
+std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const WorkerSet& all) {
+  std::set<ServerId> everyone;
+  std::vector<ServerTraits> able;
+  for (const ServerTraits& server : all.servers) {
+    if (!may_take_part(server.id)) continue;
+    everyone.insert(server.id);
+    if (!server.draining) able.push_back(server);
+  }
+  const uint64_t particles = particles_of(lead_.config(), metadata_.histories(), run);
+  const size_t count = std::max<size_t>(
+      {kMinServers, all.copies, particles * context_.options.particle_weight / kParticlesWorthAServer});
+  if (run.hidden() || count >= able.size()) return everyone;
+  // The run stays where it is, or else goes where the fewest others work. The leader has enough to do.
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  std::map<ServerId, size_t> load{{context_.self, 1}};
+  for (const auto& entry : lead_.epoch()->stints) {
+    for (const ServerId server : entry.second.workers) load[server] += 2;
+  }
+  const auto is_new = [&](const ServerTraits& server) {
+    return !lead_.epoch()->stints.at(run.id()).workers.contains(server.id);
+  };
+  std::ranges::sort(able, {}, [&](const ServerTraits& server) {
+    return std::tuple(is_new(server), load[server.id], (server.id ^ run.id()) * kGoldenRatio);
+  });
+  std::set<ServerId> few = spread_out(able, count);
+  std::set<ServerId> others = ids_of(lead_.participants());
+  for (const ServerId server : few) others.erase(server);
+  return can_do_without(lead_.participants(), others, run, 2 * particles) ? few : everyone;
+}
+
+// The stint's servers. If the run needs others, the stint ends with the step that is being planned.
+WorkerSet WorkerChoice::worker_set_of_stint(const pb::Run& run) {
+  const Stint& own = lead_.epoch()->stints.at(run.id());
+  WorkerSet worker_set = this->worker_set(run);
+  const std::set<ServerId> wanted = wanted_servers(run, worker_set);
+  const bool lacks_some = !std::ranges::includes(own.servers, wanted);
+  const bool may_all_stay = std::ranges::all_of(own.servers, std::bind_front(&WorkerChoice::may_take_part, this));
+  if (own.coordinator && (lacks_some || !may_all_stay)) own.coordinator->hold();
+  std::erase_if(worker_set.servers, [&](const ServerTraits& server) { return !own.servers.contains(server.id); });
+  for (ServerTraits& server : worker_set.servers) server.draining |= !lacks_some && !wanted.contains(server.id);
+  // The active run has the first claim on memory, and the earlier stints the next.
+  const uint64_t weight = context_.options.particle_weight;
+  for (const auto& [other_id, other] : lead_.epoch()->stints) {
+    if (other.coordinator && other.number < own.number)
+      leave_memory_for(other.coordinator->latest(), weight, worker_set);
+  }
+  return worker_set;
 }
 
 }  // namespace driftwell

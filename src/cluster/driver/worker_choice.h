@@ -1,4 +1,4 @@
-// Chooses the servers that take part in an epoch, and tells the balancer which of them may have slices.
+// Chooses the servers that take part in an epoch or a stint, and tells the balancer which of them may have slices.
 #pragma once
 
 #include "cluster/driver/leadership.h"
@@ -34,7 +34,13 @@ class WorkerChoice {
   void review_disks(const Participants& participants);
   bool is_disk_review_due() const { return context_.now() >= next_disk_review_; }
 
+  // These are for side runs.
+  bool may_take_part(ServerId server) const;
+  void choose_servers_of_stint(const pb::Run& run, const std::optional<WholeVersion>& start);
+  WorkerSet worker_set_of_stint(const pb::Run& run);
+
  private:
+  std::set<ServerId> wanted_servers(const pb::Run& run, const WorkerSet& all);
   void spare_slow_links(WorkerSet& worker_set) const;
 
   Context& context_;
