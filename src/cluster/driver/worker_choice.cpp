@@ -1,6 +1,7 @@
 #include "cluster/driver/worker_choice.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "balance/params.h"
 #include "cluster/catalog/bars.h"
@@ -13,6 +14,8 @@ namespace {
 // With fewer particles each, a further server adds more waiting than it takes work away.
 constexpr uint64_t kParticlesWorthAServer = 20'000;
 constexpr size_t kMinServers = 4;
+constexpr uint64_t kStepsToMakeWay = 12;
+constexpr uint64_t kStepsWorthOwnServers = 200;  // Moving a slice away and back costs the bytes of about 40 steps.
 
 // The first servers, as far as that leaves them on as many machines and in as many labs as can be.
 std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t count) {
@@ -139,7 +142,7 @@ WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
   worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);
-  spare_slow_links(worker_set);
+  spare_servers(worker_set, run);
   return worker_set;
 }
 
@@ -191,10 +194,18 @@ void WorkerChoice::review_disks(const Participants& participants) {
 }
 
 // That is only for the sake of speed, so it must cost no copy, no second lab, and no room that the run needs.
-void WorkerChoice::spare_slow_links(WorkerSet& worker_set) const {
+void WorkerChoice::spare_servers(WorkerSet& worker_set, const pb::Run& run) const {
   std::set<ServerId> spared = slow_links_.spared(context_.now());
   for (const auto& [id, node_status] : lead_.participants()) {
     if (node_status.has_old_cpu()) spared.insert(id);  // The smallest share of the work would hold up the step.
+  }
+  for (const auto& [id, servers] : own_servers_) {
+    const pb::Run* side = find_run(lead_.config(), id);
+    if (is_side_run(run) || !side || side->has_suspended_at()) continue;
+    // The active run leaves a few at a time, so that none of its steps has to move many slices.
+    const uint64_t steps = newest_or_first(*side, metadata_.history(id)).value - side->first_step();
+    const size_t left = std::min<uint64_t>(steps, kStepsToMakeWay) * servers.size() / kStepsToMakeWay;
+    spared.insert(servers.begin(), std::next(servers.begin(), static_cast<ptrdiff_t>(left)));
   }
   if (spared.empty() || disks_.outlook().tight) return;
   Participants rest;
@@ -237,6 +248,26 @@ bool WorkerChoice::may_take_part(ServerId server) const {
          (lead_.replicator().committed_plan()->parents.contains(server) && !departures_.is_free(server));
 }
 
+// Two large runs on the same cores disturb each other's balance (journal/runs-side-by-side.md). So a long one takes its
+// share as whole servers, if the active run keeps a quarter of them. Returns 0 for any other run.
+size_t WorkerChoice::count_own_servers(const pb::Run& run, size_t able) const {
+  const auto stands_alone = [](const pb::Run& each) {
+    return !each.hidden() && each.submitter().empty() && each.suite().empty();
+  };
+  const bool is_long = !run.has_last_step() || run.last_step() >= run.first_step() + kStepsWorthOwnServers;
+  if (!stands_alone(run) || !is_long || !wants_steps(active_run(lead_.config()), metadata_.history())) return 0;
+  const auto count_for = [&](const pb::Run& each) {
+    return static_cast<size_t>(std::lround(each.share() * static_cast<double>(able)));
+  };
+  size_t taken = 0;
+  for (const pb::Run& other : lead_.config().runs())
+    taken += !other.has_suspended_at() && stands_alone(other) ? count_for(other) : 0;
+  return count_for(run) >= std::max<size_t>(kMinServers, copies_of(run)) &&
+                 taken + std::max(kMinServers, able / 4) <= able
+             ? count_for(run)
+             : 0;
+}
+
 // A replay is short, and stays where its run has left the slices.
 std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const WorkerSet& all) {
   std::set<ServerId> everyone;
@@ -247,8 +278,12 @@ std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const Worker
     if (!server.draining) able.push_back(server);
   }
   const uint64_t particles = particles_of(lead_.config(), metadata_.histories(), run);
-  const size_t count = std::max<size_t>(
+  const size_t useful = std::max<size_t>(
       {kMinServers, all.copies, particles * context_.options.particle_weight / kParticlesWorthAServer});
+  const size_t own = count_own_servers(run, able.size());
+  const size_t count = own > 0 ? std::min(own, useful) : useful;
+  std::erase_if(own_servers_,
+                [&](const auto& entry) { return entry.first == run.id() || !find_run(lead_.config(), entry.first); });
   if (run.hidden() || count >= able.size()) return everyone;
   // The run stays where it is, or else goes where the fewest others work. The leader has enough to do.
   constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
@@ -265,7 +300,13 @@ std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const Worker
   std::set<ServerId> few = spread_out(able, count);
   std::set<ServerId> others = ids_of(lead_.participants());
   for (const ServerId server : few) others.erase(server);
-  return can_do_without(lead_.participants(), others, run, 2 * particles) ? few : everyone;
+  if (!can_do_without(lead_.participants(), others, run, 2 * particles)) return everyone;
+  if (count != own) return few;
+  const uint64_t of_active_run = lead_.epoch()->recovery_point.particles;
+  if (disks_.outlook().tight ||
+      !can_do_without(lead_.participants(), few, active_run(lead_.config()), 2 * of_active_run))
+    return everyone;
+  return own_servers_[run.id()] = few;
 }
 
 // The stint's servers. If the run needs others, the stint ends with the step that is being planned.

@@ -41,7 +41,8 @@ class WorkerChoice {
 
  private:
   std::set<ServerId> wanted_servers(const pb::Run& run, const WorkerSet& all);
-  void spare_slow_links(WorkerSet& worker_set) const;
+  size_t count_own_servers(const pb::Run& run, size_t able) const;
+  void spare_servers(WorkerSet& worker_set, const pb::Run& run) const;
 
   Context& context_;
   const MetadataLog& metadata_;
@@ -51,6 +52,7 @@ class WorkerChoice {
   const HealthMonitor& health_;
   const SlowLinks& slow_links_;
   Instant next_disk_review_{};
+  std::map<RunId, std::set<ServerId>> own_servers_;  // Of side runs. The active run keeps off them.
 };
 
 }  // namespace driftwell
