@@ -69,14 +69,14 @@ class Desk:
     def newest_step(self, run):
         return self.stage.pool.step if run.name == MAIN else run.last_step
 
-    def command(self, *arguments, is_done=lambda: False, timeout_s=COMMAND_TIMEOUT_S):
+    def command(self, *arguments, is_done=lambda: False, timeout_s=COMMAND_TIMEOUT_S, env=None):
         """Gives a command to one server after another. After a failure, `is_done` says if it took effect anyway."""
         attempts = []
 
         def attempt():
             attempts.append(record.now())
             try:
-                done = driftwell(*arguments, "--pool", self.any_url(), check=False, timeout_s=timeout_s)
+                done = driftwell(*arguments, "--pool", self.any_url(), check=False, timeout_s=timeout_s, env=env)
                 status, said = done.returncode, done.stderr[-400:]
             except subprocess.TimeoutExpired:
                 status, said = None, ""

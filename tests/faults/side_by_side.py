@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""Lets each fault strike while the main run, a run with a share and a replay all advance. Needs root.
+"""Lets each fault strike while the main run, a run with a share, a submitter's and a replay advance. Needs root.
 
-It takes the arguments of operations.py, in which those three seldom meet a fault, and leaves a record for check.py.
+It takes the arguments of operations.py, in which those seldom meet a fault, and leaves a record for check.py.
 
     tests/faults/side_by_side.py --out /tmp/record --seed 1 --keep-every 80 kill_leader black_out
 """
@@ -19,7 +19,7 @@ from faults.actors import MAIN, Desk, Run  # noqa: E402
 MAX_RUNS = 4
 
 
-def submit_with_a_share(desk, name, model, physics):
+def submit_with_a_share(desk, name, model, physics, env=None):
     stage, chance = desk.stage, desk.stage.random
     if chance.random() < 0.5:
         run = Run(name, None, 0, desk.keep_every)
@@ -33,7 +33,7 @@ def submit_with_a_share(desk, name, model, physics):
         flags = ["--branch", first, "--run", parent.name]
     stage.note("submit", name=name, parent=run.parent and run.parent.name, first_step=run.first_step, **details)
     desk.command("submit", "--name", name, "--steps", run.last_step, "--share", chance.choice([0.1, 0.4, 1]), *flags,
-                 *details["physics"], is_done=lambda: desk.exists(name))
+                 *details["physics"], is_done=lambda: desk.exists(name), env=env)
     stage.note("submitted", name=name)
     stage.expect(lambda: time.sleep(0.1) or (desk.listed().get(name, {}).get("step") or 0) > run.first_step,
                  f"run {name} to advance")
@@ -60,21 +60,27 @@ def begin_long_replay(desk):
 def operate(stage, faults, rounds, keep_every, model, physics):
     desk = Desk(stage, keep_every)
     stage.note("operator", main_run=MAIN, keep_every=keep_every)
+    desk.command("token", "ada", "--submitter", "--out", stage.out / "ada")
+    as_submitter = {"DRIFTWELL_KEY": str(stage.out / "ada.key")}
     time.sleep(60)  # Until then, every step is recent.
     for number, fault in enumerate(fault for _ in range(rounds) for fault in stage.random.sample(faults, len(faults))):
-        run = submit_with_a_share(desk, f"side-{number}", model, physics)
+        runs = [submit_with_a_share(desk, f"own-{number}", model, physics, as_submitter),
+                submit_with_a_share(desk, f"side-{number}", model, physics)]
         step = begin_long_replay(desk)
-        stage.note("at once", replay=replay_stage(desk, step), run=desk.listed().get(run.name, {}).get("stage"))
+        own, shared = (desk.listed().get(run.name, {}).get("stage") for run in runs)
+        stage.note("at once", replay=replay_stage(desk, step), run=shared, submitters_run=own)
         operations.inflict(desk, fault)
         stage.expect(lambda: replay_stage(desk, step) != "computing", f"the replay of step {step} to end")
         assert desk.read(MAIN, step)["status"] == 200, f"the replay of step {step} gave nothing"
-        stage.expect(lambda: time.sleep(0.2) or desk.listed().get(run.name, {}).get("stage") == "finished",
-                     f"run {run.name} to finish beside the main run")
-        desk.runs[run.name] = run
-        if len(desk.runs) > MAX_RUNS:
+        for run in runs:
+            stage.expect(lambda: time.sleep(0.2) or desk.listed().get(run.name, {}).get("stage") == "finished",
+                         f"run {run.name} to finish beside the main run")
+            desk.runs[run.name] = run
+        while len(desk.runs) > MAX_RUNS:
             name = desk.runs.pop(list(desk.runs)[1]).name
             stage.note("delete", name=name)
-            desk.command("delete", name, is_done=lambda: not desk.exists(name))
+            desk.command("delete", name, is_done=lambda: not desk.exists(name),
+                         env=as_submitter if name.startswith("own") else None)
             stage.note("deleted", name=name)
     operations.read_everything_back(desk)
 

@@ -1,6 +1,7 @@
 #include "tests/sim/operator.h"
 
 #include "cluster/catalog/config_check.h"
+#include "cluster/catalog/submitters.h"
 #include "store/wire.h"
 
 namespace driftwell::sim {
@@ -21,6 +22,9 @@ void Operator::found_pool() {
   metadata_record.config.set_pool(kPoolId);
   metadata_record.config.set_epoch(metadata_record.promised.value);
   metadata_record.config.set_is_checked(true);
+  for (const pb::Command::Note& note : {key_of_submitter("ada"), key_of_submitter("bob")})
+    (*metadata_record.config.mutable_notes())[note.key()] = note.value();
+  metadata_record.config.set_runs_submitted(14);  // So that a block of runs is soon complete (run_blocks.h).
   for (size_t i = 0; i < founders; ++i) {
     enrol(metadata_record.config, scenario.servers[i], signed_by_lab(scenario.servers[i], world_.timeline));
   }
@@ -28,6 +32,8 @@ void Operator::found_pool() {
     pb::Command submission;
     pb::Run& run = *metadata_record.config.add_runs() = *submission.mutable_submit()->mutable_run() = scenario.job.run;
     *run.mutable_submission() = signed_by_operator(submission, world_.timeline).signed_request();
+    run.set_number(15);
+    metadata_record.config.set_runs_submitted(15);
     add_first_holds(metadata_record.config, run);
   }
   for (size_t i = 0; i < founders; ++i) write_metadata_record(world_.hosts[i].disk, metadata_record);
@@ -74,7 +80,14 @@ void Operator::ask_and_listen(const pb::Command& command, OnReply on_reply) {
     if (host.responsive()) reachable.push_back(&host);
   }
   if (reachable.empty()) return;
-  const pb::Command sent = signed_by_operator(command, world_.timeline);
+  // A submitter signs what concerns only its own runs.
+  const RunRecord* named = runs_.find(command.run());
+  const RunRecord* run = command.has_submit() ? runs_.find(command.submit().run().id()) : named;
+  const std::string submitter = run && is_order_about_a_run(command) ? run->job.run.submitter() : "";
+  const bool is_its_own = !submitter.empty() && (!named || may_change(submitter, named->job.run));
+  if (is_its_own) world_.timeline.count("operator", "(submitter) gives an order");
+  const pb::Command sent = is_its_own ? signed_by_submitter(command, submitter, world_.timeline)
+                                      : signed_by_operator(command, world_.timeline);
   chance_.among(reachable)->command(sent, [this, on_reply = std::move(on_reply)](const pb::Reply& reply) {
     world_.timeline.count("operator", "(sim) command " + pb::Reply::Outcome_Name(reply.outcome()));
     if (!reply.message().empty()) world_.timeline.trace("operator: is told that {}", reply.message());
@@ -160,7 +173,8 @@ void Operator::branch() {
       !kept.empty() && chance_.happens(0.7) ? chance_.among(kept) : chance_.among({parent->first(), parent->end() - 1});
   if (step < parent->first() || (step < parent->intact_from && Autopsy(world_).copies(*parent, step) == 0)) return;
 
-  RunRecord& run = add_branch(*parent, step, choose_share());
+  const double share = choose_share();
+  RunRecord& run = add_branch(*parent, step, share, share > 0 && step % 2 == 0 ? "ada" : "");
   if (chance_.happens(0.5)) run.replaces = parent->id();
   world_.timeline.count("operator", "(operator) branches a run");
   // Chance alone seldom deletes a parent. The branch's random ID decides, so that other seeds keep their draws.
@@ -171,7 +185,7 @@ void Operator::branch() {
 }
 
 // With half the time step, so that the steps of the branch and of its parent cannot pass for each other.
-RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double share) {
+RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double share, const std::string& submitter) {
   Job job = parent.job;
   job.run.set_share(share);
   job.initial = Reference::particles_after(job.physics, job.initial, step - parent.first());
@@ -185,6 +199,8 @@ RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double s
   job.run.clear_model();
   job.run.clear_initial();
   job.run.clear_last_step();
+  job.run.set_submitter(submitter);
+  if (!submitter.empty()) job.run.set_last_step(UINT32_MAX);
   return runs_.add(std::move(job));
 }
 

@@ -501,8 +501,25 @@ class Stage : Actors {
     }
   }
 
-  RunRecord& submit_side_run() {
-    RunRecord& branch = admin.add_branch(run_, 0, 0.3);
+  // One run has half of the servers to itself, and three of two submitters share the rest with the active run.
+  void strike_among_submitters() {
+    advance(run_, 4);
+    RunRecord& half = submit_side_run(0.5);
+    advance_all({&run_, &half}, 14);
+    await("leave half of the servers to a side run", [&] {
+      std::set<ServerId> owners;
+      for (const SlicePlan& slice : world.hosts.front().view()->plan->slices) owners.insert(slice.owner);
+      return owners.size() <= world.scenario.members / 2;
+    });
+    advance_all({&submit_side_run(1, "ada"), &submit_side_run(1, "ada"), &submit_side_run(1, "bob"), &run_, &half}, 3);
+    for (int round = 0; round < 6; ++round) {
+      faults.strike();
+      world.timeline.run(world.timeline.chance.skewed(0s, 2s));
+    }
+  }
+
+  RunRecord& submit_side_run(double share = 0.3, const std::string& submitter = "") {
+    RunRecord& branch = admin.add_branch(run_, 0, share, submitter);
     admin.submit(branch);
     return branch;
   }
@@ -1525,6 +1542,13 @@ const std::map<std::string, Situation>& situations() {
       {"many-steps-restored", {&Stage::restore_many_steps, scramble_kept_steps}},
       {"side-by-side", {&Stage::advance_side_by_side, keep_only_recent_steps}},
       {"side-by-side-in-a-storm", {&Stage::strike_side_by_side}},
+      {"submitters-in-a-storm",
+       {&Stage::strike_among_submitters,
+        [](Scenario& scenario) {
+          set_up_labs(scenario, 8, 1);
+          scenario.particle_weight = 5000;
+          scenario.job_time = 20ms;
+        }}},
       {"recomputing-on-tight-disks", {&Stage::recompute_on_tight_disks, scramble_every_step}},
       {"probation-with-a-long-timeout", {&Stage::put_patient_server_on_probation}},
       {"promise-at-the-ceiling", {&Stage::promise_at_the_ceiling}},

@@ -46,6 +46,22 @@ pb::Command signed_by_operator(pb::Command command, const Timeline& timeline) {
   return command;
 }
 
+pb::Command::Note key_of_submitter(const std::string& name) {
+  pb::AccessRecord record;
+  record.set_name(name);
+  record.mutable_submitter()->set_disk_bytes(UINT64_MAX);
+  return sealed_note(record);
+}
+
+pb::Command signed_by_submitter(pb::Command command, const std::string& name, const Timeline& timeline) {
+  const std::string body = command.SerializeAsString();
+  pb::Command::SignedRequest& request = *command.mutable_signed_request();
+  request.set_body(body);
+  request.set_signer_record(key_of_submitter(name).value());
+  request.set_authorization(seal(time_of(timeline), body + request.signer_record()));
+  return command;
+}
+
 pb::Enrolment signed_by_lab(const pb::Server& server, const Timeline& timeline) {
   return enrolment_of(server, time_of(timeline));
 }
@@ -63,8 +79,12 @@ Order StandInSignatures::read_order(const pb::Command::SignedRequest& request) {
   const std::string& header = request.authorization();
   int64_t time = 0;
   std::from_chars(header.data(), header.data() + header.size(), time);
-  if (header != seal(time, request.body())) throw DataError("it is not signed with an operator's key");
-  return {parse<pb::Command>(request.body()), time};
+  if (header != seal(time, request.body() + request.signer_record()))
+    throw DataError("it is not signed with an operator's key");
+  Order order{parse<pb::Command>(request.body()), time};
+  if (!request.signer_record().empty())
+    order.signer = parse<pb::AccessRecord>(parse<pb::SignedRecord>(request.signer_record()).record());
+  return order;
 }
 
 uint32_t StandInSignatures::read_enrolment(const pb::Server& server, const pb::Enrolment& enrolment,

@@ -11,6 +11,9 @@ namespace driftwell::sim {
 
 // The command, as the operator would send it now.
 pb::Command signed_by_operator(pb::Command command, const Timeline& timeline);
+// The record that gives the submitter its key, and a command as that submitter would send it.
+pb::Command::Note key_of_submitter(const std::string& name);
+pb::Command signed_by_submitter(pb::Command command, const std::string& name, const Timeline& timeline);
 pb::Enrolment signed_by_lab(const pb::Server& server, const Timeline& timeline);
 pb::Command::Note revocation_of(const std::string& lab, const Timeline& timeline);
 
