@@ -276,7 +276,7 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   ModelSettings real = quiet;
   real.speed_spread = 1.8;
   real.moved_ns = 600;
-  real.load_ns = 450;
+  real.load_ns = 100;  // Most slices are hot.
   real.jitter = 0.08;
   real.wander = 0.05;
   real.landscape = Landscape::galaxies;
@@ -301,6 +301,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   noisy.stalls = 0.001;
   noisy.long_stalls = 5e-5;
   noisy.misstatements = 0.01;
+  noisy.bad_probes = 0.07;
+  noisy.disk_bytes = 7'500'000'000;
   ModelSettings crowded = noisy;
   crowded.working_day_speeds = false;
   ModelSettings drifting = real;

@@ -30,8 +30,9 @@ constexpr double kLingering = 0.5;
 constexpr double kCrowdingChance = 0.16;  // That it changes in a step.
 constexpr double kCrowdingKept = 0.75;    // In a change.
 constexpr double kCrowdingSkew = 0.2;
-constexpr double kDriftKept = 0.92;    // Of its rate, from one step to the next.
-constexpr double kDriftUndone = 0.01;  // In each step. This is a guess, which keeps the costs of a long run bounded.
+constexpr double kStatementNoise = 0.3;  // A guess.
+constexpr double kDriftKept = 0.92;      // Of its rate, from one step to the next.
+constexpr double kDriftUndone = 0.01;    // In each step. This is a guess, which keeps the costs of a long run bounded.
 
 double normal(std::mt19937_64& random) {
   const double radius = std::sqrt(-2 * std::log(uniform(random, 1e-12, 1)));
@@ -61,6 +62,7 @@ PoolModel::PoolModel(const ModelSettings& settings)
     : settings_(settings), random_(settings.seed), balancer_(std::make_unique<Balancer>(settings.mode, settings.seed)) {
   for (size_t i = 0; i < settings.servers; ++i) {
     ModelServer& server = add_server(i % settings.labs);
+    server.traits.disk_bytes = settings.disk_bytes;
     server.speed = server.unthrottled_speed = std::pow(settings.speed_spread, uniform(random_, -1, 0));
   }
   if (settings.working_day_speeds) mix_speeds();
@@ -150,6 +152,10 @@ void PoolModel::recover(bool new_leader) {
   WorkerSet stated = worker_set();
   for (ServerTraits& server : stated.servers) {
     if (settings_.misstatements > 0 && uniform(random_, 0, 1) < settings_.misstatements) server.force_speed /= 5;
+    if (settings_.bad_probes == 0) continue;
+    const double probe_error = uniform(random_, 0, 1) < settings_.bad_probes ? uniform(random_, 0.25, 0.6) : 1;
+    server.force_speed *= probe_error * std::exp(kStatementNoise * normal(random_));
+    server.cpu_share *= probe_error;
   }
   coming_ = {balancer_->recover(stated, found, coming_.back())};
   check(coming_.back());

@@ -40,6 +40,8 @@ struct ModelSettings {
   double drift = 0;
   double long_stalls = 0;    // The chance that a server's step takes four to eight times as long as it should.
   double misstatements = 0;  // The chance that a server states a fifth of its speed when an epoch opens.
+  double bad_probes = 0;     // The chance that its CPU probe is then far too low. All stated speeds are noisy too.
+  uint64_t disk_bytes = 0;
 };
 
 // What others on the same host add to the logarithm of a machine's slowness.
