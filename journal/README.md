@@ -98,6 +98,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [A lab that fades away](fading-labs.md): a cut that arrives machine by machine takes the whole lab out at once.
 - [One network layer](one-network-layer.md): one overlay, failure detector, channel, RPC and tree for steps and queries.
 - [One account of a server's memory](one-memory-account.md): caches yield to particles, and what nobody counts is measured.
+- [What faults cost on a real day](what-faults-cost.md): crashes were cheap, and single bad measurements were not.
 - [False alarms](false-alarms.md): why a slow server fell silent, and a simulator that shows where a large pool loses its time.
 - [Who may work](who-may-work.md): servers and labs are judged by the delays that they cause, and return after a probation.
 - [Explicit roles](explicit-roles.md): how `Member` was broken up, and what a server no longer takes on a peer's word.

@@ -36,6 +36,7 @@ struct Balancer::State {
   bool split_due = false;   // In the fixed mode, the domains have not been sized for the present servers.
   size_t servers = 0;       // In the newest plan.
   std::map<ServerId, double> planned_counts;
+  std::map<SliceId, ServerId> new_backups;  // Of the newest plan.
 
   double count() const {
     double sum = 0;
@@ -72,6 +73,9 @@ struct Balancer::State {
       for (Bin& bin : bins) bin.work = bin.count * (kGravityWork + kOwnerWork);
     }
     draft.load(plan, bins);
+    for (DraftSlice& slice : draft.slices) {
+      if (new_backups.contains(slice.id)) slice.unready = draft.find(new_backups.at(slice.id));
+    }
     if (mode == BalanceMode::adaptive) draft.charge_leader();
     hot_regions.predict(draft, steps_ahead);
   }
@@ -94,7 +98,12 @@ struct Balancer::State {
     place_backups(draft, replace, random);
     servers = draft.workers.size();
     planned_counts.clear();
-    for (const DraftSlice& slice : draft.slices) planned_counts[draft.workers[slice.owner].id] += slice.count;
+    new_backups.clear();
+    for (const DraftSlice& slice : draft.slices) {
+      planned_counts[draft.workers[slice.owner].id] += slice.count;
+      if (slice.new_backup != kNobody && slice.count > kQuicklyCopied)
+        new_backups[slice.id] = draft.workers[slice.new_backup].id;
+    }
     if (mode == BalanceMode::scrambled) return {draft.slice_plans(), scrambled_tree(draft, current.parents, random)};
     return {draft.slice_plans(), relay_tree(draft, current.parents)};
   }
@@ -110,6 +119,7 @@ struct Balancer::State {
     observed = false;
     is_opening = true;
     split_due = true;
+    new_backups.clear();
     estimate(draft, opening.plan);
     for (DraftSlice& slice : draft.slices) {
       if (opening.unable.contains(slice.id)) slice.unable = opening.unable.at(slice.id);

@@ -369,6 +369,44 @@ TEST(Balancer, AServerBackFromAPauseGetsItsPlaceBackInTheBackground) {
   EXPECT_EQ(pool.runs_each(), 1);
 }
 
+TEST(Balancer, NoStepWaitsForTheCopyOfASliceThatReturns) {
+  PoolModel pool({.servers = 16, .labs = 4, .noise = 0});
+  run(pool, 20);
+  pool.servers()[9].present = false;
+  pool.recover();
+  run(pool, 4);
+  pool.servers()[9].present = true;
+  std::map<SliceId, int> steps_as_backup;
+  for (int step = 0; step < 12; ++step) {
+    run(pool, 1);
+    for (const SlicePlan& slice : pool.plan().slices) {
+      if (slice.owner == id_of(pool, 9)) {
+        EXPECT_GE(steps_as_backup[slice.id], 2);
+      } else if (holds(slice, id_of(pool, 9))) {
+        ++steps_as_backup[slice.id];
+      }
+    }
+  }
+  EXPECT_GT(pool.owned(id_of(pool, 9)), 1e6);
+}
+
+TEST(Balancer, OneLowProbeTakesNoSlicesFromAServerOfANoisyPool) {
+  PoolModel pool({.servers = 40, .labs = 4, .particles_each = 3e5, .jitter = 0.2});
+  run(pool, 30);
+  const double owned = pool.owned(id_of(pool, 7));
+  pool.servers()[7].speed = 0.5;
+  pool.recover();
+  pool.servers()[7].speed = 1;
+  run(pool, 2);
+  EXPECT_NEAR(pool.owned(id_of(pool, 7)), owned, 0.05 * owned);
+}
+
+TEST(Balancer, ALargePoolSeldomTriesAServerThatStillLacksCpuTime) {
+  PoolModel pool({.servers = 40, .labs = 4, .particles_each = 3e5, .working_day_speeds = true});
+  run(pool, 10);
+  EXPECT_EQ(run(pool, 100).slow_owners, 0);
+}
+
 TEST(Balancer, DomainsAreWholeAgainAfterATakeover) {
   for (const bool new_leader : {false, true}) {
     PoolModel pool({.servers = 12, .labs = 3});

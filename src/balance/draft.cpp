@@ -161,6 +161,7 @@ void Draft::add_backup(DraftSlice& slice, WorkerIndex backup) {
   make_partners(slice.owner, backup);
   workers[backup].backed_up += slice.count;
   if (slice.fresh) return;
+  if (slice.new_backup == kNobody) slice.new_backup = backup;
   workers[backup].copied += slice.count;
   workers[slice.owner].copied += slice.count;
 }

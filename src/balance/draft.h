@@ -61,7 +61,9 @@ struct DraftSlice {
   WorkerIndex home = kNobody;  // The worker in whose domain it lies, if that one can work.
   std::vector<WorkerIndex> backups;
   std::vector<ServerId> unable;      // See FoundSlice.
-  WorkerIndex next_owner = kNobody;  // A backup beyond the usual number, which is to own it in the next step.
+  WorkerIndex next_owner = kNobody;  // A backup beyond the usual number, which is to own it soon.
+  WorkerIndex new_backup = kNobody;  // One that this plan gives a copy.
+  WorkerIndex unready = kNobody;     // The new backup of the plan before. Its copy travels during this step.
   bool lent = false;                 // It lies in another server's domain, and moves only as a whole.
   bool in_transit = false;           // It is changing owner, so it must not be split or merged.
   bool fresh = false;                // It starts empty, so a backup needs no copy.

@@ -35,7 +35,7 @@ inline constexpr double kMemoryBytesOwned = 260;
 inline constexpr double kMemoryBytesArrived = 300;  // In addition.
 inline constexpr double kDiskBytesOwned = 800;      // Bases, logs and kept steps, for each copy.
 // As owner and backup together, with the steps that readers stay on. So the fastest servers back up little.
-inline constexpr double kDiskBytesHeld = 1400;
+inline constexpr double kDiskBytesHeld = 1100;
 inline constexpr double kStoredBytes = 4;  // In each step, with the usual migration and the share of bases.
 inline constexpr double kFullness = 0.92;  // Servers are filled to this share of a limit, as counts drift.
 inline constexpr double kMinRoom = 1.1;    // The limits of all servers together, over what they must hold.
@@ -65,6 +65,9 @@ inline constexpr double kDisturbedShare = 0.2;  // A step that spends more of it
 
 // One step is also enough if both the speed and the share of a core have fallen below this share of what they were.
 inline constexpr double kThrottledSpeed = 0.7;
+// A speed that a server states, and its CPU probe, each cover a tenth of a second. Under queries, one probe in twelve
+// showed under 60% of the true share. So a drop counts only if its logarithm is this many times the noise of a step.
+inline constexpr double kStatedDropOverNoise = 6;
 
 // After an alarming step a server takes over no slices in so many plans, which gives its disk time to be measured.
 inline constexpr uint64_t kStallSteps = 3;
@@ -91,6 +94,9 @@ inline constexpr uint64_t kRestStepsPerServer = 2;
 inline constexpr uint64_t kMinRestSteps = 12;
 inline constexpr uint64_t kMaxRestSteps = 256;
 inline constexpr uint64_t kTrialSteps = 4;
+// In a pool of this size, a server whose last CPU probe was still too low takes part in only one trial of so many.
+inline constexpr size_t kServersForRareTrials = 32;
+inline constexpr uint64_t kTrialsPerHopelessTrial = 8;
 inline constexpr double kTrialLoad = 0.5;  // Of the work that its measured speed would allow.
 
 // Work a particle, over the usual. Ordinary clustering makes up to 2.
@@ -141,6 +147,8 @@ inline constexpr double kMaxStrayDomains = 0.25;
 inline constexpr int kYoungLoanSteps = 24;
 // A loan that has lasted is expected to last this many times longer, beyond the horizon.
 inline constexpr double kLoanOutlook = 3;
+// That falls to nothing at this wander, where new loans soon replace those that a move ends.
+inline constexpr double kWanderWithoutOutlook = 0.1;
 
 // How late a server may be left, over the ideal. Each is tried. A small tolerance moves cuts far, because every server
 // between a late one and an early one has to pass the difference on.
@@ -178,6 +186,8 @@ inline constexpr double kMaxSent = 16e6;    // Particles from one server in a st
 inline constexpr double kWholeSlice = 0.8;  // A slice changes owner as a whole if this share of it is to go there.
 // The particles that a server may send and receive for new backups in one step, over those that it owns.
 inline constexpr double kCopyBudget = 0.3;
+// A larger slice passes to a new backup only a step after its copy. One of 500,000 held up 80 machines for 1 to 1.5 s.
+inline constexpr double kQuicklyCopied = 30000;
 
 // Each slice costs a record on two disks in every step, which is not worth it for fewer than a few buckets.
 inline constexpr double kMinSliceCount = 16384;

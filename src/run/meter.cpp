@@ -27,7 +27,9 @@ void Meter::charge_work(const char* phase) {
   charge_wait(phase);
 }
 
-double Meter::hedge_s() const { return costs_.seconds().contains(kHedgePhase) ? costs_.seconds().at(kHedgePhase) : 0; }
+double Meter::time_s(const char* phase) const {
+  return costs_.seconds().contains(phase) ? costs_.seconds().at(phase) : 0;
+}
 
 void Meter::count(const pb::StepMessage& message, size_t receivers) {
   if (receivers > 0) (*costs_.mutable_bytes())[purpose_of(message)] += receivers * message.ByteSizeLong();

@@ -23,7 +23,8 @@ class Meter {
   // In this step so far: the time in which it had a job, and the CPU time of the whole process.
   double busy_s() const { return busy_s_; }
   double cpu_s() const { return seconds(executor_.process_cpu_time() - cpu_mark_); }
-  double hedge_s() const;
+  double time_s(const char* phase) const;
+  double hedge_s() const { return time_s(kHedgePhase); }
   double uncharged_s() const { return seconds(clock_.now() - mark_); }
 
   // Ends a step's account, and starts the next.

@@ -35,6 +35,10 @@ constexpr double kWaitOfAnEarlyServer = 0.15;
 // not.
 constexpr Duration kLongestWaitForAHolder = std::chrono::milliseconds(50);
 
+// The balancer is told of a server's waits for cells as if they were work, up to this share of its busy time. In a
+// galaxy's core they are 0.2 in every step. Longer ones come from a slow peer (journal/what-faults-cost.md).
+constexpr double kMaxWaitInALoad = 0.25;
+
 // A server that is never idle still draws a sample for an audit after this many force passes, and a larger one.
 constexpr uint32_t kMaxPassesWithoutAudit = 4;
 

@@ -390,7 +390,9 @@ void StepRunner::finish_task() {
   kept_forecasts_.keep(version(step_), context_.distribution);
   kept_forecasts_.peers_targets = context_.peers_targets;
   std::optional<pb::Report> loads = output.loads.empty() ? std::nullopt : std::optional(loads_of(output));
+  const bool is_first = step_ == start_.step + 1;
   end_step(std::move(output), std::move(loads));
+  if (is_first) replicator_.send_all();  // The pool has shown nothing since before the fault.
 }
 
 // The balancer plans for one leapfrog step. It must see this server's own speed, or it would leave a lasting slowness
@@ -399,9 +401,9 @@ pb::Report StepRunner::loads_of(const StepOutput& output) {
   pb::Report report;
   report.set_step(step_.value);
   const Meter& meter = context_.meter;
-  const double busy_s = meter.busy_s() + context_.gauge.take_spared_s();
-  const double cpu_s =
-      meter.hedge_s() > 0 ? meter.cpu_s() * busy_s / (meter.busy_s() + meter.hedge_s()) : meter.cpu_s();
+  const double waited_s = std::min(meter.time_s("wait_remote_mass"), kMaxWaitInALoad * meter.busy_s());
+  const double busy_s = meter.busy_s() + context_.gauge.take_spared_s() + waited_s;
+  const double cpu_s = meter.busy_s() > 0 ? meter.cpu_s() * busy_s / (meter.busy_s() + meter.hedge_s()) : meter.cpu_s();
   const ServerLoad load{.id = context_.self,
                         .busy_s = busy_s / context_.physics.substeps,
                         .slices = output.loads,

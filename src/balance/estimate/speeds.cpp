@@ -17,6 +17,8 @@ double threads_of(const ServerTraits& server) { return std::max(server.threads, 
 
 bool states_speed(const ServerTraits& server) { return std::isnormal(server.force_speed) && server.force_speed > 0; }
 
+bool is_hopeless(const ServerTraits& server) { return server.cpu_share > 0 && server.cpu_share < kRestingSpeed; }
+
 }  // namespace
 
 double Speeds::noise_of(const Record& record) const { return std::max(pool_noise_, std::sqrt(record.variance)); }
@@ -165,6 +167,7 @@ void Speeds::adopt_stated_speeds(const WorkerSet& worker_set, const std::set<Ser
     }
     // A stated speed covers only a part of one step, so only a large drop counts, or one that the probe bears out.
     const double drop = scale * server.force_speed / record.mean;
+    if (drop > std::max(std::exp(-kStatedDropOverNoise * pool_noise_), kRestingSpeed)) continue;
     if (is_probed && take_throttling(record, drop, server.cpu_share)) continue;
     if (drop < 2 * kAlarmingSpeed && !(is_probed && server.cpu_share >= kStarvedShare)) slowed(server.id, drop);
   }
@@ -172,8 +175,7 @@ void Speeds::adopt_stated_speeds(const WorkerSet& worker_set, const std::set<Ser
   const double resting_speed = kRestingSpeed * typical_thread_speed(worker_set);
   for (const ServerTraits& server : worker_set.servers) {
     if (!states_speed(server) || speed(server.id) >= resting_speed * threads_of(server)) continue;
-    const bool is_starved = server.cpu_share > 0 && server.cpu_share < kRestingSpeed;
-    if (is_starved || !holders.contains(server.id)) records_.at(server.id).rests = true;
+    if (is_hopeless(server) || !holders.contains(server.id)) records_.at(server.id).rests = true;
   }
 }
 
@@ -204,6 +206,8 @@ std::vector<SpeedEstimate> Speeds::estimates(const WorkerSet& worker_set) const 
   const double thread_speed = typical_thread_speed(worker_set);
   const uint64_t rest = std::clamp(kRestStepsPerServer * worker_set.servers.size(), kMinRestSteps, kMaxRestSteps);
   const bool trial = steps_ % (rest + kTrialSteps) >= rest;
+  const bool tries_all = worker_set.servers.size() < kServersForRareTrials ||
+                         (steps_ / (rest + kTrialSteps) + 1) % kTrialsPerHopelessTrial == 0;
   double spare_speed = 0;
   for (const ServerTraits& server : worker_set.servers) spare_speed += kMaxResting * speed(server.id);
 
@@ -221,7 +225,7 @@ std::vector<SpeedEstimate> Speeds::estimates(const WorkerSet& worker_set) const 
     if (record.rests && estimate.is_very_slow) {
       spare_speed -= estimate.speed;
       estimate.speed *= kTrialLoad;
-      estimate.fitness = trial ? Fitness::on_trial : Fitness::resting;
+      estimate.fitness = trial && (tries_all || !is_hopeless(server)) ? Fitness::on_trial : Fitness::resting;
     }
     // A step waits for the unluckiest server, so an unsteady one is rated below its mean.
     // So is one that has only a part of a core, since whatever else wants the CPU then delays it for that much longer.

@@ -76,6 +76,8 @@ void age_loans(const Draft& draft, Partition& partition) {
   for (const DraftSlice& slice : draft.slices) {
     if (slice.lent) loans[slice.id] = std::max(partition.loans[slice.id] + 1, min_age);
   }
+  // A server that has just taken its slices back has no backups yet, and only seems to have time for more.
+  if (loans.empty() && !partition.loans.empty() && min_age == 0) partition.horizon_steps = kMinHorizonSteps;
   partition.loans = std::move(loans);
 }
 

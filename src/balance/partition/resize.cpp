@@ -77,7 +77,8 @@ class Resizer {
       const auto loan = partition.loans.find(slice.id);
       const bool stays_lent = loan != partition.loans.end() && !(ends_loans && can_end(draft, slice, loan->second));
       add_slice(slice, stays_lent && !is_returning(slice, partition));
-      if (stays_lent) loan_steps_ += kLoanOutlook * loan->second;
+      const double calm = std::max(1 - draft.workers[slice.owner].wander / kWanderWithoutOutlook, 0.0);
+      if (stays_lent) loan_steps_ += calm * kLoanOutlook * loan->second;
     }
     for (size_t i = 0; i < partition.domains.size(); ++i) add_capacity(i, worker_of(partition.domains[i], draft));
   }

@@ -120,7 +120,14 @@ void keep_within_limits(Draft& draft, const std::vector<Run>& runs) {
 void promote_backups(Draft& draft) {
   for (DraftSlice& slice : draft.slices) {
     const WorkerIndex to = destination_of(draft, slice);
-    if (std::ranges::count(slice.backups, to) > 0) draft.promote(slice, to);
+    if (std::ranges::count(slice.backups, to) == 0) continue;
+    const Worker& owner = draft.workers[slice.owner];
+    if (to != slice.unready || !slice.lent || !owner.may_take_over() || !owner.has_room_for(slice.count)) {
+      draft.promote(slice, to);
+      continue;
+    }
+    slice.in_transit = true;
+    if (slice.backups.size() >= draft.copies) slice.next_owner = to;
   }
 }
 

@@ -1,7 +1,7 @@
 // The third stage: brings bins to their assignees by the cheapest way, and within a budget for the step.
 //
 //  - A backup of a slice can become its owner at once, because it holds the particles already.
-//  - A lent slice is copied to its next owner in the background, and changes owner a step later.
+//  - A lent slice is copied to its next owner in the background, and changes owner two steps later.
 //  - Otherwise the cuts move. That sends each particle twice while the step waits, so it is limited by the budget.
 #pragma once
 

@@ -21,7 +21,9 @@ void OwnSpeed::take_probe(double share) {
 }
 
 void OwnSpeed::tick() {
-  if (cpu_share_ < 1 && detector_.busy_s() > 0 && context_.now() >= next_probe_) {
+  const bool matters =
+      detector_.busy_s() > 0 || (cpu_share_ > 0 && cpu_share_ < kShareOfAStraggler);  // It may be resting.
+  if (cpu_share_ < 1 && matters && context_.now() >= next_probe_) {
     next_probe_ = context_.now() + kProbeAgainAfter;
     context_.executor.cpu_probe(kCpuProbeSpan, [this](double share) { take_probe(share); });
   }

@@ -1,0 +1,47 @@
+# What faults cost on a real day
+
+## The problem
+
+On [a day on 80 machines](days-on-80-machines.md), the first steps of epochs, the time between them and large moves took 2.3 of 7.25 ideal steps. We followed the critical path of each step through the servers' logs.
+
+| What happened | What the pool waited for | The cost |
+|---|---|---|
+| A server was killed | The lost part of a step, 0.2 to 0.8 s for the prepare round, and a first step a quarter longer | 2.4 to 4 s, or about one step |
+| A server without slices stood still | Nothing. It was [a false alarm](false-alarms.md#two-kinds-that-remained) | Two steps or more |
+| A server [ran out of memory](one-memory-account.md) | Its silence, twice | Part of the gaps of 24 and 29 s |
+| A server paused for 4 s | The leader stepped down, since one probe nine seconds before had shown 51% of a core. Its successor lent nothing for four steps, and then moved nearly every particle | About 30 s |
+| A server turned very slow | The opening's probes were far too low on about five sound servers, so 14 million particles changed owner, and the takers were late | About 10 s |
+| A server returned | It had to own a slice in the step after the copy, but a step's records leave only during the next | 1.3 s, and then two slow steps |
+| The resting servers were tried | One with a tenth of a core, whose probe had shown just that | A long step, and a false alarm |
+| The cuts moved in steps 86 to 94 | 200 million migrations. The steps were no shorter afterwards | About 20 s |
+
+So a plain crash is already cheap, and taking over within the step could save only about 2 s of each, or 3% of the day. We did not build that. The rest came from believing single measurements, and from the balancer's own changes.
+
+## What we changed
+
+The balancer's model showed no large moves until we gave its servers the real disks of 8 GiB. Their limit on held particles left the fast servers no room for backups, so only slow ones could take loans.
+These figures are from the model's `noisy-day` on 80 servers, with eight seeds and 16 pieces a slice. Seeds differ by about 0.02, so differences of under 0.01 mean little.
+
+| | The step over the ideal one | Particles moved in a step |
+|---|---|---|
+| Before | 1.127 | 0.14% |
+| With all four changes | 1.095 | 0.02% |
+| Without 1,100 bytes of disk for a held particle, in place of 1,400 | 1.108 | 0.03% |
+| Without ceasing to count on ended loans staying ended, where speeds wander | 1.099 | 0.05% |
+| Without doubting stated speeds in a noisy pool | 1.095 | 0.01% |
+| Without a step between a copy and the change of owner | 1.089 | 0.02% |
+
+The model charges nothing for waiting for a copy, and little for a wrong loan, so the last two changes rest on the logs alone. There, waits for slices that changed hands took 4% of a calm step, and over half of that came in five waits of about a second.
+
+Two more changes are not in that table.
+
+- **A server's load includes its waits for cells.** The same three servers, which we take to lie in the galaxies' cores, ended last in two steps of five. They waited 0.2 s for cells in every step.
+  We rescaled the recorded times of two days by each server's recent load. Steps were 2 to 6% shorter if that included the waits than if it did not.
+- **A large pool tries a server whose probe is still under a quarter of a core only in every eighth trial.** Such a server now probes while it rests.
+
+## What gained nothing
+
+In the model, each of these changed the step by under 1%, or made it longer: free loans in an epoch's first steps, lower prices for loans, more eager changes of backups, a higher price for moved particles, and no growth for a server that has slices on loan.
+A ceiling of 2.1 times the mean count cost 0.5%, and one of 1.9 cost 2.6%, where the disks allow 2.3. The model has free bytes, so a lower ceiling may yet win on real links.
+Throttled servers were busy for a tenth less than the others, but evening that out gained nothing in the rescaled times.
+A new leader that trusts a rougher balance gained 0.7% on days with several new leaders, but was slow to make a run's first move, so we left it out.
