@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "world/particles.h"
@@ -50,8 +51,9 @@ struct IndexedBlock {
 constexpr size_t kMaxDirectoryBytes = 3 * sizeof(uint64_t) + kMaxIndexedBlocks * sizeof(IndexedBlock);
 
 // Which block a particle is in depends only on the set of particles, not on their order. So a query can read some
-// blocks from one holder and the rest from another.
-Bytes pack_indexed(const Particles& particles, size_t min_block_particles = kIndexedBlockParticles);
+// blocks from one holder and the rest from another. `visit` is given each block's particles in turn.
+Bytes pack_indexed(Particles particles, size_t min_block_particles = kIndexedBlockParticles,
+                   const std::function<void(const Particles&)>& visit = {});
 
 // Both need only the start of the payload.
 bool is_indexed(ByteView payload);
