@@ -276,6 +276,53 @@ TEST(QueryEngine, EitherHolderFollowsIdsThroughItsLogAndNeverThroughDamage) {
   EXPECT_GT(pool.hosts[1].store.losses(), 0U);
 }
 
+TEST(QueryEngine, AReaderInPassingGetsTheSameAnswersInAnyOrderOfStepsAndSortsNothing) {
+  TestEngines pool(3, 60'000), sorting(3, 60'000);
+  for (TestEngines* each : {&pool, &sorting}) {
+    for (int step = 0; step < 5; ++step) each->step();
+    each->show(0, 3);
+  }
+  pb::QueryTask summing = sums_task(), picking = pick_task();
+  for (const double value : {-13.0, -3.0, 0.0, 40.0}) summing.mutable_selection()->add_sphere(value);
+  for (size_t i = 0; i < 300; ++i) picking.mutable_selection()->add_ids(pool.sample.particles(i % 3).id[i]);
+  const auto answers = [&](TestEngines& of, uint64_t step, bool is_passing) {
+    summing.set_is_passing(is_passing);
+    picking.set_is_passing(is_passing);
+    const pb::PartialResult summed = of.scan(0, step, summing).value(), found = of.scan(0, step, picking).value();
+    Sums total;
+    for (const Bytes& encoded : summed.sums()) total.add(encoded);
+    Tally particles;
+    for (const auto& part : found.picked()) particles += tally(unpack(part.particles()));
+    EXPECT_EQ(particles.count, 300U);
+    return std::pair(total.encode(), particles);
+  };
+  for (const uint64_t step : {0, 1, 3, 4, 2, 5}) EXPECT_EQ(answers(pool, step, true), answers(sorting, step, false));
+  pool.run(query_params::kCursorIsInUseFor);
+  EXPECT_EQ(answers(pool, 0, true), answers(sorting, 0, false));
+  const SliceKey first{{SampleRun::kRun, {0}, Epoch{1}}, 1};
+  EXPECT_EQ(ServedSlice::open(pool.hosts[1].store, first), nullptr);
+  EXPECT_NE(ServedSlice::open(sorting.hosts[1].store, first), nullptr);
+}
+
+// Server 0 stands in for server 1, and so has two slices to sum.
+TEST(QueryEngine, SlicesThatAreSummedTogetherCountOnceEvenIfOneIsHelpedMeanwhile) {
+  TestEngines pool(2, kParticles);
+  pb::StepMap map = *pool.locate(0, 0).value().front();
+  map.mutable_slices(0)->mutable_holders()->RemoveLast();
+  map.mutable_slices(1)->mutable_holders()->SwapElements(0, 1);
+  const StepMaps maps{std::make_shared<const pb::StepMap>(map)};
+  for (const Duration job_time : {1ms, 1ms, 10'000ms}) {
+    pool.hosts[0].executor.job_time = job_time;
+    Sums total;
+    const net::Handle scan =
+        pool.hosts[0].engine.scan({maps, sums_task(), parts_touched(maps, {})}, [&](const auto& outcome) {
+          for (const Bytes& encoded : std::get<pb::PartialResult>(outcome).sums()) total.add(encoded);
+        });
+    pool.run(24s);
+    EXPECT_EQ(total.encode(), sums_on_two_servers());
+  }
+}
+
 TEST(QueryEngine, StopsWorkThatIsCancelled) {
   TestEngines pool(3, 60'000);
   const StepMaps maps = pool.locate(0, 0).value();

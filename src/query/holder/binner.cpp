@@ -18,6 +18,9 @@ constexpr double kFineSteps = 1 << 30;
 constexpr int32_t kOutside = -1;
 // Particles that lie within so few cells are counted with a pass for each cell.
 constexpr int32_t kFewCells = 16;
+constexpr size_t kFewCellsToSort = 4;  // And they are sorted like that if they lie within so few.
+// To compare a value with so many edges takes as long as to estimate its bin.
+constexpr size_t kFewLinearEdges = 8, kFewLogarithmicEdges = 32;
 
 bool is_sound(const pb::Binning::Axis& axis) {
   if (axis.bins() == 0 || !(axis.low() < axis.high()) || !pb::Quantity_IsValid(axis.quantity())) return false;
@@ -52,41 +55,84 @@ void append_cells(uint8_t* keys, const int32_t* cell, size_t size, int32_t first
   }
 }
 
+// Writes the places of the cells that are the wanted one, and perhaps one more. Returns their number.
+uint32_t list_equal(const int32_t* cell, uint32_t size, int32_t wanted, uint32_t* places) {
+  uint32_t count = 0;
+  for (uint32_t i = 0; i < size; ++i) {
+    const bool is_wanted = cell[i] == wanted;
+    places[count] = i;
+    count += is_wanted ? 1 : 0;
+  }
+  return count;
+}
+
 uint16_t count_equal(const uint8_t* keys, size_t size, uint8_t wanted) {
   uint16_t count = 0;
   for (size_t i = 0; i < size; ++i) count += keys[i] == wanted ? 1 : 0;
   return count;
 }
 
-// Narrows each cell down to a bin along one more axis, on which bins are even in `stretch` of the value. That gives an
-// estimate, which rounding can put on the wrong side of an edge.
+// Estimates the bins on an axis whose bins are even in `stretch` of the value. Rounding can put an estimate on the
+// wrong side of an edge. Returns whether any value is within `slack` bins of one.
 template <class Stretch>
-void place_along(std::span<const double> edges, const Stretch& stretch, std::span<const double> values, int32_t* cell) {
+bool estimate_bins(std::span<const double> edges, const Stretch& stretch, double slack, std::span<const double> values,
+                   int32_t* bin) {
   const double low = edges.front(), high = edges.back(), start = stretch(low);
-  const auto bins = static_cast<int32_t>(edges.size() - 1);
-  const double scale = bins / (stretch(high) - start);
-  std::array<int32_t, kSelectionBlock> found;
-  vectorized([=, edge = edges.data(), bin = found.data(), value = values.data(), size = values.size()] {
-#pragma omp simd
-    for (size_t i = 0; i < size; ++i) {
-      const bool is_inside = (value[i] >= low) & (value[i] < high);
-      const double place = (stretch(is_inside ? value[i] : low) - start) * scale;
-      bin[i] = static_cast<int32_t>(is_inside ? place : kOutside);
-    }
-    for (size_t i = 0; i < size; ++i) {
-      if (bin[i] < 0) continue;
-      bin[i] = std::min(bin[i], bins - 1);
-      while (value[i] < edge[bin[i]]) --bin[i];
-      while (value[i] >= edge[bin[i] + 1]) ++bin[i];
-    }
-    narrow_cells(cell, bin, size, bins);
-  });
+  const double scale = static_cast<double>(edges.size() - 1) / (stretch(high) - start);
+  const double* const value = values.data();
+  const size_t size = values.size();
+  double nearest = 1;
+#pragma omp simd reduction(min : nearest)
+  for (size_t i = 0; i < size; ++i) {
+    const bool is_inside = (value[i] >= low) & (value[i] < high);
+    const double inner_place = (stretch(is_inside ? value[i] : low) - start) * scale;
+    const double place = is_inside ? inner_place : kOutside - 0.5;
+    const auto whole = static_cast<int32_t>(place);
+    bin[i] = whole;
+    const double from_edge = 0.5 - std::abs(std::abs(place - whole) - 0.5);
+    nearest = from_edge < nearest ? from_edge : nearest;
+  }
+  return nearest <= slack;
 }
 
-void place_along(const pb::Binning::Axis& axis, std::span<const double> edges, std::span<const double> values,
-                 int32_t* cell) {
-  const auto logarithm = [](double value) { return portable::log(value); };
-  axis.logarithmic() ? place_along(edges, logarithm, values, cell) : place_along(edges, std::identity(), values, cell);
+void correct_bins(std::span<const double> edges, std::span<const double> values, int32_t* bin) {
+  const auto last = static_cast<int32_t>(edges.size() - 2);
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (bin[i] < 0) continue;
+    bin[i] = std::min(bin[i], last);
+    while (values[i] < edges[bin[i]]) --bin[i];
+    while (values[i] >= edges[bin[i] + 1]) ++bin[i];
+  }
+}
+
+// The edges that lie above the least of the values, and not above the greatest.
+std::span<const double> edges_among(std::span<const double> edges, std::span<const double> values) {
+  const double* const value = values.data();
+  const size_t size = values.size();
+  double least = INFINITY, greatest = -INFINITY;
+#pragma omp simd reduction(min : least) reduction(max : greatest)
+  for (size_t i = 0; i < size; ++i) {
+    const double number = value[i] == value[i] ? value[i] : 0;
+    least = number < least ? number : least;
+    greatest = number > greatest ? number : greatest;
+  }
+  const auto first = std::ranges::upper_bound(edges, least);
+  return {first, std::upper_bound(first, edges.end(), greatest)};
+}
+
+// Gives the bins with a vectorised pass for each of the edges that lie among the values.
+void count_edges(std::span<const double> edges, std::span<const double> among, std::span<const double> values,
+                 int32_t* bin) {
+  const double* const value = values.data();
+  const size_t size = values.size();
+  std::fill_n(bin, size, static_cast<int32_t>(among.begin() - edges.begin()) - 1);
+  for (const double edge : among) {
+#pragma omp simd
+    for (size_t i = 0; i < size; ++i) bin[i] += value[i] >= edge ? 1 : 0;
+  }
+  const double low = edges.front(), high = edges.back();
+#pragma omp simd
+  for (size_t i = 0; i < size; ++i) bin[i] |= (value[i] >= low) & (value[i] < high) ? 0 : kOutside;
 }
 
 // The edge between 1 and 100 should be 10, and not what the rounding of a logarithm leaves of it.
@@ -146,6 +192,30 @@ std::vector<double> edges_of(const pb::Binning::Axis& axis) {
   return edges;
 }
 
+// The estimate never falls as the value rises, so its errors at the edges bound all others.
+AxisBins::AxisBins(const pb::Binning::Axis& axis) : edges_(edges_of(axis)), is_logarithmic_(axis.logarithmic()) {
+  constexpr double kMargin = 1e-9;
+  const double scale = axis.bins() / (axis.high() - axis.low());
+  for (size_t index = 0; index < edges_.size() && !is_logarithmic_; ++index) {
+    slack_ = std::max(slack_, std::abs((edges_[index] - axis.low()) * scale - static_cast<double>(index)) + kMargin);
+  }
+}
+
+void AxisBins::narrow(std::span<const double> values, int32_t* cells) const {
+  std::array<int32_t, kSelectionBlock> bins;
+  vectorized([&] {
+    const auto logarithm = [](double value) { return portable::log(value); };
+    const std::span<const double> among = is_logarithmic_ ? edges_among(edges_, values) : edges_;
+    if (among.size() <= (is_logarithmic_ ? kFewLogarithmicEdges : kFewLinearEdges)) {
+      count_edges(edges_, among, values, bins.data());
+    } else if (is_logarithmic_ ? estimate_bins(edges_, logarithm, 1, values, bins.data())
+                               : estimate_bins(edges_, std::identity(), slack_, values, bins.data())) {
+      correct_bins(edges_, values, bins.data());
+    }
+    narrow_cells(cells, bins.data(), values.size(), static_cast<int32_t>(edges_.size() - 1));
+  });
+}
+
 BinLayout::BinLayout(const pb::Binning& binning, const Grid& grid)
     : count_words_(binning.count() ? 1 : 0),
       mass_words_(binning.mass_words()),
@@ -203,7 +273,7 @@ Binner::Binner(const pb::Binning& binning, const Grid& grid, std::vector<uint64_
       moments_(layout_.cells() * layout_.moments_),
       columns_(ReferenceFrame::of(binning), grid) {
   for (const auto& axis : binning.axes()) {
-    edges_.push_back(edges_of(axis));
+    axes_.emplace_back(axis);
     needs_velocities_ |= is_velocity_dependent(axis.quantity());
   }
   for (const auto& moment : binning.moments()) {
@@ -297,7 +367,7 @@ bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types
       values[2 * type] = within ? within->low - kMargin * std::abs(within->low) : type;
       values[2 * type + 1] = within ? within->high + kMargin * std::abs(within->high) : type;
     }
-    place_along(axis, edges_[index], values, cells.data());
+    axes_[index].narrow(values, cells.data());
   }
   const auto is_selected = [&](const IndexedBlock::Species& species) {
     return species.count > 0 && (whole_types >> species.type & 1) != 0;
@@ -326,7 +396,7 @@ bool Binner::take_block(uint8_t, const IndexedBlock& block, uint32_t whole_types
 void Binner::take(uint8_t, const Particles& particles, IndexSpan indices) {
   columns_.load(particles, indices);
   std::fill_n(cell_.begin(), indices.size(), 0);
-  for (int index = 0; index < binning_.axes_size(); ++index) place(binning_.axes(index), edges_[index]);
+  for (int index = 0; index < binning_.axes_size(); ++index) place(binning_.axes(index), axes_[index]);
 
   const auto [first, last] = vectorized([cell = cell_.data(), size = indices.size()] {
     uint32_t least = UINT32_MAX;  // Unsigned, so that the particles outside count as the greatest.
@@ -349,15 +419,14 @@ void Binner::take(uint8_t, const Particles& particles, IndexSpan indices) {
   if (!binning_.moments().empty()) add_moments(first, last + 1);
 }
 
-void Binner::place(const pb::Binning::Axis& axis, std::span<const double> edges) {
-  if (axis.direction_size() != 3)
-    return place_along(axis, edges, {columns_[axis.quantity()], columns_.size()}, cell_.data());
+void Binner::place(const pb::Binning::Axis& axis, const AxisBins& bins) {
+  if (axis.direction_size() != 3) return bins.narrow({columns_[axis.quantity()], columns_.size()}, cell_.data());
   Column projected;
   fill_column(
       projected.data(), columns_.size(),
       [x = columns_[pb::QUANTITY_X], y = columns_[pb::QUANTITY_Y], z = columns_[pb::QUANTITY_Z], a = axis.direction(0),
        b = axis.direction(1), c = axis.direction(2)](size_t i) { return a * x[i] + b * y[i] + c * z[i]; });
-  place_along(axis, edges, std::span(projected).first(columns_.size()), cell_.data());
+  bins.narrow(std::span(projected).first(columns_.size()), cell_.data());
 }
 
 // Gives the index of each particle's counter. Returns false if the particles have too many different masses.
@@ -429,12 +498,25 @@ void Binner::add_words() {
 void Binner::sort_by_cell(int32_t first_cell, int32_t end_cell) {
   const auto size = static_cast<uint32_t>(columns_.size());
   const auto cells = static_cast<size_t>(end_cell - first_cell);
+  run_ends_.clear();
+  if (cells <= kFewCellsToSort) {
+    order_.resize(size + 1);
+    uint32_t inside = 0;
+    for (int32_t cell = first_cell; cell < end_cell; ++cell) {
+      const uint32_t found = list_equal(cell_.data(), size, cell, &order_[inside]);
+      if (found > 0) run_ends_.push_back(inside += found);
+    }
+    return order_.resize(inside);
+  }
   if (cells > 4 * kSelectionBlock) {
     order_.clear();
     for (uint32_t i = 0; i < size; ++i) {
       if (cell_[i] >= 0) order_.push_back(i);
     }
     std::ranges::sort(order_, {}, [&](uint32_t i) { return cell_[i]; });
+    for (uint32_t k = 1; k <= order_.size(); ++k) {
+      if (k == order_.size() || cell_[order_[k]] != cell_[order_[k - 1]]) run_ends_.push_back(k);
+    }
     return;
   }
   // The particles outside every bin go last, and are then dropped.
@@ -445,6 +527,9 @@ void Binner::sort_by_cell(int32_t first_cell, int32_t end_cell) {
   for (uint32_t i = 0; i < size; ++i) ++starts[group_of(i) + 1];
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
   const uint32_t inside = starts[cells];
+  for (size_t group = 0; group < cells; ++group) {
+    if (starts[group + 1] > starts[group]) run_ends_.push_back(starts[group + 1]);
+  }
   order_.resize(size);
   for (uint32_t i = 0; i < size; ++i) order_[starts[group_of(i)]++] = i;
   order_.resize(inside);
@@ -454,23 +539,19 @@ void Binner::sort_by_cell(int32_t first_cell, int32_t end_cell) {
 void Binner::add_moments(int32_t first_cell, int32_t end_cell) {
   sort_by_cell(first_cell, end_cell);
   const bool is_sorted = order_.size() == columns_.size() && end_cell - first_cell == 1;
-  std::vector<uint32_t> run_ends;
-  for (uint32_t k = 1; k < order_.size() && !is_sorted; ++k) {
-    if (cell_[order_[k]] != cell_[order_[k - 1]]) run_ends.push_back(k);
-  }
-  run_ends.push_back(order_.size());
 
   Column masses, unsorted, terms;
   const double* mass = columns_.masses(masses);
   if (binning_.for_dispersions()) {
-    for (size_t i = 0; i < columns_.size(); ++i) masses[i] = as_counted(mass[i], layout_.mass_quantum_);
+    fill_column(masses.data(), columns_.size(),
+                [mass, quantum = layout_.mass_quantum_](size_t i) { return as_counted(mass[i], quantum); });
     mass = masses.data();
   }
   const auto add_terms = [&](int which, const auto& term) {
     fill_column(is_sorted ? terms.data() : unsorted.data(), columns_.size(), term);
     for (size_t k = 0; k < order_.size() && !is_sorted; ++k) terms[k] = unsorted[order_[k]];
     uint32_t begin = 0;
-    for (const uint32_t end : run_ends) {
+    for (const uint32_t end : run_ends_) {
       const size_t cell = cell_[order_[begin]];
       moments_[cell * layout_.moments_ + which] += ReproducibleSum::of({terms.data() + begin, end - begin});
       begin = end;

@@ -19,6 +19,20 @@ pb::Binning::Axis type_axis();
 // are NumPy's `linspace`, to the bit.
 std::vector<double> edges_of(const pb::Binning::Axis& axis);
 
+// Finds the bins of values along one axis, exactly as its edges define them.
+class AxisBins {
+ public:
+  explicit AxisBins(const pb::Binning::Axis& axis);
+
+  // Narrows each of up to kSelectionBlock cells down to a bin along this axis. A cell outside the bins is negative.
+  void narrow(std::span<const double> values, int32_t* cells) const;
+
+ private:
+  std::vector<double> edges_;
+  bool is_logarithmic_;
+  double slack_ = 0;  // On a linear axis, rounding moves no value by more than this part of a bin.
+};
+
 // Where each cell's sums are.
 class BinLayout {
  public:
@@ -85,7 +99,7 @@ class Binner final : public ScanVisitor {
   bool find_counters(uint8_t* which);
   bool count_by_mass(int32_t first_cell, int32_t end_cell);
   std::optional<Interval> values_within(const pb::Binning::Axis& axis, const GridBox& box) const;
-  void place(const pb::Binning::Axis& axis, std::span<const double> edges);
+  void place(const pb::Binning::Axis& axis, const AxisBins& bins);
   template <size_t kCountWords, size_t kMassWords>
   void add_words();
   void sort_by_cell(int32_t first_cell, int32_t end_cell);
@@ -94,7 +108,7 @@ class Binner final : public ScanVisitor {
   const pb::Binning& binning_;
   const Grid& grid_;
   const BinLayout layout_;
-  std::vector<std::vector<double>> edges_;  // Of each axis.
+  std::vector<AxisBins> axes_;
   bool needs_velocities_ = false;
   std::vector<double> counted_masses_;
   std::vector<CellCounter> counters_;  // One for each of those.
@@ -110,6 +124,7 @@ class Binner final : public ScanVisitor {
   std::array<int32_t, kSelectionBlock> cell_;  // Negative outside every bin.
   // For the moments: the particles that are inside, sorted by cell.
   std::vector<uint32_t> order_;
+  std::vector<uint32_t> run_ends_;  // Where each cell's particles end in that order.
 };
 
 }  // namespace driftwell

@@ -151,6 +151,39 @@ TEST_F(ScanTest, ALogarithmicAxisLeavesNegativeValuesOut) {
 }
 
 // Where the IDs crowd into one part of the table, each search passes through many buckets and meets their fingerprints.
+TEST(AxisBins, ValuesAtAndBesideEveryEdgeGoWhereTheEdgesSay) {
+  for (const bool logarithmic : {false, true}) {
+    for (const uint32_t bins : {1, 5, 30, 300}) {
+      for (const double low : {0.1, 1e12}) {
+        pb::Binning::Axis axis;
+        axis.set_bins(bins);
+        axis.set_low(low);
+        axis.set_high(low + 7.3);
+        axis.set_logarithmic(logarithmic);
+        const std::vector<double> edges = edges_of(axis);
+        std::vector<double> values{NAN, INFINITY, -1};
+        for (const double edge : edges) {
+          values.insert(values.end(), {edge, std::nextafter(edge, 0.0), std::nextafter(edge, 1e99), edge + 0.01});
+        }
+        const AxisBins along(axis);
+        std::vector<int32_t> together(values.size());
+        for (size_t first = 0; first < values.size(); first += kSelectionBlock) {
+          along.narrow(std::span(values).subspan(first, std::min(kSelectionBlock, values.size() - first)),
+                       &together[first]);
+        }
+        for (size_t i = 0; i < values.size(); ++i) {
+          const bool is_inside = values[i] >= edges.front() && values[i] < edges.back();
+          const auto right = is_inside ? std::ranges::upper_bound(edges, values[i]) - edges.begin() - 1 : -1;
+          int32_t alone = 0;
+          along.narrow({&values[i], 1}, &alone);
+          ASSERT_EQ(alone, right) << values[i];
+          ASSERT_EQ(together[i], right) << values[i];
+        }
+      }
+    }
+  }
+}
+
 TEST(IdTable, TheIdsOfASampleAreSpreadOverTheTable) {
   std::vector<uint64_t> present, absent;
   for (uint64_t id = 0; absent.size() < 20'000; ++id) {

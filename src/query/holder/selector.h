@@ -51,6 +51,9 @@ class Selector {
   bool is_sampled() const { return selection_.has_sample() && selection_.sample() < 1; }
   bool favours_heavy() const { return is_sampled() && selection_.has_favour(); }
   void scan_sample(const SliceSample& sample, BlockRange range, ScanVisitor& visitor) const;
+  void scan_unsorted(const Particles& particles, ScanVisitor& visitor) const;
+  // Applies every test but the list of IDs.
+  std::vector<uint32_t> select(const Particles& particles, Mask mask) const;
   void test_ids(const Particles& particles, Mask& mask) const;
   void test_favoured(const Particles& particles, Mask& mask) const;
   void test_positions(const Particles& particles, Overlap overlap, Mask& mask) const;

@@ -54,7 +54,19 @@ class SliceCache {
   void put_log(const SliceKey& base, std::shared_ptr<IndexedLog> log);
   void erase_log(const SliceKey& base) { logs_.erase(base); }
 
+  // A reader that goes through the steps in turn, as a series does, rolls one unsorted copy of each slice forward. That
+  // costs a tenth of sorting it. The copy is used only by wide work, of which one piece runs at a time.
+  using Cursor = std::shared_ptr<std::optional<SliceState>>;
+  // Null if there is no room for one, or if the slice's cursor is in use at a later step.
+  Cursor cursor_for(const SliceKey& key, uint64_t particles);
+
  private:
+  struct CursorEntry {
+    Cursor cursor;
+    Step step;
+    Instant used{};
+    uint64_t bytes = 0;
+  };
   struct Entry {
     std::shared_ptr<ServedSlice> slice;
     Instant used{};
@@ -68,9 +80,11 @@ class SliceCache {
     Instant used{};
   };
 
+  bool is_empty() const { return entries_.empty() && logs_.empty() && cursors_.empty(); }
   // Returns false if the slices fit already.
   bool free_one();
   uint64_t log_bytes() const;
+  uint64_t cursor_bytes() const;
   void free_one_log();
   void sweep_later();
   void follow_account_later();
@@ -83,6 +97,7 @@ class SliceCache {
   const std::function<bool(const Version&)> is_pinned_;
   std::map<SliceKey, Entry> entries_;
   std::map<SliceKey, LogEntry> logs_;
+  std::map<std::pair<RunId, SliceId>, CursorEntry> cursors_;
   bool sweep_due_ = false;
   Lifetime lifetime_;
 };

@@ -8,7 +8,7 @@
 namespace driftwell {
 namespace {
 
-void mark_sampled(std::span<const uint64_t> ids, uint64_t salt, uint8_t* marks) {
+void mark_sampled(std::span<const uint64_t> ids, uint64_t salt, char* marks) {
   const uint64_t limit = hash_limit_of(kFixedSampleShare);
 #pragma omp simd
   for (size_t i = 0; i < ids.size(); ++i) marks[i] = sample_hash(ids[i], salt) < limit ? 1 : 0;
@@ -26,21 +26,23 @@ SliceSample SliceSample::draw(const ServedSlice& slice, uint64_t salt) {
   SliceSample sample{.salt = salt};
   sample.particles.reserve(static_cast<size_t>(kSpareRoom * kFixedSampleShare * static_cast<double>(slice.count())));
   Particles members;
-  std::vector<uint8_t> is_sampled;
   for (const uint8_t number : numbers) {
     members.resize(slice.blocks()[number].count());
     for (size_t group = 0; group < packed.size(); ++group) {
       unpack_group(packed[group][number].bytes, kColumnGroups[group], members);
     }
-    is_sampled.resize(members.size());
-    vectorized([&] { mark_sampled(members.id, salt, is_sampled.data()); });
-    const auto end = is_sampled.end();
-    for (auto next = is_sampled.begin(); (next = std::find(next, end, 1)) != end; ++next) {
-      sample.particles.push_back(members.get(next - is_sampled.begin()));
-      sample.blocks.push_back(number);
-    }
+    sample.take_from(number, members);
   }
   return sample;
+}
+
+void SliceSample::take_from(uint8_t number, const Particles& members) {
+  Bytes is_sampled(members.size(), '\0');
+  vectorized([&] { mark_sampled(members.id, salt, is_sampled.data()); });
+  for (size_t row = 0; (row = is_sampled.find('\1', row)) != Bytes::npos; ++row) {
+    particles.push_back(members.get(row));
+    blocks.push_back(number);
+  }
 }
 
 }  // namespace driftwell

@@ -28,6 +28,9 @@ struct SliceSample {
   // Reads all of the slice. Blocks, and throws as ServedSlice does.
   static SliceSample draw(const ServedSlice& slice, uint64_t salt);
 
+  // Adds those of the next block's particles that belong.
+  void take_from(uint8_t number, const Particles& members);
+
   uint64_t salt = 0;
   Particles particles;          // Block by block,
   std::vector<uint8_t> blocks;  // with the number of each one's block.
