@@ -8,7 +8,7 @@ namespace {
 // Beyond half of the usable space, visited steps take whichever form is smaller.
 constexpr uint64_t kAmpleDivisor = 2;
 // A base takes 33 bytes a particle, and a cache file 26. But only the cache file gives way when the disk is short.
-constexpr uint64_t kBaseParticleBytes = 33, kBytesThatPayForABase = 16;
+constexpr uint64_t kBytesThatPayForABase = 16;
 // Beyond this share of the usable space, the store spends CPU time to keep its logs short.
 constexpr uint64_t kShortOfSpaceParts = 2, kShortOfSpaceDivisor = 3;
 // A little below the share at which the leader gives a server no new steps (kFullShare).
@@ -27,12 +27,6 @@ constexpr uint64_t kMaxTightChanges = 6;
 constexpr uint64_t kMaxTightChangesAfterAVisit = 17;
 // On a tight disk, a visited step gets bases only if they free a third more than they take.
 constexpr uint64_t kMaxVisitedBytesPerParticle = 44;
-
-uint64_t particles_in(const Catalog::Slices& slices) {
-  uint64_t particles = 0;
-  for (const auto& [slice, entry] : slices) particles += entry.info.tally.count;
-  return particles;
-}
 
 // The first, and as many more as can share its file.
 std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
@@ -123,8 +117,8 @@ std::optional<StepRange> CompactionSchedule::steps_that_renew_bases(const Retent
   return std::nullopt;
 }
 
-std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention, DiskRoom room,
-                                                uint64_t worthwhile_bytes) const {
+std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention,
+                                                DiskRoom room) const {
   const std::optional<StepRange> renewing = steps_that_renew_bases(retention);
   for (const auto& [version, slices] : catalog.versions()) {
     const auto is_held = [&, run = version.run](Step step) { return retention.holds(run, step); };
@@ -144,9 +138,7 @@ std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Re
 
     std::vector<SliceInfo> due;
     if (version != retention.committed && retention.is_only_visited(version.run, version.step)) {
-      uint64_t limit = must_be_small ? kPackedParticleBytes : kMaxVisitedBytesPerParticle;
-      if (room != DiskRoom::full)
-        limit = std::max(limit, kBaseParticleBytes + worthwhile_bytes / (particles_in(slices) + 1));
+      const uint64_t limit = must_be_small ? kPackedParticleBytes : kMaxVisitedBytesPerParticle;
       if (ends_a_log && room != DiskRoom::ample) due = with_large_logs(catalog, retention, slices, limit);
     } else if (must_be_small || max_depth != UINT64_MAX) {
       for (const auto& [slice, entry] : slices) {

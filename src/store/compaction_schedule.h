@@ -22,8 +22,6 @@ enum class DiskRoom {
 };
 
 DiskRoom room_on(const Disk::Space& space);
-// The oldest visited step moves on several times a minute, and to give it new bases costs as much as a step's forces.
-inline uint64_t bytes_worth_compacting(const Disk::Space& space) { return space.capacity / 32; }
 
 // Whether bases for this server's own slices of that visited step take less room than cache files beside their logs.
 bool own_bases_pay(const Catalog& catalog, const Retention& retention, const Version& version);
@@ -37,10 +35,8 @@ class CompactionSchedule {
  public:
   explicit CompactionSchedule(uint32_t compaction_steps) : compaction_steps_(compaction_steps) {}
 
-  // One large slice, or several small ones of one version, or none if no compaction is due. Unless the disk is full, a
-  // visited step gets bases only if they free `worthwhile_bytes` in all.
-  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room,
-                              uint64_t worthwhile_bytes = 0) const;
+  // One large slice, or several small ones of one version, or none if no compaction is due.
+  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room) const;
   // As Store::kept_steps_renew_bases, for the run of `retention.committed`. They are compacted while still recent.
   std::optional<StepRange> steps_that_renew_bases(const Retention& retention) const;
 

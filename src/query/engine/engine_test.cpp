@@ -299,7 +299,7 @@ TEST(QueryEngine, AReaderInPassingGetsTheSameAnswersInAnyOrderOfStepsAndSortsNot
   for (const uint64_t step : {0, 1, 3, 4, 2, 5}) EXPECT_EQ(answers(pool, step, true), answers(sorting, step, false));
   pool.run(query_params::kCursorIsInUseFor);
   EXPECT_EQ(answers(pool, 0, true), answers(sorting, 0, false));
-  const SliceKey first{{SampleRun::kRun, {0}, Epoch{1}}, 1};
+  const SliceKey first{pool.hosts[1].store.versions(SampleRun::kRun).front(), 1};
   EXPECT_EQ(ServedSlice::open(pool.hosts[1].store, first), nullptr);
   EXPECT_NE(ServedSlice::open(sorting.hosts[1].store, first), nullptr);
 }
