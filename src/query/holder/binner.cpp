@@ -112,7 +112,7 @@ std::span<const double> edges_among(std::span<const double> edges, std::span<con
   double least = INFINITY, greatest = -INFINITY;
 #pragma omp simd reduction(min : least) reduction(max : greatest)
   for (size_t i = 0; i < size; ++i) {
-    const double number = value[i] == value[i] ? value[i] : 0;
+    const double number = std::isnan(value[i]) ? 0 : value[i];
     least = number < least ? number : least;
     greatest = number > greatest ? number : greatest;
   }
@@ -132,7 +132,7 @@ void count_edges(std::span<const double> edges, std::span<const double> among, s
   }
   const double low = edges.front(), high = edges.back();
 #pragma omp simd
-  for (size_t i = 0; i < size; ++i) bin[i] |= (value[i] >= low) & (value[i] < high) ? 0 : kOutside;
+  for (size_t i = 0; i < size; ++i) bin[i] |= ((value[i] >= low) & (value[i] < high)) ? 0 : kOutside;
 }
 
 // The edge between 1 and 100 should be 10, and not what the rounding of a logarithm leaves of it.
