@@ -68,6 +68,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
+- [Building before the migrants](building-before-the-migrants.md): the slowest server's neighbours no longer add their trees to the step.
+- [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
 - [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
@@ -90,6 +92,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
 - [Deleting etcd](deleting-etcd.md): it decided nothing, and no existing engine fits.
 - [Runs side by side](runs-side-by-side.md): replays and shared runs advance within the epoch, and nothing takes turns.
+- [Researchers' own runs](submitters.md): keys, limits, fair shares and suites.
+- [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.
 - [Six layers in `src/cluster`](layers-of-the-cluster.md): the build enforces their order, and the leader only joins its parts.
 - [Disposable etcd](disposable-etcd.md) (replaced): councils were thrown away, never repaired.
 - [What broke beyond 256 machines](broken-links.md): broken links, detours, and servers with too many peers.
@@ -467,7 +471,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`submit` replaced a run in the wrong pool](bug-settings-file-lost-to-environment.md)
 - [The address of `run --listen` cut a slow query after 90 s](bug-proxy-cuts-slow-queries.md)
 - [The clients changed some selections without a word](bug-clients-changed-a-selection.md)
-- [The cluster configuration grows with each deleted run (open)](bug-deletions-fill-the-configuration.md)
+- [The cluster configuration grew with each deleted run](bug-deletions-fill-the-configuration.md)
 - [The end of a track went backward](bug-tracks-went-backward.md)
 - [The end of one pinned block could cost another its replayed step](bug-inner-block-costs-a-replayed-pin.md)
 - [The end of one pinned block could cost another its step](bug-inner-block-costs-the-pin.md)
