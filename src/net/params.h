@@ -50,10 +50,13 @@ constexpr double kMinBulkBytes = 64 << 10;  // Of a count that is halved at each
 
 // In steps of about a second, nearly all acknowledgements ride on the messages of the next step.
 constexpr Duration kMaxAckDelay = 1350ms;
+// While the transport says that it has delivered the messages, a ping would only find a loss behind it, which is rare.
+constexpr Duration kMaxAckDelayIfDelivered = 4s;
 // A message is not overdue before it could have been sent at this rate, a tenth of a gigabit link.
 constexpr double kMinBytesPerSecond = 12e6;
 // Unacknowledged messages of more than this size are worth a ping, to free their memory.
 constexpr size_t kBulkyBytes = 1 << 20;
+constexpr size_t kBulkyBytesIfDelivered = 4 << 20;
 constexpr uint64_t kMaxEarlyMessages = 4096;
 
 // ---- Calls and trees ----
@@ -63,6 +66,7 @@ constexpr Duration kDefaultMaxSilence = 600ms;
 // A query may wait seconds for its turn, among a hundred others. So once its callee has said that it is working, the
 // checks of that call come ever less often, down to this.
 constexpr Duration kLongestBetweenChecks = 1s;
+constexpr int kGrowthBetweenChecks = 4;  // The time until the next, over that which the call has taken.
 // A callee remembers a finished call for this long after the caller last asked about it.
 constexpr Duration kResponseKeptFor = 10s;
 // A smaller response is left to expire, which saves a packet.
@@ -82,6 +86,7 @@ constexpr size_t kMaxUnmergedBytes = 8 << 20;
 static_assert(kTick < kProbeEvery && 2 * kProbeEvery <= kSuspectAfter && kSuspectAfter < kDefaultMaxSilence);
 static_assert(kKeepaliveEvery < kLearnedRouteLasts, "a link that is kept warm must count as a learned route");
 static_assert(2 * kKeepaliveEvery < kWarmFor && kWarmFor < kLinkKeptFor);
+static_assert(kMaxAckDelay < kMaxAckDelayIfDelivered);
 static_assert(kMaxSingleGroup + kMaxBulkPeers < kMaxLinks);
 
 }  // namespace driftwell::net

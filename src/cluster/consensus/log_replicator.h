@@ -43,6 +43,7 @@ class LogReplicator {
 
   const pb::ClusterConfig& config() const { return draft_; }
   pb::ClusterConfig& amend();
+  bool is_amended() const { return amended_; }
   // Changes only the holds, which is much cheaper to send. Does nothing if they are the same.
   void set_retention(pb::Retention retention);
   // Raises, rewords or, with no text, ends the alert of this key. Returns whether that changed anything.
@@ -89,7 +90,7 @@ class LogReplicator {
   void excuse_slow_disks(std::set<ServerId> tree, pb::Append& append) const;
   void update_membership(const std::set<ServerId>& tree);
   void enrol_participant(ServerId server);
-  void catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
+  std::set<uint64_t> catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
   void add_steps(pb::Append& append);
 
   Context& context_;
