@@ -9,7 +9,6 @@
 #include "cluster/consensus/replies.h"
 #include "cluster/driver/start_search.h"
 #include "cluster/log_rules.h"
-#include "cluster/repair/holdings.h"
 #include "cluster/retention/floor.h"
 #include "store/wire.h"
 
@@ -374,7 +373,7 @@ void Member::fetch_histories_anew() {
   spdlog::warn("The operator has found that this server's history differs from the majority's, so it is fetched anew");
   become_follower();
   if (session_) session_->close();
-  log_is_current_ = false;
+  self_.log_is_current = false;
   metadata_.forget_histories();
   backlog_.reset();
   search_.ask_to_join();
@@ -415,7 +414,7 @@ void Member::stand_on_trust() {
 bool Member::heed_if_forgotten(ServerId from, const pb::NodeStatus& status) {
   if (!forks_.is_forgotten(status)) return false;
   if (forks_.note(status)) {
-    search_.set_blocked_reason({doubt_about(*metadata_.config(), node_status()), {status.server().name()}});
+    search_.set_blocked_reason({doubt_about(*metadata_.config(), self_.node_status()), {status.server().name()}});
     spdlog::error("This server stops committing, because {}", search_.blocked_reason().why);
     context_.event("fork found");
     metadata_.note_fork();
@@ -432,37 +431,6 @@ bool Member::heed_if_forgotten(ServerId from, const pb::NodeStatus& status) {
 std::optional<VoterState::Following> Member::following() const {
   if (!session_ || session_->closed()) return std::nullopt;
   return VoterState::Following{session_->epoch(), session_->leader(), session_->open()};
-}
-
-pb::NodeStatus Member::describe_self(const pb::Poll::Question& question, bool willing) const {
-  pb::NodeStatus own = node_status();
-  if (willing) list_slices(context_.store, question, own);
-  if (willing && question.kind() == pb::Poll::PREPARE) {
-    for (const auto& kept : domains_.of_active_run().kept_forecasts.distributions)
-      *own.add_forecasts() = to_wire(kept.first);
-  }
-  if (question.kind() == pb::Poll::INVENTORY) {
-    own.set_lacks_digests(context_.options.lacks_digests());
-    own.set_lists_holdings(is_known_peer(question.origin().server()));
-    if (own.lists_holdings()) list_holdings(context_.store, question.holds(), own);
-    list_newest_steps(context_.store, *metadata_.config(), own);
-    return own;
-  }
-  const pb::ClusterConfig& config = *metadata_.config();
-  const ConfigVersion origins_version(question.config_epoch(), question.config_revision());
-  if (config_version(config) != origins_version || !is_enrolled_as(config, context_.options.self)) {
-    *own.mutable_enrolment() = membership_.enrolment();
-  }
-  return own;
-}
-
-Polls::Reply Member::after_cpu_probe(Polls::Reply reply) {
-  return [this, reply = std::move(reply)](pb::Answers answers) {
-    own_speed_.probe([this, reply, answers]() mutable {
-      own_speed_.describe(*answers.mutable_servers(0));
-      reply(std::move(answers));
-    });
-  };
 }
 
 // A server that has the operator's word defers to nobody.
@@ -494,7 +462,7 @@ void Member::accepted() {
 
 void Member::committed(const pb::Append& append) {
   DW_CHECK(session_ && session_->confirmed());  // Rule 5 of consensus/quorum.h: only a commit makes a witness.
-  log_is_current_ = true;
+  self_.log_is_current = true;
   trust_.end(pb::Reply::DONE, "");
   if (!forks_.is_in_fork()) metadata_.note_date(append.date());
   if (append.median_date() > 0) told_median_date_.emplace(append.median_date(), context_.now());
@@ -507,7 +475,7 @@ void Member::committed(const pb::Append& append) {
   publisher_.take_commit(append.number(), ends);
   retention_window_.keep_only(ends, context_.now());
   for (const auto& [run, end] : ends)
-    retention_window_.shown(run, publisher_.draft().histories.at(run), context_.now());
+    retention_window_.shown(run, history_of(publisher_.draft().histories, run), context_.now());
   retain(config, from_wire(append.stored()));
   if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session_->clear_blocked_reason();
   publish();
@@ -558,38 +526,6 @@ void Member::give_up_work(std::string why) {
 // ---- State ----
 
 bool Member::may_stand() const { return can_take_part() && find_member(*metadata_.config(), context_.self); }
-
-pb::NodeStatus Member::node_status() const {
-  pb::NodeStatus status;
-  *status.mutable_server() = context_.options.self;
-  status.set_incarnation(context_.incarnation);
-  status.set_date(context_.options.date());
-  status.mutable_known_answers()->insert(known_answers().begin(), known_answers().end());
-  status.set_promised(metadata_.promised().value);
-  *status.mutable_history_ends() = backlog_.history_ends();
-  for (const uint64_t block : blocks_of(metadata_.config())) status.add_run_blocks(block);
-  *status.mutable_disk() = store_worker_.disk_report();
-  status.set_informed(metadata_.informed());
-  status.set_caught_up(log_is_current_);
-  status.set_unfit(disk_.why_unfit());
-  status.set_asked_to_leave(membership_.has_asked_to_leave());
-  for (const ServerId peer : link_watch_.stalled_links()) status.add_stalled_links(peer);
-  own_speed_.describe(status);
-  describe_committed(metadata_.committed_config(), status);
-  forks_.describe(status);
-  return status;
-}
-
-pb::JoinRequest Member::join_request() const {
-  pb::JoinRequest request;
-  *request.mutable_node_status() = node_status();
-  *request.mutable_node_status()->mutable_enrolment() = membership_.enrolment();
-  if (disk_.is_fit()) list_newest_steps(context_.store, *metadata_.config(), *request.mutable_node_status());
-  request.set_orphaned(!session_ || session_->closed());
-  request.set_link_was_slow(own_delays_.was_lately_congested());
-  request.set_member_keys_checksum(checksum_of(keys_of(*metadata_.config())));
-  return request;
-}
 
 void Member::publish() {
   ViewPublisher::Status status{.leader = leader(), .blocked_reason = search_.blocked_reason()};

@@ -150,7 +150,7 @@ BUGS = {
     "restored-steps-not-stored": [("cluster/repair/repair_goals.cpp", "if (is_checked && result", "if (!is_checked && is_checked && result")],
     "restoring-never-ends": [("cluster/repair/replay_review.cpp", "found->second < 2)", "found->second < 200)")],
     "absent-servers-called-empty": [("cluster/repair/storage_manager.cpp", "return !trusted.contains(id);", "return id == 0;")],
-    "left-out-servers-list-nothing": [("cluster/member.cpp", "if (own.lists_holdings()) list_holdings", "if (willing) list_holdings")],
+    "left-out-servers-list-nothing": [("cluster/self_description.cpp", "if (own.lists_holdings()) list_holdings", "if (willing) list_holdings")],
     "every-lost-step-called-kept": [("cluster/repair/lost_steps.cpp", "return kind.second;", "return kKindsOfStep[0].second;")],
     "replay-waits-for-a-lost-source": [
         ("cluster/repair/replay_review.cpp", "const bool is_lost = has_lost_its_start(inputs, run);", "const bool is_lost = false;"),

@@ -38,13 +38,14 @@ size_t signed_bytes(const pb::ClusterConfig& config, Signatures& signatures) {
 }
 
 // These two compare with the limits divided by `parts`.
-bool exceeds(const pb::Retention& retention, int parts) {
-  return retention.holds_size() > kMaxHolds / parts || retention.ByteSizeLong() > kMaxRetentionBytes / parts;
+bool exceeds(const pb::Retention& retention, int parts, int runs = 0) {
+  return retention.holds_size() > std::min(kMaxHolds, kMaxHolds / parts + kHoldsOfARun * runs) ||
+         retention.ByteSizeLong() > kMaxRetentionBytes / parts;
 }
 
 bool exceeds(const pb::ClusterConfig& config, Signatures& signatures, int parts) {
   const auto is_unsigned = [](const pb::Run& run) { return !run.has_submission(); };
-  if (exceeds(config.retention(), parts) ||
+  if (exceeds(config.retention(), parts, config.runs_size()) ||
       std::ranges::count_if(config.runs(), is_unsigned) > kMaxUnsignedRuns / parts)
     return true;
   const size_t bytes = config.ByteSizeLong() - config.retention().ByteSizeLong();

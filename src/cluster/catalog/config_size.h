@@ -12,6 +12,9 @@ namespace driftwell {
 constexpr int kMaxHolds = 1 << 15;
 constexpr size_t kMaxRetentionBytes = 4 << 20;
 
+// Its first step, its newest and its kept ones. These holds never make a leader rebuild the configuration.
+constexpr int kHoldsOfARun = 3;
+
 bool is_oversized(const pb::Retention& retention);
 bool is_oversized(const pb::ClusterConfig& config, Signatures& signatures);
 bool is_half_full(const pb::ClusterConfig& config, Signatures& signatures);

@@ -7,6 +7,7 @@
 namespace driftwell {
 
 bool mends_its_parent(const pb::Run& run) {
+  if (run.parent() == 0) return false;
   const auto label = run.labels().find(kMendsLabel);
   return label != run.labels().end() && label->second == run_id_text(run.parent());
 }

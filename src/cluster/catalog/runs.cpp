@@ -46,13 +46,13 @@ std::string flaw_of_name(std::string_view name) {
 
 const pb::Run& default_run(const pb::ClusterConfig& config, const Histories& histories) {
   const pb::Run* last = nullptr;
-  const pb::Run* last_begun = nullptr;
-  for (const pb::Run* run : runs_in_order(config)) {
-    if (run->hidden() || !run->submitter().empty()) continue;
-    last = run;
-    if (!history_of(histories, run->id()).empty()) last_begun = run;
+  const std::vector<const pb::Run*> runs = runs_in_order(config);
+  for (auto next = runs.rbegin(); next != runs.rend(); ++next) {
+    const pb::Run& run = **next;
+    if (run.hidden() || !run.submitter().empty()) continue;
+    if (!history_of(histories, run.id()).empty()) return run;
+    if (!last) last = &run;
   }
-  if (last_begun) return *last_begun;
   return last ? *last : pb::Run::default_instance();
 }
 

@@ -21,6 +21,17 @@ namespace driftwell {
 // histories may show the last step that it knows, which carries dashboards through an election or a short cut.
 constexpr std::chrono::seconds kViewLasts(20);
 
+// Views are copied for every query, and a pool may have thousands of runs.
+class SharedHistories {
+ public:
+  SharedHistories(Histories histories = {}) : histories_(std::make_shared<const Histories>(std::move(histories))) {}
+  SharedHistories(std::initializer_list<Histories::value_type> histories) : SharedHistories(Histories(histories)) {}
+  operator const Histories&() const { return *histories_; }
+
+ private:
+  std::shared_ptr<const Histories> histories_;
+};
+
 // A snapshot that never changes. It knows all the pool's runs, and its methods are about the selected one.
 struct PoolView {
   // At `time` this server was in touch with the leader, and knew no newer step of a run than `newest`.
@@ -35,8 +46,8 @@ struct PoolView {
   // Whether this server has heard from a live majority since it started. Until then its disk may be old, so every
   // history is empty, and it must not answer for the pool.
   bool caught_up = false;
-  Histories histories;  // A majority has stored each of these commits.
-  // For each run, the step after the last commit in this server's own log, which a majority may not have yet.
+  SharedHistories histories;  // A majority has stored each of these commits.
+  // Where a history ends in this server's own log, if that has commits which a majority may not have yet.
   std::map<RunId, Step> logged_ends;
   // The last committed append that this view reflects: its epoch, and its number within that epoch.
   std::pair<uint64_t, uint64_t> last_append;

@@ -19,18 +19,24 @@ void ViewPublisher::take_commit(uint64_t append_number, const std::map<RunId, St
   draft_.config = metadata_.config();
   draft_.last_append = {draft_.config->epoch(), append_number};
   draft_.config_received = metadata_.config_received();
-  draft_.histories = metadata_.histories();
+  Histories histories = metadata_.histories();
   // This server may know of a later commit, from an epoch that ended before a majority had it.
   for (const auto& [run, end] : ends) {
-    draft_.histories[run] = metadata_.history(run).before(end);
+    histories[run] = metadata_.history(run).before(end);
     draft_.sightings.try_emplace(run);
   }
+  draft_.histories = std::move(histories);
   std::erase_if(draft_.sightings, [&](const auto& entry) { return !ends.contains(entry.first); });
 }
 
 std::map<RunId, Step> ViewPublisher::logged_ends() const {
   std::map<RunId, Step> ends;
-  for (const auto& [run, history] : metadata_.histories()) ends[run] = history.end();
+  const Histories& shown = draft_.histories;
+  auto next = shown.begin();
+  for (const auto& [run, history] : metadata_.histories()) {
+    while (next != shown.end() && next->first < run) ++next;
+    if (next == shown.end() || next->first != run || next->second.end() != history.end()) ends[run] = history.end();
+  }
   return ends;
 }
 

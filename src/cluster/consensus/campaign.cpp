@@ -66,7 +66,7 @@ pb::Poll::Question question_from(const Context& context, const MetadataLog& meta
   question.set_config_epoch(metadata.config()->epoch());
   question.set_config_revision(metadata.config()->revision());
   question.set_run(active_run(*metadata.config()).id());
-  *question.mutable_history_ends() = metadata.history_ends();
+  if (kind != pb::Poll::INVENTORY) *question.mutable_history_ends() = metadata.history_ends();
   return question;
 }
 

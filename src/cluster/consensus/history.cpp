@@ -102,7 +102,7 @@ void History::push(std::shared_ptr<const pb::Commit> commit) {
   chunks_.push_back(std::make_shared<const Chunk>(std::move(last)));
 }
 
-void History::thin(const std::function<bool(uint64_t step)>& is_needed) {
+void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool keeps_costs) {
   if (empty()) return;
   const uint64_t first = chunks_.front()->front()->step();
   const uint64_t last = end().value;
@@ -114,7 +114,7 @@ void History::thin(const std::function<bool(uint64_t step)>& is_needed) {
       const uint64_t step = commit->step();
       // The second step has the first energies, against which all later ones are judged.
       if (step < whole_from && step % stride != 0 && step > first + 1 && !is_needed(step)) continue;
-      if (commit->has_costs() && step + kStepsWithCosts < last) {
+      if (commit->has_costs() && (step + kStepsWithCosts < last || !keeps_costs)) {
         auto bare = std::make_shared<pb::Commit>(*commit);
         bare->clear_costs();
         commit = std::move(bare);

@@ -33,7 +33,7 @@ class History {
   // It also ignores a later step with other particles than the first.
   void add(pb::Commit commit, Step fixed_end = {});
   // Bounds the size. Keeps the commits that are needed, a sample of the others, and the last few thousand.
-  void thin(const std::function<bool(uint64_t step)>& is_needed);
+  void thin(const std::function<bool(uint64_t step)>& is_needed, bool keeps_costs = true);
 
  private:
   using Chunk = std::vector<std::shared_ptr<const pb::Commit>>;

@@ -16,12 +16,13 @@ constexpr uint64_t kRewriteAfterBytes = 8 << 20;
 constexpr uint64_t kThinEverySteps = 512;
 
 // A suspended run's later commits, if there are any, never reached a majority. A run that is gone needs none.
-void trim_histories(MetadataLog::State& state, std::map<RunId, Step>& fixed) {
-  std::erase_if(state.histories, [&](const auto& entry) { return !find_run(*state.config, entry.first); });
-  for (auto& [id, history] : state.histories) {
-    const pb::Run& run = *find_run(*state.config, id);
-    const Step end = std::max(Step{run.suspended_at()}, fixed[id]);
-    if (run.has_suspended_at() && history.end() > end) history = history.before(end);
+void trim_histories(MetadataLog::State& state, const LogRules& rules) {
+  for (auto next = state.histories.begin(); next != state.histories.end();) {
+    auto& [id, history] = *next;
+    const pb::Run* run = find_run(*state.config, id);
+    if (run && run->has_suspended_at() && history.end() > Step{run->suspended_at()})
+      history = history.before(std::max(Step{run->suspended_at()}, rules.fixed_ends(state.floor, *state.config)[id]));
+    next = run ? std::next(next) : state.histories.erase(next);
   }
 }
 
@@ -50,15 +51,16 @@ void absorb(MetadataLog::State& state, const pb::MetadataRecord& record, const L
   if (record.has_committed_config())
     state.committed = unabridged(record.committed_config(), state.config, MatchBlocks::by_first_run);
   if (record.config_is_committed()) state.committed = state.config;
-  std::map<RunId, Step> fixed = rules.fixed_ends(state.floor, *state.config);
-  std::map<RunId, Step> irreplaceable = irreplaceable_ends(fixed, *state.config);
+  std::optional<std::map<RunId, Step>> irreplaceable;  // It matters only for a commit that is not new.
   for (pb::Commit commit : record.commits()) {
     if (commit.run() == 0) commit.set_run(active_run(*state.config).id());  // As version 0.1 wrote it.
     const RunId run = commit.run();
-    state.histories[run].add(std::move(commit), irreplaceable[run]);
+    if (!irreplaceable && Step{commit.step()} < state.histories[run].end())
+      irreplaceable = irreplaceable_ends(rules.fixed_ends(state.floor, *state.config), *state.config);
+    state.histories[run].add(std::move(commit), irreplaceable ? (*irreplaceable)[run] : Step{});
   }
   state.history_epoch = std::max(state.history_epoch, Epoch{record.history_epoch()});
-  trim_histories(state, fixed);
+  trim_histories(state, rules);
   if (record.has_floor()) state.floor = record.floor();
   if (record.up_to_date_on() != 0) state.up_to_date_on = record.up_to_date_on();
   state.incomplete = record.incomplete();
@@ -238,8 +240,11 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   // A forged one must not outrank the leaders to come.
   const uint64_t history_epoch = std::min(news.history_epoch(), std::max(state_.promised.value, news.promised()));
   news.set_history_epoch(history_epoch);
-  const auto irreplaceable = irreplaceable_ends(rules_.fixed_ends(state_.floor, *next), *next);
-  must_rewrite_ |= settle_disputes(state_.histories, state_.history_epoch, irreplaceable, news);
+  const auto is_known = [&](const pb::Commit& commit) { return Step{commit.step()} < history(commit.run()).end(); };
+  if (std::ranges::any_of(news.commits(), is_known)) {
+    const auto irreplaceable = irreplaceable_ends(rules_.fixed_ends(state_.floor, *next), *next);
+    must_rewrite_ |= settle_disputes(state_.histories, state_.history_epoch, irreplaceable, news);
+  }
   state_.config = next;
   absorb(state_, news, rules_);
   news.set_history_epoch(state_.history_epoch.value);

@@ -203,7 +203,8 @@ std::vector<const pb::Hold*> plausible_holds(const Config& config, Signatures& s
 }
 
 // Leaves room for the holds that `restore_holds` adds.
-void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>& holds, pb::Retention& retention) {
+void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>& holds, int runs,
+                    pb::Retention& retention) {
   retention.set_clock_ms(old.clock_ms());
   retention.set_lacks_recent_steps(old.lacks_recent_steps());
   *retention.mutable_shortfall() = old.shortfall();
@@ -223,7 +224,9 @@ void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>
   for (const pb::Hold* hold : holds) {
     if (hold->ByteSizeLong() > kMaxHoldBytes) continue;
     if (hold->reason() == pb::Hold::BRANCH && !branches.insert(hold->branch()).second) continue;
-    if ((bytes += hold->ByteSizeLong()) > kMaxRetentionBytes / 3 || retention.holds_size() >= kMaxHolds / 3) return;
+    if ((bytes += hold->ByteSizeLong()) > kMaxRetentionBytes / 3 ||
+        retention.holds_size() >= kMaxHolds / 3 + kHoldsOfARun * runs)
+      return;
     *retention.add_holds() = *hold;
   }
 }
@@ -286,7 +289,7 @@ std::string rebuild_config(Config& config, const RetentionInputs& inputs, const 
   const std::vector<std::string> barred = copy_members(old, config);
   const std::vector<std::string> retried = copy_runs(old, config, inputs.histories, signatures);
   copy_alerts(old, config);
-  copy_retention(old.retention(), plausible_holds(old, signatures), *config.mutable_retention());
+  copy_retention(old.retention(), plausible_holds(old, signatures), old.runs_size(), *config.mutable_retention());
   copy_what_mends_itself(old, config);
 
   std::string message = restore_holds(*config.mutable_retention(), inputs, floor);

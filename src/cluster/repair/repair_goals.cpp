@@ -20,7 +20,10 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
   const pb::ClusterConfig& config = inputs.config;
   std::map<RunStep, WantedStep> wanted;
   std::map<RunId, Step> oldest_recent;
-  for (const pb::Run& run : config.runs()) oldest_recent[run.id()] = oldest_recent_step(config, run.id());
+  for (const Hold& hold : config.retention().holds()) {
+    if (hold.reason() == Hold::RECENT && !oldest_recent.emplace(hold.run(), Step{hold.first()}).second)
+      oldest_recent[hold.run()] = oldest_recent_step(config, hold.run());
+  }
   const auto want = [&](const pb::Run& run, Step step, const Hold& hold, uint32_t copies) {
     const pb::Commit* commit = history_of(inputs.histories, run.id()).find(step);
     const pb::Run* first_of = hold.reason() == Hold::BRANCH ? find_run(config, hold.branch()) : &run;
@@ -43,7 +46,7 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
         (run.id() == epoch.run || is_side_run(run)) && (step == (is_side_run(run) ? progress.start : epoch.start) ||
                                                         step >= progress.recovery_step.value_or(Step{UINT64_MAX}));
     const bool is_irreplaceable = step.value == run.first_step() && run.model().empty();  // No store would drop it.
-    entry.may_drop_spares = step < oldest_recent.at(run.id()) && !is_in_use && !is_irreplaceable && entry.copies > 1;
+    entry.may_drop_spares = step < oldest_recent[run.id()] && !is_in_use && !is_irreplaceable && entry.copies > 1;
     if (hold.reason() == Hold::BRANCH && first_of) entry.branches.push_back({hold.branch(), {first_of->first_step()}});
   };
 

@@ -1,6 +1,7 @@
 #include "cluster/retention/floor.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "cluster/catalog/holds.h"
 #include "cluster/catalog/runs.h"
@@ -58,9 +59,13 @@ bool note_checkpoints(pb::Floor& floor, const pb::ClusterConfig& committed, cons
   bool has_changed = runs.size() != before;
 
   const uint64_t every_ms = std::max<int64_t>(checkpoint_every / std::chrono::milliseconds(1), 1);
+  std::unordered_map<RunId, std::optional<Step>> newest;
+  for (const pb::Hold& hold : committed.retention().holds()) {
+    if (hold.complete()) newest[hold.run()] = std::max(newest[hold.run()], std::optional(Step{hold.first()}));
+  }
   const uint64_t pool_clock_ms = committed.retention().clock_ms();
   for (const auto& [id, end] : ends) {
-    std::optional<Step> completed = newest_checkpoint(committed, id);
+    std::optional<Step> completed = newest[id];
     const bool is_new = completed && history_of(histories, id).find(*completed) &&
                         (!runs.contains(id) || completed->value > runs[id].newest());
     if (!is_new && !runs.contains(id)) continue;
@@ -112,7 +117,11 @@ void add_floors(Retention& retention, const pb::Floor& floor, const pb::ClusterC
 }
 
 void thin_history(History& history, const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints) {
+  constexpr uint64_t kRunsWithCosts = 100;  // Of those that rest. The costs take most of a commit's memory.
   const pb::Run* listed = find_run(config, run);
+  const bool is_old = listed && listed->number() != 0 && listed->number() + kRunsWithCosts <= config.runs_submitted() &&
+                      listed->has_suspended_at() && !wants_steps(*listed, history);
+  if (history.empty() || (is_old && !history.newest().has_costs())) return;
   const std::vector<StepRange> schedules = listed ? schedules_of(*listed) : std::vector<StepRange>();
   // A replaced run has no holds, but may be brought back with all of its kept steps, and with those of its ancestors.
   const uint64_t most = listed && is_deleted(*listed) ? kMaxKeptSteps : kKeptStepsOfAFloor;
@@ -127,7 +136,7 @@ void thin_history(History& history, const pb::ClusterConfig& config, RunId run, 
   const auto may_be_stored = [&](uint64_t step) {
     return is_held(config, run, {step}) || checkpoints.contains({step}) || may_be_kept(step);
   };
-  history.thin(may_be_stored);
+  history.thin(may_be_stored, !is_old);
 }
 
 }  // namespace driftwell
