@@ -11,12 +11,9 @@
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/submitters.h"
-#include "env/runtime.h"
 
 namespace driftwell {
 namespace {
-
-constexpr size_t kMaxSharedRuns = kSideQueues - 6;  // Each kind of replay needs two queues.
 
 bool can_work(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   const History& history = history_of(histories, run.id());
@@ -96,7 +93,7 @@ void add_claims(std::vector<const pb::Run*> queue, const std::set<RunId>& blocke
 // A party is a submitter, a suite of the operator's, or any other run by itself.
 auto party_of(const pb::Run& run) {
   const std::string_view suite = run.submitter().empty() ? run.suite() : std::string_view();
-  return std::tuple(std::string_view(run.submitter()), suite, run.submitter().empty() && suite.empty() ? run.id() : 0);
+  return std::tuple(std::string_view(run.submitter()), suite, is_one_of_many(run) ? 0 : run.id());
 }
 
 // Every party's first run comes before any party's second. The submitters draw lots every two minutes, so that all of
@@ -168,7 +165,7 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
     if (shared < kMaxSharedRuns && claims.size() < 4 * kMaxSharedRuns) {
       shared += lack_of_memory(active_particles + particles_of(config, histories, *run)).empty() ? 1 : 0;
       claims.push_back({run, run->share()});
-    } else if (run->submitter().empty() && run->suite().empty()) {
+    } else if (!is_one_of_many(*run)) {
       choice.crowded_out[run->id()] = fmt::format("{} runs have a share of the pool, which is the most", shared);
     }
   }

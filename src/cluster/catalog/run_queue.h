@@ -6,8 +6,11 @@
 #include <functional>
 
 #include "cluster/consensus/history.h"
+#include "env/runtime.h"
 
 namespace driftwell {
+
+constexpr size_t kMaxSharedRuns = kSideQueues - 6;  // Each kind of replay needs two queues.
 
 // The run that should be active, or 0 for none. The active run stays so while it wants steps, unless it is `blocked`.
 // Then the others follow in the order of their submission. With `frees_memory`, no run stays active without work.

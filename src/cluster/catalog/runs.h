@@ -12,6 +12,11 @@ namespace driftwell {
 // How many machines must store each slice of a step.
 inline uint32_t copies_of(const pb::Run& run) { return std::max(run.copies(), 2U); }
 
+// A side run that has no share of its own, since it is a submitter's or in a suite.
+inline bool is_one_of_many(const pb::Run& run) {
+  return is_side_run(run) && !(run.submitter().empty() && run.suite().empty());
+}
+
 // A run that is deleted or replaced stays in the list, hidden, for as long as something needs its steps.
 inline bool is_deleted(const pb::Run& run) { return run.hidden() && !run.has_replay(); }
 // Only a leader says that a replacement has computed a step, and it may lie. So the old run keeps what it takes to

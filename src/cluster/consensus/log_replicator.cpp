@@ -108,7 +108,8 @@ void LogReplicator::record(StoredStep step) {
     tree_step_ = step.version.step;
     tree_plan_ = std::move(step.plan);
   }
-  schedule();
+  if (!step.may_wait) return schedule();
+  waiting_since_ = waiting_since_.value_or(context_.now());
 }
 
 std::optional<Version> LogReplicator::stored_version(RunId run) const {
@@ -235,6 +236,7 @@ void LogReplicator::add_steps(pb::Append& append) {
     if (const std::optional<Version> stored = stored_version(run.id())) side.set_stored(stored->step.value);
   }
   commits_.clear();
+  waiting_since_.reset();
 }
 
 void LogReplicator::issue() {
@@ -276,6 +278,7 @@ void LogReplicator::issue() {
 }
 
 void LogReplicator::tick() {
+  if (waiting_since_ && context_.now() - *waiting_since_ >= context_.options.timing.tick) schedule();
   if (std::abs(context_.options.date() - issued_on_) >= kLongestSilenceSeconds) schedule();
 }
 

@@ -17,6 +17,7 @@ struct StoredStep {
   Version version;
   std::shared_ptr<const Plan> plan;
   std::vector<pb::Commit> commits;  // Its own, after those of any adopted steps. None if it had been committed before.
+  bool may_wait = false;            // For a moment, to share an append with other runs' steps.
 };
 
 // Where the append says that the histories of the runs that are not suspended end. `config` is the one that it leads
@@ -105,6 +106,7 @@ class LogReplicator {
   bool retention_changed_ = false;
   bool due_ = false;
   bool refuses_steps_ = false;
+  std::optional<Instant> waiting_since_;  // Of the first step that has not asked for an append.
   std::vector<Task> waiters_;
   std::map<RunId, std::vector<pb::Commit>> commits_;
   std::map<RunId, uint32_t> stints_;

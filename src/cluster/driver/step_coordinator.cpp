@@ -216,6 +216,9 @@ void StepCoordinator::check_stored() {
     if (!verify(step, stored_.extract(step).mapped(), stored.commits)) return;
     for (const pb::Commit& commit : stored.commits) judge_accuracy(commit);
     stored.plan = std::move(plans_.extract(step).mapped());
+    // Every append costs all servers some time, which the active run would lose.
+    stored.may_wait =
+        is_one_of_many(run()) && wants_steps(active_run(parts_.replicator.config()), parts_.metadata.history());
     checked_ = step + 1;
     last_progress_ = parts_.context.now();
     parts_.replicator.record(std::move(stored));

@@ -6,6 +6,7 @@
 #include "balance/params.h"
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/capacity.h"
+#include "cluster/catalog/run_queue.h"
 #include "cluster/consensus/succession.h"
 
 namespace driftwell {
@@ -17,13 +18,14 @@ constexpr size_t kMinServers = 4;
 constexpr uint64_t kStepsToMakeWay = 12;
 constexpr uint64_t kStepsWorthOwnServers = 200;  // Moving a slice away and back costs the bytes of about 40 steps.
 
-// The first servers, as far as that leaves them on as many machines and in as many labs as can be.
+// The first servers, as far as that leaves them on as many machines as can be, and in two labs.
 std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t count) {
   std::map<std::string, size_t> on_machine;
   std::set<std::string> labs;
   std::map<std::tuple<size_t, bool, size_t>, ServerId> ranked;
   for (size_t i = 0; i < servers.size(); ++i)
-    ranked[{on_machine[servers[i].machine]++, !labs.insert(servers[i].lab).second, i}] = servers[i].id;
+    ranked[{on_machine[servers[i].machine]++, labs.size() >= 2 || !labs.insert(servers[i].lab).second, i}] =
+        servers[i].id;
   std::set<ServerId> best;
   for (auto next = ranked.begin(); best.size() < count; ++next) best.insert(next->second);
   return best;
@@ -251,9 +253,7 @@ bool WorkerChoice::may_take_part(ServerId server) const {
 // Two large runs on the same cores disturb each other's balance (journal/runs-side-by-side.md). So a long one takes its
 // share as whole servers, if the active run keeps a quarter of them. Returns 0 for any other run.
 size_t WorkerChoice::count_own_servers(const pb::Run& run, size_t able) const {
-  const auto stands_alone = [](const pb::Run& each) {
-    return !each.hidden() && each.submitter().empty() && each.suite().empty();
-  };
+  const auto stands_alone = [](const pb::Run& each) { return !each.hidden() && !is_one_of_many(each); };
   const bool is_long = !run.has_last_step() || run.last_step() >= run.first_step() + kStepsWorthOwnServers;
   if (!stands_alone(run) || !is_long || !wants_steps(active_run(lead_.config()), metadata_.history())) return 0;
   const auto count_for = [&](const pb::Run& each) {
@@ -281,7 +281,14 @@ std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const Worker
   const size_t useful = std::max<size_t>(
       {kMinServers, all.copies, particles * context_.options.particle_weight / kParticlesWorthAServer});
   const size_t own = count_own_servers(run, able.size());
-  const size_t count = own > 0 ? std::min(own, useful) : useful;
+  // The runs of suites and submitters divide the servers, since each waits for any that it must share with another.
+  const auto is_rival = [&](const pb::Run& each) {
+    return is_one_of_many(each) && wants_steps(each, metadata_.history(each.id()));
+  };
+  const size_t rivals =
+      is_rival(run) ? std::min<size_t>(std::ranges::count_if(lead_.config().runs(), is_rival), kMaxSharedRuns) : 1;
+  const size_t count =
+      std::min(useful, own > 0 ? own : std::max<size_t>({kMinServers, all.copies, able.size() / rivals}));
   std::erase_if(own_servers_,
                 [&](const auto& entry) { return entry.first == run.id() || !find_run(lead_.config(), entry.first); });
   if (run.hidden() || count >= able.size()) return everyone;
