@@ -8,6 +8,7 @@ import argparse
 import itertools
 import json
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -159,7 +160,8 @@ def restoration(options: argparse.Namespace) -> dict[str, float]:
 
 
 def two_runs(options: argparse.Namespace) -> dict[str, float]:
-    with started(options, CORES[:len(CORES) // 2]) as pool:
+    """Two separate pools run at once too, since a core is slower while its neighbours are busy."""
+    with started(options, CORES[:len(CORES) // 2]) as pool, started(options, CORES[len(CORES) // 2:]):
         time.sleep(options.seconds)
         alone = pool.step_s(2 * options.seconds)
         explain(options, "half", pool.costs())
@@ -176,14 +178,13 @@ def two_runs(options: argparse.Namespace) -> dict[str, float]:
 
 
 def suite(options: argparse.Namespace) -> dict[str, float]:
-    """A researcher's small runs get a fifth of the pool. `evolve` computes one at a time on each of as many cores."""
+    """A researcher's small runs get a fifth of the pool. `evolve` is timed by its CPU time, beside the live run."""
     flags = ["--ic", "merger:n=1e5", "--steps", str(options.suite_steps)]
-    with tempfile.TemporaryDirectory() as scratch:
-        began = time.monotonic()
-        subprocess.run([options.program, "evolve", *flags, "--threads", "1", "--out", f"{scratch}/out.hdf5"],
-                       check=True, capture_output=True)
-        evolve_s = (time.monotonic() - began) * options.suite_runs / (len(CORES) / 5)
     with started(options, CORES) as pool:
+        cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+        subprocess.run([options.program, "evolve", *flags, "--threads", "1", "--out", f"{pool.folder}.hdf5"],
+                       check=True, capture_output=True)
+        evolve_s = (sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - cpu_s) * options.suite_runs * 5 / len(CORES)
         time.sleep(options.seconds)
         before = pool.step_s(options.seconds)
         began = time.monotonic()
@@ -192,6 +193,7 @@ def suite(options: argparse.Namespace) -> dict[str, float]:
         suite_s, longest = time.monotonic() - began, max(pool.gaps(began))
         assert submitting.wait() == 0
         explain(options, "small", pool.costs(f"ada-seed-{options.suite_runs // 2}"))
+        time.sleep(options.seconds)
         alone = (before + pool.step_s(options.seconds)) / 2
         return {"step_s": alone, "pace_lost": 1 - alone / beside, "longest_gap_steps": longest / alone,
                 "suite_s": suite_s, "over_evolve": suite_s / evolve_s}
