@@ -96,7 +96,7 @@ bool Referee::take_config(const PoolView& view, std::shared_ptr<const pb::Cluste
 void Referee::observe(Host& host, const PoolView& view) {
   const bool is_newest = take_config(view, config_);
   if (!view.caught_up) {
-    for (const auto& entry : view.histories) {
+    for (const auto& entry : static_cast<const Histories&>(view.histories)) {
       require(entry.second.empty(), "{} shows steps before it has caught up", host.name());
     }
     return;
