@@ -23,7 +23,9 @@ bool is_pending_for_a_branch_with_period(const std::string& period) {
   PoolView view{.config = config, .selected = 2};
   pb::Commit commit;
   commit.set_step(10);
-  view.histories[1].add(commit);
+  Histories histories = view.histories;
+  histories[1].add(commit);
+  view.histories = histories;
   return snapshots_pending(view);
 }
 
