@@ -8,15 +8,12 @@
 #include "cluster/catalog/capacity.h"
 #include "cluster/catalog/run_queue.h"
 #include "cluster/consensus/succession.h"
+#include "cluster/driver/reservations.h"
 
 namespace driftwell {
 namespace {
 
-// With fewer particles each, a further server adds more waiting than it takes work away.
-constexpr uint64_t kParticlesWorthAServer = 20'000;
-constexpr size_t kMinServers = 4;
 constexpr uint64_t kStepsToMakeWay = 12;
-constexpr uint64_t kStepsWorthOwnServers = 200;  // Moving a slice away and back costs the bytes of about 40 steps.
 
 // The first servers, as far as that leaves them on as many machines as can be, and in two labs.
 std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t count) {
@@ -160,6 +157,12 @@ WorkerSet WorkerChoice::next_worker_set(const Plan& current) {
                                      lead_.coordinator()->planned()};
     }
   }
+  std::erase_if(reservations_, [&](const auto& entry) {
+    return std::ranges::none_of(lead_.config().runs(), [&](const pb::Run& run) {
+      return !run.has_suspended_at() && reservation_of(run) == entry.first;
+    });
+  });
+  for (auto& entry : reservations_) ++entry.second.steps;
   return worker_set();
 }
 
@@ -201,12 +204,10 @@ void WorkerChoice::spare_servers(WorkerSet& worker_set, const pb::Run& run) cons
   for (const auto& [id, node_status] : lead_.participants()) {
     if (node_status.has_old_cpu()) spared.insert(id);  // The smallest share of the work would hold up the step.
   }
-  for (const auto& [id, servers] : own_servers_) {
-    const pb::Run* side = find_run(lead_.config(), id);
-    if (is_side_run(run) || !side || side->has_suspended_at()) continue;
+  for (const auto& [id, reservation] : reservations_) {
     // The active run leaves a few at a time, so that none of its steps has to move many slices.
-    const uint64_t steps = newest_or_first(*side, metadata_.history(id)).value - side->first_step();
-    const size_t left = std::min<uint64_t>(steps, kStepsToMakeWay) * servers.size() / kStepsToMakeWay;
+    const auto& [servers, steps] = reservation;
+    const size_t left = is_side_run(run) ? 0 : std::min(steps, kStepsToMakeWay) * servers.size() / kStepsToMakeWay;
     spared.insert(servers.begin(), std::next(servers.begin(), static_cast<ptrdiff_t>(left)));
   }
   if (spared.empty() || disks_.outlook().tight) return;
@@ -250,22 +251,45 @@ bool WorkerChoice::may_take_part(ServerId server) const {
          (lead_.replicator().committed_plan()->parents.contains(server) && !departures_.is_free(server));
 }
 
-// Two large runs on the same cores disturb each other's balance (journal/runs-side-by-side.md). So a long one takes its
-// share as whole servers, if the active run keeps a quarter of them. Returns 0 for any other run.
-size_t WorkerChoice::count_own_servers(const pb::Run& run, size_t able) const {
-  const auto stands_alone = [](const pb::Run& each) { return !each.hidden() && !is_one_of_many(each); };
-  const bool is_long = !run.has_last_step() || run.last_step() >= run.first_step() + kStepsWorthOwnServers;
-  if (!stands_alone(run) || !is_long || !wants_steps(active_run(lead_.config()), metadata_.history())) return 0;
-  const auto count_for = [&](const pb::Run& each) {
-    return static_cast<size_t>(std::lround(each.share() * static_cast<double>(able)));
-  };
-  size_t taken = 0;
-  for (const pb::Run& other : lead_.config().runs())
-    taken += !other.has_suspended_at() && stands_alone(other) ? count_for(other) : 0;
-  return count_for(run) >= std::max<size_t>(kMinServers, copies_of(run)) &&
-                 taken + std::max(kMinServers, able / 4) <= able
-             ? count_for(run)
-             : 0;
+// They stay the `present` ones, or else are those where the fewest side runs work. The leader has enough to do.
+std::set<ServerId> WorkerChoice::pick(std::vector<ServerTraits> able, size_t count, const std::set<ServerId>& present,
+                                      RunId run) const {
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  std::map<ServerId, size_t> load{{context_.self, 1}};
+  for (const auto& entry : lead_.epoch()->stints) {
+    for (const ServerId server : entry.second.workers) load[server] += 2;
+  }
+  std::ranges::sort(able, {}, [&](const ServerTraits& server) {
+    return std::tuple(!present.contains(server.id), load[server.id], (server.id ^ run) * kGoldenRatio);
+  });
+  return spread_out(able, std::min(count, able.size()));
+}
+
+bool WorkerChoice::fits_on(const std::set<ServerId>& servers, const pb::Run& run, size_t times) const {
+  std::set<ServerId> others = ids_of(lead_.participants());
+  for (const ServerId server : servers) others.erase(server);
+  return can_do_without(lead_.participants(), others, run,
+                        times * particles_of(lead_.config(), metadata_.histories(), run));
+}
+
+// Leaves only the servers that are reserved for the run, if there are any.
+void WorkerChoice::reserve(const pb::Run& run, std::vector<ServerTraits>& able) {
+  const RunId id = reservation_of(run);
+  const ServerClaim claim =
+      claims_on_servers(lead_.config(), metadata_.histories(), able, context_.options.particle_weight)[id];
+  if (claim.servers == 0 || disks_.outlook().tight) return void(reservations_.erase(id));
+  if (!claim.is_worth_moving && !reservations_.contains(id)) return;
+  const std::set<ServerId>& present =
+      reservations_.contains(id) ? reservations_.at(id).servers : lead_.epoch()->stints.at(run.id()).workers;
+  const std::set<ServerId> servers = pick(able, claim.servers, present, id);
+  const uint64_t of_active_run = lead_.epoch()->recovery_point.particles;
+  const bool fits = fits_on(servers, run, id == 0 ? kMaxSharedRuns : 2);
+  if ((!fits && id != 0) ||
+      !can_do_without(lead_.participants(), servers, active_run(lead_.config()), 2 * of_active_run))
+    return void(reservations_.erase(id));
+  if (!fits) return;
+  reservations_[id].servers = servers;
+  std::erase_if(able, [&](const ServerTraits& server) { return !servers.contains(server.id); });
 }
 
 // A replay is short, and stays where its run has left the slices.
@@ -277,43 +301,13 @@ std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const Worker
     everyone.insert(server.id);
     if (!server.draining) able.push_back(server);
   }
+  if (run.hidden()) return everyone;
+  const size_t all_able = able.size();
+  reserve(run, able);
   const uint64_t particles = particles_of(lead_.config(), metadata_.histories(), run);
-  const size_t useful = std::max<size_t>(
-      {kMinServers, all.copies, particles * context_.options.particle_weight / kParticlesWorthAServer});
-  const size_t own = count_own_servers(run, able.size());
-  // The runs of suites and submitters divide the servers, since each waits for any that it must share with another.
-  const auto is_rival = [&](const pb::Run& each) {
-    return is_one_of_many(each) && wants_steps(each, metadata_.history(each.id()));
-  };
-  const size_t rivals =
-      is_rival(run) ? std::min<size_t>(std::ranges::count_if(lead_.config().runs(), is_rival), kMaxSharedRuns) : 1;
-  const size_t count =
-      std::min(useful, own > 0 ? own : std::max<size_t>({kMinServers, all.copies, able.size() / rivals}));
-  std::erase_if(own_servers_,
-                [&](const auto& entry) { return entry.first == run.id() || !find_run(lead_.config(), entry.first); });
-  if (run.hidden() || count >= able.size()) return everyone;
-  // The run stays where it is, or else goes where the fewest others work. The leader has enough to do.
-  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  std::map<ServerId, size_t> load{{context_.self, 1}};
-  for (const auto& entry : lead_.epoch()->stints) {
-    for (const ServerId server : entry.second.workers) load[server] += 2;
-  }
-  const auto is_new = [&](const ServerTraits& server) {
-    return !lead_.epoch()->stints.at(run.id()).workers.contains(server.id);
-  };
-  std::ranges::sort(able, {}, [&](const ServerTraits& server) {
-    return std::tuple(is_new(server), load[server.id], (server.id ^ run.id()) * kGoldenRatio);
-  });
-  std::set<ServerId> few = spread_out(able, count);
-  std::set<ServerId> others = ids_of(lead_.participants());
-  for (const ServerId server : few) others.erase(server);
-  if (!can_do_without(lead_.participants(), others, run, 2 * particles)) return everyone;
-  if (count != own) return few;
-  const uint64_t of_active_run = lead_.epoch()->recovery_point.particles;
-  if (disks_.outlook().tight ||
-      !can_do_without(lead_.participants(), few, active_run(lead_.config()), 2 * of_active_run))
-    return everyone;
-  return own_servers_[run.id()] = few;
+  const size_t count = std::max<size_t>(all.copies, useful_servers(particles * context_.options.particle_weight));
+  std::set<ServerId> few = pick(able, count, lead_.epoch()->stints.at(run.id()).workers, run.id());
+  return few.size() < all_able && fits_on(few, run, 2) ? few : everyone;
 }
 
 // The stint's servers. If the run needs others, the stint ends with the step that is being planned.

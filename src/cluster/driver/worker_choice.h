@@ -40,8 +40,17 @@ class WorkerChoice {
   WorkerSet worker_set_of_stint(const pb::Run& run);
 
  private:
+  struct Reservation {  // See reservations.h.
+    std::set<ServerId> servers;
+    uint64_t steps = 0;  // That the active run has planned since it was made.
+  };
+
   std::set<ServerId> wanted_servers(const pb::Run& run, const WorkerSet& all);
-  size_t count_own_servers(const pb::Run& run, size_t able) const;
+  void reserve(const pb::Run& run, std::vector<ServerTraits>& able);
+  std::set<ServerId> pick(std::vector<ServerTraits> able, size_t count, const std::set<ServerId>& present,
+                          RunId run) const;
+  // Whether these servers could hold that many times the run's particles.
+  bool fits_on(const std::set<ServerId>& servers, const pb::Run& run, size_t times) const;
   void spare_servers(WorkerSet& worker_set, const pb::Run& run) const;
 
   Context& context_;
@@ -52,7 +61,7 @@ class WorkerChoice {
   const HealthMonitor& health_;
   const SlowLinks& slow_links_;
   Instant next_disk_review_{};
-  std::map<RunId, std::set<ServerId>> own_servers_;  // Of side runs. The active run keeps off them.
+  std::map<RunId, Reservation> reservations_;
 };
 
 }  // namespace driftwell

@@ -1,0 +1,28 @@
+// Sets servers aside for side runs that have much to do. On shared cores, the active run waits for whichever server
+// they happen to keep busiest, and its balancer takes that for a change of speed (journal/runs-side-by-side.md). Other
+// side runs are too short to be worth moving slices for, or get by on the idle time.
+#pragma once
+
+#include "balance/balancer.h"
+#include "cluster/catalog/runs.h"
+
+namespace driftwell {
+
+constexpr size_t kMinServersOfARun = 4;
+
+// With more servers than this, a further one adds more waiting than it takes work away.
+size_t useful_servers(uint64_t particles);
+
+// The runs of all suites and submitters share the reservation 0. Any other run's has its ID.
+inline RunId reservation_of(const pb::Run& run) { return is_one_of_many(run) ? 0 : run.id(); }
+
+struct ServerClaim {
+  size_t servers = 0;
+  bool is_worth_moving = false;  // Otherwise it only keeps the servers that it has.
+};
+// The claims leave the active run a quarter of the `able` servers, or else there are none. `particle_weight` is that of
+// NodeOptions.
+std::map<RunId, ServerClaim> claims_on_servers(const pb::ClusterConfig& config, const Histories& histories,
+                                               const std::vector<ServerTraits>& able, uint64_t particle_weight);
+
+}  // namespace driftwell
