@@ -1,7 +1,9 @@
 """Researchers with a submitter's key run their own simulations beside the operator's."""
 
+import json
 import re
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -121,3 +123,31 @@ def test_bad_variations_and_ends_add_nothing(runs):
     assert list(runs.listed()) == ["live"]
     runs.operate("submit", "--ic", SMALL, "--name", "back", "--dt", -0.01, "--substeps", 2, "--until", -0.05)
     assert runs.wait_for("back")["step"] == 3
+
+
+def test_servers_that_missed_many_runs_and_deletions_catch_up(runs, reference):
+    """With so many runs, appends and journals name most of them only by their blocks."""
+    ada, absent, restarted = Submitter(runs, "ada"), runs.pool.servers[1], runs.pool.servers[2]
+
+    def submit(seeds):
+        ada("submit", "--ic", "plummer:n=50", "--name", "s", "--steps", 1, "--vary", f"seed={seeds}")
+        wait_until(lambda: ada.usage()["unfinished_runs"] == 0, "the suite to finish")
+
+    def list_on(server):
+        with suppress(OSError):
+            return json.loads(runs.pool.request("/v1/runs?current=1", server).body).get("runs")
+
+    submit("1..20")
+    absent.kill()
+    submit("21..40")
+    ada("delete", *(f"s-seed-{seed}" for seed in (1, 2, 18, 22)))
+    runs.operate("delete", "s-seed-3", "s-seed-15", "s-seed-30")
+    expected = list(runs.listed().values())
+    assert len(expected) == 34
+    absent.start()
+    wait_until(lambda: list_on(absent) == expected, "the absent server to catch up")
+    restarted.kill()
+    restarted.start()
+    wait_until(lambda: list_on(restarted) == expected, "the restarted server to catch up")
+    assert "journal damaged" not in runs.pool.request("/metrics", restarted).body.decode()
+    assert runs.digests("s-seed-16") == reference("plummer:n=50,seed=16", 1)
