@@ -126,7 +126,8 @@ class Churn:
         step = max(self.pinned, default=KEEP_EVERY)
         for server in servers:
             server.signal(signal.SIGSTOP)
-        self.require("P70 held steps keep two copies", survives_loss_of_any(1, servers, [step]), step)
+        survives = survives_loss_of_any(1, servers, [step], evidence=self.out / f"disks-{step}")
+        self.require("P70 held steps keep two copies", survives, step)
         for server in servers:
             server.signal(signal.SIGCONT)
 

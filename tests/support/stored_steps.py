@@ -76,16 +76,24 @@ def exported_digest(source, step):
     return json.loads(again.stdout)["digest"]
 
 
-def survives_loss_of_any(count, servers, steps):
+def copy_store(server, copy):
+    """A live server deletes files. Any other error is raised, or it would pass for a missing copy."""
+    copy.mkdir(parents=True)
+    for file in (server.dir / "store").glob("*"):
+        if file.name != "spare-room":
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copyfile(file, copy / file.name)
+
+
+def survives_loss_of_any(count, servers, steps, evidence=None):
     """Whether each step can be exported from the servers' folders, whichever `count` of them are left out.
 
-    An export checks the particles against the digest that was committed."""
+    An export checks the particles against the digest that was committed. If one fails, the copied folders are moved to
+    `evidence`."""
     with tempfile.TemporaryDirectory() as scratch:
         copies = Path(scratch) / "copies"
         for server in servers:
-            with contextlib.suppress(shutil.Error, FileNotFoundError):  # A live server deletes files.
-                shutil.copytree(server.dir / "store", copies / server.name / "store",
-                                ignore=shutil.ignore_patterns("spare-room"))
+            copy_store(server, copies / server.name / "store")
         for number, rest in enumerate(itertools.combinations(servers, len(servers) - count)):
             folder = Path(scratch) / str(number)
             (folder / "servers").mkdir(parents=True)
@@ -96,6 +104,9 @@ def survives_loss_of_any(count, servers, steps):
                 done = driftwell("export", "--from", folder, "--step", step, "--out", out, check=False)
                 if done.returncode != 0:
                     print(f"The export of step {step} from {rest} gave {done.returncode}: {done.stderr}")
+                    assert done.returncode > 0, "a signal ended the export"
+                    if evidence:
+                        shutil.move(copies, evidence)
                     return False
     return True
 
