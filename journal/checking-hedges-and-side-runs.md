@@ -51,11 +51,8 @@ With seed 8207, the campaign needed 150 s to go on after the loss of both holder
 In the last round of seed 8218, the leader s5 left and s3 was removed, while s5 was killed twice and its successor was paused. Step 1517 was pinned 11 s before the removal was confirmed.
 The campaign then froze the six other servers, and exported that step from their folders with each left out in turn. One of those exports failed. The campaign kept neither its message nor the copied folders.
 
-The step was not lost. At the end it had the right digest, and could be exported without any one of the six. The cause is unknown: either a copy was missing, or `export` failed for another reason.
-The final folders suggest the second, since each of the 18 slices had two holders among the six with its logged change or with a base from before the freeze. That is no proof, since most of those files were compacted afterwards, and a change also needs its earlier steps.
-The server s5 had been rewriting its files in the second of the freeze, but a torn file and an empty one that were planted there did not make `export` fail.
-
-The seed was not run again, no fix was tried, and no test reproduces it. The check now prints the export's message. A time limit ended the campaign's process after it had printed all of its verdicts.
+The seed was not run again. [A later study of the record](a-copy-that-was-not-missing.md) shows that no copy was missing, but not why the export failed.
+A time limit ended the campaign's process after it had printed all of its verdicts.
 
 ## Trials by hand
 
