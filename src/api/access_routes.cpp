@@ -22,6 +22,7 @@ HttpResponse report(const Node& node, const AccessList& access) {
     member.set_lab(entry.server().lab());
     member.set_url(entry.server().url());
     member.set_address(entry.server().address());
+    member.set_is_guest(entry.server().is_guest());
   }
   return {.body = to_json(report)};
 }

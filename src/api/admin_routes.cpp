@@ -43,7 +43,8 @@ HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
   const pb::Reply reply = answered.get();
   if (reply.outcome() == pb::Reply::REFUSED) throw HttpError(409, "{}", reply.message());
   if (reply.outcome() != pb::Reply::DONE) throw HttpError(503, "no leader answered; {}", reply.message());
-  return done(reply.message());
+  if (!reply.has_others_absent_ms()) return done(reply.message());
+  return {.body = nlohmann::json{{"message", reply.message()}, {"others_absent_ms", reply.others_absent_ms()}}.dump()};
 }
 
 HttpResponse show_config(const Clock& clock, const Node& node, QueryService& queries, const HttpRequest& request) {

@@ -2,7 +2,7 @@
 //
 // A server that is cut off misses new tokens and revocations. So it accepts no token once kViewLasts has passed without
 // a leader, and calls no unknown token wrong once kSureOfTokensFor has. The commands that issue and revoke tokens wait
-// for that long if they cannot tell every server, so what they have confirmed holds on all.
+// until that holds for every server that has not been told, so what they have confirmed holds on all.
 #pragma once
 
 #include <atomic>

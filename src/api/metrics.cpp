@@ -10,6 +10,7 @@
 
 #include <fstream>
 
+#include "cluster/catalog/guests.h"
 #include "platform/files.h"
 #include "query/alerts.h"
 
@@ -56,16 +57,18 @@ void describe_pool(Sheet& sheet, const PoolView& view, Instant now, uint64_t sig
   sheet.gauge("driftwell_is_leader", "Whether this server leads.", view.leader == view.self);
   sheet.gauge("driftwell_has_leader", "Whether this server hears a leader that has a majority.",
               view.leader != 0 && view.is_in_touch(now));
-  sheet.gauge("driftwell_members", "Enrolled servers.", config.members_size());
+  sheet.gauge("driftwell_members", "Enrolled servers, without the guests.", count_voting(config));
+  sheet.gauge("driftwell_guests", "Enrolled guests.", config.members().size() - count_voting(config));
   sheet.gauge("driftwell_alerts", "Things that the operator must read in the status.",
-              pool_alerts(config, view.histories).size() + signed_alerts);
+              pool_alerts(view).size() + signed_alerts);
   sheet.gauge("driftwell_running", "Whether the run is meant to advance.", wants_steps(view.run(), view.history()));
   sheet.gauge("driftwell_failed", "Whether the run has failed.", view.run().state() == pb::Run::FAILED);
   sheet.gauge("driftwell_waiting", "Whether the run cannot advance.", !view.waiting.empty());
   if (!view.caught_up) return;
   sheet.gauge("driftwell_leader_silence_seconds", "Since a leader was last heard.", seconds(now - view.last_heard));
   if (!view.is_in_touch(now)) return;
-  sheet.gauge("driftwell_members_present", "Servers that take part in the pool.", view.plan->parents.size());
+  sheet.gauge("driftwell_members_present", "Servers that take part in the pool, without the guests.",
+              count_votes(config, ids_of(view.plan->parents)));
   describe_all_runs(sheet, view);
   const pb::Shortfall& shortfall = config.retention().shortfall();
   sheet.gauge("driftwell_steps_short_of_copies", "Held steps that have too few copies.", shortfall.steps());

@@ -40,6 +40,7 @@ using std::chrono::system_clock;
 
 constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
 constexpr Duration kLongestHandover = 2min;
+constexpr Duration kLongestHandoverOfAGuest = 18s;  // Slurm kills a job 30 s after SIGTERM.
 constexpr Duration kLeaderless = 5s;         // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kClocksAgreeWithin = 3s;  // Members give their dates in whole seconds, and some time ago.
 constexpr Duration kPassOnRecordsWithin = 20s;
@@ -74,6 +75,7 @@ pb::Server describe(const ServerConfig& config, const Identity& identity) {
   if (config.memory_bytes == 0) self.set_machine_memory_bytes(memory_for_particles(physical_memory_bytes()));
   self.set_disk_bytes(config.disk_bytes);
   self.set_software(config.software);
+  self.set_is_guest(config.is_guest);
   return self;
 }
 
@@ -227,6 +229,7 @@ class Server {
       return is_signed_by_server(signer.credential(), text, signature);
     };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
+    node.on_appended_config = [this](const pb::ClusterConfig& config) { credentials_.access().add_notes(config); };
     node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
     node.on_plan = std::bind_front(&OwnerLog::add, &owner_log_);
     node.on_event = [this](const char* event) { metrics_.count_event(event); };
@@ -336,7 +339,8 @@ class Server {
   void begin_leaving() {
     if (std::exchange(leaving_, true)) exit(EXIT_SUCCESS, "told again to stop");
     spdlog::info("handing this server's work over");
-    loop_.after(kLongestHandover, [this] { exit(EXIT_SUCCESS, "the handover took too long"); });
+    loop_.after(config_.is_guest ? kLongestHandoverOfAGuest : kLongestHandover,
+                [this] { exit(EXIT_SUCCESS, "the handover took too long"); });
     ask_to_leave();
   }
 
@@ -391,6 +395,18 @@ std::string describe_reserved_host(const std::string& host) {
       "another lab uses {}, so HTTPS clients will refuse this server there: ask for an invitation with --hosts", host);
 }
 
+void check_fitness_as_guest(const ServerConfig& config) {
+  if (!config.is_guest) return;
+  if (is_in_memory(config.dir)) {
+    throw InputError("{} is in memory, and a step needs two copies on real disks: choose another --dir",
+                     config.dir.string());
+  }
+  const pb::Invitation invitation = config.invitation_in_force();
+  if (std::ranges::count(invitation.seeds(), config.name, &Seed::name) > 0) {
+    throw InputError("{} is one of the pool's seeds, so it cannot be a guest", config.name);
+  }
+}
+
 std::vector<std::string> ServerConfig::hosts() const {
   std::set<std::string> found = {address.host};
   const size_t start = url.find("//") + 2;
@@ -420,6 +436,7 @@ uint64_t ServerConfig::pool() const try {
 void serve(const ServerConfig& config) {
   tune_process(config.threads);
   refuse_foreign_folder(config.dir, config.pool());
+  check_fitness_as_guest(config);
   // On an old CPU they take seconds, for which a server that had links would be silent.
   run_serially([] { known_answers(); });
   const bool has_just_founded = config.found && found(config);

@@ -19,6 +19,7 @@ struct ServerConfig {
   std::optional<pb::Invitation> invitation;
   std::vector<Seed> seeds;  // Besides the invitation's.
   bool found = false;       // Become the pool's first member, unless the pool exists.
+  bool is_guest = false;
 
   std::string name;
   std::string machine;
@@ -47,6 +48,9 @@ struct ServerConfig {
 
 // The warning for a server whose invitation reserves its host for another lab.
 std::string describe_reserved_host(const std::string& host);
+
+// Throws InputError if a guest is among the seeds, or its folder is in memory.
+void check_fitness_as_guest(const ServerConfig& config);
 
 // The file that names the process of a running server.
 inline std::filesystem::path pid_file(const std::filesystem::path& server_dir) { return server_dir / "pid"; }

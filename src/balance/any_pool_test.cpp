@@ -87,6 +87,42 @@ TEST(AnyPool, EveryPlanIsLegal) {
   }
 }
 
+TEST(AnyPool, NoSliceIsLeftToGuestsAlone) {
+  size_t owned_by_guests = 0;
+  for (uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    PoolModel pool({.servers = pick<size_t>(random, {2, 3, 12}),
+                    .labs = pick<size_t>(random, {1, 3}),
+                    .particles_each = pick(random, {5e3, 2e5}),
+                    .noise = 0.2,
+                    .copies = pick(random, {2U, 3U}),
+                    .mode = pick(random, {BalanceMode::adaptive, BalanceMode::fixed, BalanceMode::scrambled}),
+                    .seed = seed});
+    std::set<ServerId> guests;
+    for (int step = 0; step < 50; ++step) {
+      pool.step();
+      const auto is_guest = [&](ServerId id) { return guests.contains(id); };
+      for (const SlicePlan& slice : pool.plan().slices) {
+        ASSERT_FALSE(is_guest(slice.owner) && std::ranges::all_of(slice.backups, is_guest));
+        owned_by_guests += is_guest(slice.owner) ? 1 : 0;
+      }
+      ModelServer& server = pool.servers()[random() % pool.servers().size()];
+      const std::string machine = server.traits.machine;
+      if (random() % 6 == 0) server.traits.draining = !server.traits.draining;
+      if (random() % 6 == 0) server.traits.disk_bytes = pick<uint64_t>(random, {0, 1});
+      if (random() % 6 == 0) server.speed = pick(random, {0.1, 1.0, 30.0});
+      if (random() % 10 == 0) pool.recover(random() % 2 == 0);
+      if (random() % 3 != 0) continue;
+      ServerTraits& guest = pool.add_server(random() % 4).traits;
+      guest.is_guest = true;
+      if (random() % 4 == 0) guest.machine = machine;
+      guests.insert(guest.id);
+    }
+  }
+  EXPECT_GT(owned_by_guests, 10000U);
+}
+
 WorkerSet worker_set_of(size_t size) {
   WorkerSet worker_set{.leader = 1};
   for (ServerId id = 1; id <= size; ++id) worker_set.servers.push_back({id, "lab", std::to_string(id)});

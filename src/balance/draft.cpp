@@ -35,6 +35,7 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& spee
     Worker worker{speeds[i], server.id, lab_numbers.at(server.lab), machine_numbers.at(server.machine)};
     worker.voter = server.voter;
     worker.draining = server.draining;
+    worker.is_guest = server.is_guest;
     worker.slow_disk = server.store_limit_bytes > 0;
     const double in_memory = particles_in(static_cast<double>(server.memory_bytes), kMemoryBytesOwned);
     if (!worker.draining && worker.fitness == Fitness::fit) room_of_the_fit += in_memory;

@@ -23,6 +23,7 @@ struct Worker : SpeedEstimate {
   bool voter = false;
   bool draining = false;
   bool slow_disk = false;
+  bool is_guest = false;
   double max_owned = 0;   // Particles.
   double max_held = 0;    // Particles, owned and backed up.
   double fixed_work = 0;  // What it has to do even without slices.

@@ -78,12 +78,11 @@ size_t former_members(const pb::ClusterConfig& config) {
   return std::count_if(config.removals().begin(), config.removals().end(), is_gone);
 }
 
-// For a record that the pool has committed. A server that cannot be told of it may be cut off. It then goes by its old
-// records for `old_records_last` at most (api/authenticator.h), which is waited for.
-void tell_all_or_wait(AccessEditor& editor, const pb::Command::Note& note, std::chrono::seconds old_records_last,
-                      size_t removed = 0) {
+// For a revocation that the pool has committed. A server that cannot be told of it may be cut off. It then goes by its
+// old records for kViewLasts at most (api/authenticator.h), which is waited for.
+void tell_all_or_wait(AccessEditor& editor, const pb::Command::Note& note, size_t removed) {
   const size_t servers = editor.members().size() + removed;
-  const std::chrono::seconds wait = old_records_last + time_to_notice_cut(servers);
+  const std::chrono::seconds wait = kViewLasts + time_to_notice_cut(servers);
   const auto safe_from = std::chrono::steady_clock::now() + wait;
   const size_t untold = servers - editor.deliver(note, editor.members()).size();
   if (untold == 0) return;
@@ -106,9 +105,10 @@ void issue_token(RemotePool& pool, const Options& options) {
     token.record.set_operator_public_key(make_operator_key(options, pool.key().pool_certificate()));
   }
   if (!options.out.empty()) write_secret(destination_for(options.out), token.secret + "\n");
-  const pb::Command::Note note = editor.sign(token.record);
-  editor.commit(note);
-  tell_all_or_wait(editor, note, kSureOfTokensFor);
+  // A server that has just been cut off would still call the token wrong (api/authenticator.h).
+  if (const auto absent_for = editor.commit(editor.sign(token.record))) {
+    std::this_thread::sleep_for(kSureOfTokensFor + time_to_notice_cut(editor.members().size()) - *absent_for);
+  }
   if (options.out.empty()) fmt::print("{}\n", token.secret);
 }
 
@@ -124,7 +124,9 @@ pb::Command::Note announce(RemotePool& pool, AccessEditor& editor, pb::AccessRec
   record.set_name(options.name);
   record.set_revoked(!options.undo);
   if (options.force && !options.undo && kind != pb::AccessRecord::TOKEN) {
-    for (const Member& server : servers) record.add_other_members(server_id(server.name()));
+    for (const Member& server : servers) {
+      if (!server.is_guest()) record.add_other_members(server_id(server.name()));
+    }
   }
   const pb::AccessRecord earlier = editor.access().find(kind, options.name).value_or(pb::AccessRecord());
   record.set_token_sha256(earlier.token_sha256());
@@ -161,7 +163,7 @@ void revoke_token(RemotePool& pool, const Options& options) {
   release_pins.mutable_unpin()->set_owner(options.name);
   pool.command(release_pins);
   editor.catch_up();  // The first list of members may have been old.
-  tell_all_or_wait(editor, note, kViewLasts, former_members(pool.config()));
+  tell_all_or_wait(editor, note, former_members(pool.config()));
 }
 
 // The server is shut out, so its copies are out of reach whether or not it is removed. `send_away` says which steps
@@ -227,7 +229,8 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   const auto is_named = [&](const auto& server) {
     return (kind == pb::AccessRecord::LAB ? server.lab() : server.name()) == options.name;
   };
-  const std::vector<Member> members = AccessEditor(pool).members();
+  std::vector<Member> members = AccessEditor(pool).members();
+  std::erase_if(members, std::mem_fn(&Member::is_guest));
   const size_t named = std::ranges::count_if(members, is_named);
   if (!options.force && named > 0 && 2 * named >= members.size()) {
     throw InputError(

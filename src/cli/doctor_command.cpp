@@ -101,6 +101,7 @@ std::string check_cpu(const ServerConfig& config) {
 
 std::string check_disk(const ServerConfig& config) {
   if (config.invitation || Credentials::exist(config.credentials_dir)) refuse_foreign_folder(config.dir, config.pool());
+  check_fitness_as_guest(config);
   fs::create_directories(config.dir);
   const ScratchFolder scratch(config.dir);
   const fs::path& folder = scratch.path();

@@ -30,7 +30,12 @@ void ServerOptions::add_to(CLI::App& command) {
   command.add_option("--machine", given_.machine, "Servers with the same value never count as two copies");
   // Off by default, since a second founder could start a second pool. Turn it on for the first server of a new pool,
   // which cannot start otherwise. There is no gain to measure. See journal/founding-twice.md.
-  command.add_flag("--found", given_.found, "Become the first member of a new pool; for one server only");
+  CLI::Option* const found =
+      command.add_flag("--found", given_.found, "Become the first member of a new pool; for one server only");
+  // Off by default, since a pool needs permanent members for its votes and its copies. Turn it on for a batch job, or a
+  // machine that is lent at night, so that its end costs the pool nothing. See journal/guests.md.
+  command.add_flag("--guest", given_.is_guest, "Only lend this machine: it has no vote, and may vanish with its disk")
+      ->excludes(found);
   command
       .add_option_function<uint32_t>(
           "--certificate-lifetime",

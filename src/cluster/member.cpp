@@ -557,7 +557,9 @@ void Member::give_up_work(std::string why) {
 
 // ---- State ----
 
-bool Member::may_stand() const { return can_take_part() && find_member(*metadata_.config(), context_.self); }
+bool Member::may_stand() const {
+  return can_take_part() && !context_.options.self.is_guest() && find_member(*metadata_.config(), context_.self);
+}
 
 pb::NodeStatus Member::node_status() const {
   pb::NodeStatus status;

@@ -1,7 +1,9 @@
 #include "platform/files.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -58,6 +60,12 @@ Descriptor lock_folder(const std::filesystem::path& folder) {
 bool folder_is_locked(const std::filesystem::path& folder) {
   const Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   return lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
+}
+
+bool is_in_memory(std::filesystem::path folder) {
+  struct statfs found {};
+  while (::statfs(folder.c_str(), &found) != 0 && folder.has_relative_path()) folder = folder.parent_path();
+  return found.f_type == TMPFS_MAGIC || found.f_type == RAMFS_MAGIC;
 }
 
 }  // namespace driftwell

@@ -44,4 +44,7 @@ void write_secret(const std::filesystem::path& path, ByteView contents);
 Descriptor lock_folder(const std::filesystem::path& folder);
 bool folder_is_locked(const std::filesystem::path& folder);
 
+// Whether the folder, which need not exist yet, is on a file system that a power cut empties.
+bool is_in_memory(std::filesystem::path folder);
+
 }  // namespace driftwell

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/accuracy_marks.h"
+#include "cluster/catalog/guests.h"
 #include "cluster/catalog/runs.h"
 #include "query/answers/snapshots.h"
 
@@ -74,6 +75,13 @@ std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Hist
     if (is_paused_for_dt(run)) alerts.push_back(describe_dt_pause(run));
   }
   std::ranges::move(snapshot_alerts(config), std::back_inserter(alerts));
+  return alerts;
+}
+
+std::vector<std::string> pool_alerts(const PoolView& view) {
+  std::vector<std::string> alerts = pool_alerts(*view.config, view.histories);
+  std::string narrow = view.leader != 0 ? describe_narrow_majority(*view.config, ids_of(view.plan->parents)) : "";
+  if (!narrow.empty()) alerts.push_back(std::move(narrow));
   return alerts;
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/catalog/view.h"
 #include "cluster/consensus/history.h"
 
 namespace driftwell {
@@ -21,5 +22,7 @@ std::string describe_dt_pause(const pb::Run& run);
 
 // All but those that the operator has signed.
 std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories);
+// For a live pool, which also knows who is absent.
+std::vector<std::string> pool_alerts(const PoolView& view);
 
 }  // namespace driftwell

@@ -7,6 +7,7 @@ namespace driftwell::balance {
 namespace {
 
 // These only rank the faults of a backup. Each outweighs all that follow, and all penalties of params.h.
+constexpr double kOnlyGuests = 1e7;
 constexpr double kLeaving = 1e6;
 constexpr double kFull = 1e5;
 constexpr double kSameLab = 1e4;
@@ -35,6 +36,10 @@ class Matcher {
     std::vector<DraftSlice*> wanting;
     for (DraftSlice& slice : draft_.slices) {
       while (slice.backups.size() > backups_needed(slice)) drop(slice, worst_backup(slice).worker);
+      if (has_only_guests(slice, kNobody)) {  // Any of them may be on the machine of the server that is needed.
+        while (!slice.backups.empty()) drop(slice, slice.backups.back());
+        slice.next_owner = kNobody;
+      }
       if (slice.backups.size() < backups_needed(slice)) wanting.push_back(&slice);
     }
     for (size_t i = wanting.size(); i > 1; --i) std::swap(wanting[i - 1], wanting[random_() % i]);
@@ -77,6 +82,11 @@ class Matcher {
 
   size_t backups_needed(const DraftSlice& slice) const { return draft_.copies - (slice.next_owner == kNobody ? 1 : 0); }
 
+  bool has_only_guests(const DraftSlice& slice, WorkerIndex replaced) const {
+    const auto may_vanish = [&](WorkerIndex holder) { return holder == replaced || draft_.workers[holder].is_guest; };
+    return may_vanish(slice.owner) && std::ranges::all_of(slice.backups, may_vanish);
+  }
+
   // What speaks against the candidate as a backup of the slice, once `replaced` is no longer one.
   double penalty(const DraftSlice& slice, WorkerIndex candidate, WorkerIndex replaced) const {
     const Worker& worker = draft_.workers[candidate];
@@ -89,12 +99,15 @@ class Matcher {
                  kTakeoverPenalty * std::max(takeover_s, 0.0) / ideal_s_;
     if (!draft_.are_partners(slice.owner, candidate)) sum += kStrangerPenalty;
     // A lender that stays a backup can take its slice back without a copy.
-    sum = slice.lent && candidate == slice.home ? 0 : std::min(sum, kTooSlow / 2);
+    const bool is_lender = slice.lent && candidate == slice.home;
+    sum = is_lender ? 0 : std::min(sum, kTooSlow / 2);
 
     const auto same_lab = [&](WorkerIndex other) {
       return other != replaced && draft_.workers[other].lab == worker.lab;
     };
-    if (worker.fitness != Fitness::fit || worker.slow_disk) sum += kTooSlow;
+    // Whatever a guest stores of a lasting step has to be copied again.
+    if (worker.fitness != Fitness::fit || worker.slow_disk || (worker.is_guest && !is_lender)) sum += kTooSlow;
+    if (worker.is_guest && has_only_guests(slice, replaced)) sum += kOnlyGuests;
     if (draft_.labs > 1 && (same_lab(slice.owner) || std::ranges::any_of(slice.backups, same_lab))) sum += kSameLab;
     if (worker.owned + backed_up > (is_backup ? 1 : kFullness) * worker.max_held) sum += kFull;
     return worker.draining ? sum + kLeaving : sum;

@@ -7,6 +7,7 @@
 #include "api/access_routes.h"
 #include "cli/admin/in_parallel.h"
 #include "platform/proto_json.h"
+#include "platform/trust/command_authorizer.h"
 #include "platform/trust/signed_request.h"
 
 namespace driftwell {
@@ -52,10 +53,13 @@ pb::Command::Note AccessEditor::sign(pb::AccessRecord record) const {
   return note;
 }
 
-void AccessEditor::commit(const pb::Command::Note& note) {
+std::optional<std::chrono::milliseconds> AccessEditor::commit(const pb::Command::Note& note) {
   pb::Command command;
   *command.mutable_note() = note;
-  if (const std::string message = pool_.command(command); !message.empty()) spdlog::info("{}", message);
+  const auto reply = nlohmann::json::parse(pool_.request("POST", kCommandPath, to_json(command)).body);
+  if (const std::string message = reply.value("message", ""); !message.empty()) spdlog::info("{}", message);
+  if (!reply.contains("others_absent_ms")) return std::nullopt;
+  return std::chrono::milliseconds(reply.at("others_absent_ms").get<int64_t>());
 }
 
 std::vector<std::string> AccessEditor::deliver(const pb::Command::Note& note,

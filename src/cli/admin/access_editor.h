@@ -23,8 +23,9 @@ class AccessEditor {
 
   // The note for a record that replaces any earlier one of its name.
   pb::Command::Note sign(pb::AccessRecord record) const;
-  // Returns once a majority has stored the note, and it will reach every server.
-  void commit(const pb::Command::Note& note);
+  // Returns once a majority has stored the note, and it will reach every server. Every member that takes part in the
+  // pool has it by then. If there are others, the result says for how long they have at least been absent.
+  std::optional<std::chrono::milliseconds> commit(const pb::Command::Note& note);
   // Gives the record to each of these servers directly, and returns the URLs of those that took it.
   std::vector<std::string> deliver(const pb::Command::Note& note, const std::vector<Member>& servers) const;
   // The same, although their certificates are revoked. Nothing that they answer is used.

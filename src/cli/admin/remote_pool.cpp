@@ -149,7 +149,8 @@ void RemotePool::turn_from(const std::set<std::string>& names, const std::vector
   for (const pb::AccessReport::Member& member : members) {
     if (names.contains(member.name())) continue;
     other_urls.push_back(member.url());
-    if (seeds.size() >= wanted || std::ranges::count(seeds, member.name(), &Seed::name) > 0) continue;
+    if (seeds.size() >= wanted || member.is_guest() || std::ranges::count(seeds, member.name(), &Seed::name) > 0)
+      continue;
     try {
       check_member_url(member.url());
       seeds.emplace_back(parse_seed(member.name() + "=" + member.address())).set_url(member.url());

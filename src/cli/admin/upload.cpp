@@ -45,7 +45,7 @@ class Uploader {
     for (const pb::MemberEntry& member : config.members()) {
       const std::string& state = states[member.server().name()];
       // A copy on such a server would soon be gone, and would make its removal wait anew.
-      if (member.state() == pb::MemberEntry::LEAVING || state == "draining") continue;
+      if (member.state() == pb::MemberEntry::LEAVING || state == "draining" || member.server().is_guest()) continue;
       targets_.push_back({.server = member.server(), .seems_absent = state == "down"});
     }
     // The particles of a file cannot be made again, so they get a checkpoint's copies, if the pool has the machines.

@@ -19,10 +19,9 @@ bool has_failed_audit(const pb::ClusterConfig& config, ServerId server) {
   return member != nullptr && !member->failed_audit().empty();
 }
 
-void drop_leaving_members(pb::ClusterConfig& config) {
+void drop_members(pb::ClusterConfig& config, const std::function<bool(const pb::MemberEntry&)>& is_leaving) {
   const bool were_ignored = are_bars_ignored(config);
   auto& members = *config.mutable_members();
-  const auto is_leaving = [](const pb::MemberEntry& member) { return member.state() == pb::MemberEntry::LEAVING; };
   for (const pb::MemberEntry& member : members) {
     const std::string& why = member.barred().empty() ? member.failed_audit() : member.barred();
     if (!is_leaving(member)) continue;

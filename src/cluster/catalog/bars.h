@@ -2,6 +2,7 @@
 // could not be barred makes the run wait. These are pure functions.
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "base/ids.h"
@@ -20,7 +21,7 @@ std::set<ServerId> faulty_servers(const pb::ClusterConfig& config);
 
 // Takes the members that are leaving off the list. If that would leave half of the pool barred, some bars become failed
 // audits, for which the run waits, so that no true bar is ever ignored.
-void drop_leaving_members(pb::ClusterConfig& config);
+void drop_members(pb::ClusterConfig& config, const std::function<bool(const pb::MemberEntry&)>& is_leaving);
 // A removal is no pardon. The bar of a removed server is kept in a note, whose key is this and the server's name.
 constexpr const char* kBarNote = "barred/";
 // For a member that has just been enrolled.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "balance/params.h"
+#include "cluster/catalog/guests.h"
 #include "cluster/catalog/runs.h"
 
 namespace driftwell {
@@ -44,6 +45,7 @@ bool can_do_without(const Participants& servers, const std::set<ServerId>& witho
     std::set<std::string_view> all;
     std::set<std::string_view> left;
     for (const auto& [id, node_status] : servers) {
+      if (node_status.server().is_guest()) continue;
       all.insert((node_status.server().*place_of)());
       if (!without.contains(id)) left.insert((node_status.server().*place_of)());
     }
@@ -54,14 +56,9 @@ bool can_do_without(const Participants& servers, const std::set<ServerId>& witho
 }
 
 bool are_enough(const pb::ClusterConfig& config, const Participants& participants, const std::set<ServerId>& without) {
-  std::set<ServerId> rest;
-  std::set<std::string> machines;
-  for (const auto& [id, node_status] : participants) {
-    if (without.contains(id)) continue;
-    rest.insert(id);
-    machines.insert(node_status.server().machine());
-  }
-  return is_majority(config, rest) && (machines.size() >= 2 || config.runs().empty());
+  std::set<ServerId> rest = ids_of(participants);
+  for (const ServerId id : without) rest.erase(id);
+  return is_majority(config, rest) && (permanent_machines(participants, without).size() >= 2 || config.runs().empty());
 }
 
 }  // namespace driftwell

@@ -466,7 +466,7 @@ class Rules {
   // A member that is joining or leaving counts in only one of the two majorities, so that is as good as removing it.
   static bool goes_on(const pb::MemberEntry& old, const pb::MemberEntry& member) {
     return member.server().name() == old.server().name() && member.server().lab() == old.server().lab() &&
-           (member.state() == pb::MemberEntry::ENROLLED || member.state() == old.state());
+           has_vote(member) && (member.state() == pb::MemberEntry::ENROLLED || member.state() == old.state());
   }
 
   bool may_go(const pb::MemberEntry& old, const Config& next, const AccessRecords& records) const {
@@ -478,7 +478,7 @@ class Rules {
       const pb::AccessRecord* old_record = find_in(old_records_, key);
       return record && (record->revoked() || !old_record || record->serial() > old_record->serial());
     };
-    return old.state() == pb::MemberEntry::LEAVING || (removal && is_new_removal(name, *removal)) ||
+    return !has_vote(old) || old.state() == pb::MemberEntry::LEAVING || (removal && is_new_removal(name, *removal)) ||
            std::ranges::any_of(record_keys_of(old.server()), revokes_it);
   }
 

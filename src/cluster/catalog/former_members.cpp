@@ -9,8 +9,20 @@
 #include "cluster/consensus/revocations.h"
 
 namespace driftwell {
+namespace {
+
+// Guests are too many to remember. The key of this empty note ends in the name of a lab that has had some.
+constexpr const char* kGuestsNote = "guests/";
+
+bool has_note_that_begins(const pb::ClusterConfig& config, const std::string& prefix) {
+  const auto begins_so = [&](const auto& note) { return note.first.starts_with(prefix); };
+  return std::any_of(config.notes().begin(), config.notes().end(), begins_so);
+}
+
+}  // namespace
 
 void note_former_member(pb::ClusterConfig& config, const pb::Server& server) {
+  if (server.is_guest()) return (*config.mutable_notes())[kGuestsNote + server.lab()].clear();
   pb::AccessReport::Member member;
   member.set_lab(server.lab());
   member.set_url(server.url());
@@ -29,10 +41,7 @@ std::optional<pb::AccessReport::Member> find_former_member(const pb::ClusterConf
 }
 
 bool may_have_dropped_members(const pb::ClusterConfig& config, const pb::AccessRecord& record) {
-  const std::string prefix = dropped_member_note("");
-  const auto is_of_a_dropped_member = [&](const auto& note) { return note.first.starts_with(prefix); };
-  return record.other_members_size() > 0 &&
-         std::any_of(config.notes().begin(), config.notes().end(), is_of_a_dropped_member);
+  return record.other_members_size() > 0 && has_note_that_begins(config, dropped_member_note(""));
 }
 
 bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecord& record) {
@@ -45,7 +54,10 @@ bool may_have_been_member(const pb::ClusterConfig& config, const pb::AccessRecor
     const auto former = find_former_member(config, removal.first);
     return !former || former->had_other_labs() || former->lab() == record.name();
   };
-  return may_have_dropped_members(config, record) || std::ranges::any_of(config.members(), is_enrolled) ||
+  const bool may_have_been_guest =
+      is_lab ? config.notes().contains(kGuestsNote + record.name()) : has_note_that_begins(config, kGuestsNote);
+  return may_have_been_guest || may_have_dropped_members(config, record) ||
+         std::ranges::any_of(config.members(), is_enrolled) ||
          std::any_of(config.removals().begin(), config.removals().end(), was_removed);
 }
 

@@ -21,6 +21,10 @@ class PoolMemberRules final : public MemberRules {
     if (member && (member->server().name() != server.name() || member->server().lab() != server.lab())) {
       return fmt::format("its name is taken by {} of lab {}", member->server().name(), member->server().lab());
     }
+    if (member && member->server().is_guest() != server.is_guest()) {
+      return server.is_guest() ? "it is a permanent member, so remove it before it becomes a guest"
+                               : "it is still listed as a guest, so start it again in a minute";
+    }
     std::string why = context.options.admit ? context.options.admit(server, config) : "";
     return why.empty() && !member ? check_enrolment(config, server, node_status.enrolment(), context.signatures) : why;
   }
@@ -43,7 +47,9 @@ class PoolMemberRules final : public MemberRules {
     return true;
   }
 
-  void drop_leaving_members(pb::ClusterConfig& draft) const override { driftwell::drop_leaving_members(draft); }
+  void drop_leaving_members(pb::ClusterConfig& draft) const override {
+    drop_members(draft, [](const pb::MemberEntry& member) { return member.state() == pb::MemberEntry::LEAVING; });
+  }
 };
 
 }  // namespace

@@ -27,7 +27,7 @@ std::string why_in_doubt(const pb::ClusterConfig& config, const Participants& pr
   std::string doubt;
   std::vector<std::string> emptied;
   for (const auto& [id, status] : present) {
-    if (!find_member(config, id)) continue;
+    if (!find_member(config, id) || status.server().is_guest()) continue;
     if (doubt.empty()) doubt = doubt_about(config, status);
     if (!status.informed()) emptied.push_back(status.server().name());
   }
@@ -42,7 +42,7 @@ std::string why_in_doubt(const pb::ClusterConfig& config, const Participants& pr
   if (!doubt.empty()) reasons.push_back(doubt);
   if (!absent.empty()) {
     reasons.push_back(fmt::format("{} of {} servers are back, too few to rule out that old disks hide a commit",
-                                  config.members().size() - absent.size(), config.members().size()));
+                                  count_voting(config) - absent.size(), count_voting(config)));
   }
   return fmt::format(
       "{}; wait for {}, or vouch for the disks with `driftwell trust-disks`{}", fmt::join(reasons, ", and "),
@@ -268,17 +268,17 @@ void Campaign::lose(const pb::Answers& answers, const Participants& present) {
   }
   const pb::ClusterConfig& config = *metadata_.config();
   for (const pb::MemberEntry& member : config.members()) {
-    if (!present.contains(id_of(member.server()))) outcome.blocked_reason.servers.push_back(member.server().name());
+    if (has_vote(member) && !present.contains(id_of(member.server())))
+      outcome.blocked_reason.servers.push_back(member.server().name());
   }
-  const size_t here = config.members().size() - outcome.blocked_reason.servers.size();
+  const size_t here = count_voting(config) - outcome.blocked_reason.servers.size();
   if (is_majority(config, ids_of(present))) {
     context_.event("waited for servers after an outage");
     outcome.blocked_reason.why = why_in_doubt(config, present, outcome.blocked_reason.servers);
     outcome.blocked_reason.awaits_operator = true;
   } else {
     context_.event("no majority");
-    outcome.blocked_reason.why =
-        fmt::format("no majority: {} of {} servers can take part", here, config.members().size());
+    outcome.blocked_reason.why = fmt::format("no majority: {} of {} servers can take part", here, count_voting(config));
   }
   finish(std::move(outcome));
 }

@@ -54,7 +54,8 @@ bool is_forgotten_by(const pb::ClusterConfig& config, const pb::NodeStatus& stat
   const auto start = start_that_missed(config, status);
   const auto end = config.cold_starts().end();
   const auto is_it = [&](const pb::MemberEntry& member) { return member.server().name() == status.server().name(); };
-  return start != end && std::none_of(start, end, std::mem_fn(&pb::ColdStart::is_trusted)) &&
+  return !status.server().is_guest() && start != end &&
+         std::none_of(start, end, std::mem_fn(&pb::ColdStart::is_trusted)) &&
          std::ranges::none_of(config.members(), is_it);
 }
 

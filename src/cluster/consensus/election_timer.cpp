@@ -10,9 +10,13 @@ namespace driftwell {
 
 Turn::Turn(const pb::ClusterConfig& config, ServerId self, ServerId last_leader, Duration suspicion_timeout)
     : timeout(suspicion_timeout) {
-  const auto priority = [&](ServerId id) { return std::tuple(!is_voter(config, id), id == last_leader, id); };
-  const auto own = priority(self);
-  const auto is_ahead = [&](const pb::MemberEntry& member) { return priority(id_of(member.server())) < own; };
+  const auto priority = [&](ServerId id, bool never_stands) {
+    return std::tuple(never_stands, !is_voter(config, id), id == last_leader, id);
+  };
+  const auto own = priority(self, is_guest(config, self));
+  const auto is_ahead = [&](const pb::MemberEntry& member) {
+    return priority(id_of(member.server()), !has_vote(member)) < own;
+  };
   rank = std::count_if(config.members().begin(), config.members().end(), is_ahead);
 }
 

@@ -19,7 +19,8 @@ void ForkWatch::call_roll(const Plan& plan, const std::function<pb::NodeStatus()
   std::vector<ServerId> absent;
   for (const pb::MemberEntry& member : metadata_.config()->members()) {
     const ServerId id = id_of(member.server());
-    if (absent.size() < election::kCalledMembers && !plan.parents.contains(id)) absent.push_back(id);
+    if (absent.size() < election::kCalledMembers && has_vote(member) && !plan.parents.contains(id))
+      absent.push_back(id);
   }
   if (absent.empty()) return;
   pb::Datagram datagram;

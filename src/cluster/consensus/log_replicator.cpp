@@ -80,7 +80,7 @@ void LogReplicator::enrol_participant(ServerId server) {
   if (!member) return;
   amend();
   if (!is_new) return;
-  member->set_state(pb::MemberEntry::JOINING);
+  if (has_vote(*member)) member->set_state(pb::MemberEntry::JOINING);
   member->set_taken_in_epoch(draft_.epoch());
 }
 
@@ -194,7 +194,7 @@ void LogReplicator::excuse_slow_disks(std::set<ServerId> tree, pb::Append& appen
     std::set<std::string> machines;
     std::set<std::string> labs;
     for (const auto& [id, status] : participants_) {
-      if (!tree.contains(id)) continue;
+      if (!tree.contains(id) || status.server().is_guest()) continue;
       if (machines.size() < 2) machines.insert(status.server().machine());
       if (labs.size() < 2) labs.insert(status.server().lab());
     }

@@ -84,6 +84,8 @@ struct NodeOptions {
 
   // All of these run on the loop, and may be unset.
   std::function<void(std::shared_ptr<const PoolView>)> on_view;
+  // An append has brought this configuration. The leader confirms nothing of it until this has returned.
+  std::function<void(const pb::ClusterConfig&)> on_appended_config;
   // The plan of a step has arrived. The version is the one that the step gets if it is computed by that plan.
   std::function<void(const Version&, const Plan&)> on_plan;
   // The keys of the members, by a list that may be newer than the view's, and the servers through which it came.

@@ -128,7 +128,8 @@ std::vector<int64_t> Polls::sorted_dates() const {
   std::vector<int64_t> dates;
   for (const pb::MemberEntry& member : metadata_.config()->members()) {
     const auto found = sightings_.find(id_of(member.server()));
-    if (found == sightings_.end() || found->second.date <= 0 || found->second.date > UINT32_MAX) continue;
+    if (member.server().is_guest() || found == sightings_.end()) continue;
+    if (found->second.date <= 0 || found->second.date > UINT32_MAX) continue;
     dates.push_back(found->second.date + (context_.now() - found->second.at) / std::chrono::seconds(1));
   }
   std::ranges::sort(dates);

@@ -16,7 +16,7 @@ bool before_and_after(const pb::ClusterConfig& config, Rule rule) {
   for (const auto left_out : {pb::MemberEntry::JOINING, pb::MemberEntry::LEAVING}) {
     std::vector<ServerId> members;
     for (const pb::MemberEntry& member : config.members()) {
-      if (member.state() != left_out) members.push_back(id_of(member.server()));
+      if (has_vote(member) && member.state() != left_out) members.push_back(id_of(member.server()));
     }
     if (members.empty() || !rule(members)) return false;
   }
@@ -34,6 +34,15 @@ const pb::MemberEntry* find_member(const pb::ClusterConfig& config, ServerId ser
 
 pb::MemberEntry* find_member(pb::ClusterConfig& config, ServerId server) {
   return const_cast<pb::MemberEntry*>(find_member(std::as_const(config), server));
+}
+
+size_t count_voting(const pb::ClusterConfig& config) { return std::ranges::count_if(config.members(), has_vote); }
+
+bool is_guest(const pb::ClusterConfig& config, ServerId server) {
+  const auto is_it = [&](const pb::MemberEntry& member) {
+    return !has_vote(member) && id_of(member.server()) == server;
+  };
+  return std::ranges::any_of(config.members(), is_it);
 }
 
 bool is_majority(const pb::ClusterConfig& config, const std::set<ServerId>& servers) {
@@ -86,7 +95,7 @@ bool has_lost_a_majority(const pb::ClusterConfig& config, const Participants& pr
 bool is_everyone(const pb::ClusterConfig& config, const Participants& present) {
   const auto is_here = [&](const pb::MemberEntry& member) {
     const auto found = present.find(id_of(member.server()));
-    return found != present.end() && doubt_about(config, found->second).empty();
+    return !has_vote(member) || (found != present.end() && doubt_about(config, found->second).empty());
   };
   return std::ranges::all_of(config.members(), is_here) && !has_lost_a_majority(config, present);
 }

@@ -4,6 +4,8 @@
 // is confirmed is lost, and a deposed leader confirms nothing new. It assumes that servers are honest, and that one
 // member's disk still has the last confirmed append. Any other disk may be old or empty, without its server knowing.
 // Timeouts decide only who stands and when.
+// Guests are listed among the members, but none of these rules counts them. Like a server that has yet to be enrolled,
+// a guest follows an epoch, takes its appends, and reports what it knows.
 //
 // 1. Promises (vote.h). A server follows one epoch at a time, and a new one only if it is later than all that it has
 //    promised. The promise is on its disk before it answers.
@@ -47,6 +49,10 @@ using Participants = std::map<ServerId, pb::NodeStatus>;
 
 const pb::MemberEntry* find_member(const pb::ClusterConfig& config, ServerId server);
 pb::MemberEntry* find_member(pb::ClusterConfig& config, ServerId server);
+
+inline bool has_vote(const pb::MemberEntry& member) { return !member.server().is_guest(); }
+size_t count_voting(const pb::ClusterConfig& config);
+bool is_guest(const pb::ClusterConfig& config, ServerId server);
 
 bool is_majority(const pb::ClusterConfig& config, const std::set<ServerId>& servers);
 

@@ -16,7 +16,9 @@ namespace {
 bool is_forced(const pb::ClusterConfig& config, Signatures& signatures) {
   const std::vector<const pb::MemberEntry*> revoked = revoked_members(config, signatures);
   std::set<ServerId> remaining;
-  for (const pb::MemberEntry& member : config.members()) remaining.insert(id_of(member.server()));
+  for (const pb::MemberEntry& member : config.members()) {
+    if (has_vote(member)) remaining.insert(id_of(member.server()));
+  }
   for (const pb::MemberEntry* member : revoked) remaining.erase(id_of(member->server()));
   return std::any_of(config.notes().begin(), config.notes().end(), [&](const auto& note) {
     const std::optional<pb::AccessRecord> record = signatures.read_note(note.first, note.second);

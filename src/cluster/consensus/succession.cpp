@@ -44,7 +44,8 @@ std::optional<pb::Succession> revise_succession(const pb::ClusterConfig& config,
   DW_CHECK(participants.contains(leader));
   std::vector<ServerId> candidates{leader};
   for (const auto& entry : participants) {
-    if (entry.first != leader && is_fit(entry.first)) candidates.push_back(entry.first);
+    if (entry.first != leader && !entry.second.server().is_guest() && is_fit(entry.first))
+      candidates.push_back(entry.first);
   }
   // Every round of a step waits for the leader, so fast servers come first. Among equals, a voter keeps its place.
   const auto drawback = [&](ServerId id) {

@@ -9,6 +9,7 @@
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/config_check.h"
 #include "cluster/catalog/former_members.h"
+#include "cluster/catalog/guests.h"
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/consensus/log_text.h"
@@ -41,12 +42,12 @@ bool has_come_back(const pb::ClusterConfig& config, const pb::Command& deletion)
 
 // Whether the participants share one machine, although the pool has another.
 bool lacks_second_machine(const pb::ClusterConfig& config, const Participants& participants) {
-  const std::string& machine = participants.begin()->second.server().machine();
-  const auto is_here = [&](const auto& entry) { return entry.second.server().machine() == machine; };
+  const std::set<std::string_view> here = permanent_machines(participants);
   const auto is_away = [&](const pb::MemberEntry& member) {
-    return !participants.contains(id_of(member.server())) && member.server().machine() != machine;
+    return has_vote(member) && !participants.contains(id_of(member.server())) &&
+           !here.contains(member.server().machine());
   };
-  return std::ranges::all_of(participants, is_here) && std::ranges::any_of(config.members(), is_away);
+  return here.size() < 2 && std::ranges::any_of(config.members(), is_away);
 }
 
 // A forced revocation enters the servers' configurations before any leader has carried it out.
@@ -133,7 +134,18 @@ void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_re
     });
   }
   if (is_departure(request.command())) return;  // `confirm` answers these.
-  lead_.replicator().when_committed([this, request, reply] { pending_.respond(request, reply); });
+  lead_.replicator().when_committed([this, request, reply]() mutable {
+    if (request.command().has_note()) describe_absence(reply);
+    pending_.respond(request, reply);
+  });
+}
+
+// A server drops out of the tree only when an epoch opens, or when it departs.
+void CommandRunner::describe_absence(pb::Reply& reply) const {
+  const auto is_absent = [&](ServerId id) { return !lead_.replicator().committed_plan()->parents.contains(id); };
+  if (names_of_members(lead_.config(), is_absent).empty()) return;
+  const Instant since = std::max(lead_.epoch()->opened, dismissals_.last_departure());
+  reply.set_others_absent_ms(milliseconds_in(context_.now() - since));
 }
 
 // A command that is valid by itself may have been overtaken, by a later one or by the revocation of its signer.

@@ -36,6 +36,7 @@ class CommandRunner {
   pb::Reply write_note(const pb::Command::Note& note);
   pb::Reply amend(const pb::Command& command);
   pb::Reply amend_run(const pb::Command& command);
+  void describe_absence(pb::Reply& reply) const;
   void pardon(pb::MemberEntry& member);
   pb::Reply pardon_all();
 

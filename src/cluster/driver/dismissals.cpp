@@ -7,6 +7,7 @@
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/capacity.h"
 #include "cluster/catalog/config_check.h"
+#include "cluster/catalog/guests.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
 
@@ -58,6 +59,7 @@ void Dismissals::forget_unawaited_drains() {
 }
 
 void Dismissals::review_departures() {
+  drop_absent_guests();
   std::map<ServerId, Leaving> leaving;
   for (const ServerId id : ids_of(departures_.all())) {
     const DepartureList::Entry& departure = *departures_.find(id);
@@ -76,6 +78,7 @@ void Dismissals::review_departures() {
                                    .is_relieved = is_relieved});
     }
   }
+  if (!leaving.empty()) last_departure_ = context_.now();
   lead_.epoch()->storage->set_leaving(leaving);
   for (const auto& [id, state] : leaving) {
     const std::string why = departures_.weigh(id, state, dependence_on(id, state), context_.now());
@@ -85,6 +88,28 @@ void Dismissals::review_departures() {
                              why));
   }
   commit_departures();
+}
+
+// A guest that is cut off goes on answering for kViewLasts, and the revocation of a token must know of it meanwhile.
+void Dismissals::drop_absent_guests() {
+  constexpr Duration kGuestsEntryLasts = 2 * kViewLasts;
+  std::map<ServerId, Instant> known = std::exchange(guests_absent_since_, {});
+  std::set<ServerId> gone;
+  for (const pb::MemberEntry& member : lead_.config().members()) {
+    if (has_vote(member)) continue;
+    const ServerId id = id_of(member.server());
+    if (lead_.participant(id) || lead_.replicator().reaches(id) || departures_.is_removal(id)) continue;
+    const bool has_left = member.departure().has_ended() && !member.departure().has_order();
+    if (!has_left && departures_.process_outside(id, context_.now(), context_.suspicion_timeout) != 0) continue;
+    const Instant since = guests_absent_since_[id] = known.try_emplace(id, context_.now()).first->second;
+    if (has_left || context_.now() >= since + kGuestsEntryLasts) gone.insert(id);
+  }
+  if (gone.empty()) return;
+  context_.event("guest dropped");
+  pb::ClusterConfig& draft = lead_.replicator().amend();
+  drop_members(draft, [&](const pb::MemberEntry& member) { return gone.contains(id_of(member.server())); });
+  drop_unused_certificates(draft);
+  for (const ServerId id : gone) departures_.forget(id);
 }
 
 bool Dismissals::may_go(ServerId server) const {
@@ -168,13 +193,11 @@ void Dismissals::call_off(ServerId server, const std::string& why) {
 Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) const {
   // It would go on getting the second copies of new steps, so no inventory could ever judge it.
   if (state.for_good && state.has_work && !departures_.is_forced(server)) {
-    const std::set<ServerId> faulty = faulty_servers(lead_.config());
-    std::set<std::string_view> machines;
-    for (const auto& [id, node_status] : lead_.participants()) {
-      if (departures_.contains(id) || faulty.contains(id) || disks_.is_relieved(id)) continue;
-      machines.insert(node_status.server().machine());
+    std::set<ServerId> unable = faulty_servers(lead_.config());
+    for (const ServerId id : ids_of(lead_.participants())) {
+      if (departures_.contains(id) || disks_.is_relieved(id)) unable.insert(id);
     }
-    if (machines.size() < 2) {
+    if (permanent_machines(lead_.participants(), unable).size() < 2) {
       return {.kind = Dependence::Kind::needed,
               .why_needed = "no second machine has room for new steps",
               .lacks_only_room = true};
@@ -183,6 +206,7 @@ Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) cons
   Dependence dependence = lead_.epoch()->storage->dependence_on(server);
   // The snapshots of a server that is down are written again.
   if (dependence.kind == Dependence::Kind::wait || state.presence == Leaving::Presence::down) return dependence;
+  if (is_guest(lead_.config(), server)) return dependence;
   const std::optional<std::string> failure = context_.options.snapshot_handover(server);
   if (!failure) return {};
   if (failure->empty()) return dependence;

@@ -1,4 +1,5 @@
-// Carries out drains and removals. It tells `DepartureList` what the leader sees, and acts on what that decides.
+// Carries out drains and removals. It tells `DepartureList` what the leader sees, and acts on what that decides. It
+// also drops the guests that have gone.
 #pragma once
 
 #include "cluster/driver/leadership.h"
@@ -31,8 +32,11 @@ class Dismissals {
   void dismiss_departed();
   // Tells the server to exit.
   void dismiss(ServerId server);
+  // When a server was last seen to be departing.
+  Instant last_departure() const { return last_departure_; }
 
  private:
+  void drop_absent_guests();
   void commit_departures();
   std::string why_spent(const pb::Command& order) const;
   void call_off(ServerId server, const std::string& why);
@@ -47,6 +51,8 @@ class Dismissals {
   const DiskPlanner& disks_;
   const HealthMonitor& health_;
   PendingCommands& pending_;
+  std::map<ServerId, Instant> guests_absent_since_;
+  Instant last_departure_{};
 };
 
 }  // namespace driftwell

@@ -113,6 +113,8 @@ void Joins::note_missing_changes(const pb::NodeStatus& node_status) {
 void Joins::note_newcomers() {
   std::set<ServerId> newcomers = ids_of(lead_.participants());
   for (const pb::MemberEntry& member : lead_.config().members()) newcomers.erase(id_of(member.server()));
+  // Nothing tells whether a guest has been here before, so one that is faulty puts all steps in doubt.
+  std::erase_if(newcomers, [&](ServerId id) { return lead_.participants().at(id).server().is_guest(); });
   for (const ServerId id : newcomers) note_newcomer(lead_.replicator().amend(), metadata_.histories(), id);
 }
 

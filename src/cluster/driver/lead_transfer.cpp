@@ -90,7 +90,8 @@ bool LeadTransfer::transfer_leadership(const pb::Relief& relief, const Participa
 }
 
 bool LeadTransfer::shunned(ServerId server) const {
-  return departures_.contains(server) || barred_servers(lead_.config()).contains(server);
+  return departures_.contains(server) || is_guest(lead_.config(), server) ||
+         barred_servers(lead_.config()).contains(server);
 }
 
 }  // namespace driftwell

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "cluster/catalog/capacity.h"
+#include "cluster/catalog/guests.h"
 #include "cluster/repair/store_worker.h"
 #include "cluster/retention/storage_params.h"
 #include "dynamics/model.h"
@@ -73,9 +74,7 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const pb::R
   }
 
   const Step newest = newest_or_first(run, history);
-  std::set<std::string> machines;
-  for (const auto& entry : present) machines.insert(entry.second.server().machine());
-  if (machines.size() < 2) {
+  if (permanent_machines(present).size() < 2) {
     recovery_point.blocked_reason = {"a step must be stored on two machines, and only one is here",
                                      missed_servers(config, newest, present, {})};
     return recovery_point;
@@ -86,7 +85,7 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const pb::R
   for (const auto& entry : present) {
     if (entry.second.disk().refuses_writes()) {
       full.push_back(entry.second.server().name());
-    } else {
+    } else if (!entry.second.server().is_guest()) {
       machines_with_room.insert(entry.second.server().machine());
     }
   }
@@ -150,6 +149,8 @@ void adopt_finished_steps(RecoveryPoint& recovery_point, const pb::Run& run, His
   const auto is_on_two_machines = [&](const FoundSlice& slice) {
     std::set<std::string> machines;
     for (const ServerId holder : slice.holders) machines.insert(present.at(holder).server().machine());
+    const auto is_lent = [&](ServerId holder) { return present.at(holder).server().is_guest(); };
+    if (std::ranges::all_of(slice.holders, is_lent)) return false;
     return machines.size() >= 2;
   };
   for (const pb::Commit& commit : finished) {

@@ -223,6 +223,8 @@ void Session::take_append(ServerId from, pb::Append append) {
   pb::DiskReport& disk = *acked.mutable_acked()->add_disks() = parts_.store_worker.disk_report();
   disk.set_sync_s(static_cast<float>(seconds(parts_.metadata.sync_time())));
   const bool is_excused = std::ranges::count(append.excused(), parts_.context.self) > 0;
+  const auto& on_config = parts_.context.options.on_appended_config;
+  if (append.has_config() && on_config) on_config(append.config());
   uncommitted_ = std::move(append);
   parts_.metadata.save(lifetime_.guard([this, acked, is_excused] {
     handlers_.accepted();

@@ -4,6 +4,7 @@
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/capacity.h"
+#include "cluster/catalog/runs.h"
 #include "cluster/consensus/succession.h"
 
 namespace driftwell {
@@ -84,7 +85,8 @@ WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
                                   departures_.contains(id) || faulty.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().cpu_share = node_status.cpu_share();
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
-    if (!worker_set.servers.back().draining) machines.insert(server.machine());
+    worker_set.servers.back().is_guest = server.is_guest();
+    if (!worker_set.servers.back().draining && !server.is_guest()) machines.insert(server.machine());
   }
   // If all are draining, the balancer gives work to all. The sound servers must then do it, even if they are leaving.
   // So they must if the others lack the memory, for the moment until the epoch ends.
@@ -110,7 +112,7 @@ WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
   worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);
-  spare_slow_links(worker_set);
+  spare_slow_servers(run, worker_set);
   return worker_set;
 }
 
@@ -146,12 +148,15 @@ bool WorkerChoice::lacks_memory() const {
 void WorkerChoice::review_disks(const Participants& participants) {
   next_disk_review_ = context_.now() + context_.options.timing.suspicion / 8;
   std::map<ServerId, std::string> machines;
+  std::set<ServerId> guests;
   for (const auto& [id, node_status] : participants) {
+    if (node_status.server().is_guest()) guests.insert(id);
     // A server that is removed by force must not be kept for its disk, even if the run then has to wait for room.
-    if (!departures_.is_forced(id)) machines[id] = node_status.server().machine();
+    if (!departures_.is_forced(id) && !guests.contains(id)) machines[id] = node_status.server().machine();
   }
   const bool was_full = disks_.outlook().full;
-  disks_.review(machines, lead_.config().members_size(), context_.now(), [&](std::set<ServerId> without) {
+  disks_.set_guests(std::move(guests));
+  disks_.review(machines, count_voting(lead_.config()), context_.now(), [&](std::set<ServerId> without) {
     // One that is leaving still counts, as it may only restart. Once it is away, the rule for absent servers applies.
     without.merge(faulty_servers(lead_.config()));
     const History& history = metadata_.history();
@@ -162,7 +167,7 @@ void WorkerChoice::review_disks(const Participants& participants) {
 }
 
 // That is only for the sake of speed, so it must cost no copy, no second lab, and no room that the run needs.
-void WorkerChoice::spare_slow_links(WorkerSet& worker_set) const {
+void WorkerChoice::spare_slow_servers(const pb::Run& run, WorkerSet& worker_set) const {
   std::set<ServerId> spared = slow_links_.spared(context_.now());
   for (const auto& [id, node_status] : lead_.participants()) {
     if (node_status.has_old_cpu()) spared.insert(id);  // The smallest share of the work would hold up the step.
@@ -174,16 +179,16 @@ void WorkerChoice::spare_slow_links(WorkerSet& worker_set) const {
   std::set<std::string> all_labs;
   for (const ServerTraits& server : worker_set.servers) {
     if (server.draining) continue;
-    all_labs.insert(server.lab);
+    if (!server.is_guest) all_labs.insert(server.lab);
     if (spared.contains(server.id)) continue;
     *rest[server.id].mutable_server() = lead_.participants().at(server.id).server();
+    if (server.is_guest) continue;
     machines.insert(server.machine);
     labs.insert(server.lab);
   }
   if (machines.size() < worker_set.copies || labs.size() < std::min<size_t>(all_labs.size(), 2)) return;
-  if (active_run(lead_.config()).id() == 0 ||
-      !lack_of_memory(lead_.epoch()->recovery_point.particles, rest, {}).empty())
-    return;
+  const uint64_t beside = is_side_run(run) ? particles_of(lead_.config(), metadata_.histories(), run) : 0;
+  if (run.id() == 0 || !lack_of_memory(lead_.epoch()->recovery_point.particles + beside, rest, {}).empty()) return;
   for (ServerTraits& server : worker_set.servers) server.draining |= spared.contains(server.id);
 }
 

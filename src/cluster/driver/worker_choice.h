@@ -35,7 +35,7 @@ class WorkerChoice {
   bool is_disk_review_due() const { return context_.now() >= next_disk_review_; }
 
  private:
-  void spare_slow_links(WorkerSet& worker_set) const;
+  void spare_slow_servers(const pb::Run& run, WorkerSet& worker_set) const;
 
   Context& context_;
   const MetadataLog& metadata_;

@@ -57,7 +57,7 @@ Dependence judge_dependence(ServerId server, Leaving::Presence presence, const I
     const auto working = found.participants.find(id);
     const bool is_here = present.contains(id) && working != found.participants.end();
     // Another absent server counts even if it is being removed too, or each of two removals would excuse the other.
-    if (id == server || (is_here && found.leaving.contains(id))) continue;
+    if (id == server || !has_vote(member) || (is_here && found.leaving.contains(id))) continue;
     const std::string& machine = (is_here ? working->second.server() : member.server()).machine();
     machines.insert(machine);
     if (is_here) machines_here.insert(machine);

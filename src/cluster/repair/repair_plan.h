@@ -31,7 +31,7 @@ struct WantedStep {
 struct InventoryEntry {
   std::string lab;
   std::string machine;
-  bool leaving = false;  // Its copies do not count, but it can still send them.
+  bool leaving = false;  // Its copies do not count, but it can still send them. A guest is always leaving.
   double used_share = 0;
   bool has_room = true;
   bool is_slow = false;  // Its disk is used only if no other will do.

@@ -230,7 +230,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
   size_t with_digests = 0;
   for (const pb::NodeStatus& status : answers.servers()) {
     const ServerId id = id_of(status.server());
-    if (leaving_.contains(id) || parts_.disks.full_servers().contains(id)) continue;
+    if (leaving_.contains(id) || status.server().is_guest() || parts_.disks.full_servers().contains(id)) continue;
     ++staying;
     if (!status.lacks_digests()) ++with_digests;
   }
@@ -256,7 +256,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     const pb::Server& server = member ? member->server() : status.server();
     inventory[id] = {server.lab(),
                      status.server().machine(),  // Its entry may be from before a reboot.
-                     leaving_.contains(id),
+                     leaving_.contains(id) || server.is_guest(),
                      parts_.disks.used_share(id),
                      !parts_.disks.full_servers().contains(id) && parts_.disks.used_share(id) <= kCrowdedShare,
                      parts_.disks.is_slow(id),

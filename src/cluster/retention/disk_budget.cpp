@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "cluster/consensus/quorum.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -112,7 +113,8 @@ Claims count_claims(const pb::Retention& retention, const RetentionInputs& input
 
 double room_for_steps(const RetentionInputs& inputs) {
   const auto usable = static_cast<double>(inputs.disks.usable_bytes);
-  const double overhead = std::min(kOverheadBytesOfAServer * inputs.config.members_size(), kMaxOverheadShare * usable);
+  const double overhead =
+      std::min(kOverheadBytesOfAServer * static_cast<double>(count_voting(inputs.config)), kMaxOverheadShare * usable);
   return kFullShare * usable - overhead;
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/retention/disk_planner.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "cluster/retention/storage_params.h"
@@ -31,6 +32,14 @@ void DiskPlanner::take(const pb::DiskReport& report) {
   reports_[report.server()] = report;
   uint64_t& most = most_usable_bytes_[report.server()];
   most = std::max(most, report.usable_bytes());
+}
+
+void DiskPlanner::set_guests(std::set<ServerId> guests) {
+  for (const ServerId before : std::exchange(guests_, std::move(guests))) {
+    if (guests_.contains(before)) continue;
+    reports_.erase(before);
+    most_usable_bytes_.erase(before);
+  }
 }
 
 // Whether another program has taken most of the space that the server had.
@@ -122,7 +131,8 @@ double DiskPlanner::share_elsewhere(const std::map<ServerId, std::string>& machi
 uint64_t DiskPlanner::reachable_bytes(const std::set<ServerId>& servers, const CanDoWithout& can_do_without) const {
   std::vector<std::pair<uint64_t, ServerId>> sizes;
   for (const ServerId server : servers) {
-    if (const pb::DiskReport* report = report_of(server)) sizes.emplace_back(report->usable_bytes(), server);
+    const pb::DiskReport* report = report_of(server);
+    if (report && !guests_.contains(server)) sizes.emplace_back(report->usable_bytes(), server);
   }
   if (sizes.empty()) return outlook_.usable_bytes;
   std::ranges::sort(sizes);
@@ -163,6 +173,7 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
     return with_room.size() >= 2;
   };
   if (!have_two_machines_room()) was_full.clear();
+  std::ranges::copy_if(guests_, std::inserter(full_, full_.end()), is_full);
   std::vector<double> shares;
   std::vector<double> own_shares;
   size_t beyond_full = 0;

@@ -45,6 +45,8 @@ class DiskPlanner {
   explicit DiskPlanner(Duration notice) : notice_(notice) {}
 
   void take(const pb::DiskReport& report);
+  // Their disks count for nothing in the outlook, but each can be full. They are not among the `machines` below.
+  void set_guests(std::set<ServerId> guests);
   // Decides anew, for the servers that take part now. `machines` maps each to the machine that it runs on.
   void review(const std::map<ServerId, std::string>& machines, size_t members, Instant now,
               const CanDoWithout& can_do_without = {});
@@ -80,6 +82,7 @@ class DiskPlanner {
   std::map<ServerId, pb::DiskReport> reports_;
   std::map<ServerId, uint64_t> most_usable_bytes_;
   std::set<ServerId> full_;
+  std::set<ServerId> guests_;
   double members_per_report_ = 1;
   double median_bytes_per_s_ = 0;
   std::optional<Instant> many_full_since_;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/catalog/view.h"
+#include "cluster/consensus/quorum.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/storage_params.h"
 
@@ -180,7 +181,7 @@ void drop_kept_steps_for_room(pb::Retention& retention, const RetentionInputs& i
 Hold::Allowance next_allowance(Hold::Allowance last, uint64_t steps_that_fit, uint64_t kept,
                                const RetentionInputs& inputs) {
   const bool fits = kept <= steps_that_fit;
-  const bool have_left_for_good = std::cmp_less(inputs.config.members_size(), last.servers());
+  const bool have_left_for_good = count_voting(inputs.config) < last.servers();
   if (inputs.disks.servers < last.servers() && !(fits && have_left_for_good)) {
     if (fits) {
       last.clear_fewer_since_ms();

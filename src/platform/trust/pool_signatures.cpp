@@ -19,6 +19,7 @@ std::string text_to_sign(uint64_t pool, const pb::Server& server, int64_t signed
        {&server.name(), &server.lab(), &server.machine(), &server.address(), &server.url(), &server.credential()}) {
     text += fmt::format("{} {}\n", field->size(), *field);
   }
+  if (server.is_guest()) text += "guest\n";
   return text;
 }
 

@@ -26,7 +26,7 @@ std::vector<const pb::Server*> choose_referees(const PoolView& view) {
   std::map<std::string, size_t> seen;
   for (const pb::MemberEntry& member : view.config->members()) {
     const ServerId id = server_id(member.server().name());
-    if (id == view.self || !view.plan->parents.contains(id)) continue;
+    if (id == view.self || !has_vote(member) || !view.plan->parents.contains(id)) continue;
     by_rank_in_lab.emplace(seen[member.server().lab()]++, &member.server());
   }
   std::vector<const pb::Server*> referees;

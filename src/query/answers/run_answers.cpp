@@ -103,6 +103,7 @@ Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
           {"standing", lower(pb::MemberEntry::State_Name(member.state()))},
           {"software", server.software()},
           {"threads", server.threads()},
+          {"guest", server.is_guest()},
           {"voter", status.voter()},
           {"relay", status.relay()},
           {"owned", status.owned()},
@@ -145,7 +146,7 @@ Json name_of(const PoolView& view, ServerId server) {
 
 std::vector<std::string> alerts_of(const PoolView& view, std::vector<std::string> signed_alerts) {
   std::vector<std::string> alerts = std::move(signed_alerts);
-  std::ranges::move(pool_alerts(*view.config, view.histories), std::back_inserter(alerts));
+  std::ranges::move(pool_alerts(view), std::back_inserter(alerts));
   return alerts;
 }
 

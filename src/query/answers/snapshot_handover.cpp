@@ -35,7 +35,9 @@ constexpr auto kLongAbsence = 1h;
 // Two copies are safe from one outage if their servers have different places.
 std::map<ServerId, std::string_view> places_of_members(const pb::ClusterConfig& config) {
   std::set<std::string_view> labs;
-  for (const pb::MemberEntry& member : config.members()) labs.insert(member.server().lab());
+  for (const pb::MemberEntry& member : config.members()) {
+    if (!member.server().is_guest()) labs.insert(member.server().lab());
+  }
   std::map<ServerId, std::string_view> places;
   for (const pb::MemberEntry& member : config.members()) {
     const pb::Server& server = member.server();
@@ -50,7 +52,7 @@ class HeirChoice {
   explicit HeirChoice(const PoolView& view) : heirs_(heirs_in(*view.config)), places_(places_of_members(*view.config)) {
     for (const pb::MemberEntry& member : view.config->members()) {
       const ServerId id = server_id(member.server().name());
-      if (!member.has_departure() && is_working(view, id)) inheritances_[id] = 0;
+      if (!member.has_departure() && !member.server().is_guest() && is_working(view, id)) inheritances_[id] = 0;
     }
     for (const auto& [giver, heir] : heirs_) {
       if (inheritances_.contains(heir)) ++inheritances_[heir];
@@ -125,7 +127,7 @@ std::set<ServerId> with_their_givers(const std::set<ServerId>& servers, const He
 std::set<ServerId> departing_members(const pb::ClusterConfig& config) {
   std::set<ServerId> departing;
   for (const pb::MemberEntry& member : config.members()) {
-    if (member.has_departure()) departing.insert(server_id(member.server().name()));
+    if (member.has_departure() || member.server().is_guest()) departing.insert(server_id(member.server().name()));
   }
   return departing;
 }
@@ -190,7 +192,7 @@ void SnapshotHandover::notice(const PoolView& view) {
   Givers known = std::exchange(givers_, {});
   if (view.leader != view.self) return;
   for (const pb::MemberEntry& member : view.config->members()) {
-    if (!member.has_departure() || member.departure().has_ended()) continue;
+    if (!member.has_departure() || member.departure().has_ended() || member.server().is_guest()) continue;
     const ServerId id = server_id(member.server().name());
     givers_[id] = known.contains(id) ? known.at(id) : std::make_shared<Progress>();
   }

@@ -19,6 +19,7 @@ std::set<ServerId> with_their_givers(const std::set<ServerId>& servers, const He
                                      const std::set<ServerId>& members);
 
 // The members that are being drained or removed, or have been drained and are not back.
+// With all guests, which may depart at any moment.
 std::set<ServerId> departing_members(const pb::ClusterConfig& config);
 // Of the files that are listed for one step, the giver's sound ones of which no server that stays has a sound copy.
 std::vector<ListedFile> sole_files(std::span<const ListedFile> files, ServerId giver,

@@ -175,15 +175,26 @@ std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, s
   return whole_snapshot(files, commit != nullptr ? &commit->tally() : nullptr);
 }
 
-std::set<ServerId> members_of(const PoolView& view) { return ids_of(targets_of(view, Audience::everyone)); }
+std::set<ServerId> members_of(const PoolView& view) {
+  std::set<ServerId> members;
+  for (const pb::MemberEntry& member : view.config->members()) {
+    if (!member.server().is_guest()) members.insert(server_id(member.server().name()));  // A guest has no files.
+  }
+  return members;
+}
+
+std::set<ServerId> possible_writers(const PoolView& view) {
+  std::set<ServerId> writers = members_of(view);
+  std::erase_if(writers, [&](ServerId server) { return !view.plan->parents.contains(server); });
+  for (const ServerId server : departing_members(*view.config)) writers.erase(server);
+  return writers;
+}
 
 // The shares of departing servers go to one that stays, or their handover would miss the new files.
 std::map<ServerId, pb::Share> shares_of_writers(const PoolView& view, const pb::StepMap& map) {
   std::map<ServerId, pb::Share> shares = first_holders(map);
-  const std::set<ServerId> departing = departing_members(*view.config);
-  std::set<ServerId> staying = ids_of(view.plan->parents);
-  for (const ServerId server : departing) staying.erase(server);
-  for (const ServerId server : departing) {
+  const std::set<ServerId> staying = possible_writers(view);
+  for (const ServerId server : departing_members(*view.config)) {
     if (staying.empty() || !shares.contains(server)) continue;
     const auto next = staying.upper_bound(server);
     const pb::Share share = std::move(shares.extract(server).mapped());
@@ -582,9 +593,7 @@ void Snapshots::write_step(const StepKey& step, bool is_mending, int& failures_i
     if (unwritten.empty()) return;
     failed.insert(result.failed.begin(), result.failed.end());
     writers.clear();
-    const ViewPtr view = pool_.watch.view();
-    failed.merge(departing_members(*view->config));
-    for (const auto& [server, parent] : view->plan->parents) {
+    for (const ServerId server : possible_writers(*pool_.watch.view())) {
       if (writers.size() < unwritten.size() && !failed.contains(server))
         writers.emplace(server, unwritten[writers.size()]);
     }
