@@ -38,13 +38,13 @@ NAMED_STEP_S = 30
 
 
 class Churn:
-    def __init__(self, out, seed, rounds):
+    def __init__(self, out, seed, rounds, seeds=SERVERS):
         self.out, self.random = out, random.Random(seed)
         self.ic = f"plummer:n=6000,seed={seed}"
         self.names = [f"s{number}" for number in range(SERVERS)]
         self.machines = {name: types.SimpleNamespace(number=number, group_id=FIRST_GROUP_ID + number)
                          for number, name in enumerate(self.names)}
-        self.labs, self.links = Consortium(out, self.names), Links(list(self.machines.values()))
+        self.labs, self.links = Consortium(out, self.names[:seeds]), Links(list(self.machines.values()))
         self.rounds, self.stopping = rounds, threading.Event()
         self.may_lack_majority = False
         self.exchanges, self.pinned, self.broken, self.checked = [], set(), [], collections.Counter()

@@ -54,6 +54,10 @@ def test_promises_hold(name, tmp_path):
     run_and_check("campaign.py", CAMPAIGNS[name], tmp_path / "record")
 
 
+def test_no_step_is_lost_or_recomputed_when_all_guests_vanish_with_their_disks(tmp_path):
+    subprocess.run([sys.executable, HERE / "guests.py", "--rounds", "2", "--out", tmp_path / "record"], check=True)
+
+
 def test_a_server_with_a_slow_link_gets_no_slices(tmp_path):
     subprocess.run([sys.executable, HERE / "slow_link.py", tmp_path / "record"], check=True)
 

@@ -14,6 +14,7 @@ constexpr double kShareInspected = 0.1;  // Of the steps in quiet times. Rebuild
 std::array<HostSet, 2> memberships(const pb::ClusterConfig& config) {
   std::array<HostSet, 2> sets;
   for (const pb::MemberEntry& member : config.members()) {
+    if (member.server().is_guest()) continue;
     if (member.state() != pb::MemberEntry::JOINING) sets[0].insert(server_id(member.server().name()));
     if (member.state() != pb::MemberEntry::LEAVING) sets[1].insert(server_id(member.server().name()));
   }

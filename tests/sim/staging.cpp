@@ -12,6 +12,7 @@
 #include "proto/cluster.pb.h"
 #include "store/wire.h"
 #include "tests/sim/consensus_situations.h"
+#include "tests/sim/guest_situations.h"
 
 namespace driftwell::sim {
 namespace {
@@ -21,6 +22,10 @@ class Stage : Actors {
   explicit Stage(const Actors& actors) : Actors(actors), run_(*referee.runs().begin()) {}
 
   void cut_power_after_a_promise() { sim::cut_power_after_a_promise(*this); }
+  void lend_thirty_guests() { let_guests_come_and_go(*this, 30); }
+  void lend_a_thousand_guests() { let_guests_come_and_go(*this, 1000); }
+  void receive_guests_in_a_storm() { sim::receive_guests_in_a_storm(*this); }
+  void outnumber_the_members() { sim::outnumber_the_members(*this); }
   void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }
 
@@ -1436,6 +1441,12 @@ void set_up_labs(Scenario& scenario, size_t members, size_t spares) {
   *run.mutable_physics() = to_wire(physics);
 }
 
+// A run as small as this one would otherwise give newcomers no work.
+void set_up_for_guests(Scenario& scenario) {
+  set_up_labs(scenario, 5, 0);
+  scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::scrambled));
+}
+
 void put_majority_on_one_machine(Scenario& scenario) {
   set_up_labs(scenario, 7, 0);
   for (size_t i = 0; i < scenario.servers.size(); ++i) {
@@ -1464,6 +1475,10 @@ const std::map<std::string, Situation>& situations() {
        {&Stage::restore_disks_in_two_labs, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"power-cut-after-a-promise",
        {&Stage::cut_power_after_a_promise, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
+      {"guests", {&Stage::lend_thirty_guests, set_up_for_guests}},
+      {"a-thousand-guests", {&Stage::lend_a_thousand_guests, set_up_for_guests, false}},
+      {"guests-in-a-storm", {&Stage::receive_guests_in_a_storm, set_up_for_guests}},
+      {"guests-outnumber-members", {&Stage::outnumber_the_members, set_up_for_guests}},
       {"overtaken-append",
        {&Stage::overtake_an_append,
         [](Scenario& scenario) {
