@@ -12,4 +12,7 @@ directly, and if one cannot be told, waits until that member would say 503. So a
 
 **The test.** `test_what_the_commands_confirm_holds_on_a_server_that_they_cannot_reach` in `tests/cluster/test_cut_off_server.py`.
 
-**The cost.** `token` takes 7 s whenever a server is down. A revocation's record now carries the hash of the secret that it ends.
+**Since 0.6.** That made `token` take 3 s on 80 servers, and 10 s with one absent. Now a server learns the record when it takes the append, before it acknowledges it, so the command calls nobody.
+The leader's reply says for how long the other members have been outside its tree, and the command waits only for the rest of their time.
+
+**The cost.** A revocation's record now carries the hash of the secret that it ends.

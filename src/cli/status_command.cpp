@@ -117,7 +117,7 @@ void print_servers(const Json& status) {
   for (const Json& server : field<Json>(status, "servers")) {
     std::vector<std::string> notes;
     if (text(server, "name") == text(status, "leader")) notes.emplace_back("leader");
-    for (const char* duty : {"voter", "relay"}) {
+    for (const char* duty : {"voter", "relay", "guest"}) {
       if (field<bool>(server, duty)) notes.emplace_back(duty);
     }
     if (!text(server, "why").empty()) notes.push_back(text(server, "why"));

@@ -18,3 +18,10 @@ def test_an_old_cpu_stays_idle_with_a_reason(tmp_path):
         labs.advance()
         (old,) = [server for server in status_of(labs)["servers"] if server["name"] == "d"]
         assert old["state"] == "idle" and "lacks AVX2 or FMA" in old["why"]
+
+        labs.operate("stop")
+        labs.operate("delete", "run-1")
+        labs.operate("submit", "--ic", "plummer:n=2000", "--balance", "fixed", "--share", 0.5)
+        labs.advance()
+        (old,) = [server for server in status_of(labs)["servers"] if server["name"] == "d"]
+        assert old["owned"] == 0 and sum(server["owned"] for server in status_of(labs)["servers"]) > 0

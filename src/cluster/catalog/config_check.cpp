@@ -11,6 +11,7 @@
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/consensus/quorum.h"
 #include "cluster/consensus/revocations.h"
 #include "dynamics/model.h"
 #include "store/wire.h"

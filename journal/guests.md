@@ -1,0 +1,25 @@
+# Guests: servers that are only lent
+
+## The problem
+
+An administrator's trial of 0.5 lent batch jobs to a pool. Three jobs that came and went, each with a clean SIGTERM, left a pool of three with "3 of 6", and no command could mend that.
+Five that vanished together beside six permanent servers took every held step of a run from a file with them. Each removed name also left 480 bytes in the cluster configuration for good.
+
+## The design
+
+A guest is a member with one more field, which its lab signs. [`catalog/guests.h`](../src/cluster/catalog/guests.h) lists the three rules that read it. These options were weighed on paper, and only the chosen ones were built.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where are guests listed? | Among the members, so that routes, keys, audits and queries need no second list. One filter in `quorum.cpp` keeps them out of every majority | A list of their own, which about fifty loops would have had to read too |
+| Who backs up a guest's slices? | Always a permanent member. Guests back up others only if those lack the room or a second lab. The permanent disks thus store no more than they did without guests | Guests as equal backups of permanent owners. Every such copy of a kept step would be made again |
+| What does repair make of a guest? | A server that is always leaving: a source, but no target and no copy | A rule of its own |
+| When does an entry go? | When the guest has left, or after 40 s of silence. It is needed only while a guest that is cut off could still take a revoked token | Ten minutes, as in Ceph, which waits in order to spare copying. Here nothing is copied, and the entry would hold its lab's place |
+| What stays? | One empty note for each lab, so that its revocation still marks the steps as unconfirmed. Also the bar of a guest that has failed an audit | The step after which each joined. So a faulty guest puts a whole run in doubt, and a recheck settles that |
+
+A run needs permanent members on two machines. With one, promise 2 would hold, but no kept step could get its second copy. A guest refuses a folder in memory, where a sync means nothing.
+
+The rules of the elections are unchanged. A guest is to them what a server that waits for its enrolment has always been: it follows an epoch and reports what it knows, and is never counted.
+A guest that knew more than a cold start did is not taken for a forgotten member, since guests are forgotten on purpose.
+
+The alert about the majority is computed by each server from its plan, and is not committed. A committed one would send the whole configuration to every server at each fault.
