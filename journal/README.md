@@ -78,6 +78,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [When a server may be removed](removing-a-server.md): one rule in place of a remembered step number.
 - [A departure is part of the member's entry](committed-departures.md): the order is committed, and each leader makes its own findings.
 - [An absent server delays nothing](absent-servers.md): uploads avoid it, snapshots have a copy in another lab, and an export goes on elsewhere.
+- [Guests](guests.md): lent servers have no vote, are never the only holders, and leave nothing behind.
+- [A restart copies no old steps](restarts-copy-nothing.md): repair lets the first 20 s of a shortage pass.
 - [A server hands its snapshots over before it goes](handing-snapshots-over.md): files are copied to an heir, and no step is computed again.
 - [Copies of kept steps](copies-of-kept-steps.md): repair that went two steps at a time lost half of them.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
@@ -165,6 +167,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking departures and doubt](checking-departures-and-doubt.md): every run of an independent check of the pool without etcd, and the one mark that it found missing.
 - [Checking answers from logs, and physics version 10](checking-logs-and-version-10.md): the same check on the final code, and where `bound` and the forces missed.
 - [Checking hedges and runs side by side](checking-hedges-and-side-runs.md): the same check of hot slices, hedging, sorted steps, shares and copies of snapshots.
+- [Trying the operator's guide](trying-the-operators-guide.md): an independent trial of the first release on six machines.
 - [A check of copies failed, although no copy was missing](a-copy-that-was-not-missing.md): what the record proves, and what it cannot show.
 
 ## Bugs

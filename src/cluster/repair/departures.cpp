@@ -141,7 +141,7 @@ uint64_t DepartureList::process_outside(ServerId server, Instant now, Duration s
 Leaving DepartureList::observe(ServerId server, const Observation& seen) {
   Entry& entry = entries_.at(server);
   entry.is_free &= !seen.has_work;
-  Leaving state{.for_good = entry.for_good(), .has_work = seen.has_work};
+  Leaving state{.for_good = entry.for_good(), .is_own_wish = !entry.record.has_order(), .has_work = seen.has_work};
   if (seen.takes_part) {
     entry.record.clear_has_ended();  // It has missed its dismissal, and the pool needs it now.
     entry.outside_since.reset();

@@ -23,7 +23,8 @@ struct Leaving {
     left_out,    // It is not, but it runs.
     down,
   };
-  bool for_good = false;  // Its disk will never return, so it must also outlast its recent steps.
+  bool for_good = false;     // Its disk will never return, so it must also outlast its recent steps.
+  bool is_own_wish = false;  // It may only be restarting, so it waits for no copy of what others have too.
   Presence presence = Presence::unknown;
   bool has_work = false;                    // It has a part in a step that is under way.
   std::map<RunId, uint64_t> newest_stored;  // If it is left out, since no inventory asks it then.

@@ -134,6 +134,11 @@ bool InventoryLedger::knows_all() const {
       findings_, [](const auto& entry) { return entry.second.is_unchecked || entry.second.inventory == 0; });
 }
 
+void InventoryLedger::note_shortage(bool has_copies_to_make, Instant now) {
+  if (has_copies_to_make && !short_since_) short_since_ = now;
+  if (!has_copies_to_make && !is_sweeping()) short_since_.reset();
+}
+
 bool InventoryLedger::is_sweeping() const {
   return std::ranges::any_of(findings_, [&](const auto& entry) { return entry.second.inventory <= sweep_began_; });
 }

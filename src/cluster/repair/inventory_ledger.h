@@ -44,6 +44,10 @@ class InventoryLedger {
   bool knows_all() const;
   bool is_sweeping() const;
 
+  // For how long there have been copies to make, without a break.
+  Duration short_for(Instant now) const { return now - short_since_.value_or(now); }
+  void note_shortage(bool has_copies_to_make, Instant now);
+
  private:
   struct Finding {
     uint64_t inventory = 0;  // The number of the last that asked about the step, or 0.
@@ -67,6 +71,7 @@ class InventoryLedger {
   uint64_t inventories_ = 0;
   uint64_t sweep_began_ = 0;
   int halvings_ = 0;
+  std::optional<Instant> short_since_;
 };
 
 }  // namespace driftwell

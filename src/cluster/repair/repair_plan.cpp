@@ -53,7 +53,8 @@ bool could_be_completed(const HeldSlices& slices, const WantedStep& wanted) {
 
 class RepairPlanner {
  public:
-  explicit RepairPlanner(const Inventory& inventory) : inventory_(inventory), versions_(gather_versions(inventory)) {
+  RepairPlanner(const Inventory& inventory, bool awaits_returns)
+      : inventory_(inventory), awaits_returns_(awaits_returns), versions_(gather_versions(inventory)) {
     std::vector<ServerId> everyone;
     for (const auto& entry : inventory) everyone.push_back(entry.first);
     available_ = spread_of(everyone);
@@ -203,12 +204,16 @@ class RepairPlanner {
     if (target == 0 && lacks_a_lab) target = choose_target(slice, source, spread, true);
     if (target == 0 && too_few) target = choose_target(slice, source, spread, false);
     const RunStep step{slice.info.version.run, slice.info.version.step};
-    const bool is_copied = target != 0 && may_copy;
+    const bool has_a_copy = !spread.machines.empty();
+    const bool can_wait = awaits_returns_ && has_a_copy && !wanted.is_awaited;
+    const bool is_copied = target != 0 && may_copy && !can_wait;
+    plan_.puts_copies_off |= target != 0 && may_copy && can_wait;
     if (is_copied) {
       order_fetch(urgency, slice, sources, target);
       plan_.being_copied.insert(step);
     }
     for (const ServerId holder : slice.holders) {
+      if (has_a_copy && inventory_.at(holder).is_needed_only_as_last_holder) continue;
       if ((too_few || is_copied) && inventory_.at(holder).leaving) plan_.still_needed.emplace(holder, step);
     }
     const bool is_checked = !wanted.needs_checked_copies || order_checks(urgency, slice);
@@ -284,6 +289,7 @@ class RepairPlanner {
   }
 
   const Inventory& inventory_;
+  const bool awaits_returns_;
   const std::map<Version, StoredVersion> versions_;
   Spread available_;
   std::vector<Order> orders_;
@@ -294,8 +300,8 @@ class RepairPlanner {
 
 }  // namespace
 
-RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory) {
-  RepairPlanner planner(inventory);
+RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory, bool awaits_returns) {
+  RepairPlanner planner(inventory, awaits_returns);
   for (const auto& [step, what] : wanted) planner.review(step, what);
   return planner.finish();
 }

@@ -36,6 +36,7 @@ struct InventoryEntry {
   bool has_room = true;
   bool is_slow = false;  // Its disk is used only if no other will do.
   std::vector<pb::Holding> holdings;
+  bool is_needed_only_as_last_holder = false;
 };
 using Inventory = std::map<ServerId, InventoryEntry>;
 
@@ -55,9 +56,13 @@ struct RepairPlan {
   std::set<RunStep> being_copied;     // Some of the orders are for copies of them.
   // Leaving servers, with the steps of which they hold a slice that has too few copies elsewhere, or is being copied.
   std::set<std::pair<ServerId, RunStep>> still_needed;
+  bool puts_copies_off = false;
 };
 
-RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory);
+// `awaits_returns`: the missing holders may only be restarting. A slice then gets no further copy, unless no staying
+// server has it or something waits for its step.
+RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory,
+                        bool awaits_returns = false);
 
 // What a store has of the steps that these holds cover.
 void list_holdings(const Store& store, const google::protobuf::RepeatedPtrField<pb::Hold>& holds,

@@ -46,6 +46,21 @@ TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
   EXPECT_EQ(plan.lacking_bytes.size(), 2);
 }
 
+TEST_F(RepairPlanTest, ARestartCopiesOnlyLastCopiesAndStepsThatAreAwaited) {
+  store(10, 0, {1, 2});
+  store(20, 0, {1});
+  store(30, 0, {1, 2});
+  inventory[1].leaving = inventory[1].is_needed_only_as_last_holder = true;
+  const WantedStep kept{.count = 1};
+  const WantedStep pinned{.count = 1, .is_awaited = true};
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, kept}, {{kRun, {20}}, kept}, {{kRun, {30}}, pinned}}, inventory,
+                                       /*awaits_returns=*/true);
+  EXPECT_THAT(plan.being_copied, ElementsAre(RunStep{kRun, {20}}, RunStep{kRun, {30}}));
+  EXPECT_THAT(plan.still_needed, ElementsAre(std::pair(ServerId{1}, RunStep{kRun, {20}})));
+  EXPECT_TRUE(plan.puts_copies_off);
+  EXPECT_EQ(plan.lacking_bytes.size(), 3);
+}
+
 TEST_F(RepairPlanTest, ACheckpointIsNotCompleteWhileACopyIsUnchecked) {
   store(10, 0, {1, 2, 3});
   inventory[2].holdings[0].set_has_base(0, false);

@@ -261,12 +261,16 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
                      !parts_.disks.full_servers().contains(id) && parts_.disks.used_share(id) <= kCrowdedShare,
                      parts_.disks.is_slow(id),
                      {std::make_move_iterator(holdings.begin()), std::make_move_iterator(holdings.end())}};
+    inventory[id].is_needed_only_as_last_holder = leaving_.contains(id) && leaving_.at(id).state.is_own_wish;
   }
   const std::set<ServerId> present = ids_of(inventory);
   const auto plan = std::make_shared<RepairPlan>();
   const auto asked = std::make_shared<const WantedSteps>(std::move(wanted));
   parts_.context.attempt(
-      Queue::plan, [plan, asked, inventory = std::move(inventory)] { *plan = plan_repairs(*asked, inventory); },
+      Queue::plan,
+      [plan, asked, inventory = std::move(inventory), waits = awaits_returns(present)] {
+        *plan = plan_repairs(*asked, inventory, waits);
+      },
       inventory_->guard([this, plan, asked, present](const std::exception_ptr& failure) {
         next_inventory_ = parts_.context.now() + rest();
         if (failure) return inventory_.reset();
@@ -276,6 +280,18 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
                                        plan->copies);
         survey_losses(*asked, present);
       }));
+}
+
+// A restart takes seconds, and must not have all that the server stores copied. The wait is counted from the start of
+// the shortage, so that one restart after another cannot put off the repair of a true loss.
+bool StorageManager::awaits_returns(const std::set<ServerId>& present) const {
+  const pb::ClusterConfig& config = parts_.replicator.config();
+  const auto may_return = [&](ServerId id) {
+    return (!present.contains(id) || leaving_.contains(id)) && !is_guest(config, id);
+  };
+  return parts_.ledger.short_for(parts_.context.now()) < parts_.context.options.timing.wait_for_holders &&
+         std::ranges::all_of(leaving_, [](const auto& entry) { return entry.second.state.is_own_wish; }) &&
+         !names_of_members(config, may_return).empty();
 }
 
 void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, const std::set<ServerId>& present) {
@@ -305,7 +321,9 @@ void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, cons
   }
   note_finished_copies(plan, summary);
 
-  bool waits = !plan.orders.empty() || !summary.being_copied.empty() || parts_.ledger.is_sweeping() ||
+  const bool has_copies_to_make = plan.puts_copies_off || !summary.being_copied.empty();
+  parts_.ledger.note_shortage(has_copies_to_make, parts_.context.now());
+  bool waits = !plan.orders.empty() || has_copies_to_make || parts_.ledger.is_sweeping() ||
                parts_.replicator.config().retention().shortfall().bytes() > 0;
   for (const auto& entry : leaving_)
     waits |= entry.second.verdict.kind == Dependence::Kind::wait || entry.second.verdict.lacks_only_room;

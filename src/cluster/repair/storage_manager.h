@@ -62,6 +62,7 @@ class StorageManager {
 
   Unrepaired unrepaired_steps(bool with_recent) const;
   std::map<RunStep, WantedStep> wanted_steps() const;
+  bool awaits_returns(const std::set<ServerId>& present) const;
   void note_servers();
   void take_inventory();
   void plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
