@@ -192,4 +192,34 @@ void outnumber_the_members(const Actors& actors) {
   lender.await("go on without its guests", [&] { return actors.referee.shown() >= end; });
 }
 
+void restart_in_turn(const Actors& actors) {
+  World& world = actors.world;
+  Lender lender(actors);
+  const auto copied = [&] {
+    return world.timeline.counts().contains("old step copied") ? world.timeline.counts().at("old step copied") : 0;
+  };
+  const auto lacks_nothing = [&] { return actors.referee.config().retention().shortfall().ByteSizeLong() == 0; };
+  const auto restart = [&](Host& host) {
+    world.timeline.chance.happens(0.5) ? lender.ask_to_leave({&host}) : host.crash();
+    world.timeline.run(world.timeline.chance.between(1s, 6s));
+    host.start();
+    lender.await("take a server back", [&] { return host.view()->caught_up; });
+  };
+  lender.advance(20);
+  for (Host& host : world.hosts) {
+    world.timeline.run(4s);
+    lender.await("count its copies", lacks_nothing);
+    const uint64_t before = copied();
+    restart(host);
+    require(copied() == before, "the restart of {} has had {} slices copied", host.name(), copied() - before);
+  }
+
+  const uint64_t before = copied();
+  world.hosts.front().crash();
+  for (const Instant deadline = world.timeline.now() + 60s; copied() == before;) {
+    require(world.timeline.now() < deadline, "restarts put off the repair of a loss");
+    restart(world.hosts[world.timeline.chance.between(size_t{1}, world.hosts.size() - 1)]);
+  }
+}
+
 }  // namespace driftwell::sim

@@ -16,4 +16,8 @@ void receive_guests_in_a_storm(const Actors& actors);
 // restart, and must not wait for the guests.
 void outnumber_the_members(const Actors& actors);
 
+// Each member in turn stops or crashes, and is back after some seconds. No kept step may be copied. Then one stays
+// away, and its copies must be replaced although the others go on restarting.
+void restart_in_turn(const Actors& actors);
+
 }  // namespace driftwell::sim

@@ -26,6 +26,7 @@ class Stage : Actors {
   void lend_a_thousand_guests() { let_guests_come_and_go(*this, 1000); }
   void receive_guests_in_a_storm() { sim::receive_guests_in_a_storm(*this); }
   void outnumber_the_members() { sim::outnumber_the_members(*this); }
+  void restart_in_turn() { sim::restart_in_turn(*this); }
   void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }
 
@@ -1447,6 +1448,14 @@ void set_up_for_guests(Scenario& scenario) {
   scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::scrambled));
 }
 
+// Each new checkpoint would be copied.
+void set_up_for_restarts(Scenario& scenario) {
+  set_up_labs(scenario, 5, 0);
+  scenario.timing.wait_for_holders = Timing().wait_for_holders;
+  scenario.timing.checkpoint_every = Timing().checkpoint_every;
+  scenario.timing.checkpoint_every_steps = UINT32_MAX;
+}
+
 void put_majority_on_one_machine(Scenario& scenario) {
   set_up_labs(scenario, 7, 0);
   for (size_t i = 0; i < scenario.servers.size(); ++i) {
@@ -1479,6 +1488,7 @@ const std::map<std::string, Situation>& situations() {
       {"a-thousand-guests", {&Stage::lend_a_thousand_guests, set_up_for_guests, false}},
       {"guests-in-a-storm", {&Stage::receive_guests_in_a_storm, set_up_for_guests}},
       {"guests-outnumber-members", {&Stage::outnumber_the_members, set_up_for_guests}},
+      {"restarts-in-turn", {&Stage::restart_in_turn, set_up_for_restarts}},
       {"overtaken-append",
        {&Stage::overtake_an_append,
         [](Scenario& scenario) {
