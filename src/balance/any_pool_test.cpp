@@ -123,6 +123,22 @@ TEST(AnyPool, NoSliceIsLeftToGuestsAlone) {
   EXPECT_GT(owned_by_guests, 10000U);
 }
 
+TEST(AnyPool, ANewcomerRelaysOnlyForOtherNewcomers) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    PoolModel pool({.servers = 20,
+                    .labs = 4,
+                    .mode = seed % 2 == 0 ? BalanceMode::adaptive : BalanceMode::scrambled,
+                    .seed = seed});
+    pool.step();
+    const std::map<ServerId, ServerId> before = pool.plan().parents;
+    for (uint64_t i = 0; i < 10 + seed; ++i) pool.add_server(i % 6);
+    for (int step = 0; step < 3 && pool.plan().parents.size() == before.size(); ++step) pool.step();
+    ASSERT_GT(pool.plan().parents.size(), before.size());
+    for (const auto& [server, parent] : pool.plan().parents)
+      EXPECT_TRUE(!before.contains(server) || parent == 0 || before.contains(parent)) << seed;
+  }
+}
+
 WorkerSet worker_set_of(size_t size) {
   WorkerSet worker_set{.leader = 1};
   for (ServerId id = 1; id <= size; ++id) worker_set.servers.push_back({id, "lab", std::to_string(id)});

@@ -27,6 +27,8 @@ struct SlicePlan {
 //  - A slice's new owner must have been its owner or backup in the step before.
 //  - A new backup is sent the whole slice, which holds up that step's commit but not the next steps.
 //  - A server that owned a slice stays in the tree for at least one more step.
+//  - A server that is new to the tree relays only for other new ones. The rest would refuse the plan that introduces
+//  it.
 struct Plan {
   std::vector<SlicePlan> slices;  // `from` rises strictly, from the zero key.
   // Every server that takes part, whether it has slices or not, and its parent. The leader's parent is 0.

@@ -90,9 +90,11 @@ std::map<ServerId, ServerId> scrambled_tree(const Draft& draft, const std::map<S
     if (&worker != &draft.workers[draft.leader]) others.push_back(&worker);
   }
   for (size_t i = others.size(); i > 1; --i) std::swap(others[i - 1], others[random() % i]);
-  const auto leaving =
-      std::stable_partition(others.begin(), others.end(), [](auto* worker) { return !worker->draining; });
-  const auto relays = static_cast<size_t>(leaving - others.begin());
+  const auto may_relay = [&](const Worker* worker) {
+    return !worker->draining && (current.empty() || current.contains(worker->id));
+  };
+  const auto relays =
+      static_cast<size_t>(std::stable_partition(others.begin(), others.end(), may_relay) - others.begin());
   const size_t fan_out = 2 + random() % (kNarrowFanOut - 1);
   const ServerId root = draft.workers[draft.leader].id;
   std::map<ServerId, ServerId> tree{{root, 0}};

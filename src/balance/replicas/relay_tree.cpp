@@ -11,7 +11,8 @@ namespace {
 // So a server that comes or goes does not regroup the others.
 class TreeBuilder {
  public:
-  TreeBuilder(const Draft& draft, const Parents& current) : draft_(draft), old_levels_(draft.workers.size()) {
+  TreeBuilder(const Draft& draft, const Parents& current)
+      : draft_(draft), current_(current), old_levels_(draft.workers.size()) {
     for (const auto& [server, parent] : current) {
       const WorkerIndex relay = draft.find(parent);
       if (relay == kNobody || old_levels_[relay] > 0) continue;
@@ -43,12 +44,14 @@ class TreeBuilder {
       groups[std::floor(place_of(draft_.workers[member]) * intervals)].push_back(member);
     }
     if (members.size() <= kFlatFanOut) return;
-    for (const auto& [interval, group] : groups) {
+    for (auto& [interval, group] : groups) {
       const WorkerIndex head = choose_head(group, level + 1);
+      if (is_new(head)) std::erase_if(group, [&](WorkerIndex member) { return !is_new(member); });
       if (can_relay(draft_.workers[head])) attach(head, group, level + 1);
     }
   }
 
+  bool is_new(WorkerIndex member) const { return !current_.contains(draft_.workers[member].id); }
   static bool can_relay(const Worker& worker) { return !worker.draining && worker.fitness == Fitness::fit; }
 
   WorkerIndex choose_head(const std::vector<WorkerIndex>& group, int level) const {
@@ -57,12 +60,13 @@ class TreeBuilder {
     return std::ranges::max(group, {}, [&](WorkerIndex member) {
       const Worker& worker = draft_.workers[member];
       const bool fast = worker.speed >= kRelaySpeed * fastest;
-      return std::tuple(can_relay(worker), fast, old_levels_[member] == level, old_levels_[member] == 0, !worker.voter,
-                        worker.speed);
+      return std::tuple(can_relay(worker), !is_new(member), fast, old_levels_[member] == level,
+                        old_levels_[member] == 0, !worker.voter, worker.speed);
     });
   }
 
   const Draft& draft_;
+  const Parents& current_;
   std::vector<int> old_levels_;  // For each worker that was a relay. The leader's level is 1.
   Parents tree_;
 };
