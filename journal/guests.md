@@ -23,3 +23,8 @@ The rules of the elections are unchanged. A guest is to them what a server that 
 A guest that knew more than a cold start did is not taken for a forgotten member, since guests are forgotten on purpose.
 
 The alert about the majority is computed by each server from its plan, and is not committed. A committed one would send the whole configuration to every server at each fault.
+
+## What the simulator found
+
+Waves of ten guests ended the epoch almost every time, and had sound servers left out. That bug was older than guests: a newcomer could be made the relay of a server that had yet to hear of it, and so refused the very plan that would have introduced it.
+A newcomer now relays only for other newcomers. A server that looked for its leader also asked guests that had gone, and now asks only permanent members.

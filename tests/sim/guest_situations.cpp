@@ -56,11 +56,12 @@ class Lender {
     });
   }
 
-  // As after SIGTERM.
+  // As after SIGTERM (app/server.cpp). A server that has missed its dismissal stops once it hears no leader.
   void ask_to_leave(const std::vector<Host*>& hosts) {
     for (int seconds = 0; std::ranges::any_of(hosts, &Host::up); ++seconds) {
       require(seconds < 18, "a server that asks to leave is not dismissed in time");
       for (Host* host : hosts) {
+        if (host->up() && host->now() - host->view()->last_heard > 2500ms) host->crash();
         pb::Command command;
         command.set_drain(host->name());
         host->command(command, [](const pb::Reply&) {});

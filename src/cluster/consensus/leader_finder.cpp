@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/consensus/params.h"
+#include "cluster/consensus/quorum.h"
 
 namespace driftwell {
 
@@ -63,7 +64,8 @@ std::vector<const pb::Server*> LeaderFinder::whom_to_ask(Duration alone) {
   }
 
   const net::Overlay& overlay = context_.net.overlay;
-  const std::vector<ServerId> linked = overlay.topology().links_of(context_.self);
+  std::vector<ServerId> linked = overlay.topology().links_of(context_.self);
+  std::erase_if(linked, [&](ServerId server) { return is_guest(config, server); });  // They may all have gone.
   const auto is_connected = [&](ServerId server) { return overlay.is_connected(server); };
   const bool asks_anyone =
       linked.empty() || (alone > election::kTimeoutsBeforeAskingAnyone * context_.suspicion_timeout &&
@@ -75,6 +77,7 @@ std::vector<const pb::Server*> LeaderFinder::whom_to_ask(Duration alone) {
     if (asks_anyone || !overlay.topology().position(id_of(seed))) known.push_back(&seed);
   }
   for (const pb::MemberEntry& member : config.members()) {
+    if (!has_vote(member)) continue;
     const ServerId id = id_of(member.server());
     if (asks_anyone || std::find(linked.begin(), linked.end(), id) != linked.end()) known.push_back(&member.server());
   }
