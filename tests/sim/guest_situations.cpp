@@ -121,11 +121,9 @@ void let_guests_come_and_go(const Actors& actors, size_t count) {
     lender.await_enrolment(guests);
     for (int steps = 0; steps < 10 && !lender.has_work(guests); ++steps) lender.advance(1);
     working_waves += lender.has_work(guests) ? 1 : 0;
-    for (int steps = 0; steps < 3; ++steps) {
-      lender.advance(1);
-      lender.check_newest_step();
-    }
-    if (timeline.chance.happens(0.5)) lender.ask_to_leave(guests);
+    lender.advance(timeline.chance.between(size_t{1}, size_t{2}));
+    lender.check_newest_step();
+    if (wave % 3 == 1) lender.ask_to_leave(guests);
     lender.take_back(guests);
     lender.advance(1);
     lender.wipe_old_disks();

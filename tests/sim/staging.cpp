@@ -1485,7 +1485,13 @@ const std::map<std::string, Situation>& situations() {
       {"power-cut-after-a-promise",
        {&Stage::cut_power_after_a_promise, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"guests", {&Stage::lend_thirty_guests, set_up_for_guests}},
-      {"a-thousand-guests", {&Stage::lend_a_thousand_guests, set_up_for_guests, false}},
+      {"a-thousand-guests",
+       {&Stage::lend_a_thousand_guests,
+        [](Scenario& scenario) {
+          set_up_for_guests(scenario);
+          scenario.job.run.set_keep_every(25);
+        },
+        false}},
       {"guests-in-a-storm", {&Stage::receive_guests_in_a_storm, set_up_for_guests}},
       {"guests-outnumber-members", {&Stage::outnumber_the_members, set_up_for_guests}},
       {"restarts-in-turn", {&Stage::restart_in_turn, set_up_for_restarts}},
