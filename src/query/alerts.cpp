@@ -64,10 +64,10 @@ std::string describe_dt_pause(const pb::Run& run) {
       run.physics().dt() / cause.over_advised());
 }
 
-std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories) {
+std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories, RunId selected) {
   std::vector<std::string> alerts = alert_texts(config);
   for (const pb::Run& run : config.runs()) {
-    if (run.hidden()) continue;
+    if (run.hidden() || (!run.submitter().empty() && run.id() != selected)) continue;
     const History& history = history_of(histories, run.id());
     for (const std::string& warning : describe_marks(own_marks(run, history, newest_or_first(run, history)))) {
       alerts.push_back(fmt::format("In the run {}: {}", run.name(), warning));
@@ -79,7 +79,7 @@ std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Hist
 }
 
 std::vector<std::string> pool_alerts(const PoolView& view) {
-  std::vector<std::string> alerts = pool_alerts(*view.config, view.histories);
+  std::vector<std::string> alerts = pool_alerts(*view.config, view.histories, view.selected);
   std::string narrow = view.leader != 0 ? describe_narrow_majority(*view.config, ids_of(view.plan->parents)) : "";
   if (!narrow.empty()) alerts.push_back(std::move(narrow));
   return alerts;

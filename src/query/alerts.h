@@ -21,7 +21,8 @@ std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, cons
 std::string describe_dt_pause(const pb::Run& run);
 
 // All but those that the operator has signed.
-std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories);
+// The accuracy of a submitter's run is mentioned only if that run is `selected`.
+std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories, RunId selected = 0);
 // For a live pool, which also knows who is absent.
 std::vector<std::string> pool_alerts(const PoolView& view);
 
