@@ -90,12 +90,14 @@ class Lender {
             run.end() - 1);
   }
 
-  // The holds are left out, since they change with every step.
+  // The holds are left out, since they change with every step. So are the labs' accounts, which are opened later.
   size_t config_bytes_without_guests() {
     const auto are_gone = [&] { return std::cmp_equal(referee_.config().members_size(), world_.scenario.members); };
     await("drop its absent guests", are_gone, 60s);
     pb::ClusterConfig config = referee_.config();
     config.clear_retention();
+    require(config.usage().given_by_labs().size() <= world_.scenario.members + 1, "there are more accounts than labs");
+    config.clear_usage();
     return config.ByteSizeLong();
   }
 
