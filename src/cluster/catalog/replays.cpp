@@ -116,6 +116,16 @@ const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step
   return found == config.runs().end() ? nullptr : &*found;
 }
 
+const pb::Run* find_stretch(const pb::ClusterConfig& config, RunId run, Step step) {
+  const auto found = std::ranges::find_if(config.runs(), [&](const pb::Run& other) {
+    const pb::Replay& replay = other.replay();
+    return replay.has_first_frame() && replay.run() == run && replay.stage() != pb::Replay::FAILED &&
+           step.value >= std::min(replay.first_frame(), other.last_step()) &&
+           step.value <= std::max(replay.first_frame(), other.last_step());
+  });
+  return found == config.runs().end() ? nullptr : &*found;
+}
+
 const pb::Run& run_storing(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
   const pb::Run* replay = find_replay(config, run.id(), step);
   const bool is_finished = replay && replay->replay().stage() == pb::Replay::FINISHED;
@@ -159,7 +169,7 @@ double seconds_for_steps(const pb::Run& replay, const Histories& histories, uint
 
 bool is_worth_starting_again(const pb::Run& replay, const Histories& histories, uint64_t length) {
   const uint64_t left = steps_left(replay, histories);
-  return 2 * length < left &&
+  return 2 * length < left && !replay.replay().has_first_frame() &&
          std::chrono::duration<double>(seconds_for_steps(replay, histories, left - length)) >= kTimeToBeginAReplay;
 }
 

@@ -46,11 +46,14 @@ std::optional<uint64_t> released_until_ms(const pb::ClusterConfig& config, const
 
 // Returns why this owner cannot have another replay now, or nothing.
 std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& inputs, RunId replayed,
-                        const std::string& owner) {
+                        const std::string& owner, uint64_t kept_changes) {
   // The pool's own replays are for the operator's snapshots, which rank above pins. They have places of their own.
   if (owner.empty()) return inputs.disks.crowded ? kNoRoom : "";
   const DiskBudget budget(config.retention(), inputs);
-  double pinned_bytes = budget.taken(Rank::pinned) + budget.step_bytes(replayed);
+  const auto log_bytes = [&](RunId run, uint64_t changes) {
+    return static_cast<double>(changes) * kStepsOfRoomToAdvance / kChangesInALog * budget.step_bytes(run);
+  };
+  double pinned_bytes = budget.taken(Rank::pinned) + budget.step_bytes(replayed) + log_bytes(replayed, kept_changes);
   int in_pool = 0;
   int owned = 0;
   int awaited = 0;
@@ -61,6 +64,9 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
     in_pool += released_until_ms(config, run) ? 0 : 1;
     // It stores the step from which it starts, and will pin the one that it reaches.
     if (run.replay().stage() == Replay::COMPUTING) pinned_bytes += 2 * budget.step_bytes(run.replay().run());
+    if (run.replay().has_first_frame()) {
+      pinned_bytes += log_bytes(run.replay().run(), steps_between({run.replay().first_frame()}, {run.last_step()}));
+    }
     awaited += waits && run.replay().stage() == Replay::COMPUTING ? 1 : 0;
     owned += waits || std::ranges::any_of(config.retention().holds(), is_its_pin) ? 1 : 0;
   }
@@ -331,16 +337,19 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   // One that has failed, or whose pins have just ended, makes way for a new one.
   if (earlier) end_replay(config, *find_run(config, earlier->id()));
   if (is_pools_own && !has_place_for_pools_own(config)) return accept();  // It asks again soon.
-  if (std::string why_not = check_quota(config, inputs, run->id(), pin.owner()); !why_not.empty())
+  const uint64_t kept_changes = request.has_first_frame() ? steps_between({request.first_frame()}, step) : 0;
+  if (std::string why_not = check_quota(config, inputs, run->id(), pin.owner(), kept_changes); !why_not.empty())
     return refuse(why_not);
   make_way_for_a_replay(config, inputs);
-  const std::optional<ReplayRoute> route = route_to(inputs, *run, step, Sources::any);
+  const std::optional<ReplayRoute> route = kept_changes > 0 ? route_past(inputs, *run, {request.first_frame()}, step)
+                                                            : route_to(inputs, *run, step, Sources::any);
   // A refusal would cost a snapshot for good.
   if (!route && is_pools_own && route_to(after_waiting(inputs), *run, step, Sources::lasting)) return accept();
   if (!route) return refuse("the pool has no step of this run from which to recompute it");
   const RunId id = is_pools_own ? unused_run_id(config, inputs.clock_ms) : request.id();
   Replay& replay = *begin_replay(config, inputs, *route, id).mutable_replay();
   *replay.mutable_expected() = request.expected();
+  if (kept_changes > 0) replay.set_first_frame(request.first_frame());
   return wait_for_replay(inputs, replay, pin);
 }
 

@@ -62,7 +62,7 @@ Next what_is_next(const RetentionInputs& inputs, const pb::Run& run) {
   const uint64_t age_ms = inputs.clock_ms - std::min(inputs.clock_ms, replay.stage_began_ms());
   if (replay.stage() == Replay::FAILED) return age_ms > milliseconds_in(kFailedReplayStays) ? Next::end : Next::nothing;
   if (replay.stage() == Replay::FINISHED) {
-    const auto is_its = [&](const Hold& hold) { return hold.run() == run.id(); };
+    const auto is_its = [&](const Hold& hold) { return hold.run() == run.id() && hold.reason() != Hold::RECENT; };
     return std::ranges::any_of(config.retention().holds(), is_its) ? Next::nothing : Next::end;
   }
 
@@ -209,7 +209,8 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   replay.set_stage_began_ms(inputs.clock_ms);
   pb::Retention& retention = *config.mutable_retention();
   erase_holds(retention, [&](const Hold& hold) {
-    const bool is_result = hold.reason() == Hold::RESTORING && replay.stage() == Replay::FINISHED;
+    const bool is_stretch = hold.reason() == Hold::RECENT && replay.has_first_frame();
+    const bool is_result = (hold.reason() == Hold::RESTORING || is_stretch) && replay.stage() == Replay::FINISHED;
     return (hold.run() == run.id() && !is_result) || hold.branch() == run.id();
   });
   if (replay.stage() == Replay::FAILED) return;

@@ -80,6 +80,14 @@ std::optional<ReplayRoute> route_to(const RetentionInputs& inputs, const pb::Run
   return route_from(sources, &run, step);
 }
 
+std::optional<ReplayRoute> route_past(const RetentionInputs& inputs, const pb::Run& run, Step passed, Step step) {
+  StoredSteps sources = find_sources(inputs, run, Sources::any);
+  std::erase_if(sources, [&](const auto& source) {
+    return passed < step ? source.first > passed : source.first < passed || source.first > step + step.value;
+  });
+  return route_from(sources, &run, step);
+}
+
 std::optional<ReplayRoute> route_from_before(const RetentionInputs& inputs, const pb::Run& run, Step step) {
   StoredSteps sources = find_sources(inputs, run, Sources::lasting);
   sources.erase(sources.upper_bound(step), sources.end());

@@ -52,6 +52,9 @@ class LostStepRoutes {
 // The shortest way to a step that a client has asked for.
 std::optional<ReplayRoute> route_to(const RetentionInputs& inputs, const pb::Run& run, Step step, Sources sources);
 
+// The same, by way of the step `passed`.
+std::optional<ReplayRoute> route_past(const RetentionInputs& inputs, const pb::Run& run, Step passed, Step step);
+
 // The shortest way forward to a step.
 std::optional<ReplayRoute> route_from_before(const RetentionInputs& inputs, const pb::Run& run, Step step);
 

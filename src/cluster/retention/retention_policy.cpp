@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/catalog/replays.h"
 #include "cluster/catalog/view.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/storage_params.h"
@@ -49,6 +50,9 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   const History& history = history_of(inputs.histories, run.id());
   const Step newest = newest_or_first(run, history);
 
+  if (run.replay().has_first_frame()) {
+    return window.set_first(std::min(newest, step_in_replay(run, {run.replay().first_frame()})).value);
+  }
   if (run.has_replay()) return window.set_first(newest.value);  // No client can ask for its earlier steps.
   const bool had_notice = window.notice_ms() > 0;
   if (had_notice && (is_active ? !has_room : window.first() < newest.value)) {
