@@ -17,6 +17,7 @@ const isLoopback = (url) => /^(localhost|127\.[\d.]+|\[::1\])$/.test(url.hostnam
 export class Api {
   #bases = [new URL('.', location).href.slice(0, -1)];  // The first is the one to ask.
   #members = new Set();  // The URLs that the last status listed.
+  #calls = new Set();  // Those under way, each as {base, controller}.
 
   get token() {
     return sessionStorage.getItem(TOKEN_KEY) ?? '';
@@ -28,10 +29,11 @@ export class Api {
 
   // A fragment is never sent to a server. It leaves the address bar too, which a whole lecture hall may be reading.
   takeTokenFromLink() {
-    const token = new URLSearchParams(location.hash.slice(1)).get('token');
-    if (!token) return;
-    this.token = token;
-    history.replaceState(null, '', location.pathname);
+    const fields = new URLSearchParams(location.hash.slice(1));
+    if (!fields.get('token')) return;
+    this.token = fields.get('token');
+    fields.delete('token');
+    history.replaceState(null, '', location.pathname + (fields.size ? `#${fields}` : ''));
   }
 
   // Adds servers to fall back on, except where the token would go unencrypted or to the wrong machine.
@@ -59,12 +61,16 @@ export class Api {
 
   // Gives {headers, body}, or throws an ApiError. The next request after a failure goes to another server.
   async get(path, parameters = {}, timeoutMs = TIMEOUT_MS) {
-    const base = this.#bases[0];
+    // No header can hold other characters, such as those that a message adds to a link.
+    if (!/^[ -~]*$/.test(this.token)) throw new ApiError(401, 'the token has a stray character');
+    const base = this.#bases[0], call = {base, controller: new AbortController()};
+    const timer = setTimeout(() => this.#giveUpOn(base), timeoutMs);
+    this.#calls.add(call);
     try {
       const response = await fetch(`${base}/v1/${path}?${new URLSearchParams(parameters)}`, {
         headers: {Authorization: `Bearer ${this.token}`},
         cache: 'no-store',
-        signal: AbortSignal.timeout(timeoutMs),
+        signal: call.controller.signal,
       });
       if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
       return {headers: response.headers, body: await response.blob()};
@@ -72,7 +78,15 @@ export class Api {
       const failure = error instanceof ApiError ? error : new ApiError(0, 'no answer');
       if ((failure.status === 0 || failure.status >= 500) && base === this.#bases[0]) this.moveOn();
       throw failure;
+    } finally {
+      clearTimeout(timer);
+      this.#calls.delete(call);
     }
+  }
+
+  // A server that hangs will not answer the more patient calls either.
+  #giveUpOn(base) {
+    for (const call of this.#calls) if (call.base === base) call.controller.abort();
   }
 
   async json(...request) {

@@ -1,7 +1,7 @@
-// Energy error and pace over the whole run, and where the time of the last few steps went.
+// The energies against simulated time, the pace against the steps, and where the time of the last few steps went.
 
 import {element, find, pixelsPerRem, shape} from './dom.js';
-import {brief, duration, percent, roundDown, scientific} from './format.js';
+import {brief, duration, figure, percent, roundDown, scientific, timeUnitFor} from './format.js';
 
 const PACE_WINDOW = 12;  // Commits.
 const PHASE_WINDOW = 10;
@@ -15,6 +15,18 @@ const PHASES = {
 };
 const OTHER_PHASE_COLOUR = '#66708f';
 
+const change = (value, first) => (value - first) / Math.abs(first);
+const inErg = (energy, units) => energy * units.mass_g * units.velocity_cm_s ** 2;
+// Each has its label for numbers, and its value from a commit, the first commit and the run's units.
+const QUANTITIES = {
+  'Energy error': [scientific, (commit, first) => change(commit.energy, first.energy)],
+  'Kinetic (erg)': [scientific, ({kinetic}, _, units) => inErg(kinetic, units)],
+  'Potential (erg)': [scientific, ({potential}, _, units) => inErg(potential, units)],
+  'Virial ratio': [figure, ({kinetic, potential}) => -2 * kinetic / potential],
+  'Change of |L|': [scientific, (...two) => change(...two.slice(0, 2).map((one) => Math.hypot(...one.angular_momentum)))],
+};
+find('#quantity').append(...Object.keys(QUANTITIES).map((name) => element('option', {}, name)));
+
 // Round values that enclose these, and zero.
 function ticksFor(values) {
   const low = Math.min(0, ...values), high = Math.max(0, ...values);
@@ -22,44 +34,49 @@ function ticksFor(values) {
   return Array.from({length: Math.max(Math.ceil(high / gap) - first, 1) + 1}, (_, i) => (first + i) * gap);
 }
 
-// `lines` maps a class of line to a value for each of `steps`. The last line sets the scale and ends in a dot.
-function plot(svg, steps, lines, label) {
+// `lines` maps a class of line to a value for each of `places`. The last line sets the scale and ends in a dot.
+// `zero` is the label of the place 0, which names their unit.
+function plot(svg, places, zero, lines, label) {
   const main = Object.values(lines).at(-1), rem = pixelsPerRem();
-  if (steps.length < 2 || !main.every(Number.isFinite)) return svg.replaceChildren();
+  if (places.length < 2 || !main.every(Number.isFinite)) return svg.replaceChildren();
   const ticks = ticksFor(main), [low, high] = [ticks[0], ticks.at(-1)];
   const left = rem * (0.5 + 0.52 * Math.max(...ticks.map((tick) => label(tick).length)));
   const top = 0.5 * rem, bottom = svg.clientHeight - 1.4 * rem, right = svg.clientWidth;
-  const x = (step) => left + (right - left) * step / steps.at(-1);
+  const [first, last] = [Math.min(0, ...places), Math.max(0, ...places)];
+  const x = (place) => left + (right - left) * (place - first) / (last - first);
   const y = (value) => bottom - (bottom - top) * (Math.min(value, high) - low) / (high - low);
-  const stepTicks = ticksFor(steps).filter((step) => Number.isInteger(step) && step <= steps.at(-1));
+  const areWhole = places.every(Number.isInteger);
+  const marks = ticksFor(places).filter((mark) => mark >= first && mark <= last && (!areWhole || Number.isInteger(mark)));
 
   svg.replaceChildren(
       ...ticks.flatMap((tick) => [
         shape('line', {x1: left, x2: right, y1: y(tick), y2: y(tick)}),
         shape('text', {x: left - 0.5 * rem, y: y(tick) + 0.3 * rem, 'text-anchor': 'end'}, label(tick)),
       ]),
-      ...stepTicks.map((step) =>
-        shape('text', {x: x(step), y: bottom + 1.3 * rem, 'text-anchor': 'middle'}, step ? brief(step) : 'step 0')),
+      ...marks.map((mark) =>
+        shape('text', {x: x(mark), y: bottom + 1.3 * rem, 'text-anchor': 'middle'}, mark ? brief(mark) : zero)),
       ...Object.entries(lines).map(([name, values]) =>
-        shape('polyline', {class: name, points: values.map((value, i) => [x(steps[i]), y(value)]).join(' ')})),
-      shape('circle', {cx: right, cy: y(main.at(-1)), r: 0.22 * rem}));
+        shape('polyline', {class: name, points: values.map((value, i) => [x(places[i]), y(value)]).join(' ')})),
+      shape('circle', {cx: x(places.at(-1)), cy: y(main.at(-1)), r: 0.22 * rem}));
 }
 
 const sum = (values) => values.reduce((total, value) => total + value, 0);
 
 // `commits` start at step 1, the first with an energy.
-export function showHistory(commits) {
-  const steps = commits.map((commit) => commit.step);
-  const errors = commits.map(({energy}) => (energy - commits[0].energy) / Math.abs(commits[0].energy));
-  plot(find('#energy-chart'), steps, {bold: errors}, scientific);
-  find('#energy-now').textContent = Number.isFinite(errors.at(-1)) ? scientific(errors.at(-1)) : '';
+export function showHistory(commits, units) {
+  const [label, valueOf] = QUANTITIES[find('#quantity').value];
+  const values = commits.map((commit) => valueOf(commit, commits[0], units));
+  const unit = commits.length ? timeUnitFor(Math.max(...commits.map(({time}) => Math.abs(time))), units) : {};
+  plot(find('#energy-chart'), commits.map(({time}) => time / unit.size), `0 ${unit.name}`, {bold: values}, label);
+  find('#energy-now').textContent = Number.isFinite(values.at(-1)) ? label(values.at(-1)) : '';
 
+  const steps = commits.map((commit) => commit.step);
   const intervals = commits.map((commit) => commit.interval_s);
   const pace = (window) => intervals.map((_, i) => {
     const recent = intervals.slice(Math.max(0, i + 1 - window), i + 1);
     return 3600 * recent.length / Math.max(sum(recent), 1e-6);
   });
-  plot(find('#pace-chart'), steps, {faint: pace(1), bold: pace(PACE_WINDOW)}, brief);
+  plot(find('#pace-chart'), steps, 'step 0', {faint: pace(1), bold: pace(PACE_WINDOW)}, brief);
 }
 
 let recentCosts = [], costedRunId;

@@ -14,8 +14,9 @@ export class RunChooser {
     });
   }
 
-  followDefault() {
-    this.chosenId = this.#select.value = '';
+  // The empty ID stands for the default run.
+  choose(id) {
+    this.chosenId = this.#select.value = id;
   }
 
   // The options are replaced only when they change, as that closes an open menu.

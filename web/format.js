@@ -29,7 +29,9 @@ export function scientific(value) {
   return `${withMinus(String(mantissa))}×10${raised}`;
 }
 
-const plain = (value) => (value >= 0.01 && value < 1e4 ? threeDigits(Number(value.toPrecision(2))) : scientific(value));
+const isModerate = (value) => Math.abs(value) >= 0.01 && Math.abs(value) < 1e4;
+export const figure = (value) => (isModerate(value) ? withMinus(threeDigits(value)) : scientific(value));
+const plain = (value) => figure(Number(value.toPrecision(2)));
 
 export function listed(names, most) {
   const more = names.length > most ? [`${whole(names.length - most)} more`] : [];
@@ -45,10 +47,19 @@ export function roundDown(value) {
 const suited = (scale, size) => scale.findLast(([, unit]) => unit <= Math.abs(size)) ?? scale[0];
 
 // `units` are a run's, as its status gives them.
+export function timeUnitFor(time, units) {
+  const runUnitS = units.length_cm / units.velocity_cm_s, [name, unitS] = suited(TIMES, (time || 1e-2) * runUnitS);
+  return {name, size: unitS / runUnitS};
+}
+
 export function simulatedTime(time, units) {
-  const seconds = time * units.length_cm / units.velocity_cm_s;
-  const [name, unit] = suited(TIMES, seconds || 1e-2 * units.length_cm / units.velocity_cm_s);
-  return `${withMinus(threeDigits(seconds / unit))} ${name}`;
+  const {name, size} = timeUnitFor(time, units);
+  return `${withMinus(threeDigits(time / size))} ${name}`;
+}
+
+export function velocities(limit, units) {
+  const speed = plain(limit * units.velocity_cm_s / 1e5);
+  return `−${speed} to ${speed} km/s away`;
 }
 
 // A round length of at most `longest`: its name, and its size in the run's unit.

@@ -4,6 +4,7 @@ import {Api, ApiError} from './api.js';
 import {showHistory, showPhases} from './charts.js';
 import {RunChooser} from './chooser.js';
 import {find, sleep} from './dom.js';
+import {offerLink, readLink, showInAddressBar} from './link.js';
 import {PoolPanel} from './pool.js';
 import {Sky} from './sky.js';
 import {showOffline, showSummary} from './summary.js';
@@ -13,14 +14,17 @@ const RETRY_MS = 300;
 const HISTORY_REST_MS = 2500, HISTORY_POINTS = 240;
 const RUNS_REST_MS = 2000;
 const OFFLINE_AFTER_FAILURES = 5;
+const DELETION_SHOWS_MS = 8000;
 
 const api = new Api(), sky = new Sky(api), pool = new PoolPanel();
 const chooser = new RunChooser(() => wake());
 let status = null, commits = [], plotted = '', wake = () => {};
+let deletedAt = -Infinity;  // When the chosen run was found to be gone.
 
 function askForToken(complaint) {
   const door = find('#door');
   find('#door-error').textContent = complaint;
+  find('#door input').value = '';
   door.showModal();
   return new Promise((resolve) => door.addEventListener('close', resolve, {once: true}));
 }
@@ -29,7 +33,7 @@ function askForToken(complaint) {
 function plot(fetched, what) {
   commits = fetched.filter((commit) => 'energy' in commit);  // A branch's first step may have none.
   plotted = what;
-  showHistory(commits);
+  showHistory(commits, status?.run?.units);
 }
 
 function show(news) {
@@ -40,10 +44,25 @@ function show(news) {
   if (isBehind && !news.waiting) return;
   if (news.run?.id !== status?.run?.id) plot([], '');
   status = isBehind ? {...news, step: status.step} : news;
-  showSummary(status);
+  showSummary(status, performance.now() < deletedAt + DELETION_SHOWS_MS ? 'The chosen run has been deleted' : '');
   showPhases(status);
   pool.update(status);
   sky.update(status);
+  showInAddressBar({run: chooser.chosenId, ...sky.choices()});
+}
+
+function openLink() {
+  api.takeTokenFromLink();
+  const {run, ...view} = readLink();
+  chooser.choose(run);
+  sky.open(view);
+  wake();
+}
+
+function leaveDeletedRun() {
+  deletedAt = performance.now();
+  chooser.choose('');
+  sky.open({});
 }
 
 function goOffline(error) {
@@ -54,7 +73,9 @@ function goOffline(error) {
 async function followStatus() {
   for (let failures = 0, refusal = null; ;) {
     try {
-      show(await api.about(chooser.chosenId).json('status'));
+      const {chosenId} = chooser, news = await api.about(chosenId).json('status');
+      if (chosenId !== chooser.chosenId) continue;
+      show(news);
       failures = 0;
       refusal = null;
     } catch (error) {
@@ -62,7 +83,7 @@ async function followStatus() {
       if (error.status >= 500) refusal = {error, until: failures + OFFLINE_AFTER_FAILURES + 2 * (status?.servers.length ?? 0)};
       if (!(error instanceof ApiError)) reportError(error);
       else if (error.status === 401) await askForToken(api.token ? 'That token is wrong, or has been revoked.' : '');
-      else if (error.status === 404 && chooser.chosenId) chooser.followDefault();  // The run has been deleted.
+      else if (error.status === 404 && chooser.chosenId) leaveDeletedRun();
       else if (++failures >= OFFLINE_AFTER_FAILURES) goOffline(failures < refusal?.until ? refusal.error : error);
     }
     const isRetry = failures > 0 && failures < OFFLINE_AFTER_FAILURES;
@@ -83,7 +104,9 @@ async function followRuns() {
 }
 
 async function followHistory() {
-  new ResizeObserver(() => showHistory(commits)).observe(find('.pair'));
+  const plotAgain = () => plot(commits, plotted);
+  new ResizeObserver(plotAgain).observe(find('.pair'));
+  find('#quantity').addEventListener('change', plotAgain);
   for (;;) {
     const wanted = status?.run ? `${status.run.id} ${status.step}` : plotted;
     if (wanted === plotted || document.hidden) {
@@ -104,10 +127,11 @@ async function followHistory() {
 
 find('#door form').addEventListener('submit', () => (api.token = find('#door input').value));
 addEventListener('hashchange', () => {
-  api.takeTokenFromLink();
+  openLink();
   find('#door').close();
 });
-api.takeTokenFromLink();
+find('#share').addEventListener('click', () => offerLink({run: status?.run?.id, ...sky.choices(true)}));
+openLink();
 followStatus();
 followRuns();
 followHistory();

@@ -7,7 +7,9 @@ export const LIGHT = {
             [196, 112, 132], [250, 172, 104], [255, 228, 170], [255, 255, 255]],
 };
 export const HAZE = {decades: 2.6, grain: 60, colours: [[0, 0, 0], [2, 8, 20], [6, 20, 42], [12, 36, 64]]};
+export const DOPPLER = {decades: 4, colours: [[40, 110, 255], [235, 235, 235], [255, 70, 50]]};
 
+const LIMIT_IN_DISPERSIONS = 2;
 const COARSEST_LEVEL = 5;
 const SHADES = 1024;
 
@@ -86,4 +88,22 @@ export function colourIn({columns, rows, values, unit}, look, white) {
     pixels[4 * i + 3] = 255;
   }
   return createImageBitmap(image);
+}
+
+// `answer` is a projection with `mean_vlos`, bottom row first. Velocities are counted from the picture's own mean, and
+// faint pixels are dark. Gives the `bitmap`, and the `limit` of the speeds that get different colours.
+export async function colourVelocities({density, mean_vlos: means}) {
+  const masses = [...density].reverse().flat(), speeds = [...means].reverse().flat();
+  const total = masses.reduce((sum, mass) => sum + mass, 0), peak = masses.reduce((a, b) => Math.max(a, b), 0);
+  const mean = (valueOf) => masses.reduce((sum, mass, i) => sum + mass * valueOf(speeds[i]), 0) / (total || 1);
+  const middle = mean((speed) => speed);
+  const limit = LIMIT_IN_DISPERSIONS * Math.sqrt(mean((speed) => (speed - middle) ** 2));
+  const image = new ImageData(density[0].length, density.length), shades = shadesOf(DOPPLER.colours);
+  masses.forEach((mass, i) => {
+    const place = 0.5 + 0.5 * (speeds[i] - middle) / (limit || 1);
+    const shade = 3 * Math.floor(Math.min(Math.max(place * SHADES, 0), SHADES - 1));
+    const light = mass > 0 ? Math.sqrt(Math.max(1 + Math.log10(mass / peak) / DOPPLER.decades, 0)) : 0;
+    image.data.set([...[0, 1, 2].map((channel) => light * shades[shade + channel]), 255], 4 * i);
+  });
+  return {bitmap: await createImageBitmap(image), limit};
 }

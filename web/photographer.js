@@ -1,13 +1,14 @@
 // Takes pictures of one run. The halo is a haze behind the rest, which it would otherwise drown.
 
-import {HAZE, LIGHT, colourIn, decode, smooth} from './paint.js';
+import {DOPPLER, HAZE, LIGHT, colourIn, colourVelocities, decode, smooth} from './paint.js';
 
 const HALO = 1;
 const MAX_PIXELS = 1400;  // Along a side. Every pixel costs the pool something.
 const HAZE_PIXEL = 4;      // In pixels of the light.
+const VELOCITY_PIXEL = 8;
 const MARGIN = 1.3;        // Around the API's own framing, as room for tidal tails.
 const WHITE_SHARE = 0.6;   // Of the peak density.
-const WHITE_EASING = 0.35; // How far the exposure follows the peak from one picture to the next.
+const WHITE_EASING = 0.35; // How far the exposure follows the peak from one step to the next.
 export const PICTURE_TIMEOUT_MS = 15000;
 const MAX_REMEMBERED = 256;
 const CENTRE_STEP_PIXELS = 64, SIDE_STEP_PIXELS = 128;
@@ -30,9 +31,12 @@ function layersOf(types) {
   return types.includes(HALO) ? [light, {types: [HALO], look: HAZE, pixel: HAZE_PIXEL}] : [light];
 }
 
+export const lightOf = (types) => layersOf(types)[0].types;
+
 export class Photographer {
   #api;
   #whites = new Map();      // By the types of a layer.
+  #last = {};               // The step and the look of the last picture.
   #remembered = new Map();  // Committed steps never change, so playing them again asks the pool for nothing.
 
   constructor(api) {
@@ -52,10 +56,16 @@ export class Photographer {
 
   // Gives the `centre` and `width` that were taken, and the `layers`, the light first. Each has its `bitmap`, its `look`,
   // the density that is `white`, and the share of the particles that are in its `sample`.
+  // A velocity map has one layer, with the `limit` of its speeds in place of `white`.
   async take(step, view) {
     const {axis, size} = view, scale = Math.min(devicePixelRatio, MAX_PIXELS / Math.max(...size));
     const lengthPerPixel = view.width / size[0];
     const {centre, width, pixels} = snap(view.centre, size.map((side) => side * lengthPerPixel), lengthPerPixel / scale);
+    if (view.showsVelocity) return {centre, width, layers: [await this.#mapVelocities(step, view, centre, width, pixels)]};
+    // The exposure is eased only in a movie, where it would flicker. Any other picture is always the same.
+    const look = String([axis, view.width, view.types]);
+    if (!view.isMovie || !(step > this.#last.step) || look !== this.#last.look) this.#whites.clear();
+    this.#last = {step, look};
     const layers = await Promise.all(layersOf(view.types).map(async ({types, look, pixel}) => {
       const answer = await this.#project(step, {axis, centre, width, types, pixels: pixels.map((side) => side / pixel)});
       const grid = smooth(await decode(answer), look.grain);
@@ -64,6 +74,14 @@ export class Photographer {
       return {bitmap: await colourIn(grid, look, white), look, white, sample};
     }));
     return {centre, width, layers};
+  }
+
+  async #mapVelocities(step, {axis, types}, centre, width, pixels) {
+    const answer = await this.#api.json(`steps/${step}/projection`, {
+      axis: axis === 'y' ? [0, -1, 0] : axis, centre, width, pixels: pixels.map((side) => side / VELOCITY_PIXEL),
+      types: lightOf(types), mean: 'vlos', format: 'json', exact: false,
+    }, PICTURE_TIMEOUT_MS);
+    return {...await colourVelocities(answer), look: DOPPLER, sample: answer.sample};
   }
 
   #expose(layer, {values, unit}) {

@@ -102,10 +102,11 @@ export class PoolPanel {
   #chosen = null;  // The name of the server under the pointer.
 
   constructor() {
-    this.#pool.addEventListener('pointermove', ({target}) => {
-      this.#choose(target.closest('[data-server]')?.dataset.server);
-    });
-    this.#pool.addEventListener('pointerleave', () => this.#choose(null));
+    for (const kind of ['pointermove', 'pointerdown']) {
+      this.#pool.addEventListener(kind, ({target}) => this.#choose(target.closest('[data-server]')?.dataset.server));
+    }
+    // A finger leaves as soon as it has tapped.
+    this.#pool.addEventListener('pointerleave', ({pointerType}) => pointerType === 'touch' || this.#choose(null));
   }
 
   update(status) {

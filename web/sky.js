@@ -1,29 +1,37 @@
 // The picture of the particles, and its controls. A move shifts the last picture at once, and a new one follows.
 
 import {ApiError} from './api.js';
-import {Camera, ZOOM_STEP} from './camera.js';
+import {ANGLES_OF, Camera, ZOOM_STEP} from './camera.js';
 import {element, find, isPressed, pixelsPerRem, setPressed, sleep} from './dom.js';
-import {roundLength, simulatedTime, surfaceDensities, whole} from './format.js';
-import {PICTURE_TIMEOUT_MS, Photographer} from './photographer.js';
+import {roundLength, simulatedTime, surfaceDensities, velocities, whole} from './format.js';
+import {depthOfView, nucleusNear, placeOf} from './nuclei.js';
+import {PICTURE_TIMEOUT_MS, Photographer, lightOf} from './photographer.js';
 import {Timeline} from './timeline.js';
+import {minus, plus, scaled} from './vectors.js';
 
-const TYPE_NAMES = ['Gas', 'Halo', 'Disc', 'Bulge', 'Stars', 'Boundary'];  // GADGET's.
+const TYPE_NAMES = ['Gas', 'Halo', 'Disc', 'Bulge', 'Stars', 'Black holes'];  // GADGET's.
 const SETTLE_MS = 100;  // Lets a gesture go on a little before the pool is asked.
 const LIVE_REST_MS = 400, PLAY_REST_MS = 60, FAILURE_REST_MS = 1000;
 // To say which step is the latest takes a majority of the servers, and in a large pool it changes less often.
 const LIVE_REST_MS_PER_SERVER = 10, MAX_LIVE_REST_MS = 3000;
 const AIM_EVERY_MS = 5000, OUTGROWN = 1.3;
 const LONGEST_RULER_REM = 11;
+const WIDEST_IN_FITS = 200;
 
 export class Sky {
   #pool;
   #api;  // About the run that is shown.
   #canvas = find('#sky');
-  #camera = new Camera(this.#canvas, () => this.#changed());
-  #timeline = new Timeline(() => this.#changed());
+  #camera = new Camera(this.#canvas, () => this.#changed(), () => this.#beforeTurn());
+  #timeline = new Timeline(() => this.#changed(), () => this.#shown?.step);
   #photographer;
   #run = null;
   #shown = null;  // {view, step, time, array_units, centre, width, layers}
+  #linked = null;  // The choices of a link, until the status of its run arrives.
+  #followed = null;  // {ids, step, place}: a few particles of a nucleus, and where it last was. Any may yet be unknown.
+  #turnedFrom = null;  // The view before a turn, until the centre has been moved to the depth of what it showed.
+  #centreWithDepth = null;  // The result of that, which stays right until the viewer pans.
+  #firstTypes;  // Those to show once the run's types are known, or undefined for all.
   #aimedAt = 0;
   #liveRestMs = LIVE_REST_MS;
   #dirty = false;
@@ -39,17 +47,67 @@ export class Sky {
   update({run, step, kept, servers}) {
     this.#liveRestMs = Math.min(LIVE_REST_MS + LIVE_REST_MS_PER_SERVER * servers.length, MAX_LIVE_REST_MS);
     const shownRun = step === null ? null : run;
-    if (shownRun?.id !== this.#run?.id) {
+    if (shownRun?.id !== this.#run?.id || (this.#linked && shownRun)) {
       this.#run = shownRun;
       this.#api = this.#pool.about(shownRun?.id);
       for (const part of ['#moment b', '#moment span']) find(part).textContent = '';
       for (const key of ['#ruler', '#colours']) find(key).hidden = true;
       this.#photographer = new Photographer(this.#api);
-      this.#camera.centre = this.#shown = null;
+      this.#camera.centre = this.#shown = this.#turnedFrom = null;
+      this.#camera.isSteered = false;
+      this.#takeChoices(shownRun ? this.#linked : null);
+      if (shownRun) this.#linked = null;
       find('#types').replaceChildren();
       this.#changed();
     }
     this.#timeline.setKept(kept);
+  }
+
+  // Shows what `choices` gave, from the next update on.
+  open(choices) {
+    this.#linked = choices;
+  }
+
+  // What the viewer has chosen. With `fixesCamera`, that includes a camera which has aimed itself.
+  choices(fixesCamera = false) {
+    if (this.#linked) return this.#linked;
+    const {angles, axis, centre, width, isSteered} = this.#camera, {step} = this.#timeline;
+    const buttons = [...find('#types').children];
+    return {
+      step: step === 'latest' ? null : step,
+      angles: axis === 'z' ? null : angles.map(Math.round),
+      ...(centre && (isSteered || fixesCamera) ? {centre, width} : {}),
+      types: buttons.length === 0 ? this.#firstTypes : buttons.every(isPressed) ? null : this.#types(),
+      velocity: isPressed(find('#velocity')) ? 1 : null,
+      follow: this.#followed?.ids,
+    };
+  }
+
+  // Without a link, another run keeps only the line of sight and the kind of map.
+  #takeChoices(linked) {
+    const {step = 'latest', angles = ANGLES_OF.z, centre, width, types, velocity, follow} = linked ?? {};
+    Object.assign(this.#timeline, {step, playing: false});
+    this.#firstTypes = types;
+    this.#follow(follow ? {ids: follow} : null);
+    if (!linked) return;
+    this.#camera.angles = angles;
+    if (centre && width) this.#pointCamera({centre, width}, true);
+    setPressed(find('#velocity'), Boolean(velocity));
+  }
+
+  #pointCamera({centre, width}, isSteered) {
+    const widths = [Math.min(...this.#run.softening.filter((length) => length > 0)), WIDEST_IN_FITS * width];
+    Object.assign(this.#camera, {centre, width, widths, isSteered});
+  }
+
+  #follow(followed) {
+    this.#followed = followed;
+    setPressed(find('#follow'), followed !== null);
+  }
+
+  #beforeTurn() {
+    const {centre, sight} = this.#camera;
+    if (centre && centre !== this.#centreWithDepth && !this.#followed) this.#turnedFrom ??= {...this.#view(), sight};
   }
 
   #wireControls() {
@@ -60,16 +118,19 @@ export class Sky {
     });
     onClick('#zoom-in', () => this.#camera.zoom(ZOOM_STEP));
     onClick('#zoom-out', () => this.#camera.zoom(1 / ZOOM_STEP));
-    onClick('#fit', () => (this.#camera.centre = null));
+    onClick('#fit', () => {
+      this.#camera.centre = this.#turnedFrom = null;
+      this.#follow(null);
+    });
+    onClick('#turn', (button) => setPressed(button, (this.#camera.dragTurns = !isPressed(button))));
+    onClick('#velocity', (button) => setPressed(button, !isPressed(button)));
+    onClick('#follow', () => this.#follow(this.#followed ? null : {}));
     onClick('#expand', (button) => setPressed(button, document.body.classList.toggle('wide')));
     onClick('#types', (button) => {
       setPressed(button, !isPressed(button) || this.#types().length === 1);
       this.#camera.isSteered = true;  // Types are compared in one frame.
     });
-    onClick('#axes', (chosen) => {
-      this.#camera.axis = chosen.value;
-      for (const button of find('#axes').children) setPressed(button, button === chosen);
-    });
+    onClick('#axes', (button) => this.#camera.turnTo(ANGLES_OF[button.value]));
   }
 
   #types() {
@@ -78,10 +139,12 @@ export class Sky {
 
   #view() {
     const {axis, centre, width} = this.#camera;
-    return {axis, centre, width, types: this.#types(), size: [this.#canvas.clientWidth, this.#canvas.clientHeight]};
+    const size = [this.#canvas.clientWidth, this.#canvas.clientHeight];
+    return {axis, centre, width, size, types: this.#types(), showsVelocity: isPressed(find('#velocity'))};
   }
 
   #changed() {
+    for (const button of find('#axes').children) setPressed(button, button.value === this.#camera.axis);
     this.#draw();
     this.#dirty = true;
     this.#wake();
@@ -99,7 +162,10 @@ export class Sky {
       } catch (error) {
         if (!(error instanceof ApiError)) reportError(error);
         const shown = this.#shown ? `step ${whole(this.#shown.step)} · ` : '';
-        if (run === this.#run) find('#moment span').textContent = `${shown}no new picture: ${error.message}`;
+        // The reason changes from one server to the next, so it is only the caption's tip.
+        const caption = {textContent: `${shown}no new picture`, title: error.message};
+        if (run === this.#run) Object.assign(find('#moment span'), caption);
+        if (run === this.#run && [404, 410].includes(error.status)) this.#timeline.advance();
         await sleep(FAILURE_REST_MS);
       }
       if (!this.#dirty) await Promise.race([sleep(restMs), new Promise((resolve) => (this.#wake = resolve))]);
@@ -108,26 +174,53 @@ export class Sky {
   }
 
   async #refresh() {
-    const run = this.#run, wanted = this.#timeline.step;
-    const {step, time, array_units = run.units} =
+    const photographer = this.#photographer, wanted = this.#timeline.step, {units} = this.#run;
+    const isStale = () => photographer !== this.#photographer || wanted !== this.#timeline.step;
+    const {step, time, array_units = units} =
         wanted === this.#shown?.step ? this.#shown : await this.#api.json(`steps/${wanted}`);
-    if (run !== this.#run) return;
-    if (this.#types().length === 0) await this.#listTypes(step);
-    if (run === this.#run && !this.#camera.centre) await this.#aim(step);
-    if (run !== this.#run || !this.#camera.centre) return;
+    if (!isStale() && this.#types().length === 0) await this.#listTypes(step);
+    if (!isStale() && this.#turnedFrom) await this.#keepInSight(step);
+    if (!isStale() && !this.#camera.centre) await this.#aim(step);
+    if (!isStale() && this.#camera.centre && this.#followed) await this.#moveWith(this.#followed, step);
+    if (isStale() || !this.#camera.centre) return;
 
-    const view = this.#view(), isNewer = step > this.#shown?.step;
+    const view = this.#view(), isNewer = step > this.#shown?.step, {playing} = this.#timeline;
     if (step !== this.#shown?.step || JSON.stringify(view) !== JSON.stringify(this.#shown.view)) {
-      const picture = await this.#photographer.take(step, view);
-      if (run !== this.#run) return;
+      const picture = await photographer.take(step, {...view, isMovie: playing || wanted === 'latest'});
+      if (photographer !== this.#photographer || (playing && isStale())) return;
       for (const layer of this.#shown?.layers ?? []) layer.bitmap.close();
       this.#shown = {view, step, time, array_units, ...picture};
-      this.#draw();
+      this.#draw(true);
     }
     this.#caption();
     if (this.#timeline.playing && this.#timeline.step === wanted) this.#timeline.advance();
     // After the picture, which need not wait for it.
     if (isNewer && !this.#camera.isSteered && performance.now() > this.#aimedAt + AIM_EVERY_MS) await this.#aim(step);
+  }
+
+  // Nothing has set the centre's depth along the old line of sight, and after a turn that would show.
+  async #keepInSight(step) {
+    const camera = this.#camera, before = this.#turnedFrom;
+    if (camera.isSteered) {
+      const depth = await depthOfView(this.#api, step, {...before, types: lightOf(this.#types())});
+      if (before !== this.#turnedFrom) return;
+      camera.centre = this.#centreWithDepth = plus(camera.centre, scaled(before.sight, depth));
+    } else {
+      camera.centre = null;
+    }
+    this.#turnedFrom = null;
+  }
+
+  async #moveWith(followed, step) {
+    if (followed.step === step) return;
+    const camera = this.#camera;
+    followed.ids ??= await nucleusNear(this.#api, step, {...this.#view(), types: lightOf(this.#types()), sight: camera.sight});
+    const place = await placeOf(this.#api, step, followed.ids);
+    if (followed !== this.#followed) return;
+    if (!place) return this.#follow(null);
+    camera.centre = followed.place ? plus(camera.centre, minus(place, followed.place)) : place;
+    camera.isSteered = true;
+    Object.assign(followed, {step, place});
   }
 
   // Left alone, the camera backs away when the particles spread. The oldest kept step has a say too, or a page opened
@@ -138,23 +231,25 @@ export class Sky {
     if (run !== this.#run) return;
     this.#aimedAt = performance.now();
     const isOutgrown = !camera.isSteered && aim.width > OUTGROWN * camera.width;
-    if (!camera.centre || isOutgrown) Object.assign(camera, aim, {isSteered: false});
+    if (!camera.centre || isOutgrown) this.#pointCamera(aim, false);
   }
 
   async #listTypes(step) {
     const run = this.#run;
     const counts = (await this.#api.json(`steps/${step}/sums`, {}, PICTURE_TIMEOUT_MS)).type_counts;
     if (run !== this.#run) return;
+    const chosen = (this.#firstTypes ?? []).filter((type) => counts[type] > 0);
     find('#types').replaceChildren(...TYPE_NAMES.flatMap((name, type) => {
       const button = element('button', {value: type, title: `Type ${type}: ${whole(counts[type])} particles`}, name);
-      setPressed(button, true);
+      setPressed(button, chosen.length === 0 || chosen.includes(type));
       return counts[type] > 0 ? [button] : [];
     }));
   }
 
-  #draw() {
+  // A picture cannot be turned, so during a turn only a new one is drawn.
+  #draw(isNew = false) {
     const {clientWidth, clientHeight} = this.#canvas, context = this.#canvas.getContext('2d');
-    if (this.#shown && (!this.#camera.centre || this.#shown.view.axis !== this.#camera.axis)) return;
+    if (this.#shown && (!this.#camera.centre || (!isNew && this.#shown.view.axis !== this.#camera.axis))) return;
     Object.assign(this.#canvas, {width: clientWidth * devicePixelRatio, height: clientHeight * devicePixelRatio});
     if (!this.#shown) return;
 
@@ -172,13 +267,14 @@ export class Sky {
   }
 
   #caption() {
-    const {step, time, layers} = this.#shown, [{look, white}] = layers, {units} = this.#run;
+    const {step, time, layers, array_units} = this.#shown, [{look, white, limit}] = layers, {units} = this.#run;
     const sample = Math.min(...layers.map((layer) => layer.sample));
     find('#moment b').textContent = simulatedTime(time, units);
     find('#moment span').textContent = `step ${whole(step)}${sample < 1 ? ` · 1 particle in ${1 / sample}` : ''}`;
+    find('#moment span').title = '';
     const colours = look.colours.map((colour) => `rgb(${colour})`);
-    showKey('#colours', surfaceDensities(white / 10 ** look.decades, white, this.#shown.array_units),
-            {background: `linear-gradient(to right, ${colours})`});
+    const range = white ? surfaceDensities(white / 10 ** look.decades, white, array_units) : velocities(limit, array_units);
+    showKey('#colours', range, {background: `linear-gradient(to right, ${colours})`});
   }
 }
 

@@ -9,10 +9,9 @@ const MAX_AWAITED_NAMES = 8;
 function stateOf({run, step, waiting}) {
   if (run?.state === 'failed') return 'failed';
   if (run?.stage === 'queued') return 'queued';
+  if (run && run.last_step !== null && step !== null && step >= run.last_step) return 'finished';
   if (waiting) return 'waiting';
-  if (!run) return 'idle';
-  if (run.last_step !== null && step !== null && step >= run.last_step) return 'finished';
-  return run.state;
+  return run?.state ?? 'idle';
 }
 
 function showState(state, headline = '', ...lines) {
@@ -26,13 +25,16 @@ function noticeFor(state, {run, waiting, waiting_for: awaited}) {
   if (state === 'failed') return ['The run has failed', run.failure];
   if (state === 'idle') return ['The pool has no run yet', 'An operator can start one with “driftwell submit”.'];
   if (state === 'queued') return ['The run is queued', waiting];
-  if (state !== 'waiting') return [];
-  return ['The run is waiting', waiting, awaited.length && `It waits for ${listed(awaited, MAX_AWAITED_NAMES)}.`];
+  if (!waiting) return [];
+  const headline = state === 'finished' ? 'The pool is waiting' : 'The run is waiting';
+  return [headline, waiting, awaited.length && `It waits for ${listed(awaited, MAX_AWAITED_NAMES)}.`];
 }
 
-export function showSummary(status) {
+// `news` is a sentence to show unless something is wrong.
+export function showSummary(status, news) {
   const {run, step, n, steps_per_hour: pace, servers, alerts} = status, state = stateOf(status);
-  showState(state, ...noticeFor(state, status));
+  const notice = noticeFor(state, status);
+  showState(state, ...(notice.length ? notice : [news]));
   find('#stale').hidden = true;
   find('#stale time').textContent = new Date().toLocaleString();
   const origin = run?.parent && `from step ${whole(run.parent.step)} of ${run.parent.name}`;

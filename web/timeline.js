@@ -8,7 +8,8 @@ export class Timeline {
   kept = [];
   #slider = find('#slider');
 
-  constructor(onChange) {
+  // `shownStep` gives the step that the picture has now. While playing, `step` is ahead of that.
+  constructor(onChange, shownStep) {
     const choose = (step, playing) => {
       Object.assign(this, {step, playing});
       this.#show();
@@ -17,13 +18,13 @@ export class Timeline {
     this.#slider.addEventListener('input', () => choose(this.kept[this.#slider.valueAsNumber] ?? 'latest', false));
     find('#live').addEventListener('click', () => choose('latest', false));
     find('#play').addEventListener('click', () => {
-      choose(this.step === 'latest' ? this.kept[0] : this.step, !this.playing);
+      if (this.playing) choose(this.kept.includes(shownStep()) ? shownStep() : this.step, false);
+      else choose(this.step === 'latest' ? this.kept[0] : this.step, true);
     });
   }
 
   setKept(kept) {
     this.kept = kept;
-    if (!kept.includes(this.step)) this.advance();
     this.#show();
   }
 
@@ -37,7 +38,7 @@ export class Timeline {
   #show() {
     const live = this.step === 'latest';
     this.#slider.max = this.kept.length;
-    this.#slider.value = live ? this.kept.length : this.kept.indexOf(this.step);
+    this.#slider.value = live ? this.kept.length : this.kept.findLastIndex((step) => step <= this.step);
     this.#slider.disabled = find('#play').disabled = this.kept.length === 0;
     this.#slider.title = this.kept.length ? '' : 'This run keeps no steps: see --keep-every';
     setPressed(find('#live'), live);

@@ -88,6 +88,7 @@ class Picture:
     vmin: float
     vmax: float
     sample: float = 1
+    time: Any = field(default=None, compare=False)  # Known only in a series.
 
     def save(self, path):
         with whole_file(path) as file:

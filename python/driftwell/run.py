@@ -6,6 +6,7 @@ import os
 import time
 import warnings
 from pathlib import Path
+from typing import Any, Optional
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -13,8 +14,9 @@ import numpy as np
 from .answers import Answer
 from .errors import BadRequest, DriftwellError, NotAllowed, NotFound, StepGone, Unavailable
 from .files import whole_file
+from .series import Series, order_series
 from .servers import RunRoutes, Servers, parse_address
-from .step import Step, id_list
+from .step import Step, cut_list, id_list, point_list
 from .units import DIMENSIONS, NUMBER, Units
 
 PROGRESS_EVERY_S = 1
@@ -147,6 +149,32 @@ class Run(Step):
         parameters = {"steps": steps, "from": first, "to": last, "format": "npz"}
         self._servers.fetch(file, "tracks", parameters, "POST", id_list(ids))
         return Answer.from_archive(file)
+
+    def series(self, query: str, first: Optional[int] = None, last: Optional[int] = None, every: int = 1,
+               follow: Any = None, wait: bool = True, **parameters: Any) -> Any:
+        """A query at the steps from `first` to `last`, by default all. They may lie in the past or in the future.
+
+        query: the name of a method, such as "sums", "profile", "groups" or "tracks". The further keywords are its own.
+        follow: {"galaxy": 2} or {"group": 7}. That gives the `centre` and the `velocity` at each step, and a `sphere`
+            or a `box` is then counted from there.
+        wait: with False, this returns a Series at once, whose `result()` gives the rest.
+
+        Returns an Answer with `steps` and `times`, in which every array has the step as its first index. For "groups"
+        the second index goes with `ids`. "picture" gives a list of Pictures."""
+        if isinstance(follow, dict):
+            follow = [f"{kind}:{number}" for kind, number in follow.items()]
+        if isinstance(parameters.get("cut"), dict):
+            parameters["cut"] = cut_list(parameters["cut"])
+        if query == "picture":
+            query, parameters = "projection", {"pixels": 768, **parameters, "format": "png"}
+        body = point_list(parameters.pop("points")) if "points" in parameters else id_list(parameters.pop("ids", None))
+        steps = {"query": query.replace("_", "-"), "from": first, "to": last, "every": every, "follow": follow}
+        series = order_series(self._servers, {**steps, **parameters}, body)
+        return series.result() if wait else series
+
+    def all_series(self) -> list[Series]:
+        """The series of this run that this token has asked for. The pool keeps them until they are deleted."""
+        return [Series(self._servers, description) for description in self._get("series")["series"]]
 
     def snapshots(self):
         """The files of whole scheduled snapshots, each a dict of `name`, `bytes` and `url`."""

@@ -43,6 +43,14 @@ class BeingRecomputed(Exception):
     """The step cannot be read until the pool has recomputed it."""
 
 
+class NotWholeYet(Exception):
+    """A series has only `done` of its rows. If it `is_blocked`, its run has ended too soon."""
+
+    def __init__(self, why: str, done: int, is_blocked: bool) -> None:
+        super().__init__(why)
+        self.done, self.is_blocked = done, is_blocked
+
+
 class _RefusingRevoked(requests.adapters.HTTPAdapter):
     """Sends nothing to a lab or a server that is listed beside the pool's certificate, as `driftwell revoke` does it."""
 
@@ -303,6 +311,9 @@ class Servers:
             self._has_answered = True
             if "Driftwell-Replay" in response.headers:
                 raise BeingRecomputed(_complaint(response))
+            if stage := response.headers.get("Driftwell-Series"):
+                done = int(response.headers["Driftwell-Rows"].partition("/")[0])
+                raise NotWholeYet(_complaint(response), done, stage == "blocked")
             if response.status_code == 429 or response.status_code >= 500:
                 retry_after = response.headers.get("Retry-After", "")
                 raise _TryAgain(_complaint(response), int(retry_after) if retry_after.isdigit() else 0)

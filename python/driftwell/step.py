@@ -17,7 +17,7 @@ from .answers import Answer, Expansion, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
 from .files import whole_file
 from .servers import BeingRecomputed, ForkSafeLock, decoded
-from .units import ANGLES, AXES, NUMBER
+from .units import dimensions_of
 
 # A pin is short and renewed: a script that dies holds the pool's disks for a minute.
 PIN_S = 60
@@ -35,6 +35,14 @@ def id_list(ids):
     if isinstance(ids, np.ndarray):
         ids = ids.ravel().tolist()
     return " ".join(str(decoded(one)) for one in (ids if np.iterable(ids) else [ids]))
+
+
+def point_list(points: Any) -> str:
+    """The body that gives these points."""
+    array = np.asarray(points, np.float64)
+    if array.ndim not in (1, 2) or array.shape[-1] != 3:
+        raise BadRequest(f"points must have the shape (n, 3), not {array.shape}")
+    return " ".join(map(repr, array.ravel().tolist()))
 
 
 def cut_list(cuts):
@@ -60,6 +68,7 @@ class Step:
         ids=[...]      up to 100,000 of them; unknown ones are left out
         id_range=(first, last)
         galaxy=2       one galaxy of an encounter
+        group=7, debris=7, not_group=7   what one of `groups` holds, what it has lost, or all but what it holds
         cut={"z": (-1, 1), "R": (5, None)}   ranges of any quantities
 
     The quantities are x, y, z, vx, vy, vz, lx, ly, lz, r, vr, speed, the cylindrical R, phi, vR and vphi, and vlos along
@@ -157,9 +166,7 @@ class Step:
     def histogram(self, x, xrange, y=None, yrange=None, **options):
         """`mass` and `count`, indexed [x, y], with `x_edges` and `y_edges`. `x` and `y` name quantities. Also takes
         xbins, ybins, xscale="log", yscale, mean, centre, velocity and pole."""
-        units = {**AXES, **ANGLES}
-        return self._arrays("/histogram", dict(options, x=x, xrange=xrange, y=y, yrange=yrange),
-                            x_edges=units.get(x, NUMBER), y_edges=units.get(y, NUMBER))
+        return self._arrays("/histogram", dict(options, x=x, xrange=xrange, y=y, yrange=yrange))
 
     def projection(self, axis="z", centre=None, width=None, pixels=512, weight="mass", **selection):
         """Surface `density`, bottom row first, seen along "x", "y", "z" or any direction, with its `centre`, `width`,
@@ -168,7 +175,7 @@ class Step:
         "y" looks from (0, -1, 0), and a velocity map needs that written out.
         With exact=False, a large run may answer from a fixed sample, and `sample` then gives its share, or else 1."""
         parameters = dict(selection, axis=axis, centre=centre, width=width, pixels=pixels, weight=weight)
-        return self._arrays("/projection", parameters, density=(-2, int(weight == "mass"), 0))
+        return self._arrays("/projection", parameters)
 
     def picture(self, axis="z", centre=None, width=None, pixels=768, vmin=None, vmax=None, **selection):
         """The projection as a Picture, on a logarithmic scale from the density `vmin` to `vmax`. A large run gives it
@@ -194,6 +201,12 @@ class Step:
         bound ones. A system below `resolution_count` particles, or `resolution_mass`, may have been missed."""
         return self._arrays("/bound", dict(selection, count=count, members=members))
 
+    def groups(self, min_count: int = 50, since: Any = None) -> Answer:
+        """The catalogue of self-bound systems, heaviest first: their `ids`, `hosts`, `counts`, `masses`, `type_masses`,
+        `centres`, `velocities` and `half_mass_radii`. A system has the same ID in every step: its rank by mass in the
+        step `since`, by default the run's first."""
+        return self._arrays("/groups", dict(min_count=min_count, since=since))
+
     def nearest(self, centre, count=1, **selection):
         """The `count` particles nearest to `centre`, nearest first, with their `distances`."""
         return self._arrays("/nearest", dict(selection, centre=centre, count=count))
@@ -205,11 +218,8 @@ class Step:
     def field(self, points: Any) -> Answer:
         """The `acceleration` and the `potential` at up to 10,000 points, given as an array of shape (n, 3). They are
         direct sums over all particles, and include external potentials."""
-        array = np.asarray(points, np.float64)
-        if array.ndim not in (1, 2) or array.shape[-1] != 3:
-            raise BadRequest(f"points must have the shape (n, 3), not {array.shape}")
         with tempfile.TemporaryFile() as file:
-            self._fetch(file, "/field", dict(format="npz"), body=" ".join(map(repr, array.ravel().tolist())))
+            self._fetch(file, "/field", dict(format="npz"), body=point_list(points))
             return Answer.from_archive(file)
 
     def expansion(self, scale: float, nmax: int = 14, lmax: int = 6, **selection: Any) -> Expansion:
@@ -282,10 +292,10 @@ class Step:
         self._fetch(file, query, parameters, method)
         return json.load(file)
 
-    def _arrays(self, query, parameters, **dimensions):
+    def _arrays(self, query, parameters):
         with tempfile.TemporaryFile() as file:
             self._fetch(file, query, dict(parameters, format="npz"))
-            return Answer.from_archive(file, **dimensions)
+            return Answer.from_archive(file, **dimensions_of(query[1:], parameters))
 
     def _fetch(self, file, query, parameters, method="GET", body=None):
         body = body or id_list(parameters.pop("ids", None))

@@ -1,6 +1,7 @@
 """Names for a run's units, written so that both people and unyt can read them."""
 
 import math
+from typing import Any
 
 # In CGS. The first that is a power of ten away from the run's unit gives it its name.
 LENGTHS = {"kpc": 3.085678e21, "pc": 3.085678e18, "Mpc": 3.085678e24, "AU": 1.495979e13, "km": 1e5, "m": 1e2, "cm": 1}
@@ -13,13 +14,13 @@ TOLERANCE = 1e-3
 NUMBER, LENGTH, MASS, VELOCITY = (0, 0, 0), (1, 0, 0), (0, 1, 0), (0, 0, 1)
 TIME, DENSITY, ENERGY, ACCELERATION = (1, 0, -1), (-3, 1, 0), (0, 1, 2), (-1, 0, 2)
 
-# By the name of an array. Those whose unit depends on the query are named where it is asked.
+# By the name of an array. Those whose unit depends on the query are in `dimensions_of`.
 DIMENSIONS = {
     **dict.fromkeys(["coordinates", "centre", "centres", "centre_of_mass", "edges", "radii"], LENGTH),
-    **dict.fromkeys(["width", "height", "distances", "scale"], LENGTH),
+    **dict.fromkeys(["width", "height", "distances", "scale", "half_mass_radii", "followed_centre"], LENGTH),
     **dict.fromkeys(["mass", "masses", "type_masses", "selected_mass", "resolution_mass"], MASS),
     **dict.fromkeys(["cos_coefficients", "sin_coefficients"], MASS),
-    **dict.fromkeys(["velocities", "mean_velocity", "velocity", "circular_speed"], VELOCITY),
+    **dict.fromkeys(["velocities", "mean_velocity", "velocity", "circular_speed", "followed_velocity"], VELOCITY),
     **dict.fromkeys(["radial_velocity", "radial_dispersion", "tangential_speed"], VELOCITY),
     **dict.fromkeys(["time", "times"], TIME),
     **dict.fromkeys(["density", "densities"], DENSITY),
@@ -44,6 +45,14 @@ DIMENSIONS.update({f"{kind}_{name}": AXES[name] for kind in ("mean", "dispersion
 # These quantities and arrays have the same units in every run.
 ANGLES = {prefix + name: unit for prefix in ("", "mean_", "dispersion_")
           for name, unit in dict(l="degree", b="degree", pm_l="mas/yr", pm_b="mas/yr").items()}
+
+
+def dimensions_of(query: str, parameters: dict[str, Any]) -> dict[str, Any]:
+    """Of the arrays whose units depend on what was asked."""
+    if query == "projection":
+        return {"density": (-2, int(parameters.get("weight") != "count"), 0)}
+    quantities: dict[Any, Any] = {**AXES, **ANGLES}
+    return {f"{side}_edges": quantities.get(parameters.get(side), NUMBER) for side in "xy"}
 
 
 def _name_of(size, known):

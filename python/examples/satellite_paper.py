@@ -17,6 +17,7 @@ import driftwell
 DURATION = 2.0
 GYR = 0.978  # The unit of time.
 STARS = 3
+DWARF = 1  # Groups are numbered by their mass at the start.
 RO, VO = 8.122, 220.0  # galpy's units of length and velocity.
 SUN = (-RO, 0, 0.0208, 12.9, 245.6, 7.78)
 MIRROR = np.array([-1, 1, 1])  # galpy's axes are left-handed.
@@ -47,27 +48,28 @@ def draw_counts(axes: Any, bins: Any) -> None:
 def draw(run: Any, out: str) -> None:
     figure = matplotlib.figure.Figure(figsize=(10, 7), layout="constrained")
     (orbit, stripping), (sky, integrals) = figure.subplots(2, 2)
-    remnants = [run.at(number).bound(count=5000) for number in run.kept_steps()]
-    times = np.array([remnant.time for remnant in remnants])
+    groups = run.series("groups")  # It waits for the run.
+    dwarf = list(groups.ids).index(DWARF)
+    times, centres, masses = groups.times, groups.centres[:, dwarf], groups.type_masses[:, dwarf]
 
     dense = np.linspace(0, times[-1], 500)
     orbit.plot(GYR * dense, np.linalg.norm(past_orbit(dense)[:, :3], axis=1), label="a point, in galpy")
-    orbit.plot(GYR * times, [np.linalg.norm(remnant.centre) for remnant in remnants], ".", label="the remnant")
+    orbit.plot(GYR * times, np.linalg.norm(centres, axis=1), ".", label="the remnant")
     orbit.set(xlabel="Time (Gyr)", ylabel="Distance from the Galactic centre (kpc)")
     orbit.legend()
-    miss = np.linalg.norm(remnants[-1].centre - past_orbit(times[-1:])[0, :3])
+    miss = np.linalg.norm(centres[-1] - past_orbit(times[-1:])[0, :3])
     print(f"The remnant ends {miss:.2f} kpc from the point's orbit.")
 
-    masses = np.array([remnant.type_masses for remnant in remnants])
     for name, kind in ("dark matter", 1), ("stars", STARS):
         stripping.plot(GYR * times, masses[:, kind] / masses[0, kind], label=name)
     stripping.set(xlabel="Time (Gyr)", ylabel="Self-bound fraction")
     stripping.legend()
 
-    today = run.at(remnants[-1].step)
-    draw_counts(sky, today.histogram("l", (-180, 180), "b", (-90, 90), xbins=120, types=[STARS], observer=SUN))
+    today = run.at(groups.steps[-1])
+    stream = dict(debris=DWARF, types=[STARS])
+    draw_counts(sky, today.histogram("l", (-180, 180), "b", (-90, 90), xbins=120, observer=SUN, **stream))
     sky.set(xlabel="l (degrees)", ylabel="b (degrees)", xlim=(180, -180))
-    draw_counts(integrals, today.histogram("lz", (-2000, 0), "energy", (-8e4, -5e4), types=[STARS]))
+    draw_counts(integrals, today.histogram("lz", (-2000, 0), "energy", (-8e4, -5e4), **stream))
     integrals.set(xlabel="Lz (kpc km/s)", ylabel="E (km²/s²)")
     figure.savefig(out, dpi=90)
 
@@ -80,9 +82,7 @@ def main() -> None:
     if options.url is None:
         print("x={:.4f},y={:.4f},z={:.4f},vx={:.3f},vy={:.3f},vz={:.3f}".format(*past_orbit([0.0])[0]))
         return
-    run = driftwell.connect(options.url)
-    run.wait()
-    draw(run, options.out)
+    draw(driftwell.connect(options.url), options.out)
 
 
 if __name__ == "__main__":

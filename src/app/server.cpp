@@ -180,10 +180,14 @@ class Server {
                       .scratch_folder = scratch_folder(config_.dir),
                       .snapshot_folder = config_.snapshot_dir,
                       .digests_folder = digests_folder(config_.dir),
+                      .series_folder = series_folder(config_.dir),
                       .disk_quota = &quota_,
                       .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
     query.copy_slice = [this](auto&&... arguments) { node_->copy_slice(arguments...); };
     query.signed_alerts = [this] { return credentials_.access().alerts(); };
+    query.is_revoked_token = [this](const std::string& name) {
+      return credentials_.access().is_revoked(pb::AccessRecord::TOKEN, name);
+    };
     // The run may fill most of an owner's limit, but seldom most of a machine.
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit

@@ -21,10 +21,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-const std::set<std::string> kAboutTheRun{"status", "history", "steps", "tracks", "snapshots"};
-const std::set<std::string> kAboutAStep{"particles", "sums",    "profile",        "histogram", "projection",
-                                        "centres",   "pin",     "unpin",          "replay",    "force-check",
-                                        "bound",     "nearest", "rotation-curve", "field",     "expansion"};
+const std::set<std::string> kAboutTheRun{"status",    "history", "steps",        "tracks",
+                                         "snapshots", "series",  "delete-series"};
+const std::set<std::string> kAboutAStep{
+    "particles", "sums",        "profile", "histogram", "projection",     "centres", "pin",       "unpin",
+    "replay",    "force-check", "bound",   "nearest",   "rotation-curve", "field",   "expansion", "groups"};
 
 // It is longer than the 10 s for which a crowded server may let a new connection wait.
 constexpr std::chrono::seconds kSignOfLife(12);
@@ -37,9 +38,13 @@ struct QueryOptions {
   std::string step = "latest";
   fs::path list_file;
   fs::path out;
+  // For a series:
+  std::string steps;
+  std::string follow;
+  bool no_wait = false;
 };
 
-std::string target_of(const QueryOptions& options) {
+StringMap parameters_of(const QueryOptions& options) {
   StringMap parameters;
   for (const std::string& parameter : options.parameters) {
     const size_t equals = parameter.find('=');
@@ -49,6 +54,11 @@ std::string target_of(const QueryOptions& options) {
       throw InputError("{} is given twice; a list has commas between its values", name);
     }
   }
+  return parameters;
+}
+
+std::string target_of(const QueryOptions& options) {
+  StringMap parameters = parameters_of(options);
   const std::string extension = options.out.extension();
   if (std::set<std::string>{".hdf5", ".npz", ".npy", ".png"}.contains(extension)) {
     parameters.emplace("format", extension.substr(1));
@@ -95,6 +105,55 @@ std::string release_pin(const HttpClient& client, QueryOptions options, HttpResp
   return response.body;
 }
 
+// `query series sums --steps 0:100:10` is short for `query series query=sums from=0 to=100 every=10`.
+StringMap series_parameters(QueryOptions options) {
+  std::vector<std::string>& words = options.parameters;
+  if (!words.empty() && words.front().find('=') == std::string::npos) {
+    words.front().insert(0, options.kind == "series" ? "query=" : "id=");
+  }
+  if (!options.follow.empty()) words.push_back("follow=" + options.follow);
+  std::istringstream steps(options.steps);
+  for (const std::string name : {"from=", "to=", "every="}) {
+    std::string number;
+    if (std::getline(steps, number, name == "every=" ? '\n' : ':') && !number.empty()) words.push_back(name + number);
+  }
+  return parameters_of(options);
+}
+
+// Orders a series or takes up an earlier one, and waits until it is whole.
+HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, ByteView body, const BodySink& write) {
+  constexpr std::chrono::milliseconds kPoll(250);
+  constexpr int kPollsPerReport = 20, kRefusalsInARow = 120;
+  StringMap parameters = series_parameters(options);
+  const std::string all = run_path(options.run) + "/series";
+  if (parameters.empty() && options.kind == "series") return request_patiently(client, "GET", all, {}, write);
+  if (!parameters.contains("id")) {
+    if (options.kind != "series") throw InputError("give the ID of the series; `driftwell query series` lists them");
+    HttpResponse order = request_patiently(client, "POST", http_target(all, parameters), body);
+    if (options.no_wait) {
+      write(order.body);
+      return order;
+    }
+    parameters = {{"id", Json::parse(order.body).at("id")}};
+  }
+  const std::string id = parameters.extract("id").mapped(), path = all + "/" + url_escape(id);
+  if (options.kind != "series") return request_patiently(client, "DELETE", path, {}, write);
+  if (options.out.extension() == ".npz") parameters.emplace("format", "npz");
+  for (int poll = 1, refusals = 0;; ++poll) {
+    HttpResponse response = client.get(http_target(path, parameters), write);
+    const bool is_computing = response.headers["driftwell-series"] == "computing";
+    if (response.headers["driftwell-series"] == "blocked" || (is_computing && options.no_wait)) {
+      throw Error("{}. Its ID is {}", Json::parse(response.body).value("error", ""), id);
+    }
+    refusals = is_computing ? 0 : refusals + 1;
+    if (!response.headers.contains("retry-after") || refusals == kRefusalsInARow)
+      return expect_success(std::move(response));
+    if (is_computing && poll % kPollsPerReport == 0)
+      spdlog::info("{}: {}", id, Json::parse(response.body).value("error", ""));
+    std::this_thread::sleep_for(kPoll);
+  }
+}
+
 HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   std::ostringstream ids;
   if (!options.list_file.empty()) ids << std::ifstream(options.list_file).rdbuf();
@@ -110,6 +169,10 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
     try {
       if (options.kind == "replay") return write(await_replay(client, target_of(options), response));
       if (options.kind == "unpin") return write(release_pin(client, options, response));
+      if (options.kind.ends_with("series")) {
+        response = ask_series(client, options, ids.str(), write);
+        return;
+      }
       // A force check is silent until it is done.
       const HttpClient patient = client.with_timeout(std::chrono::hours(1)).with_sign_of_life(kSignOfLife);
       response = request_patiently(patient, method, target_of(options), ids.str(), write);
@@ -131,6 +194,14 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
 void query(const QueryOptions& options) {
   if (options.step != "latest" && !kAboutAStep.contains(options.kind)) {
     throw InputError("--step does not apply to {}, which is about the whole run", options.kind);
+  }
+  if (options.kind != "series" && (!options.steps.empty() || !options.follow.empty() || options.no_wait)) {
+    throw InputError("--steps, --follow and --no-wait are for a series, as in `query series {}`", options.kind);
+  }
+  const std::string extension = options.out.extension();
+  if (options.kind == "series" && (extension == ".hdf5" || extension == ".npy" ||
+                                   (extension == ".png" && !series_parameters(options).contains("step")))) {
+    throw InputError("a series is written as .npz or .json; one of its pictures is fetched with id=ID step=S");
   }
   if (options.out.empty()) {
     ask(options, std::cout);
@@ -163,11 +234,15 @@ void add_query_command(CLI::App& app) {
       ->check(CLI::ExistingFile);
   command.add_option("--out", options->out,
                      "Where to write; .hdf5, .npz, .npy, .png or .json. By default JSON on stdout");
+  command.add_option("--steps", options->steps, "For a series: its steps, as FIRST:LAST:EVERY");
+  command.add_option("--follow", options->follow, "For a series: move with galaxy=NUMBER or group=ID");
+  command.add_flag("--no-wait", options->no_wait, "For a series: only order it, and print its ID");
   command.footer(
       "Examples (docs/api.md lists every parameter):\n"
       "  driftwell query --from URL projection types=2,3 --out merger.png\n"
       "  driftwell query --from URL particles sphere=0,0,0,5 --out core.hdf5\n"
-      "  driftwell query --from URL profile centre=0,0,0 rmax=50 --step 1200");
+      "  driftwell query --from URL profile centre=0,0,0 rmax=50 --step 1200\n"
+      "  driftwell query --from URL series profile rmax=50 --steps 300:400 --follow galaxy=2 --out profiles.npz");
   command.callback([options] { query(*options); });
 }
 

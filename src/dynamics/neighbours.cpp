@@ -7,19 +7,18 @@
 namespace driftwell {
 namespace {
 
-struct Entry {
-  Vector position;
-  uint32_t index;
-  uint32_t axis = 0;  // Along which it divides its part of the tree, if it is the middle one of that part.
-};
-
-using Found = std::pair<double, uint32_t>;  // A squared distance, and an index that breaks ties.
+using Entry = PointTree::Entry;
+using Found = PointTree::Found;
 
 constexpr size_t kLeafSize = 12;
 
 // Arranges the entries as a k-d tree: the middle one divides the others, and so on in each half.
 void arrange(std::span<Entry> entries) {
-  if (entries.size() <= kLeafSize) return;
+  if (entries.size() <= kLeafSize) {
+    std::ranges::sort(entries, {}, &Entry::index);  // Libraries differ in how they leave them.
+    return;
+  }
+  give_way();
   Vector low = entries.front().position, high = low;
   for (const Entry& entry : entries) {
     for (int axis = 0; axis < 3; ++axis) {
@@ -33,52 +32,75 @@ void arrange(std::span<Entry> entries) {
   }
   const size_t half = entries.size() / 2;
   std::ranges::nth_element(entries, entries.begin() + static_cast<ptrdiff_t>(half), {},
-                           [longest](const Entry& entry) { return entry.position[longest]; });
+                           [longest](const Entry& entry) { return std::pair(entry.position[longest], entry.index); });
   entries[half].axis = longest;
   arrange(entries.first(half));
   arrange(entries.subspan(half + 1));
 }
 
-// `nearest` is sorted, and stays so.
-inline void offer(const Entry& entry, const Entry& target, std::span<Found> nearest) {
-  const double squared = squared_distance(entry.position, target.position);
-  const auto beats = [&](const Found& other) {
-    return squared <= other.first && (squared < other.first || entry.index < other.second);
-  };
-  if (!beats(nearest.back()) || entry.index == target.index) return;
-  size_t place = nearest.size() - 1;
-  for (; place > 0 && beats(nearest[place - 1]); --place) nearest[place] = nearest[place - 1];
-  nearest[place] = {squared, entry.index};
-}
+// Collects the points within a limit, which shrinks whenever half as many again as are wanted have been found.
+struct Search {
+  const Vector& place;
+  const size_t count;
+  std::vector<Found>& found;
+  double limit = INFINITY;
 
-void search(std::span<const Entry> tree, const Entry& target, std::span<Found> nearest) {
-  if (tree.size() <= kLeafSize) {
-    for (const Entry& entry : tree) offer(entry, target, nearest);
-    return;
+  void offer(const Entry& entry) {
+    const double squared = squared_distance(entry.position, place);
+    if (squared > limit) return;
+    found.emplace_back(squared, entry.index);
+    if (2 * found.size() > 3 * count) keep_nearest();
   }
-  const size_t half = tree.size() / 2;
-  const Entry& middle = tree[half];
-  const double beyond = target.position[middle.axis] - middle.position[middle.axis];
-  search(beyond < 0 ? tree.first(half) : tree.subspan(half + 1), target, nearest);
-  if (beyond * beyond > nearest.back().first) return;
-  offer(middle, target, nearest);
-  search(beyond < 0 ? tree.subspan(half + 1) : tree.first(half), target, nearest);
-}
+
+  void keep_nearest() {
+    if (found.size() <= count) return;
+    std::ranges::nth_element(found, found.begin() + static_cast<ptrdiff_t>(count) - 1);
+    found.resize(count);
+    limit = found.back().first;
+  }
+
+  // `gaps` has the distance from the place to that part of the tree along each axis.
+  void visit(std::span<const Entry> tree, Vector gaps) {
+    if (tree.size() <= kLeafSize) {
+      for (const Entry& entry : tree) offer(entry);
+      return;
+    }
+    const size_t half = tree.size() / 2;
+    const Entry& middle = tree[half];
+    const double beyond = place[middle.axis] - middle.position[middle.axis];
+    visit(beyond < 0 ? tree.first(half) : tree.subspan(half + 1), gaps);
+    gaps[middle.axis] = beyond;
+    if (squared_distance(gaps, {}) > limit) return;
+    offer(middle);
+    visit(beyond < 0 ? tree.subspan(half + 1) : tree.first(half), gaps);
+  }
+};
 
 }  // namespace
 
+PointTree::PointTree(std::span<const Vector> points) : entries_(points.size()) {
+  for (uint32_t i = 0; i < points.size(); ++i) entries_[i] = {points[i], i};
+  arrange(entries_);
+}
+
+void PointTree::find_nearest(const Vector& place, size_t count, std::vector<Found>& nearest) const {
+  nearest.clear();
+  Search search{place, count, nearest};
+  search.visit(entries_, {});
+  search.keep_nearest();
+  std::ranges::sort(nearest);
+}
+
 Neighbours::Neighbours(std::span<const Vector> points, size_t count)
     : count_(std::min(count, points.size() - 1)), indices_(count_ * points.size()) {
-  if (count_ == 0) return;
-  std::vector<Entry> tree(points.size());
-  for (uint32_t i = 0; i < points.size(); ++i) tree[i] = {points[i], i};
-  arrange(tree);
+  const PointTree tree(points);
   std::vector<Found> nearest;
-  for (const Entry& target : tree) {
+  for (size_t place = 0; place < points.size(); ++place) {
     give_way();
-    nearest.assign(count_, {INFINITY, UINT32_MAX});
-    search(tree, target, nearest);
-    for (size_t k = 0; k < count_; ++k) indices_[target.index * count_ + k] = nearest[k].second;
+    const uint32_t point = tree.point_at(place);
+    tree.find_nearest(points[point], count_ + 1, nearest);
+    std::erase(nearest, Found{0, point});
+    for (size_t k = 0; k < count_; ++k) indices_[point * count_ + k] = nearest[k].second;
   }
 }
 

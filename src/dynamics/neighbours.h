@@ -26,6 +26,27 @@ inline Vector position_of(const Grid& grid, const Particles& particles, size_t i
           grid.position(2, particles.position[2][i])};
 }
 
+// A k-d tree.
+class PointTree {
+ public:
+  using Found = std::pair<double, uint32_t>;  // A squared distance, and an index that breaks ties.
+  struct Entry {
+    Vector position;
+    uint32_t index;
+    uint32_t axis = 0;  // Along which it divides its part of the tree, if it is the middle one of that part.
+  };
+
+  explicit PointTree(std::span<const Vector> points);
+
+  // The points in an order that keeps near ones together.
+  uint32_t point_at(size_t place) const { return entries_[place].index; }
+  // Fills `nearest` with that many points, or all if they are fewer, nearest first.
+  void find_nearest(const Vector& place, size_t count, std::vector<Found>& nearest) const;
+
+ private:
+  std::vector<Entry> entries_;
+};
+
 class Neighbours {
  public:
   // Each point gets `count` neighbours, or all the others if they are fewer. There must be a point.

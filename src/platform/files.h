@@ -13,6 +13,8 @@ namespace driftwell {
 inline std::filesystem::path store_folder(const std::filesystem::path& server_dir) { return server_dir / "store"; }
 // The digest of every step of every run.
 inline std::filesystem::path digests_folder(const std::filesystem::path& server_dir) { return server_dir / "digests"; }
+// The series that clients have asked for, and their rows.
+inline std::filesystem::path series_folder(const std::filesystem::path& server_dir) { return server_dir / "series"; }
 // Where large answers are put together.
 inline std::filesystem::path scratch_folder(const std::filesystem::path& server_dir) { return server_dir / "scratch"; }
 

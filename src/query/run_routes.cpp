@@ -92,8 +92,7 @@ HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler,
   HttpResponse response;
   try {
     view = select_run(pool.watch, request);
-    response = answer_or_retry_later(
-        {pool.watch, pool.engine, pool.commands, pool.digests, pool.mass_models, view->selected}, handler, request);
+    response = answer_or_retry_later(pool.for_run(view->selected), handler, request);
   } catch (const BeingReplayed& error) {
     response = error_response(error);
     response.headers[kReplayHeader] = "computing";
@@ -138,18 +137,21 @@ StringMap run_of_refusal(const PoolView& view, const HttpRequest& request, bool 
 }
 
 bool is_about_run(const std::string& path) {
-  constexpr std::array kStarts{"/v1/status", "/v1/history", "/v1/record", "/v1/steps", "/v1/tracks", "/v1/snapshots"};
+  constexpr std::array kStarts{"/v1/status", "/v1/history", "/v1/record",   "/v1/steps",
+                               "/v1/tracks", "/v1/series",  "/v1/snapshots"};
   return std::ranges::any_of(kStarts, [&](const char* start) { return path.starts_with(start); });
 }
 
 }  // namespace
 
 void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route route, Freshness freshness,
-                   RunHandler handler) {
+                   RunHandler handler, std::function<HttpRequest(HttpRequest)> name_run) {
   DW_CHECK(route.pattern.starts_with(kApiRoot));
-  route.handler = [&pool, freshness, handler = std::move(handler)](const HttpRequest& request) {
+  route.handler = [&pool, freshness, handler = std::move(handler),
+                   name_run = std::move(name_run)](const HttpRequest& request) {
     try {
       require_fresh_view(pool, freshness, request);
+      if (name_run) return answer_about_run(pool, handler, name_run(request));
     } catch (const HttpError& error) {
       HttpResponse response = error_response(error);
       response.headers.merge(run_of_refusal(*pool.watch.view(), request, /*is_fresh=*/false));

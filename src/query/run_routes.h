@@ -26,9 +26,10 @@ enum class Freshness {
   current,     // It has all that was committed when the request arrived. The step `newest` always needs this.
 };
 
-// `route.pattern` is the form without the prefix. `pool` must outlive the routes.
+// `route.pattern` is the form without the prefix. `pool` must outlive the routes. If something else in a
+// request decides its run, `name_run` returns the request with that run named.
 void add_run_route(std::vector<Route>& routes, const PoolAccess& pool, Route route, Freshness freshness,
-                   RunHandler handler);
+                   RunHandler handler, std::function<HttpRequest(HttpRequest)> name_run = nullptr);
 
 // The source of the API's description lists only the forms without the prefix. This adds the others, and the headers.
 Bytes describe_run_routes(ByteView openapi);

@@ -10,8 +10,10 @@
 #include "query/answers/replay_answers.h"
 #include "query/answers/run_answers.h"
 #include "query/answers/snapshots.h"
+#include "query/groups/catalogues.h"
 #include "query/params.h"
 #include "query/run_routes.h"
+#include "query/series/series.h"
 
 namespace driftwell {
 namespace {
@@ -60,7 +62,10 @@ struct QueryService::Parts {
         room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
         answers(net.rpc, watch, client, answer_bytes(config) - answer_bytes(config) / kAnswersPerTrackPieces),
         track_pieces(watch, answer_bytes(config) / kAnswersPerTrackPieces),
-        signed_alerts(config.signed_alerts) {}
+        signed_alerts(config.signed_alerts),
+        group_errands(pool, net.rpc) {
+    if (!config.series_folder.empty()) series.emplace(pool, room, net, config);
+  }
 
   QueryEngineOptions engine_options(const QueryConfig& config) {
     return {.threads = config.threads,
@@ -138,8 +143,8 @@ struct QueryService::Parts {
     if (sweep_due.exchange(true)) return;
     clock.after(kSweepEvery, [this] {
       sweep_due = false;
-      const bool has_models = mass_models.sweep();
-      if (answers.sweep() || has_models) sweep_later();
+      const bool has_models = mass_models.sweep(), has_catalogues = catalogues.sweep();
+      if (answers.sweep() || has_models || has_catalogues) sweep_later();
     });
   }
 
@@ -150,13 +155,16 @@ struct QueryService::Parts {
   EngineClient client;
   DigestLog digests;
   MassModels mass_models{watch};
-  const PoolAccess pool{watch, client, commands, digests, mass_models};
+  Catalogues catalogues{watch};
+  const PoolAccess pool{watch, client, commands, digests, mass_models, catalogues};
   Snapshots snapshots;
   Room room;
   AnswerExchange answers;
   TrackPieces track_pieces;
   std::function<std::vector<std::string>()> signed_alerts;
   std::atomic<bool> sweep_due = false;
+  GroupErrands group_errands;
+  std::optional<Series> series;
 };
 
 QueryService::QueryService(net::Endpoint& net, Executor& executor, Threads& threads, Store& store,
@@ -256,6 +264,8 @@ std::vector<Route> QueryService::routes() {
   add_question("projection", ask_projection);
   add_question("centres", ask_centres);
   add_question("bound", ask_bound);
+  add("GET", "/v1/steps/{step}/groups",
+      [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_groups, Scope::pool, request); });
   add_question("nearest", ask_nearest, Scope::server);
   add("GET", "/v1/steps/{step}/rotation-curve",
       [&parts](auto& pool, auto& request) { return parts.answer(pool, ask_rotation_curve, Scope::pool, request); });
@@ -265,6 +275,21 @@ std::vector<Route> QueryService::routes() {
   add_selecting("/v1/tracks", Role::researcher, [&parts](auto& pool, auto& request) {
     return parts.metered(request, [&] { return answer_tracks(pool, parts.room, parts.track_pieces, request); });
   });
+  if (!parts.series) return routes;
+
+  Series& series = *parts.series;
+  const auto add_for_series = [&](const Route& route, auto answer) {
+    add_run_route(
+        routes, parts.pool, route, Freshness::following,
+        [&parts, &series, answer](auto& pool, auto& request) {
+          return parts.metered(request, [&] { return std::invoke(answer, series, pool, request); });
+        },
+        std::bind_front(&Series::naming_its_run, &series));
+  };
+  add_for_series({"POST", "/v1/series", Role::researcher, nullptr, kMaxIdBytes}, &Series::answer_order);
+  add_for_series({"GET", "/v1/series"}, &Series::answer_list);
+  add_for_series({"GET", "/v1/series/{id}"}, &Series::answer_rows);
+  add_for_series({"DELETE", "/v1/series/{id}"}, &Series::answer_deletion);
   return routes;
 }
 

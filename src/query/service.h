@@ -29,6 +29,7 @@ struct QueryConfig {
   std::filesystem::path scratch_folder;   // Large answers are put together here. Made when needed.
   std::filesystem::path snapshot_folder;  // This server's files of scheduled snapshots. Made when needed.
   std::filesystem::path digests_folder;   // Made when needed.
+  std::filesystem::path series_folder;    // Made when needed. Without it there are no series.
   DiskQuota* disk_quota = nullptr;        // For the files in both. If it is null, only the file system limits them.
   uint64_t seed = 0;                      // Must differ at every start.
   double small_run_particles_per_server = query_params::kSmallRunParticlesPerServer;
@@ -36,6 +37,8 @@ struct QueryConfig {
   SliceCopier copy_slice;  // As Node::copy_slice. If it is unset, every slice is rebuilt from the store.
   // The alerts that the operator has signed, for the status. Called on any thread.
   std::function<std::vector<std::string>()> signed_alerts = [] { return std::vector<std::string>(); };
+  // Takes the name of a token. Called on any thread.
+  std::function<bool(const std::string&)> is_revoked_token = [](const std::string&) { return false; };
 };
 
 // Make it before the loop runs. All methods but `update` may be called from any thread.

@@ -12,6 +12,7 @@ from support.workloads import Workload
 
 Floats = NDArray[np.float64]
 FEWEST_BOUND = 20
+FAMILY_SOFTENING = 0.2
 
 
 def strip(seed: int, folder: Path, n: int, outputs: int) -> tuple[list[Snapshot], float]:
@@ -93,3 +94,17 @@ def turned_copies(rng: np.random.Generator, debris: Snapshot, count: int) -> Sna
     return Snapshot.of(np.concatenate([debris.position @ turn for turn in turns]),
                        np.concatenate([debris.velocity @ turn for turn in turns]),
                        np.tile(debris.mass, len(turns)), np.tile(debris.type, len(turns)))
+
+
+def family(seed: int, count: int, n: int) -> str:
+    """The model of a host with a disc and that many satellites, of 150 particles up to an eighth of its mass."""
+    rng = np.random.default_rng(seed)
+    keys = [f"galaxies={count + 1}", f"n={n}", f"seed={seed}", f"softening={FAMILY_SOFTENING}"]
+    for number, mass in enumerate(np.geomspace(10, 150 * 140 / n, count), 2):
+        scale = 4.7 * np.cbrt(mass) * rng.uniform(0.25, 0.9)
+        place, motion = (size * way / np.linalg.norm(way) for size, way
+                         in zip((rng.uniform(30, 150), rng.uniform(80, 220)), rng.normal(size=(2, 3))))
+        own = dict(halo_mass=mass, halo_scale=scale, halo_cutoff=3 * scale, disc_mass=0, bulge_mass=0,
+                   **dict(zip(("x", "y", "z", "vx", "vy", "vz"), (*place, *motion))))
+        keys += [f"{number}.{key}={value:.5g}" for key, value in own.items()]
+    return "encounter:" + ",".join(keys)

@@ -106,6 +106,7 @@ void RunFolder::unshare_files() const {
   std::ranges::for_each(entries_named(logs(), R"(server-[0-9]+\.log)"), unshare);
   for (const Path& dir : entries_named(servers(), "server-[0-9]+")) {
     std::ranges::for_each(entries_named(digests_folder(dir), "run-[0-9a-f]+"), unshare);
+    std::ranges::for_each(entries_named(series_folder(dir), R"([0-9a-f]+\.rows)"), unshare);
     unshare(pid_file(dir));
   }
 }

@@ -117,13 +117,13 @@ const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step
 }
 
 const pb::Run* find_stretch(const pb::ClusterConfig& config, RunId run, Step step) {
-  const auto found = std::ranges::find_if(config.runs(), [&](const pb::Run& other) {
+  const auto found = std::find_if(config.runs().rbegin(), config.runs().rend(), [&](const pb::Run& other) {
     const pb::Replay& replay = other.replay();
     return replay.has_first_frame() && replay.run() == run && replay.stage() != pb::Replay::FAILED &&
            step.value >= std::min(replay.first_frame(), other.last_step()) &&
            step.value <= std::max(replay.first_frame(), other.last_step());
   });
-  return found == config.runs().end() ? nullptr : &*found;
+  return found == config.runs().rend() ? nullptr : &*found;
 }
 
 const pb::Run& run_storing(const pb::ClusterConfig& config, const pb::Run& run, Step step) {

@@ -57,7 +57,8 @@ bool has_recomputed(const pb::ClusterConfig& config, const Histories& histories,
 
 // The client's replay of that step, at whatever stage, or null.
 const pb::Run* find_replay(const pb::ClusterConfig& config, RunId run, Step step);
-// The stretch (pb::Replay::first_frame) that keeps this step or will reach it, or null. Nobody has checked its digest.
+// The newest stretch (pb::Replay::first_frame) that keeps this step or will reach it, or null. Nobody has checked its
+// digest.
 const pb::Run* find_stretch(const pb::ClusterConfig& config, RunId run, Step step);
 // The run in whose slices the step can be read: its finished replay if there is one, and otherwise `run` itself.
 const pb::Run& run_storing(const pb::ClusterConfig& config, const pb::Run& run, Step step);

@@ -69,6 +69,7 @@ std::vector<Array> with_provenance(const StepReader& reader, std::vector<Array> 
 }
 
 HttpResponse table_response(const StepReader& reader, std::vector<Array> arrays, const std::string& format) {
+  if (reader.answers_as_row()) return {.body = pack_arrays(with_provenance(reader, std::move(arrays)))};
   HttpResponse response = stream_arrays(with_provenance(reader, std::move(arrays)), format);
   reader.compute(response.held_bytes / sizeof(double), [&] { response = collect_body(std::move(response)); });
   return response;

@@ -92,11 +92,14 @@ Answerer ask_projection(Parameters& parameters);
 
 Answerer ask_centres(Parameters& parameters);
 Answerer ask_bound(Parameters& parameters);
+Answerer ask_groups(Parameters& parameters);
 Answerer ask_nearest(Parameters& parameters);
 Answerer ask_rotation_curve(Parameters& parameters);
 Answerer ask_field(Parameters& parameters);
 Answerer ask_expansion(Parameters& parameters);
 Answerer ask_force_check(Parameters& parameters);
+// The tracks through this one step.
+Answerer ask_track_points(Parameters& parameters);
 
 // What tracks through owed steps have found so far, a step at a time.
 struct TrackPieces {

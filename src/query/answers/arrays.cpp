@@ -158,6 +158,37 @@ HttpResponse stream_arrays(std::vector<Array> arrays, const std::string& format)
           .held_bytes = held_bytes};
 }
 
+Bytes pack_arrays(const std::vector<Array>& arrays) {
+  Bytes packed;
+  for (const Array& array : arrays) {
+    ByteWriter header;
+    header.put_bytes(array.name);
+    header.put(static_cast<uint8_t>(array.element));
+    header.put(static_cast<uint8_t>(array.shape.size()));
+    for (const uint64_t extent : array.shape) header.put(static_cast<uint32_t>(extent));
+    packed += header.take();
+    array.emit([&](ByteView bytes) { packed += bytes; });
+  }
+  return packed;
+}
+
+std::vector<Array> unpack_arrays(const SharedBytes& packed) {
+  std::vector<Array> arrays;
+  for (ByteReader in(*packed); !in.done();) {
+    Array& array = arrays.emplace_back();
+    array.name = in.get_bytes();
+    array.element = static_cast<Element>(in.get<uint8_t>());
+    array.shape.resize(in.get<uint8_t>());
+    array.memory_bytes = size_of(array.element);
+    for (uint64_t& extent : array.shape) {
+      extent = in.get<uint32_t>();
+      array.memory_bytes = std::min<uint64_t>(array.memory_bytes * extent, UINT32_MAX);
+    }
+    array.emit = [packed, values = in.take(array.memory_bytes)](const BodySink& sink) { sink(values); };
+  }
+  return arrays;
+}
+
 Bytes npy_record_header(const std::vector<Array>& fields, uint64_t rows) {
   std::vector<std::string> types;
   for (const Array& field : fields) {

@@ -53,6 +53,23 @@ size_t encoded_size_of(Element element, const std::string& format);
 // `format` is "json" for an object, "npz" for an archive, or "npy" for the first array alone.
 HttpResponse stream_arrays(std::vector<Array> arrays, const std::string& format);
 
+// The form in which series store their rows. The second shares the bytes, and throws DataError.
+Bytes pack_arrays(const std::vector<Array>& arrays);
+std::vector<Array> unpack_arrays(const SharedBytes& packed);
+
+// The elements of the array with that name, or none. T must be their type.
+template <class T>
+std::vector<T> values_of(const std::vector<Array>& arrays, const std::string& name) {
+  std::vector<T> values;
+  for (const Array& array : arrays) {
+    if (array.name != name) continue;
+    array.emit([&](ByteView bytes) {
+      for (ByteReader in(bytes); !in.done();) values.push_back(in.get<T>());
+    });
+  }
+  return values;
+}
+
 // The start of a .npy file of `rows` records, with a field for each array. Their shapes start with `rows`.
 Bytes npy_record_header(const std::vector<Array>& fields, uint64_t rows);
 

@@ -224,6 +224,7 @@ Answerer ask_bound(Parameters& parameters) {
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     pb::Selection selection = asked;
     selection.clear_sample();  // The particles that a sample leaves out still hold the system together.
+    if (selection.has_groups()) selection.mutable_groups()->set_share(1);
     const Admission::Ticket ticket = room.admit_wide(reader, selection, 0, std::max(count, kSurveySample / 2));
     const Cells types = count_types(reader, selection);
     const BoundSearch search(reader, selection, types, count);

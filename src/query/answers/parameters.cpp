@@ -162,6 +162,21 @@ void Parameters::read_id_range(pb::Selection& selection) {
   selection.mutable_id_range()->set_last(range[1]);
 }
 
+void Parameters::read_groups(pb::Selection& selection) {
+  pb::Selection::Groups groups;
+  for (const uint64_t id : wholes("group", 1, UINT64_MAX)) groups.add_members(id);
+  for (const uint64_t id : wholes("debris", 1, UINT64_MAX)) groups.add_debris(id);
+  for (const uint64_t id : wholes("not_group", 1, UINT64_MAX)) groups.add_excluded(id);
+  const std::optional<uint64_t> since = whole("since", 0, UINT64_MAX);
+  if (groups.ByteSizeLong() == 0) {
+    if (since) throw HttpError(400, "since is used here only with group, not_group or debris");
+    return;
+  }
+  if (since) groups.set_since(*since);
+  groups.set_share(selection.has_sample() ? selection.sample() : 1);
+  *selection.mutable_groups() = std::move(groups);
+}
+
 pb::Selection Parameters::selection() {
   pb::Selection selection;
   for (const double value : numbers("sphere", "x,y,z,r")) selection.add_sphere(value);
@@ -177,6 +192,7 @@ pb::Selection Parameters::selection() {
   }
   for (const uint64_t id : ids()) selection.add_ids(id);
   read_id_range(selection);
+  read_groups(selection);
   read_cuts(*this, selection);
   return selection;
 }

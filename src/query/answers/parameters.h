@@ -36,8 +36,11 @@ class Parameters {
   std::vector<uint64_t> wholes(const std::string& name, uint64_t least, uint64_t most);
   std::optional<uint64_t> whole(const std::string& name, uint64_t least, uint64_t most);
 
-  // From `sphere`, `box`, `types`, `sample`, `galaxy`, `id_range`, `cut` with its frame, and `ids` or the body.
+  // From `sphere`, `box`, `types`, `sample`, `galaxy`, `id_range`, the groups, `cut` with its frame, and `ids` or the
+  // body.
   pb::Selection selection();
+  // From `ids` and the body. Sorted, and without repeats.
+  std::vector<uint64_t> ids();
 
   // The numbers of that parameter, and then those of the body.
   std::vector<double> long_list(const std::string& name, size_t most);
@@ -47,8 +50,8 @@ class Parameters {
   void finish() const;
 
  private:
-  std::vector<uint64_t> ids();
   void read_id_range(pb::Selection& selection);
+  void read_groups(pb::Selection& selection);
 
   const HttpRequest& request_;
   std::set<std::string> known_;

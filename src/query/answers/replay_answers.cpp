@@ -61,7 +61,8 @@ HttpResponse answer_record(const PoolAccess& pool, DigestLog& digests, const Htt
   return response;
 }
 
-HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, const HttpRequest& request) {
+HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, const HttpRequest& request,
+                                   std::optional<Step> first_frame) {
   Parameters parameters(request);
   const uint64_t seconds = parameters.whole("seconds", 1, kLongestPinSeconds).value_or(kUsualPinSeconds);
   parameters.finish();
@@ -81,6 +82,7 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
   replay.set_id(pool.commands.new_run_id());
   *replay.mutable_expected() = to_wire(Tally{.state = *recorded});
   replay.set_is_unreadable(is_held_but_unreadable(pool, run, step, *request.cancellation));
+  if (first_frame) replay.set_first_frame(first_frame->value);
   replay.mutable_pin()->set_step(step.value);
   replay.mutable_pin()->set_seconds(seconds);
   replay.mutable_pin()->set_owner(request.caller.name);

@@ -20,6 +20,7 @@ namespace driftwell {
 // Names the step of every answer that is about one.
 constexpr const char* kStepHeader = "Driftwell-Step";
 
+class Catalogues;
 class MassModels;
 
 // The parts of the service through which a request reaches the pool.
@@ -29,10 +30,12 @@ struct PoolAccess {
   Commands& commands;
   DigestLog& digests;
   MassModels& mass_models;
+  Catalogues& catalogues;
   RunId run = 0;  // The run that the request is about (run_routes.h), or 0 if the pool has none.
 
   // The newest view, with that run selected. Throws a 503 if this server may not answer for the pool.
   PoolView view() const { return watch.trusted_view()->for_run(run); }
+  PoolAccess for_run(RunId other) const { return {watch, engine, commands, digests, mass_models, catalogues, other}; }
 };
 
 // Throws a 400 unless the text is a step's number.
@@ -44,6 +47,9 @@ PoolView view_of_committed_step(const PoolAccess& pool, RunId run, Step step);
 
 // Whether the step is held, and yet the servers that answer lack some of its slices. `run` first computed it.
 bool is_held_but_unreadable(const PoolAccess& pool, RunId run, Step step, Cancellation& cancellation);
+
+// The commit under which a stretch (cluster/catalog/replays.h) stores that step now, or null.
+const pb::Commit* frame_in(const PoolView& view, const pb::Run& stretch, Step step);
 
 // The step will be stored again soon.
 struct BeingReplayed : HttpError {
@@ -80,17 +86,22 @@ class StepReader {
   using PackedSink = std::function<void(std::span<const Bytes>)>;
 
   // `name` is a number, "latest" or "newest". Also throws 400, 404 and 410, and a 503 while the step is being replayed.
-  // The step is kept askable, unless the caller is about to pin it.
-  enum class Purpose { reading, pinning };
+  enum class Purpose {
+    reading,  // The step is kept askable.
+    pinning,  // The caller is about to pin it.
+    passing,  // No client is told that it can be asked for. So it gets no pin, and may be one of a stretch.
+  };
   StepReader(const PoolAccess& pool, RunId run, const std::string& name, Asker asker,
              Purpose purpose = Purpose::reading);
 
   // Makes sure that the step can be asked for for 30 s more. Throws as Commands::keep_askable does.
-  void keep_askable() const { pool_.commands.keep_askable(key(), is_latest_ ? "" : asker_.user, !is_newest_); }
+  void keep_askable() const {
+    if (purpose_ != Purpose::passing) pool_.commands.keep_askable(key(), is_latest_ ? "" : asker_.user, !is_newest_);
+  }
 
   Step step() const { return Step{commit_.step()}; }
-  // Names the run that stores the step, which may be a replay.
-  StepKey key() const { return {stored_in_, step()}; }
+  // Names the run that stores the step, which may be a replay, and the step's number there.
+  StepKey key() const { return key_; }
   double time() const { return time_of(run(), step()); }
   // The run that first computed the step. For an early step of a branch, that is its parent.
   const pb::Run& run() const { return view_->run(); }
@@ -106,6 +117,12 @@ class StepReader {
   void set_urgency(Urgency urgency) { urgency_ = urgency; }
   // How many scans `pick` may have under way while `on_packed` takes another. Without it there are none.
   void set_scans_ahead(size_t scans) { scans_ahead_ = scans; }
+  // Makes every table the row of a series, whatever its format. See pb::QueryTask for the argument.
+  void answer_as_row(bool is_passing) {
+    answers_as_row_ = true;
+    is_passing_ = is_passing;
+  }
+  bool answers_as_row() const { return answers_as_row_; }
   // From here on, only these slices of this version are read. Throws VersionChanged if it is not the map's.
   void restrict_to(const pb::Version& version, const pb::Share& slices);
 
@@ -139,6 +156,7 @@ class StepReader {
   static std::vector<Particles> pick_all(std::span<StepReader> readers, const pb::Selection& selection);
 
  private:
+  void complete(pb::QueryTask& task);
   std::vector<pb::Part> touched_by(const pb::Selection& selection);
   void check_galaxy_exists(const pb::Selection& selection);
   Sums reduce(const pb::QueryTask& task, const std::function<Sums()>& empty_sums);
@@ -149,12 +167,15 @@ class StepReader {
 
   PoolAccess pool_;
   Asker asker_;
+  Purpose purpose_;
+  bool answers_as_row_ = false;
+  bool is_passing_ = false;
   Urgency urgency_ = pb::QueryTask::SMALL;
   size_t scans_ahead_ = 0;
   ViewPtr view_;
   bool is_latest_;  // The pool chose the step, so the asker is not charged for keeping it.
   bool is_newest_;  // Nobody was promised the step, so it is refused if there is no room for it.
-  RunId stored_in_ = 0;
+  StepKey key_;
   pb::Commit commit_;
   pb::Standing standing_;
   Physics physics_;

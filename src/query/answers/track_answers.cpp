@@ -30,6 +30,24 @@ pb::Selection by_ids(const Particles& particles) {
   return selection;
 }
 
+void require_same_in_all_steps(const pb::Selection& selection) {
+  if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty() || !selection.cuts().empty() ||
+      selection.has_groups()) {
+    throw HttpError(400,
+                    "choose the particles with ids=1,2,3 or a POST body, and not by a region or a cut, nor by a group");
+  }
+}
+
+std::vector<Array> track_arrays(const std::vector<uint64_t>& steps, const std::vector<double>& times,
+                                const std::vector<uint64_t>& ids, std::vector<double> coordinates,
+                                std::vector<double> velocities) {
+  if (ids.empty()) throw HttpError(400, "this run has no selected particle with any of those IDs");
+  const std::vector<uint64_t> shape{steps.size(), ids.size(), 3};
+  return {make_array("steps", steps), make_array("times", times), make_array("ids", ids),
+          make_array("coordinates", std::move(coordinates), shape),
+          make_array("velocities", std::move(velocities), shape)};
+}
+
 std::vector<uint64_t> read_steps(Parameters& parameters, const PoolView& view, const std::function<Step()>& latest) {
   std::vector<uint64_t> steps = parameters.wholes("steps", 0, UINT64_MAX);
   const uint64_t first = parameters.whole("from", 0, UINT64_MAX).value_or(0);
@@ -147,9 +165,7 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
       read_steps(parameters, view, [&] { return latest.emplace(pool.engine.latest(run, *request.cancellation)); });
   const std::string format = parameters.choice("format", {"json", "npz"});
   parameters.finish();
-  if (selection.ids().empty() || !selection.sphere().empty() || !selection.box().empty() || !selection.cuts().empty()) {
-    throw HttpError(400, "choose the particles with ids=1,2,3 or a POST body, and not by a region or a cut");
-  }
+  require_same_in_all_steps(selection);
   if (steps.size() * selection.ids_size() > kMaxTrackPoints) {
     throw HttpError(413, "ask for at most {} steps times IDs; narrow them with from and to", kMaxTrackPoints);
   }
@@ -197,7 +213,6 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   }
 
   const Particles& particles = found.back();
-  if (particles.empty()) throw HttpError(400, "this run has no selected particle with any of those IDs");
   std::vector<double> times, coordinates, velocities;
   coordinates.reserve(3 * steps.size() * particles.size());
   velocities.reserve(coordinates.capacity());
@@ -216,16 +231,27 @@ HttpResponse answer_tracks(const PoolAccess& pool, Room& room, TrackPieces& piec
   // A client may take the end of a track for the latest step, so no later answer may have an earlier one.
   if (latest && *latest < readers.back().step())
     pool.engine.raise_latest({run, readers.back().step()}, *request.cancellation);
-  const std::vector<uint64_t> shape{steps.size(), particles.size(), 3};
-  HttpResponse response =
-      stream_arrays(with_provenance(readers.back(), {make_array("steps", steps), make_array("times", times),
-                                                     make_array("ids", particles.id),
-                                                     make_array("coordinates", std::move(coordinates), shape),
-                                                     make_array("velocities", std::move(velocities), shape)}),
-                    format);
+  HttpResponse response = stream_arrays(
+      with_provenance(readers.back(),
+                      track_arrays(steps, times, particles.id, std::move(coordinates), std::move(velocities))),
+      format);
   response.headers[kStepHeader] = std::to_string(steps.back());
   mark(response, readers.back().standing());
   return response;
+}
+
+Answerer ask_track_points(Parameters& parameters) {
+  const pb::Selection selection = parameters.selection();
+  require_same_in_all_steps(selection);
+  return [selection, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
+    const Admission::Ticket ticket = room.admit_wide(reader, selection);
+    const Particles found = reader.pick_all(selection);
+    const Grid& grid = reader.physics().grid;
+    return table_response(reader,
+                          track_arrays({reader.step().value}, {reader.time()}, found.id, coordinates_of(grid, found),
+                                       velocities_of(grid, found)),
+                          format);
+  };
 }
 
 Answerer ask_force_check(Parameters& parameters) {

@@ -1,0 +1,117 @@
+"""One query at every k-th step, as arrays by time."""
+
+import io
+import json
+import math
+import tempfile
+import time
+from typing import IO, Any, Optional, Union
+
+import numpy as np
+
+from .answers import Answer, Picture
+from .errors import DriftwellError
+from .servers import NotWholeYet, RunRoutes
+from .units import ANGLES, DIMENSIONS, NUMBER, Units, dimensions_of
+
+FIRST_POLL_S, LONGEST_POLL_S = 0.05, 1.0
+UNITS = "unit_length_cm", "unit_mass_g", "unit_velocity_cm_s"
+OF_EACH_GROUP = "hosts", "counts", "masses", "type_masses", "centres", "velocities", "half_mass_radii", "sampled"
+
+Arrays = dict[str, Any]
+Rows = Union[Answer, list[Picture]]
+
+
+class Series:
+    """A series that the pool computes and keeps, whether or not anybody waits for it. `Run.series` makes one."""
+
+    def __init__(self, servers: RunRoutes, description: dict[str, Any]) -> None:
+        self._servers: Any = servers
+        self.id: str = description["id"]
+        self.query: str = description["query"]
+        self.parameters: dict[str, str] = description["parameters"]
+        self.steps = range(description["from"], description["to"] + 1, description["every"])
+
+    def __repr__(self) -> str:
+        return f"<series {self.id} of {self.query} over {self.steps}>"
+
+    def result(self) -> Rows:
+        """Waits until it is whole. Raises a DriftwellError if the run ends before its last step."""
+        pause_s = FIRST_POLL_S
+        with self._servers.pool.progress_bar(desc=self.query, total=len(self.steps), unit="row") as bar:
+            while True:
+                try:
+                    return self._fetch()
+                except NotWholeYet as progress:
+                    if progress.is_blocked:
+                        raise DriftwellError(str(progress)) from None
+                    bar.update(progress.done - bar.n)
+                time.sleep(pause_s)
+                pause_s = min(1.3 * pause_s, LONGEST_POLL_S)
+
+    def so_far(self) -> Rows:
+        """The rows that exist now. They need not be the first ones."""
+        return self._fetch(partial=True)
+
+    def delete(self) -> None:
+        """Ends its computation, and frees its room."""
+        self._servers.fetch(io.BytesIO(), f"series/{self.id}", None, "DELETE")
+
+    def _fetch(self, **parameters: Any) -> Rows:
+        with tempfile.TemporaryFile() as file:
+            self._servers.fetch(file, f"series/{self.id}", dict(parameters, format="npz"))
+            arrays = _load(file)
+        if self.parameters.get("format") == "png":
+            return _pictures(arrays)
+        answer = _in_last_units(arrays, dimensions_of(self.query, self.parameters))
+        if len(answer["steps"]) and self.query == "tracks":
+            answer.update(ids=answer.ids[0], coordinates=answer.coordinates[:, 0], velocities=answer.velocities[:, 0])
+        if len(answer["steps"]) and self.query == "groups":
+            _align_groups(answer)
+        return answer
+
+
+def order_series(servers: Any, parameters: dict[str, Any], body: Optional[str]) -> Series:
+    file = io.BytesIO()
+    servers.fetch(file, "series", parameters, "POST", body)
+    return Series(servers, json.load(file))
+
+
+def _load(file: IO[bytes]) -> Arrays:
+    with np.load(file) as archive:
+        return dict(archive.items())
+
+
+def _pictures(arrays: Arrays) -> list[Picture]:
+    lengths = arrays.get("png_lengths", [None] * len(arrays["steps"]))
+    return [Picture(arrays["png"][row, :lengths[row]].tobytes(), int(step), tuple(arrays["centre"][row].tolist()),
+                    *(float(arrays[name][row]) for name in ("width", "vmin", "vmax")), time=float(arrays["times"][row]))
+            for row, step in enumerate(arrays["steps"])]
+
+
+def _in_last_units(arrays: Arrays, own_dimensions: dict[str, Any]) -> Any:
+    """The early steps of a branch may have their parent's units."""
+    sizes = [arrays.pop(name, np.ones(1)) for name in UNITS]
+    known: dict[str, Any] = {**DIMENSIONS, **ANGLES, **own_dimensions}
+    dimensions = {name: known.get(name, NUMBER) for name in arrays}
+    for name, powers in dimensions.items():
+        if not isinstance(powers, str):
+            factors = math.prod((size / size[-1]) ** power for size, power in zip(sizes, powers))
+            if np.any(factors != 1):
+                arrays[name] = (arrays[name].T * factors).T
+    units = Units(*(float(size[-1]) for size in sizes))
+    return Answer(arrays, {name: units.name(powers) for name, powers in dimensions.items()})
+
+
+def _align_groups(arrays: Arrays) -> None:
+    """Gives each ID one column. Where a group is absent, its masses and counts are 0 and the rest is NaN."""
+    rows, places = np.nonzero(arrays["ids"])
+    ids, columns = np.unique(arrays["ids"][rows, places], return_inverse=True)
+    for name in OF_EACH_GROUP:
+        old = arrays[name]
+        absent = np.nan if old.dtype.kind == "f" and "masses" not in name else 0
+        arrays[name] = np.full((len(old), len(ids), *old.shape[2:]), absent, old.dtype)
+        arrays[name][rows, columns] = old[rows, places]
+    arrays["ids"] = ids
+    for name in "ids", *OF_EACH_GROUP:
+        arrays.pop(f"{name}_lengths", None)

@@ -1,0 +1,247 @@
+#include "dynamics/groups/group_model.h"
+
+#include <numbers>
+
+#include "base/give_way.h"
+
+namespace driftwell {
+namespace {
+
+constexpr double kDepthMargin = 1.3;  // The true potential is seldom deeper than the spherical one by more.
+constexpr double kReachInRadii = 2.5;
+// The frame is that of the innermost members, as in dynamics/unbinding.h.
+constexpr size_t kMembersPerCore = 20;
+constexpr size_t kFewestForCentre = 20;
+constexpr size_t kFewestForVelocity = 100;
+constexpr int kMaxRounds = 16;
+constexpr double kSettledWithin = 0.003;
+
+using Keyed = std::pair<double, uint32_t>;
+
+// Within 7% of the spline's potential, and exact at 0 and far out.
+double softened_inverse(double radius, double softening) {
+  const double a = radius * radius, b = softening * softening;
+  return 1 / std::sqrt(std::sqrt(a * a + b * b));
+}
+
+std::vector<Keyed> by_radius(std::span<const Body> bodies, std::span<const uint32_t> members, const Vector& centre) {
+  std::vector<Keyed> keyed;
+  keyed.reserve(members.size());
+  for (const uint32_t i : members) keyed.emplace_back(std::sqrt(squared_distance(bodies[i].position, centre)), i);
+  std::ranges::sort(keyed);
+  return keyed;
+}
+
+Vector mean_of(std::span<const Body> bodies, std::span<const Keyed> some, Vector Body::*field) {
+  Vector sum{};
+  for (const auto& [key, i] : some) {
+    for (int axis = 0; axis < 3; ++axis) sum[axis] += (bodies[i].*field)[axis];
+  }
+  for (double& component : sum) component /= static_cast<double>(some.size());
+  return sum;
+}
+
+void tabulate_potential(double G, std::span<const Body> bodies, std::span<const Keyed> shells, GroupModel& group) {
+  constexpr double kRadiusRatio = 1.15;
+  double softening = 0;
+  for (const auto& [radius, i] : shells) softening += bodies[i].softening * bodies[i].mass / group.mass;
+  double within = group.mass, of_outer_shells = 0;
+  const auto add = [&](double radius) {
+    group.radii.push_back(radius);
+    group.potentials.push_back(-G * (std::max(within, 0.0) * softened_inverse(radius, softening) + of_outer_shells));
+  };
+  for (size_t k = shells.size(); k-- > 0;) {
+    const auto [radius, i] = shells[k];
+    if (group.radii.empty()) add(std::max(radius, softening));
+    if (radius * kRadiusRatio < group.radii.back() && radius > softening / 4) add(radius);
+    if (within >= group.mass / 2) group.half_mass_radius = radius;
+    within -= bodies[i].mass;
+    of_outer_shells += bodies[i].mass * softened_inverse(radius, softening);
+  }
+  add(0);
+  std::ranges::reverse(group.radii);
+  std::ranges::reverse(group.potentials);
+}
+
+// All but the densities. The potential is taken about `centre`, and the new centre is a step toward the densest place.
+GroupModel shape_of(double G, std::span<const Body> bodies, std::span<const uint32_t> members, const Vector& centre) {
+  give_way();
+  const std::vector<Keyed> shells = by_radius(bodies, members, centre);
+  const auto innermost = [&](size_t fewest) {
+    return std::span(shells).first(std::min(std::max(fewest, shells.size() / kMembersPerCore), shells.size()));
+  };
+  const std::span core = innermost(kFewestForCentre), wider_core = innermost(kFewestForVelocity);
+  GroupModel group{.centre = mean_of(bodies, core, &Body::position),
+                   .velocity = mean_of(bodies, wider_core, &Body::velocity),
+                   .core_radius = core.back().first};
+  double squares = 0;
+  for (const auto& [radius, i] : wider_core) squares += squared_distance(bodies[i].velocity, group.velocity);
+  group.dispersion = std::sqrt(squares / static_cast<double>(wider_core.size()));
+  for (const auto& [radius, i] : shells) group.mass += bodies[i].mass;
+  tabulate_potential(G, bodies, shells, group);
+  group.reach = kReachInRadii * group.radii.back();
+  return group;
+}
+
+// The volume of phase space within `reach` in which the energy is at most this.
+double volume_below(const GroupModel& group, double energy, double reach) {
+  constexpr double kRadiusRatio = 1.05, kFirstInCores = 0.01;
+  constexpr double kBall = 4 * std::numbers::pi / 3;
+  double volume = 0, inner = 0, outer = kFirstInCores * group.radii[1];
+  while (inner < reach) {
+    const double squared_speed = 2 * (energy - group.potential_at((inner + outer) / 2));
+    if (squared_speed <= 0) break;
+    volume +=
+        kBall * (outer * outer * outer - inner * inner * inner) * kBall * squared_speed * std::sqrt(squared_speed);
+    inner = outer;
+    outer = std::min(outer * kRadiusRatio, reach);
+  }
+  return volume;
+}
+
+// The most likely density of the group among these bodies, which fill that volume. It solves
+// sum(mass / (density + background)) = volume, and is 0 if the background explains them all.
+double likeliest_density(std::span<const Body> bodies, std::span<const double> background, std::span<const Keyed> bin,
+                         double volume) {
+  constexpr int kBisections = 8;
+  double low = 0, high = 0;
+  for (const auto& [energy, i] : bin) high += bodies[i].mass / volume;
+  for (int round = 0; round < kBisections; ++round) {
+    const double middle = (low + high) / 2;
+    double filled = 0;
+    for (const auto& [energy, i] : bin) filled += bodies[i].mass / (middle + background[i]);
+    (filled > volume ? low : high) = middle;
+  }
+  return low;
+}
+
+// `bound` is sorted by energy. The density falls steeply at both ends, so the bins are narrowest there.
+void tabulate_densities(std::span<const Body> bodies, std::span<const double> background, std::span<const Keyed> bound,
+                        double reach, GroupModel& group) {
+  constexpr size_t kBins = 24, kGrowth = 3;
+  constexpr double kLeastVolume = 1e-200;
+  group.energies.clear();
+  group.densities.clear();
+  double volume_before = 0;
+  for (size_t begin = 0; begin < bound.size() && (begin == 0 || group.densities.back() > 0);) {
+    const size_t left = bound.size() - begin;
+    size_t count = std::max(kFewestInAGroup, std::min({begin / kGrowth, left / kGrowth, bound.size() / kBins}));
+    if (left < count + kFewestInAGroup / 2) count = left;
+    const std::span bin = bound.subspan(begin, count);
+    const double volume = volume_below(group, bin.back().first, reach);
+    group.energies.push_back(bin.back().first);
+    group.densities.push_back(
+        likeliest_density(bodies, background, bin, std::max(volume - volume_before, kLeastVolume)));
+    volume_before = volume;
+    begin += count;
+  }
+}
+
+double density_of_energy(const GroupModel& group, double energy) {
+  if (group.energies.empty()) return 0;
+  return group
+      .densities[std::lower_bound(group.energies.begin(), group.energies.end() - 1, energy) - group.energies.begin()];
+}
+
+}  // namespace
+
+std::vector<Body> bodies_of(const Physics& physics, const Particles& particles) {
+  std::vector<Body> bodies(particles.size());
+  for (size_t i = 0; i < bodies.size(); ++i) {
+    bodies[i] = {position_of(physics.grid, particles, i), {}, particles.mass[i], physics.softening[particles.type[i]]};
+    for (int axis = 0; axis < 3; ++axis) bodies[i].velocity[axis] = physics.grid.velocity(particles.velocity[axis][i]);
+  }
+  return bodies;
+}
+
+double GroupModel::potential_at(double radius) const {
+  if (!(radius < radii.back())) return potentials.back() * radii.back() / radius;
+  const size_t outer = std::upper_bound(radii.begin() + 1, radii.end() - 1, radius) - radii.begin();
+  const double share = (radius - radii[outer - 1]) / (radii[outer] - radii[outer - 1]);
+  return potentials[outer - 1] + share * (potentials[outer] - potentials[outer - 1]);
+}
+
+double GroupModel::energy_of(const Body& body) const {
+  return squared_distance(body.velocity, velocity) / 2 +
+         potential_at(std::sqrt(squared_distance(body.position, centre)));
+}
+
+double GroupModel::density_at(const Body& body) const {
+  const double squared_radius = squared_distance(body.position, centre);
+  const double kinetic = squared_distance(body.velocity, velocity) / 2;
+  if (squared_radius > reach * reach || kinetic > -kDepthMargin * potentials.front()) return 0;
+  const double potential = potential_at(std::sqrt(squared_radius));
+  return kinetic < -kDepthMargin * potential ? density_of_energy(*this, kinetic + potential) : 0;
+}
+
+double GroupModel::top_speed() const { return std::sqrt(-2 * kDepthMargin * potentials.front()); }
+
+bool GroupModel::overlaps(const GroupModel& other) const {
+  return std::sqrt(squared_distance(centre, other.centre)) < reach + other.reach &&
+         std::sqrt(squared_distance(velocity, other.velocity)) < top_speed() + other.top_speed();
+}
+
+bool GroupModel::coincides_with(const GroupModel& other) const {
+  constexpr double kOfTheLarger = 0.25;
+  const auto is_within = [](const Vector& a, const Vector& b, double one, double another) {
+    return std::sqrt(squared_distance(a, b)) <= std::min(one, another) + kOfTheLarger * std::max(one, another);
+  };
+  return is_within(centre, other.centre, core_radius, other.core_radius) &&
+         is_within(velocity, other.velocity, dispersion, other.dispersion);
+}
+
+bool has_best_claim(const GroupModel& group, std::span<const GroupModel> rivals, const Body& body) {
+  const double density = group.density_at(body);
+  return density > 0 &&
+         std::ranges::all_of(rivals, [&](const GroupModel& rival) { return rival.density_at(body) < density; });
+}
+
+std::optional<GroupModel> unbind_roughly(double G, std::span<const Body> bodies, std::vector<uint32_t>& members,
+                                         Vector centre) {
+  constexpr int kRoundsToCentre = 3;
+  for (int round = 1; members.size() >= kFewestInAGroup; ++round) {
+    GroupModel group = shape_of(G, bodies, members, centre);
+    centre = group.centre;
+    if (round < kRoundsToCentre) continue;
+    const size_t removed = std::erase_if(members, [&](uint32_t i) { return group.energy_of(bodies[i]) >= 0; });
+    if (removed <= members.size() / 64 && members.size() >= kFewestInAGroup) return group;
+  }
+  return std::nullopt;
+}
+
+std::optional<GroupModel> fit_group(double G, std::vector<Body> bodies, GroupModel group,
+                                    std::span<const GroupModel> rivals) {
+  std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
+  std::vector<double> background(bodies.size()), strongest(bodies.size());
+  for (const GroupModel& rival : rivals) {
+    give_way();
+    for (size_t i = 0; i < bodies.size(); ++i) {
+      const double density = rival.density_at(bodies[i]);
+      background[i] += density;
+      strongest[i] = std::max(strongest[i], density);
+    }
+  }
+  const double reach = group.reach;
+  for (int round = 0; round < kMaxRounds; ++round) {
+    std::vector<Keyed> bound;
+    for (uint32_t i = 0; i < bodies.size(); ++i) {
+      if (const double energy = group.energy_of(bodies[i]); energy < 0) bound.emplace_back(energy, i);
+    }
+    std::ranges::sort(bound);
+    tabulate_densities(bodies, background, bound, reach, group);
+    std::vector<uint32_t> members;
+    for (const auto& [energy, i] : bound) {
+      if (density_of_energy(group, energy) > strongest[i]) members.push_back(i);
+    }
+    if (members.size() < kFewestInAGroup) return std::nullopt;
+    GroupModel next = shape_of(G, bodies, members, group.centre);
+    const bool has_settled =
+        std::abs(next.mass - group.mass) <= kSettledWithin * group.mass &&
+        std::sqrt(squared_distance(next.centre, group.centre)) <= 10 * kSettledWithin * next.core_radius;
+    if ((has_settled && round > 0) || round == kMaxRounds - 1) break;
+    group = std::move(next);
+  }
+  return group;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,66 @@
+// A group is a self-bound system of particles, such as a galaxy or one of its satellites. Its model is spherical and
+// isotropic: a potential that depends on the radius, and a density in phase space that depends on the energy.
+//
+// A particle may be bound to several groups. It belongs to the one whose model is densest at its position and velocity.
+// That keeps a host's slow particles out of its satellites. journal/catalogue-of-groups.md has the trials.
+//
+// These are pure functions. They give the same bits on every machine, if their input comes in the same order.
+#pragma once
+
+#include <optional>
+
+#include "dynamics/neighbours.h"
+
+namespace driftwell {
+
+// A particle, in the user's units.
+struct Body {
+  Vector position{};
+  Vector velocity{};
+  double mass = 0;
+  double softening = 0;
+};
+std::vector<Body> bodies_of(const Physics& physics, const Particles& particles);
+
+constexpr size_t kFewestInAGroup = 16;
+
+struct GroupModel {
+  Vector centre{};
+  Vector velocity{};
+  double mass = 0;
+  double half_mass_radius = 0;
+  double core_radius = 0;  // It holds the particles that give the centre.
+  double dispersion = 0;   // Their root mean square speed.
+  double reach = 0;        // No particle beyond this radius belongs to it.
+  // The potential at rising radii, from 0 to the outermost member's.
+  std::vector<double> radii;
+  std::vector<double> potentials;
+  // The mass in a unit of phase space, up to each of these rising energies. The last holds for higher ones too.
+  std::vector<double> energies;
+  std::vector<double> densities;
+
+  double potential_at(double radius) const;
+  double energy_of(const Body& body) const;
+  // It is positive a little beyond the energy 0, since the true potential may be deeper than the spherical one.
+  double density_at(const Body& body) const;
+  // No faster particle has a density.
+  double top_speed() const;
+  bool overlaps(const GroupModel& other) const;
+  // Whether the two have one centre and one velocity, as far as their cores can tell.
+  bool coincides_with(const GroupModel& other) const;
+};
+
+// Whether the group is denser there than each of its rivals.
+bool has_best_claim(const GroupModel& group, std::span<const GroupModel> rivals, const Body& body);
+
+// Removes the bodies that are not bound in their spherical potential about `centre`, which moves to the densest place
+// nearby. Returns a model without densities, or nothing if too few are left. All bodies need mass.
+std::optional<GroupModel> unbind_roughly(double G, std::span<const Body> bodies, std::vector<uint32_t>& members,
+                                         Vector centre);
+
+// Fits the model to the bodies around it, of which the rivals explain their part. It may grow, up to its reach, and
+// gets a new reach. Returns nothing if it dissolves.
+std::optional<GroupModel> fit_group(double G, std::vector<Body> bodies, GroupModel group,
+                                    std::span<const GroupModel> rivals);
+
+}  // namespace driftwell

@@ -1,0 +1,143 @@
+#include "dynamics/groups/seeds.h"
+
+#include "base/give_way.h"
+
+namespace driftwell {
+namespace {
+
+// So many bodies have one probe between them, which gives a system of 100 a dozen.
+constexpr size_t kBodiesPerProbe = 8;
+// A probe's companions are those of its neighbours in space that are nearest to it in velocity.
+constexpr size_t kNeighbours = 64;
+constexpr size_t kCompanions = 8;
+// The binding of the companions is G M / (r u^2). It is about 0.3 in a system of 100 bodies, 0.07 in a quarter of one,
+// and falls as N^(-2/3) in a larger one.
+constexpr double kLeastBinding = 0.04;
+constexpr double kSpeedsInAWindow = 2.5;
+// A piece of an even, cold medium is bound too. It has half of its mass within 0.79 of its radius, or 0.71 in a sheet.
+constexpr double kWidestHalfMass = 0.6;
+
+using Found = PointTree::Found;
+
+struct Probe {
+  uint32_t body = 0;
+  double binding = 0;
+  double density = 0;        // In phase space, apart from a constant.
+  double squared_speed = 0;  // Of the farthest companion.
+  Vector velocity{};         // The mean of the companions.
+};
+
+Probe probe_at(double G, std::span<const Body> bodies, uint32_t body, std::span<const Found> neighbours) {
+  Probe best{.body = body};
+  std::array<Found, kCompanions> companions;  // Sorted, with their squared speeds.
+  companions.fill({INFINITY, 0});
+  for (size_t count = 1; count <= neighbours.size(); ++count) {
+    const auto [squared_radius, index] = neighbours[count - 1];
+    Found next{squared_distance(bodies[index].velocity, bodies[body].velocity), index};
+    for (size_t k = 0; k < kCompanions && next < companions.back(); ++k) {
+      if (next < companions[k]) std::swap(next, companions[k]);
+    }
+    if (count % (2 * kCompanions) != 0) continue;
+    Probe probe{.body = body, .squared_speed = companions.back().first};
+    double mass = 0;
+    for (const auto& [squared_speed, i] : companions) {
+      mass += bodies[i].mass;
+      for (int axis = 0; axis < 3; ++axis) probe.velocity[axis] += bodies[i].velocity[axis] / kCompanions;
+    }
+    const double radius = std::max(std::sqrt(squared_radius), bodies[body].softening);
+    probe.squared_speed = std::max(probe.squared_speed, G * mass / radius);  // So a cold clump has the binding 1.
+    probe.binding = G * mass / (radius * probe.squared_speed);
+    const double size = radius * std::sqrt(probe.squared_speed);
+    probe.density = mass / (size * size * size);
+    if (probe.binding > best.binding) best = probe;
+  }
+  return best;
+}
+
+class SeedSearch {
+ public:
+  SeedSearch(double G, std::span<const Body> bodies, const Vector& low, const Vector& high)
+      : G_(G), bodies_(bodies), low_(low), high_(high), tree_(positions_of(bodies)), is_tried_(bodies.size()) {}
+
+  std::vector<GroupModel> run() {
+    std::vector<Probe> probes;
+    for (size_t place = 0; place < bodies_.size(); place += kBodiesPerProbe) {
+      give_way();
+      const uint32_t body = tree_.point_at(place);
+      tree_.find_nearest(bodies_[body].position, kNeighbours, nearest_);
+      if (const Probe probe = probe_at(G_, bodies_, body, nearest_); probe.binding >= kLeastBinding)
+        probes.push_back(probe);
+    }
+    std::ranges::stable_sort(probes, std::greater(), &Probe::density);
+    std::vector<GroupModel> seeds;
+    for (const Probe& probe : probes) {
+      if (is_tried_[probe.body]) continue;
+      if (std::optional<GroupModel> seed = seed_at(probe)) seeds.push_back(std::move(*seed));
+    }
+    return seeds;
+  }
+
+ private:
+  static std::vector<Vector> positions_of(std::span<const Body> bodies) {
+    std::vector<Vector> positions(bodies.size());
+    std::ranges::transform(bodies, positions.begin(), &Body::position);
+    return positions;
+  }
+
+  // Those of the nearest bodies that move with the probe.
+  std::vector<uint32_t> window_about(const Probe& probe, size_t count) {
+    tree_.find_nearest(bodies_[probe.body].position, count, nearest_);
+    std::vector<uint32_t> window;
+    for (const auto& [squared_radius, i] : nearest_) {
+      const double squared_speed = squared_distance(bodies_[i].velocity, probe.velocity);
+      if (squared_speed <= kSpeedsInAWindow * kSpeedsInAWindow * probe.squared_speed) window.push_back(i);
+    }
+    return window;
+  }
+
+  // Unbinds ever more of the probe's neighbours. The fewest that suffice are least likely to take in another system.
+  std::optional<GroupModel> seed_at(const Probe& probe) {
+    const Vector& place = bodies_[probe.body].position;
+    double room = INFINITY;
+    for (int axis = 0; axis < 3; ++axis) room = std::min({room, place[axis] - low_[axis], high_[axis] - place[axis]});
+    bool lies_across = false;
+    for (size_t count = kNeighbours; count <= kMostInASeed; count *= 2) {
+      std::vector<uint32_t> members = window_about(probe, count);
+      const double radius = count < bodies_.size() ? std::sqrt(nearest_.back().first) : INFINITY;
+      if (count == kNeighbours) {
+        lies_across = radius > room;
+        for (const uint32_t i : std::span(members).first(std::min(members.size(), kFewestInAGroup)))
+          is_tried_[i] = true;
+      }
+      std::optional<GroupModel> seed = unbind_roughly(G_, bodies_, members, place);
+      if (!seed) continue;
+      const bool is_concentrated = seed->half_mass_radius <= kWidestHalfMass * radius;
+      if (is_concentrated || count == kNeighbours) {
+        for (const uint32_t i : members) is_tried_[i] = true;
+      }
+      if (is_concentrated) return seed;
+      lies_across = false;
+    }
+    if (!lies_across) return std::nullopt;
+    constexpr double kPiecesAcrossSides = 4;
+    std::vector<uint32_t> members = window_about(probe, kNeighbours);
+    return unbind_roughly(kPiecesAcrossSides * G_, bodies_, members, place);
+  }
+
+  const double G_;
+  const std::span<const Body> bodies_;
+  const Vector low_;
+  const Vector high_;
+  const PointTree tree_;
+  std::vector<bool> is_tried_;
+  std::vector<Found> nearest_;
+};
+
+}  // namespace
+
+std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies, const Vector& low, const Vector& high) {
+  std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
+  return G > 0 ? SeedSearch(G, bodies, low, high).run() : std::vector<GroupModel>();
+}
+
+}  // namespace driftwell

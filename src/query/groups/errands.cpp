@@ -1,0 +1,239 @@
+#include "query/groups/errands.h"
+
+#include <random>
+
+#include "dynamics/groups/seeds.h"
+#include "dynamics/unbinding.h"
+#include "query/answers/samples.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kSampleToFit = 12'000;
+constexpr uint64_t kSampleToMeasure = 60'000;
+constexpr size_t kTracers = 48;
+constexpr int kMaxUnbindingRounds = 100;
+// What a particle costs in each kind of work, in the items of StepReader::compute.
+constexpr uint64_t kItemsToSearch = 30, kItemsToFit = 50, kItemsInForce = 8;
+
+constexpr size_t kMaxErrandsOfAServer = 3;
+constexpr size_t kMaxServers = 128;  // Each takes a thread on the front server.
+constexpr Duration kErrandTimeout = 60s;
+
+pb::GroupFindings search_box(StepReader& reader, const pb::GroupErrand& errand) {
+  if (errand.box_size() != 6 || !(errand.share() > 0)) throw DataError("an errand is malformed");
+  pb::Selection selection;
+  *selection.mutable_box() = errand.box();
+  thin(selection, errand.share());
+  std::vector<Bytes> packed;
+  uint64_t count = 0;
+  const auto check_total = [&](uint64_t total) {
+    count = total;
+    if (total > kMaxParticlesOfAnErrand)
+      throw HttpError(413, "{} particles lie too close together to be searched for groups", total);
+  };
+  reader.pick(selection, {}, check_total,
+              [&](std::span<const Bytes> batch) { packed.insert(packed.end(), batch.begin(), batch.end()); });
+
+  pb::GroupFindings findings;
+  reader.compute(kItemsToSearch * count, [&] {
+    Particles particles;
+    for (const Bytes& part : std::exchange(packed, {})) particles.append(unpack(part));
+    std::vector<Body> bodies = bodies_of(reader.physics(), sorted_by_id(std::exchange(particles, {})));
+    for (Body& body : bodies) body.mass /= errand.share();
+    const Vector low{errand.box(0), errand.box(1), errand.box(2)}, high{errand.box(3), errand.box(4), errand.box(5)};
+    for (const GroupModel& seed : find_seeds(reader.physics().G, std::move(bodies), low, high))
+      *findings.add_models() = to_wire(seed);
+  });
+  return findings;
+}
+
+pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
+  if (errand.kind() == pb::GroupErrand::SEEDS) return search_box(reader, errand);
+  const GroupModel model = from_wire(errand.model());
+  std::vector<GroupModel> rivals;
+  for (const pb::GroupModel& rival : errand.rivals()) rivals.push_back(from_wire(rival));
+  if (errand.kind() == pb::GroupErrand::MEASURE) return measure_group(reader, model, rivals).findings;
+
+  const pb::Selection around = surroundings_of(model);
+  const Particles sample = draw_weighted_sample(reader, around, count_types(reader, around), kSampleToFit).particles;
+  pb::GroupFindings findings;
+  reader.compute(kItemsToFit * sample.size(), [&] {
+    const auto fitted = fit_group(reader.physics().G, bodies_of(reader.physics(), sample), model, rivals);
+    if (fitted) *findings.add_models() = to_wire(*fitted);
+  });
+  return findings;
+}
+
+double half_mass_radius(const Grid& grid, const Particles& members, const Vector& centre, double mass) {
+  std::vector<std::pair<double, double>> shells;
+  for (size_t i = 0; i < members.size(); ++i)
+    shells.emplace_back(squared_distance(position_of(grid, members, i), centre), members.mass[i]);
+  std::ranges::sort(shells);
+  double within = 0;
+  for (const auto& [squared_radius, its_mass] : shells) {
+    within += its_mass;
+    if (within >= mass / 2) return std::sqrt(squared_radius);
+  }
+  return 0;
+}
+
+}  // namespace
+
+pb::GroupModel to_wire(const GroupModel& model) {
+  pb::GroupModel message;
+  const auto assign = [](auto* field, const auto& values) { field->Assign(values.begin(), values.end()); };
+  assign(message.mutable_centre(), model.centre);
+  assign(message.mutable_velocity(), model.velocity);
+  message.set_mass(model.mass);
+  message.set_half_mass_radius(model.half_mass_radius);
+  message.set_core_radius(model.core_radius);
+  message.set_dispersion(model.dispersion);
+  message.set_reach(model.reach);
+  assign(message.mutable_radii(), model.radii);
+  assign(message.mutable_potentials(), model.potentials);
+  assign(message.mutable_energies(), model.energies);
+  assign(message.mutable_densities(), model.densities);
+  return message;
+}
+
+GroupModel from_wire(const pb::GroupModel& message) {
+  constexpr double kLeastRadius = 1e-200;
+  if (message.centre_size() != 3 || message.velocity_size() != 3 || message.radii_size() < 2 ||
+      !(message.radii(1) > kLeastRadius) || !(message.mass() > 0) ||
+      message.radii_size() != message.potentials_size() || message.energies_size() != message.densities_size()) {
+    throw DataError("the model of a group is malformed");
+  }
+  const auto listed = [](const auto& field) { return std::vector(field.begin(), field.end()); };
+  return {.centre = {message.centre(0), message.centre(1), message.centre(2)},
+          .velocity = {message.velocity(0), message.velocity(1), message.velocity(2)},
+          .mass = message.mass(),
+          .half_mass_radius = message.half_mass_radius(),
+          .core_radius = message.core_radius(),
+          .dispersion = message.dispersion(),
+          .reach = message.reach(),
+          .radii = listed(message.radii()),
+          .potentials = listed(message.potentials()),
+          .energies = listed(message.energies()),
+          .densities = listed(message.densities())};
+}
+
+pb::Selection surroundings_of(const GroupModel& model) {
+  pb::Selection selection;
+  selection.mutable_centre()->Assign(model.centre.begin(), model.centre.end());
+  selection.mutable_velocity()->Assign(model.velocity.begin(), model.velocity.end());
+  *selection.mutable_sphere() = selection.centre();
+  selection.add_sphere(model.reach);
+  pb::Selection::Cut& cut = *selection.add_cuts();
+  cut.set_quantity(pb::QUANTITY_SPEED);
+  cut.set_high(model.top_speed());
+  return selection;
+}
+
+Measurement measure_group(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals) {
+  const pb::Selection around = surroundings_of(model);
+  const Cells types = count_types(reader, around);
+  const WeightedSample sample = draw_weighted_sample(reader, around, types, kSampleToMeasure);
+  Particles claimed;
+  reader.compute(kItemsInForce * sample.particles.size(), [&] {
+    const std::vector<Body> bodies = bodies_of(reader.physics(), sample.particles);
+    for (size_t i = 0; i < bodies.size(); ++i) {
+      if (has_best_claim(model, rivals, bodies[i])) claimed.push_back(sample.particles.get(i));
+    }
+  });
+  Unbinding unbinding(reader.physics(), std::move(claimed), model.centre);
+  for (int round = 0; round < kMaxUnbindingRounds && !unbinding.finished(); ++round) {
+    reader.compute(kItemsInForce * unbinding.remaining().size(), [&] { unbinding.run_round(); });
+  }
+  const Particles& members = unbinding.remaining();
+  if (members.empty()) return {};
+
+  GroupModel measured = model;
+  measured.centre = unbinding.centre();
+  measured.velocity = unbinding.velocity();
+  measured.mass = 0;
+  std::array<double, kTypes> sampled{};
+  for (const uint8_t type : sample.particles.type) ++sampled[type];
+  pb::GroupFindings findings;
+  findings.mutable_type_masses()->Resize(kTypes, 0);
+  for (size_t i = 0; i < members.size(); ++i) {
+    const uint8_t type = members.type[i];
+    measured.mass += members.mass[i];
+    findings.set_type_masses(type, findings.type_masses(type) + members.mass[i]);
+    findings.set_count(findings.count() + static_cast<double>(types.count(type)) / sampled[type]);
+  }
+  measured.half_mass_radius = half_mass_radius(reader.physics().grid, members, measured.centre, measured.mass);
+  *findings.add_models() = to_wire(measured);
+  findings.set_is_exact(sample.is_whole);
+  std::vector<uint64_t> shuffled = members.id;
+  std::ranges::sort(shuffled, {}, [](uint64_t id) { return sample_hash(id, 0); });
+  shuffled.resize(std::min(shuffled.size(), kTracers));
+  findings.mutable_tracers()->Assign(shuffled.begin(), shuffled.end());
+  return {findings, members.id};
+}
+
+GroupErrands::GroupErrands(const PoolAccess& pool, net::Rpc& rpc) : calls_(pool.watch.threads(), kMaxErrandsOfAServer) {
+  rpc.serve(pb::METHOD_GROUP_ERRAND, [this, &pool](const net::Request& request, const net::Responder& responder) {
+    const auto errand = parse<pb::GroupErrand>(*request.body);
+    const Asker asker{errand.user()};
+    request.cancellation->on_cancel([asker] { asker.cancellation->cancel(); });
+    calls_.answer(responder, [&pool, errand, asker] {
+      StepReader reader(pool.for_run(errand.run()), errand.run(), std::to_string(errand.step()), asker,
+                        StepReader::Purpose::passing);
+      reader.set_urgency(pb::QueryTask::WIDE);
+      Bytes findings;
+      run_serially([&] { findings = do_errand(reader, errand).SerializeAsString(); });
+      pool.engine.charge(WorkClass::answering, pool.engine.thread_cpu_time(), findings.size());
+      return findings;
+    });
+  });
+}
+
+std::vector<pb::GroupFindings> GroupErrands::run(StepReader& reader, std::vector<pb::GroupErrand> errands) {
+  for (pb::GroupErrand& errand : errands) {
+    errand.set_run(reader.pool().run);
+    errand.set_step(reader.step().value);
+    errand.set_user(reader.asker().user);
+  }
+  const PoolAccess& pool = reader.pool();
+  const std::shared_ptr<Cancellation> cancellation = reader.asker().cancellation;
+  std::vector<SharedBytes> responses(errands.size());
+  std::atomic<size_t> next = 1;  // The first is this server's.
+  // A server that fails gets no more, and this one does what it has left undone.
+  const auto send_to = [&](ServerId server) {
+    try {
+      for (size_t index = next++; index < errands.size(); index = next++) {
+        responses[index] = pool.engine.call(server, pb::METHOD_GROUP_ERRAND, share(errands[index].SerializeAsString()),
+                                            kErrandTimeout, *cancellation);
+        if (!responses[index]) return;
+      }
+    } catch (const Error&) {
+      return;  // The client has gone or the server stops, which the caller's own work finds out too.
+    }
+  };
+  const auto do_here = [&](size_t index) {
+    responses[index] = share(do_errand(reader, errands[index]).SerializeAsString());
+  };
+  if (!errands.empty()) {
+    const ViewPtr view = pool.watch.view();
+    net::TreeTargets others = targets_of(*view, Audience::working), chosen;
+    others.erase(view->self);
+    std::ranges::sample(others, std::inserter(chosen, chosen.end()), std::min(errands.size() - 1, kMaxServers),
+                        std::mt19937_64(pool.commands.new_run_id()));
+    std::vector<Threads::Handle> threads;
+    const std::shared_ptr<void> end_early(nullptr, [&](void*) { next = errands.size(); });
+    for (const auto& target : chosen) threads.push_back(pool.watch.threads().start([&] { send_to(target.first); }));
+    for (size_t index = 0; index < errands.size(); index = next++) do_here(index);
+  }
+  std::vector<pb::GroupFindings> findings;
+  for (size_t index = 0; index < errands.size(); ++index) {
+    if (!responses[index]) do_here(index);
+    findings.push_back(parse<pb::GroupFindings>(*responses[index]));
+  }
+  return findings;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,42 @@
+// The pieces of work on a catalogue of groups. Each reads a bounded number of particles through the query engine and
+// works on them in memory. It depends only on its step, so the front server deals them out to whichever servers answer.
+#pragma once
+
+#include "dynamics/groups/group_model.h"
+#include "proto/groups.pb.h"
+#include "query/answers/step_reader.h"
+#include "query/background.h"
+
+namespace driftwell {
+
+// A box may have more than was planned, if many particles lie at one place.
+constexpr uint64_t kMaxParticlesOfAnErrand = 1'500'000;
+
+pb::GroupModel to_wire(const GroupModel& model);
+// Throws DataError.
+GroupModel from_wire(const pb::GroupModel& message);
+
+// All the particles at which the model has a density.
+pb::Selection surroundings_of(const GroupModel& model);
+
+struct Measurement {
+  pb::GroupFindings findings;
+  std::vector<uint64_t> ids;  // Of the members in its sample.
+};
+// What the errand MEASURE does.
+Measurement measure_group(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals);
+
+// Make it before the loop runs, and destroy it after the watch has stopped.
+class GroupErrands {
+ public:
+  // Serves METHOD_GROUP_ERRAND. Keeps the reference.
+  GroupErrands(const PoolAccess& pool, net::Rpc& rpc);
+
+  // Returns their findings in the same order. Blocks, and throws as the reader does.
+  static std::vector<pb::GroupFindings> run(StepReader& reader, std::vector<pb::GroupErrand> errands);
+
+ private:
+  BackgroundCalls calls_;
+};
+
+}  // namespace driftwell

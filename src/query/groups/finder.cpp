@@ -1,0 +1,197 @@
+#include "query/groups/finder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "dynamics/groups/seeds.h"
+#include "query/answers/samples.h"
+
+namespace driftwell {
+namespace {
+
+using Errand = pb::GroupErrand;
+using Box = std::array<double, 6>;
+
+constexpr double kThinning = 8;
+// A box takes about a tenth of a second and 20 MB. A very large run gets larger ones, so that the plan's sample fits.
+constexpr double kUsualInABox = 120'000, kMostInABox = 600'000;
+constexpr double kMaxBoxes = 20'000;
+constexpr double kSampledInABox = 32;
+constexpr size_t kMaxGroups = 5000;  // Each is compared with each, and a host's errand carries all of its satellites.
+constexpr int kMaxRounds = 12;
+constexpr double kSettledMass = 0.02, kSettledReach = 1.5;
+
+// Divides the box so that each of its parts has as many of the points.
+void divide(Box box, std::span<Vector> points, size_t parts, std::vector<Box>& boxes) {
+  if (parts == 1 || points.size() < parts) return boxes.push_back(box);
+  const auto quantile = [&](int axis, size_t place) {
+    std::ranges::nth_element(points, points.begin() + static_cast<ptrdiff_t>(place), {},
+                             [axis](const Vector& point) { return std::pair(point[axis], point); });
+    return points[place][axis];
+  };
+  Vector spread{};
+  for (int axis = 0; axis < 3; ++axis) {
+    spread[axis] = quantile(axis, points.size() * 7 / 8);
+    spread[axis] -= quantile(axis, points.size() / 8);
+  }
+  const auto axis = static_cast<int>(std::ranges::max_element(spread) - spread.begin());
+  const size_t below = points.size() * (parts / 2) / parts;
+  Box lower = box;
+  box[axis] = lower[3 + axis] = quantile(axis, below);
+  divide(lower, points.first(below), parts / 2, boxes);
+  divide(box, points.subspan(below), parts - parts / 2, boxes);
+}
+
+// The thinnest sample comes first.
+std::vector<Errand> plan_search(StepReader& reader) {
+  const auto count = static_cast<double>(reader.commit().tally().count());
+  const double in_a_box = std::max(kUsualInABox, count / kMaxBoxes);
+  if (in_a_box > kMostInABox)
+    throw HttpError(413, "a catalogue can be made of at most {:.2g} particles", kMostInABox * kMaxBoxes);
+  std::vector<Vector> points;
+  if (count > in_a_box) {
+    const auto wanted = static_cast<uint64_t>(kSampledInABox * std::max(count / in_a_box, kSampledInABox));
+    const Particles sample = draw_sample(reader, {}, wanted, positions_only());
+    for (size_t i = 0; i < sample.size(); ++i) points.push_back(position_of(reader.physics().grid, sample, i));
+  }
+  std::vector<double> shares{1};
+  while (shares.front() * count > kMostInASeed) shares.insert(shares.begin(), shares.front() / kThinning);
+  std::vector<Errand> errands;
+  for (const double share : shares) {
+    constexpr uint64_t kItemsToDivide = 30;
+    std::vector<Box> boxes;
+    reader.compute(kItemsToDivide * points.size(), [&] {
+      divide({-INFINITY, -INFINITY, -INFINITY, INFINITY, INFINITY, INFINITY}, points,
+             static_cast<size_t>(std::ceil(share * count / in_a_box)), boxes);
+    });
+    for (const Box& box : boxes) {
+      errands.emplace_back().mutable_box()->Assign(box.begin(), box.end());
+      errands.back().set_share(share);
+    }
+  }
+  return errands;
+}
+
+// Models that compete for the particles.
+class Field {
+ public:
+  explicit Field(StepReader& reader) : reader_(reader) {}
+
+  void sow(GroupModel seed) {
+    if (is_taken(growths_, seed)) return;
+    if (growths_.size() == kMaxGroups)
+      throw HttpError(413, "this step has more than {} clumps, which is too many for a catalogue", kMaxGroups);
+    growths_.push_back({std::move(seed)});
+  }
+
+  void grow() {
+    for (int round = 0; round < kMaxRounds && !std::ranges::all_of(growths_, &Growth::has_settled); ++round) fit_once();
+    for (Growth& growth : growths_) growth.has_settled = true;
+  }
+
+  StepGroups harvest() {
+    std::vector<Errand> errands;
+    for (const Growth& growth : growths_) errands.push_back(errand_for(growth, Errand::MEASURE));
+    std::vector<pb::GroupFindings> findings = GroupErrands::run(reader_, std::move(errands));
+    StepGroups found;
+    for (size_t index = 0; index < findings.size(); ++index) {
+      if (findings[index].models().empty()) {
+        found.dissolved.push_back(growths_[index].model);
+        continue;
+      }
+      if (findings[index].type_masses_size() != kTypes) throw DataError("the measurement of a group is malformed");
+      found.groups.push_back({growths_[index].model, from_wire(findings[index].models(0)), findings[index]});
+      found.groups.back().findings.clear_models();
+    }
+    std::ranges::stable_sort(found.groups, std::greater(), [](const Group& group) { return group.measured.mass; });
+    return found;
+  }
+
+ private:
+  struct Growth {
+    GroupModel model;
+    bool has_settled = false;
+  };
+
+  static bool is_taken(std::span<const Growth> growths, const GroupModel& model) {
+    return std::ranges::any_of(growths, [&](const Growth& other) { return other.model.coincides_with(model); });
+  }
+
+  Errand errand_for(const Growth& growth, Errand::Kind kind) const {
+    Errand errand;
+    errand.set_kind(kind);
+    *errand.mutable_model() = to_wire(growth.model);
+    for (const Growth& other : growths_) {
+      if (&other != &growth && !other.model.densities.empty() && other.model.overlaps(growth.model))
+        *errand.add_rivals() = to_wire(other.model);
+    }
+    return errand;
+  }
+
+  void fit_once() {
+    std::vector<Errand> errands;
+    for (const Growth& growth : growths_) {
+      if (!growth.has_settled) errands.push_back(errand_for(growth, Errand::FIT));
+    }
+    spdlog::debug("A catalogue fits {} of its {} models", errands.size(), growths_.size());
+    const std::vector<pb::GroupFindings> findings = GroupErrands::run(reader_, std::move(errands));
+
+    std::vector<Growth> fitted;
+    std::vector<std::pair<GroupModel, double>> changes;  // Each with the mass that it has gained or lost.
+    auto next = findings.begin();
+    for (Growth& growth : std::exchange(growths_, {})) {
+      if (growth.has_settled) {
+        fitted.push_back(std::move(growth));
+      } else if (const pb::GroupFindings& found = *next++; found.models().empty()) {
+        if (!growth.model.densities.empty()) changes.emplace_back(growth.model, growth.model.mass);
+      } else {
+        const GroupModel model = from_wire(found.models(0));
+        changes.emplace_back(model, std::abs(model.mass - (growth.model.densities.empty() ? 0 : growth.model.mass)));
+        fitted.push_back({model, model.reach < kSettledReach * growth.model.reach});
+      }
+    }
+    std::ranges::stable_sort(fitted, std::greater(), [](const Growth& growth) { return growth.model.mass; });
+    for (Growth& growth : fitted) {
+      if (is_taken(growths_, growth.model)) {
+        changes.emplace_back(growth.model, growth.model.mass);
+      } else {
+        growths_.push_back(std::move(growth));
+      }
+    }
+    // A change matters to a rival if it is large for both.
+    for (const auto& [changed, mass] : changes) {
+      for (Growth& growth : growths_) {
+        if (mass > kSettledMass * std::max(changed.mass, growth.model.mass) && changed.overlaps(growth.model))
+          growth.has_settled = false;
+      }
+    }
+  }
+
+  StepReader& reader_;
+  std::vector<Growth> growths_;
+};
+
+}  // namespace
+
+std::vector<GroupModel> StepGroups::rivals_of(const Group& group) const {
+  std::vector<GroupModel> rivals = dissolved;
+  for (const Group& other : groups) {
+    if (&other != &group) rivals.push_back(other.model);
+  }
+  std::erase_if(rivals, [&](const GroupModel& rival) { return !rival.overlaps(group.model); });
+  return rivals;
+}
+
+StepGroups find_groups(StepReader& reader) {
+  const std::vector<Errand> search = plan_search(reader);
+  spdlog::debug("A catalogue searches {} boxes", search.size());
+  const std::vector<pb::GroupFindings> seeds = GroupErrands::run(reader, search);
+  Field field(reader);
+  for (size_t index = 0; index < search.size(); ++index) {
+    for (const pb::GroupModel& seed : seeds[index].models()) field.sow(from_wire(seed));
+    if (index + 1 == search.size() || search[index + 1].share() != search[index].share()) field.grow();
+  }
+  spdlog::debug("A catalogue measures its groups");
+  return field.harvest();
+}
+
+}  // namespace driftwell

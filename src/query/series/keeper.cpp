@@ -1,0 +1,326 @@
+#include "query/series/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/consensus/revocations.h"
+#include "env/own_files.h"
+#include "query/series/frame_walk.h"
+#include "query/series/params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace series_params;
+namespace fs = std::filesystem;
+using State = pb::SeriesState;
+
+constexpr size_t kKeepers = 2;
+constexpr size_t kMaxCalls = 16;
+constexpr Duration kLongestCopying = 10s;  // For a client, who then asks again.
+constexpr Duration kTidyEvery = 3s;
+
+// The best of each lab come first, then the second best of each, and so on.
+std::vector<ServerId> ranking(const pb::ClusterConfig& config, SeriesId id) {
+  std::map<uint64_t, const pb::Server*> by_hash;
+  for (const pb::MemberEntry& member : config.members()) {
+    if (member.barred().empty()) by_hash[checksum(series_id_text(id) + member.server().name())] = &member.server();
+  }
+  std::map<std::string, size_t> of_lab;
+  std::multimap<size_t, ServerId> by_place;
+  for (const auto& [hash, server] : by_hash) by_place.emplace(of_lab[server->lab()]++, server_id(server->name()));
+  std::vector<ServerId> servers;
+  for (const auto& [place, server] : by_place) servers.push_back(server);
+  return servers;
+}
+
+}  // namespace
+
+SeriesKeeper::SeriesKeeper(const PoolAccess& pool, Room& room, OrderBook& orders, net::Rpc& rpc, fs::path folder,
+                           std::function<bool(const std::string&)> is_revoked_token)
+    : pool_(pool),
+      room_(room),
+      orders_(orders),
+      folder_(std::move(folder)),
+      is_revoked_token_(std::move(is_revoked_token)),
+      calls_(pool.watch.threads(), kMaxCalls),
+      thread_(pool.watch.threads().start([this] { keep_up(); })) {
+  rpc.serve(pb::METHOD_SERIES_ROWS, [this](const net::Request& request, const net::Responder& responder) {
+    calls_.answer(responder,
+                  [this, body = request.body] { return answer(parse<pb::SeriesRows>(*body)).SerializeAsString(); });
+  });
+}
+
+void SeriesKeeper::keep_up() {
+  while (!pool_.watch.stopped()) {
+    orders_.await_change(review_at_.empty() ? kCompareOrdersEvery : kReviewEvery / 2);
+    try {
+      if (const ViewPtr view = pool_.watch.view(); pool_.commands.is_following(*view)) review_all(*view);
+      orders_.keep_up();
+    } catch (const std::exception& error) {
+      spdlog::debug("The series will be compared later: {}", error.what());
+    }
+  }
+  for (auto& [id, computation] : computations_) computation.asker.cancellation->cancel();
+  computations_.clear();
+}
+
+void SeriesKeeper::review_all(const PoolView& view) {
+  const auto is_open = [&](SeriesId id) {
+    const SeriesOrder order = orders_.find(id);
+    return order.definition && order.state.stage() == State::OPEN;
+  };
+  std::erase_if(review_at_, [&](const auto& entry) { return !is_open(entry.first); });
+  std::erase_if(computations_, [](const auto& entry) { return entry.second.is_over.load(); });
+  for (auto& [id, computation] : computations_) {
+    if (!is_open(id) || computation.revocations != revocations_checksum(*view.config))
+      computation.asker.cancellation->cancel();
+  }
+  for (const SeriesOrder& order : orders_.undeleted()) {
+    try {
+      if (is_revoked_token_(order.definition->owner())) {
+        if (view.leader == view.self) orders_.publish_deletion(order.state);
+      } else if (order.state.stage() == State::OPEN) {
+        review(view, order);
+      }
+    } catch (const std::exception& error) {
+      spdlog::debug("Series {} will be reviewed later: {}", series_id_text(order.state.id()), error.what());
+    }
+  }
+  if (pool_.watch.now() >= tidy_at_) tidy(view.self);
+}
+
+void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
+  const SeriesId id = order.state.id();
+  const bool is_new = !review_at_.contains(id);
+  if (!is_new && pool_.watch.now() < review_at_[id]) return;
+  const std::vector<ServerId> servers = ranking(*view.config, id);
+  const ptrdiff_t rank = std::ranges::find(servers, view.self) - servers.begin();
+  review_at_[id] = pool_.watch.now() + std::max<ptrdiff_t>(rank * rank, 1) * kReviewEvery;
+  if (is_new && rank > 0) return;  // The order may not have reached the others yet.
+
+  std::vector<std::pair<ServerId, uint32_t>> before;  // Each with the number of its rows.
+  for (const ServerId server : std::span(servers).first(rank)) {
+    const auto found = before.size() < kKeepers ? call(server, id) : std::nullopt;
+    if (found && !found->is_unfit()) before.emplace_back(server, count_rows(found->held()));
+  }
+  const auto own = before.size() < kKeepers && rank < std::ssize(servers) ? call(view.self, id) : std::nullopt;
+  const bool is_keeper = own && !own->is_unfit();
+  if (computations_.contains(id) && !(is_keeper && before.empty())) computations_[id].asker.cancellation->cancel();
+  if (!is_keeper) return;
+  review_at_[id] = pool_.watch.now() + kReviewEvery;
+
+  const std::shared_ptr<RowFile> rows = rows_of(order);
+  if (before.empty()) {
+    if (computations_.contains(id) || rows->is_whole()) return;
+    Computation& computation = computations_[id];
+    computation.asker.user = order.definition->owner();
+    computation.revocations = rows->salt();
+    computation.thread = pool_.watch.threads().start([this, order, &computation] {
+      try {
+        compute(order, computation.asker);
+      } catch (const std::exception& error) {
+        note_waiting(order.state.id(), error.what());
+      }
+      computation.is_over = true;
+    });
+    return;
+  }
+  const auto [computer, its_rows] = before.front();
+  if (its_rows != count_rows(own->held())) copy_from(computer, id, *rows, kReviewEvery);
+  if (its_rows < order.definition->rows() || !rows->is_whole()) return;
+  State whole = order.state;
+  whole.set_stage(State::WHOLE);
+  whole.clear_keepers();
+  whole.add_keepers(computer);
+  whole.add_keepers(view.self);
+  orders_.publish(whole);
+}
+
+void SeriesKeeper::compute(const SeriesOrder& order, const Asker& asker) {
+  const SeriesId id = order.state.id();
+  const std::shared_ptr<RowFile> rows = gather(order, {.even_if_partial = true}).rows;
+  const auto store_row = [&](uint32_t row, const Bytes& contents) {
+    if (rows->bytes() + contents.size() > 2 * kMaxBytes || contents.size() > 2 * kMaxRowBytes) {
+      throw HttpError(413, "its rows take more than {} MiB; raise every", kMaxBytes >> 20);
+    }
+    store(id, *rows, row, contents);
+  };
+  FrameWalk walk(pool_, room_, *order.definition, *rows, asker,
+                 {store_row, std::bind_front(&SeriesKeeper::note_waiting, this, id)});
+  try {
+    walk.run();
+  } catch (const HttpError& error) {
+    pool_.watch.throw_if_stopped();
+    State failed = order.state;
+    failed.set_stage(State::FAILED);
+    failed.set_status(error.status);
+    failed.set_failure(error.what());
+    orders_.publish(failed);
+  }
+  // The server that takes over an open series needs the same replay.
+  if (orders_.find(id).state.stage() != State::OPEN) walk.call_off_replay();
+}
+
+SeriesKeeper::Progress SeriesKeeper::gather(const SeriesOrder& order, const Wanted& wanted) {
+  const SeriesId id = order.state.id();
+  const ViewPtr view = pool_.watch.trusted_view();
+  Progress progress{.rows = rows_of(order)};
+  RowFile& rows = *progress.rows;
+  std::vector<ServerId> servers = ranking(*view->config, id);
+  std::stable_partition(servers.begin(), servers.end(),
+                        [&](ServerId server) { return std::ranges::count(order.state.keepers(), server) > 0; });
+  // One more than the keepers is asked, since one of those may have just come back with nothing.
+  size_t answers = 0;
+  for (const ServerId server : servers) {
+    if (answers > kKeepers || (wanted.only_row ? rows.has(*wanted.only_row) : rows.is_whole())) break;
+    const std::optional<pb::SeriesRows> found = call(server, id);
+    if (!found) continue;
+    answers += found->is_unfit() ? 0 : 1;
+    const uint32_t count = count_rows(found->held());
+    progress.done = std::max(progress.done, count);
+    if (progress.waiting.empty()) progress.waiting = found->waiting();
+    const bool is_of_use = wanted.only_row ? has_row(found->held(), *wanted.only_row)
+                                           : count == order.definition->rows() || (wanted.even_if_partial && count > 0);
+    if (is_of_use && server != view->self) copy_from(server, id, rows, kLongestCopying, wanted.only_row);
+  }
+  progress.done = std::max(progress.done, count_rows(rows.held()));
+  const bool has_its_row = wanted.only_row && rows.has(*wanted.only_row);
+  if (order.state.stage() == State::WHOLE && progress.done < order.definition->rows() && !has_its_row) {
+    State open = order.state;
+    open.set_serial(open.serial() + 1);  // No more than that, so that a deletion wins.
+    open.set_stage(State::OPEN);
+    orders_.publish(open);
+    progress.waiting = "its rows cannot be had, so they are computed again";
+  }
+  return progress;
+}
+
+// Returns nothing if the server is silent, out of touch, or has yet to learn of the series.
+std::optional<pb::SeriesRows> SeriesKeeper::call(ServerId server, SeriesId id, const Bytes& held) try {
+  const ViewPtr view = pool_.watch.view();
+  pb::SeriesRows request;
+  request.set_id(id);
+  request.set_held(held);
+  if (server == view->self) return answer(request);
+  Cancellation never;
+  const SharedBytes response =
+      pool_.engine.call(server, pb::METHOD_SERIES_ROWS, share(request.SerializeAsString()), kCallTimeout, never);
+  return response ? std::optional(parse<pb::SeriesRows>(*response)) : std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;
+}
+
+void SeriesKeeper::copy_from(ServerId server, SeriesId id, RowFile& rows, Duration longest,
+                             std::optional<uint32_t> only_row) {
+  for (const Instant deadline = pool_.watch.now() + longest; pool_.watch.now() < deadline;) {
+    Bytes held = rows.held();
+    if (only_row) {
+      std::ranges::fill(held, '\xff');
+      held[*only_row / 8] = static_cast<char>(~(1 << *only_row % 8));
+    }
+    const std::optional<pb::SeriesRows> found = call(server, id, held);
+    if (!found || found->revocations() != rows.salt()) return;
+    uint64_t bytes = 0;
+    for (const auto& [row, contents] : found->rows()) {
+      store(id, rows, row, contents);
+      bytes += contents.size();
+    }
+    if (only_row || bytes < kBytesInACall) return;
+  }
+}
+
+pb::SeriesRows SeriesKeeper::answer(const pb::SeriesRows& request) {
+  pool_.watch.trusted_view();
+  const SeriesOrder order = orders_.find(request.id());
+  if (!order.definition) throw DataError("it does not know the series");
+  const std::shared_ptr<RowFile> rows = rows_of(order);
+  pb::SeriesRows response;
+  response.set_revocations(rows->salt());
+  response.set_held(rows->held());
+  uint64_t bytes = 0;
+  for (uint32_t row = 0; !request.held().empty() && row < order.definition->rows() && bytes < kBytesInACall; ++row) {
+    if (has_row(request.held(), row) || !has_row(response.held(), row)) continue;
+    bytes += ((*response.mutable_rows())[row] = rows->read(row)).size();
+  }
+  pool_.engine.charge(WorkClass::bulk, {}, bytes);
+  const std::lock_guard lock(mutex_);
+  response.set_is_unfit(pool_.watch.now() < copies_[request.id()].unfit_until);
+  response.set_waiting(copies_[request.id()].waiting);
+  return response;
+}
+
+fs::path SeriesKeeper::path_of(SeriesId id) const { return folder_ / (series_id_text(id) + ".rows"); }
+
+// Nothing checks another server's part in a row, so no row outlasts the revocation of a member.
+std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& order) {
+  const SeriesId id = order.state.id();
+  const std::lock_guard opening(opening_);
+  const uint64_t revocations = revocations_checksum(*pool_.watch.trusted_view()->config);
+  std::unique_lock lock(mutex_);
+  copies_[id].used = pool_.watch.now();
+  std::shared_ptr<RowFile> rows = copies_[id].rows;
+  if (rows && rows->salt() == revocations) return rows;
+  lock.unlock();
+  std::error_code ignored;
+  if (rows) fs::remove(path_of(id), ignored);  // Whoever still uses the old rows keeps their file.
+  rows = std::make_shared<RowFile>(path_of(id), order.definition->rows(), revocations);
+  lock.lock();
+  return copies_[id].rows = rows;
+}
+
+uint64_t SeriesKeeper::most_bytes() const {
+  std::error_code unknown;
+  const uint64_t of_disk = fs::space(folder_.parent_path(), unknown).capacity;
+  return std::min(of_disk, room_.disk_quota() ? room_.disk_quota()->most_scratch_room() : UINT64_MAX) / kDiskPerSeries;
+}
+
+void SeriesKeeper::store(SeriesId id, RowFile& rows, uint32_t row, ByteView contents) try {
+  std::error_code unknown;
+  const uint64_t needed = stored_bytes_ + contents.size();
+  // The rows leave at least as much of the file system free as they take.
+  if (needed > std::min<uint64_t>(most_bytes(), fs::space(folder_, unknown).available)) {
+    throw DiskFullError("a server has no room for more rows; delete a series");
+  }
+  if (room_.disk_quota()) room_.disk_quota()->reserve(DiskQuota::Use::scratch, contents.size());
+  rows.add(row, contents);
+  stored_bytes_ += contents.size();
+} catch (const DiskError& error) {
+  note_waiting(id, error.what());
+  const std::lock_guard lock(mutex_);
+  copies_[id].unfit_until = pool_.watch.now() + kUnfitFor;
+  throw;
+}
+
+void SeriesKeeper::note_waiting(SeriesId id, std::string why) {
+  const std::lock_guard lock(mutex_);
+  copies_[id].waiting = std::move(why);
+}
+
+// Removes the rows of deleted series and the spare copies of whole ones, and closes the files that nobody uses.
+void SeriesKeeper::tidy(ServerId self) {
+  const Instant now = pool_.watch.now();
+  tidy_at_ = now + kTidyEvery;
+  const std::lock_guard opening(opening_);
+  std::set<SeriesId> in_use;
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(copies_, [&](const auto& entry) {
+      const bool is_unused = now - entry.second.used > kSpareCopyLasts && entry.second.rows.use_count() <= 1;
+      return is_unused || !orders_.find(entry.first).definition;
+    });
+    for (const auto& [id, copy] : copies_) in_use.insert(id);
+  }
+  uint64_t bytes = 0;
+  for (const fs::path& path : entries_named(folder_, R"([0-9a-f]{16}\.rows)")) {
+    const SeriesId id = std::stoull(path.stem(), nullptr, 16);
+    const SeriesOrder order = orders_.find(id);
+    const bool is_spare = order.state.stage() == State::WHOLE && std::ranges::count(order.state.keepers(), self) == 0;
+    std::error_code error;
+    if (!in_use.contains(id) && (!order.definition || is_spare)) fs::remove(path, error);
+    if (const uint64_t size = fs::file_size(path, error); !error) bytes += size;
+  }
+  stored_bytes_ = bytes;
+}
+
+}  // namespace driftwell

@@ -1,0 +1,84 @@
+// Has the open series computed, and their rows kept on two servers.
+//
+// Each series ranks the servers by a hash, so that the first ones are in different labs. The first that answers
+// computes the rows. The second copies them as they come, and declares the series whole when both have all. Nobody is
+// told to do so: each server asks those before it whether they are there. If two both compute, they get the same rows.
+#pragma once
+
+#include "query/series/order_book.h"
+#include "query/series/row_file.h"
+
+namespace driftwell {
+
+// Any thread but the loop.
+class SeriesKeeper {
+ public:
+  // Serves METHOD_SERIES_ROWS, and starts a thread that runs until the watch stops. Destroy it only after that.
+  SeriesKeeper(const PoolAccess& pool, Room& room, OrderBook& orders, net::Rpc& rpc, std::filesystem::path folder,
+               std::function<bool(const std::string&)> is_revoked_token);
+
+  struct Progress {
+    std::shared_ptr<RowFile> rows;  // Those on this server.
+    uint32_t done = 0;              // How many there are on any one server.
+    std::string waiting;
+  };
+  struct Wanted {
+    bool even_if_partial = false;
+    std::optional<uint32_t> only_row;
+  };
+  // Brings rows to this server for a client. Opens the series again if it was whole and its rows cannot be had.
+  Progress gather(const SeriesOrder& order, const Wanted& wanted);
+
+  // The most that all rows on this server may take.
+  uint64_t most_bytes() const;
+
+ private:
+  struct Copy {
+    std::shared_ptr<RowFile> rows;
+    Instant used{};
+    std::string waiting;
+    Instant unfit_until{};
+  };
+  struct Computation {
+    Asker asker;
+    uint64_t revocations = 0;
+    std::atomic<bool> is_over = false;
+    Threads::Handle thread;
+  };
+
+  void keep_up();
+  void review_all(const PoolView& view);
+  void review(const PoolView& view, const SeriesOrder& order);
+  void tidy(ServerId self);
+  void compute(const SeriesOrder& order, const Asker& asker);
+
+  std::filesystem::path path_of(SeriesId id) const;
+  std::shared_ptr<RowFile> rows_of(const SeriesOrder& order);
+  void store(SeriesId id, RowFile& rows, uint32_t row, ByteView contents);
+  void note_waiting(SeriesId id, std::string why);
+
+  std::optional<pb::SeriesRows> call(ServerId server, SeriesId id, const Bytes& held = {});
+  void copy_from(ServerId server, SeriesId id, RowFile& rows, Duration longest, std::optional<uint32_t> only_row = {});
+  pb::SeriesRows answer(const pb::SeriesRows& request);
+
+  const PoolAccess& pool_;
+  Room& room_;
+  OrderBook& orders_;
+  const std::filesystem::path folder_;
+  const std::function<bool(const std::string&)> is_revoked_token_;
+
+  std::mutex opening_;  // Held while a file is opened or removed. It is taken before the next.
+  std::mutex mutex_;
+  std::map<SeriesId, Copy> copies_;
+  std::atomic<uint64_t> stored_bytes_ = 0;
+
+  // These three are used by `thread_` alone.
+  std::map<SeriesId, Instant> review_at_;
+  std::map<SeriesId, Computation> computations_;
+  Instant tidy_at_{};
+
+  BackgroundCalls calls_;
+  Threads::Handle thread_;
+};
+
+}  // namespace driftwell

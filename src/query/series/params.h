@@ -1,0 +1,37 @@
+// The limits and the timing of series. journal/series-through-time.md says where they came from.
+#pragma once
+
+#include "env/runtime.h"
+
+namespace driftwell::series_params {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t kMaxRows = 100'000;
+constexpr uint64_t kMaxBytes = 1 << 30;     // Of one series. That is 10,000 tracks at 1,900 steps.
+constexpr uint64_t kMaxRowBytes = 9 << 20;  // 1,024 by 1,024 pixels, which is also the limit for JSON.
+constexpr uint64_t kBytesInACall = 4 << 20;
+constexpr uint64_t kDiskPerSeries = 6;  // All rows on a server may take this part of its room for answers.
+
+// Every server has all definitions in memory, and each open series has a thread on one of them.
+struct Quota {
+  uint64_t open = 0;
+  uint64_t stored = 0;
+  uint64_t definition_bytes = 0;
+  uint64_t row_bytes = 0;
+};
+constexpr Quota kOfAToken{.open = 16, .stored = 1000, .definition_bytes = 8 << 20, .row_bytes = 4 * kMaxBytes};
+constexpr Quota kOfThePool{.open = 256, .stored = 10'000, .definition_bytes = 64 << 20, .row_bytes = UINT64_MAX};
+// So many deletions are remembered, lest a server that was away bring a series back.
+constexpr size_t kMaxDeletions = 2048;
+
+constexpr Duration kCallTimeout = 20s;
+constexpr Duration kPollTimeout = 5s;
+constexpr Duration kCompareOrdersEvery = 3s;
+// The server of rank r looks after an open series every r * r of these. So all servers together make about two calls
+// in that time, however many there are.
+constexpr Duration kReviewEvery = 1s;
+constexpr Duration kUnfitFor = 60s;          // After a server has failed to store a row.
+constexpr Duration kSpareCopyLasts = 10min;  // On a server that has fetched the rows only for a client.
+
+}  // namespace driftwell::series_params

@@ -1,0 +1,89 @@
+#include "query/series/row_file.h"
+
+#include <bit>
+#include <fstream>
+
+namespace driftwell {
+
+uint32_t count_rows(ByteView rows) {
+  uint32_t count = 0;
+  for (const char bits : rows) count += std::popcount(static_cast<uint8_t>(bits));
+  return count;
+}
+
+RowFile::RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt)
+    : path_(std::move(path)), rows_(rows), salt_(salt) {
+  std::ofstream(path_, std::ios::app).close();
+  file_ = std::make_unique<OpenFile>(path_, OpenFile::Access::append);
+  uint64_t end = 0;
+  while (const auto record = record_at(end)) {
+    offsets_[record->first] = end;
+    end += sizeof(Header) + record->second.size();
+  }
+  if (end < file_->size()) cut_off_at(end);
+}
+
+void RowFile::cut_off_at(uint64_t size) {
+  std::error_code error;
+  std::filesystem::resize_file(path_, size, error);
+  if (error) throw DiskError("cannot shorten {}: {}", path_.string(), error.message());
+  file_ = std::make_unique<OpenFile>(path_, OpenFile::Access::append);
+}
+
+std::optional<std::pair<uint32_t, Bytes>> RowFile::record_at(uint64_t offset) const try {
+  if (offset + sizeof(Header) > file_->size()) return std::nullopt;
+  const auto header = ByteReader(file_->read(offset, sizeof(Header))).get<Header>();
+  if (header.row >= rows_ || offset + sizeof(Header) + header.size > file_->size()) return std::nullopt;
+  Bytes contents = file_->read(offset + sizeof(Header), header.size);
+  if (checksum_of(header.row, contents) != header.checksum) return std::nullopt;
+  return std::pair(header.row, std::move(contents));
+} catch (const DiskError&) {
+  return std::nullopt;
+}
+
+Bytes RowFile::held() const {
+  const std::lock_guard lock(mutex_);
+  Bytes bits((rows_ + 7) / 8, '\0');
+  for (const auto& [row, offset] : offsets_) bits[row / 8] = static_cast<char>(bits[row / 8] | 1 << row % 8);
+  return bits;
+}
+
+bool RowFile::has(uint32_t row) const {
+  const std::lock_guard lock(mutex_);
+  return offsets_.contains(row);
+}
+
+bool RowFile::is_whole() const {
+  const std::lock_guard lock(mutex_);
+  return offsets_.size() == rows_;
+}
+
+uint64_t RowFile::bytes() const {
+  const std::lock_guard lock(mutex_);
+  return file_->size();
+}
+
+void RowFile::add(uint32_t row, ByteView contents) {
+  const std::lock_guard lock(mutex_);
+  if (row >= rows_ || offsets_.contains(row)) return;
+  const uint64_t offset = file_->size();
+  ByteWriter header;
+  header.put(Header{row, static_cast<uint32_t>(contents.size()), checksum_of(row, contents)});
+  try {
+    file_->append(header.take().append(contents));
+  } catch (const DiskError&) {
+    cut_off_at(offset);
+    throw;
+  }
+  offsets_[row] = offset;
+}
+
+Bytes RowFile::read(uint32_t row) {
+  const std::lock_guard lock(mutex_);
+  auto record = offsets_.contains(row) ? record_at(offsets_.at(row)) : std::nullopt;
+  if (record && record->first == row) return std::move(record->second);
+  offsets_.erase(row);
+  throw DiskError("row {} of {} is damaged", row, path_.string());
+}
+
+}  // namespace driftwell

@@ -1,0 +1,56 @@
+// The rows of one series that a server has, in a file to which they are appended in any order. Each has a checksum.
+// Nothing is synced, since a row that is lost can be fetched or computed again.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+
+#include "query/answers/files.h"
+
+namespace driftwell {
+
+// A bit for each row of a series.
+inline bool has_row(ByteView rows, uint32_t row) {
+  return row / 8 < rows.size() && (rows[row / 8] >> row % 8 & 1) != 0;
+}
+uint32_t count_rows(ByteView rows);
+
+// Any thread. Methods block, and throw DiskError.
+class RowFile {
+ public:
+  // Keeps what is intact of an earlier file, up to its first flaw. Rows count only with the `salt` that they were
+  // written with.
+  RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt);
+
+  uint64_t salt() const { return salt_; }
+  Bytes held() const;
+  bool has(uint32_t row) const;
+  bool is_whole() const;
+  uint64_t bytes() const;
+
+  // Does nothing if it has that row.
+  void add(uint32_t row, ByteView contents);
+  // If the row is damaged, this forgets it and throws.
+  Bytes read(uint32_t row);
+
+ private:
+  struct Header {
+    uint32_t row = 0;
+    uint32_t size = 0;
+    uint64_t checksum = 0;
+  };
+
+  uint64_t checksum_of(uint32_t row, ByteView contents) const { return checksum(contents) + salt_ + row; }
+  std::optional<std::pair<uint32_t, Bytes>> record_at(uint64_t offset) const;
+  void cut_off_at(uint64_t size);
+
+  const std::filesystem::path path_;
+  const uint32_t rows_;
+  const uint64_t salt_;
+  mutable std::mutex mutex_;
+  std::unique_ptr<OpenFile> file_;
+  std::map<uint32_t, uint64_t> offsets_;
+};
+
+}  // namespace driftwell

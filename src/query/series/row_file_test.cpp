@@ -1,0 +1,46 @@
+#include "query/series/row_file.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+namespace driftwell {
+namespace {
+
+struct RowFileTest : testing::Test {
+  RowFileTest() {
+    RowFile file(path, 10, 7);
+    for (const uint32_t row : {9, 2, 5, 2}) file.add(row, Bytes(100, static_cast<char>('a' + row)));
+  }
+  ~RowFileTest() override { std::filesystem::remove(path); }
+
+  const std::filesystem::path path = unused_name(testing::TempDir());
+};
+
+TEST_F(RowFileTest, KeepsTheWholeRowsOfAFileThatIsCutOffAnywhere) {
+  for (uint64_t size = std::filesystem::file_size(path); size > 0; size -= 29) {
+    const std::filesystem::path copy = path.string() + ".cut";
+    std::filesystem::copy(path, copy);
+    std::filesystem::resize_file(copy, size);
+    RowFile(copy, 10, 7).add(0, "new");
+    RowFile file(copy, 10, 7);
+    EXPECT_EQ(count_rows(file.held()), size / 116 + 1);
+    EXPECT_EQ(file.read(0), "new");
+    std::filesystem::remove(copy);
+  }
+}
+
+TEST_F(RowFileTest, ForgetsARowThatHasRottedAndTakesItAgain) {
+  RowFile file(path, 10, 7);
+  std::fstream(path, std::ios::in | std::ios::out).seekp(150).put('!');
+  EXPECT_THROW(file.read(2), DiskError);
+  EXPECT_FALSE(file.has(2));
+  EXPECT_EQ(file.read(5), Bytes(100, 'f'));
+  file.add(2, "again");
+  EXPECT_EQ(file.read(2), "again");
+}
+
+TEST_F(RowFileTest, RowsDoNotCountWithAnotherSalt) { EXPECT_EQ(count_rows(RowFile(path, 10, 8).held()), 0U); }
+
+}  // namespace
+}  // namespace driftwell

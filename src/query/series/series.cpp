@@ -1,0 +1,188 @@
+#include "query/series/series.h"
+
+#include <charconv>
+
+#include "query/series/params.h"
+#include "query/series/tables.h"
+
+namespace driftwell {
+namespace {
+
+using namespace series_params;
+using State = pb::SeriesState;
+
+// 0 if the text cannot be an ID.
+SeriesId id_in(const HttpRequest& request) {
+  const std::string& text = request.captures.at("id");
+  SeriesId id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  return series_id_text(id) == text ? id : 0;
+}
+
+Step last_step_of(const pb::SeriesDefinition& series) { return step_of_row(series, series.rows() - 1); }
+
+// Why the series will not become whole unless an operator acts, or nothing.
+std::string obstacle_to(const pb::SeriesDefinition& series, const PoolView& view) {
+  const pb::Run& run = view.run();
+  const Step last = last_step_of(series);
+  if (last < view.history().end() || last.value < run.first_step()) return "";
+  if (run.has_last_step() && last.value > run.last_step()) {
+    return fmt::format("the run ends at step {}, so the series waits until it is extended to step {}", run.last_step(),
+                       last.value);
+  }
+  const bool has_ended = run.state() == pb::Run::STOPPED || run.state() == pb::Run::FAILED;
+  return has_ended
+             ? fmt::format("the run has ended before step {}, so the series waits until it is resumed", last.value)
+             : "";
+}
+
+Json describe(const pb::SeriesDefinition& series, const State& state) {
+  Json parameters = Json::object();
+  for (const auto& parameter : series.parameters()) parameters[parameter.name()] = parameter.value();
+  return {{"id", series_id_text(state.id())},
+          {"query", series.query()},
+          {"from", series.first_step()},
+          {"to", last_step_of(series).value},
+          {"every", series.every()},
+          {"parameters", parameters},
+          {"owner", series.owner()},
+          {"stage", state.stage() == State::OPEN    ? "computing"
+                    : state.stage() == State::WHOLE ? "whole"
+                                                    : "failed"},
+          {"failure", state.failure()}};
+}
+
+HttpResponse not_whole_yet(const pb::SeriesDefinition& series, const PoolView& view,
+                           const SeriesKeeper::Progress& progress) {
+  const std::string obstacle = obstacle_to(series, view);
+  const std::string& why = obstacle.empty() ? progress.waiting : obstacle;
+  HttpResponse response = error_response(503, fmt::format("the series has {} of its {} rows{}{}", progress.done,
+                                                          series.rows(), why.empty() ? "" : "; ", why));
+  response.headers["Driftwell-Rows"] = fmt::format("{}/{}", progress.done, series.rows());
+  response.headers["Driftwell-Series"] = obstacle.empty() ? "computing" : "blocked";
+  return response;
+}
+
+}  // namespace
+
+void Series::check_quota(const pb::SeriesDefinition& series) const {
+  const uint64_t bytes = estimate_bytes(series);
+  if (bytes > keeper_.most_bytes()) {
+    throw HttpError(413, "this series would take about {} MiB, and this server's disk allows {} MiB; raise every",
+                    bytes >> 20, keeper_.most_bytes() >> 20);
+  }
+  const std::vector<SeriesOrder> orders = orders_.undeleted();
+  for (const bool of_token : {true, false}) {
+    Quota taken{1, 1, series.ByteSizeLong(), bytes};
+    for (const SeriesOrder& order : orders) {
+      if (of_token && order.definition->owner() != series.owner()) continue;
+      taken.open += order.state.stage() == State::OPEN ? 1 : 0;
+      ++taken.stored;
+      taken.definition_bytes += order.definition->ByteSizeLong();
+      taken.row_bytes += order.estimated_bytes;
+    }
+    const Quota& most = of_token ? kOfAToken : kOfThePool;
+    const char* const who = of_token ? "this token" : "the pool";
+    if (taken.stored > most.stored || taken.definition_bytes > most.definition_bytes ||
+        taken.row_bytes > most.row_bytes) {
+      throw HttpError(413, "{} has {} series of about {} MiB, which leaves no room for this one; delete some", who,
+                      taken.stored - 1, (taken.row_bytes - bytes) >> 20);
+    }
+    if (taken.open > most.open) {
+      throw HttpError(429, "{} has {} series under way, which is the most; wait, or delete one", who, most.open);
+    }
+  }
+}
+
+HttpResponse Series::answer_order(const PoolAccess& pool, const HttpRequest& request) {
+  const PoolView view = pool.view();
+  if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
+  const pb::SeriesDefinition series = read_definition(view, request);
+  const SeriesId id = id_of(series);
+  if (!orders_.find(id).definition) check_quota(series);
+  request.budget->charge(query_params::kSecondsPerChange);
+  const SeriesOrder earlier = orders_.look_up(id);
+  State state = earlier.state;
+  if (!earlier.definition || state.stage() == State::FAILED) {
+    state = {};
+    state.set_id(id);
+    state.set_serial(next_serial(earlier.state));
+  }
+  orders_.publish(state, &series);  // An earlier request may have reached only a few servers.
+  Json answer = describe(series, state);
+  if (const std::string obstacle = obstacle_to(series, view); !obstacle.empty()) answer["note"] = obstacle;
+  return json_response(answer, 202);
+}
+
+HttpResponse Series::answer_list(const PoolAccess& pool, const HttpRequest& request) {
+  Parameters(request).finish();
+  Json list = Json::array();
+  for (const SeriesOrder& order : orders_.undeleted()) {
+    const bool may_see = order.definition->owner() == request.caller.name || request.caller.role >= Role::administrator;
+    if (may_see && order.definition->run() == pool.run) list.push_back(describe(*order.definition, order.state));
+  }
+  return json_response({{"series", list}});
+}
+
+HttpRequest Series::naming_its_run(HttpRequest request) {
+  if (request.captures.contains("run") || !request.captures.contains("id") || id_in(request) == 0) return request;
+  SeriesOrder order = orders_.find(id_in(request));
+  if (!order.definition) order = orders_.look_up(id_in(request));
+  if (order.definition) request.captures["run"] = run_id_text(order.definition->run());
+  return request;
+}
+
+// A refusal is final, so it does not rest on this server's orders alone.
+SeriesOrder Series::find(const PoolAccess& pool, const HttpRequest& request) {
+  const SeriesId id = id_in(request);
+  SeriesOrder order = orders_.find(id);
+  if (id != 0 && (!order.definition || order.state.stage() == State::FAILED || request.method == "DELETE")) {
+    request.budget->charge(query_params::kSecondsPerChange);
+    order = orders_.look_up(id);
+  }
+  if (order.definition && order.definition->run() == pool.run) return order;
+  throw HttpError(404, "this run has no series '{:.40}'; .../series lists yours", request.captures.at("id"));
+}
+
+HttpResponse Series::answer_rows(const PoolAccess& pool, const HttpRequest& request) try {
+  Parameters parameters(request);
+  const std::string format = parameters.choice("format", {"json", "npz"});
+  const std::optional<uint64_t> step = parameters.whole("step", 0, UINT64_MAX);
+  SeriesKeeper::Wanted wanted{.even_if_partial = parameters.choice("partial", {"false", "true"}) == "true"};
+  parameters.finish();
+  const SeriesOrder order = find(pool, request);
+  const pb::SeriesDefinition& series = *order.definition;
+  if (step) {
+    if (*step < series.first_step() || Step{*step} > last_step_of(series) ||
+        (*step - series.first_step()) % series.every() != 0) {
+      throw HttpError(400, "step {} is not one of this series", *step);
+    }
+    wanted.only_row = static_cast<uint32_t>((*step - series.first_step()) / series.every());
+  }
+
+  const SeriesKeeper::Progress progress = keeper_.gather(order, wanted);
+  const PoolView view = pool.view();
+  if (wanted.only_row && progress.rows->has(*wanted.only_row)) {
+    return row_response(view, series, *progress.rows, *wanted.only_row, parameters.text("format"));
+  }
+  if (!wanted.only_row && (wanted.even_if_partial || progress.rows->is_whole())) {
+    return series_response(view, series, progress.rows, format, wanted.even_if_partial);
+  }
+  if (order.state.stage() != State::FAILED) return not_whole_yet(series, view, progress);
+  throw HttpError(std::clamp(static_cast<int>(order.state.status()), 400, 413), "the series failed: {}",
+                  order.state.failure());
+} catch (const DiskError& error) {
+  throw HttpError(503, "this server cannot give the series now: {}", error.what());
+}
+
+HttpResponse Series::answer_deletion(const PoolAccess& pool, const HttpRequest& request) {
+  Parameters(request).finish();
+  const SeriesOrder order = find(pool, request);
+  if (order.definition->owner() != request.caller.name && request.caller.role != Role::key_holder) {
+    throw HttpError(403, "only the token that asked for a series, or an operator's key, can delete it");
+  }
+  orders_.publish_deletion(order.state);
+  return json_response({{"id", series_id_text(order.state.id())}, {"stage", "deleted"}});
+}
+
+}  // namespace driftwell

@@ -1,0 +1,32 @@
+// The routes under /v1/series. docs/queries.md explains how the parts of this folder work together.
+#pragma once
+
+#include "query/series/keeper.h"
+
+namespace driftwell {
+
+// Make it before the loop runs, and destroy it after the watch has stopped. Methods block.
+class Series {
+ public:
+  Series(const PoolAccess& pool, Room& room, net::Endpoint& net, const QueryConfig& config)
+      : orders_(pool, net.tree, config.series_folder),
+        keeper_(pool, room, orders_, net.rpc, config.series_folder, config.is_revoked_token) {}
+
+  // In these, `pool` names the request's run.
+  HttpResponse answer_order(const PoolAccess& pool, const HttpRequest& request);
+  HttpResponse answer_list(const PoolAccess& pool, const HttpRequest& request);
+  HttpResponse answer_rows(const PoolAccess& pool, const HttpRequest& request);
+  HttpResponse answer_deletion(const PoolAccess& pool, const HttpRequest& request);
+
+  // A series stays with its run when another becomes the default. This gives the request with that run named.
+  HttpRequest naming_its_run(HttpRequest request);
+
+ private:
+  SeriesOrder find(const PoolAccess& pool, const HttpRequest& request);
+  void check_quota(const pb::SeriesDefinition& series) const;
+
+  OrderBook orders_;
+  SeriesKeeper keeper_;
+};
+
+}  // namespace driftwell
