@@ -250,9 +250,11 @@ def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
     needed = {"profile": dict(rmax=1), "histogram": dict(x="r", xrange=[0, 1], y="r", yrange=[0, 1], format="png"),
               "tracks": dict(ids=1), "rotation-curve": dict(rmax=1), "field": dict(points=[1, 2, 3]),
               "expansion": dict(scale=1)}
+    series = json.loads(pool.request("/v1/series?query=sums&to=0", method="POST").body)["id"]
     for path, methods in paths.items():
         if "get" in methods and path.startswith("/v1/") and "{name}" not in path:
-            answer = fetch(pool, path.removeprefix("/v1/").format(step=2, run="run-1"), **needed.get(path.split("/")[-1], {}))
+            route = path.removeprefix("/v1/").format(step=2, run="run-1", id=series)
+            answer = fetch(pool, route, **needed.get(path.split("/")[-1], {}))
             described = methods["get"]["responses"]["200"]
             assert answer.headers["Content-Type"] in described["content"], path
             assert {name for name in answer.headers if name.startswith("Driftwell-")} <= {*described.get("headers", ())}
@@ -267,8 +269,10 @@ def test_openapi_lists_the_parameters_that_each_query_takes(pool):
         for method, operation in methods.items():
             parameters = [document["components"]["parameters"][p["$ref"].split("/")[-1]] if "$ref" in p else p
                           for p in operation.get("parameters", common)]
+            if path.endswith("/series"):
+                continue  # It also takes the parameters of whichever query it repeats.
             if described := {p["name"] for p in parameters if p["in"] == "query"}:
-                url = f"{path.format(step='latest', run='run-1')}?{needed.get(path.split('/')[-1], '')}unknown=1"
+                url = f"{path.format(step='latest', run='run-1', id=0)}?{needed.get(path.split('/')[-1], '')}unknown=1"
                 body = b"1,2,3" if "requestBody" in operation else None
                 error = json.loads(pool.request(url, method=method.upper(), body=body).body)["error"]
                 assert set(error.partition("there are: ")[2].split(", ")) == described, path
