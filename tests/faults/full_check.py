@@ -115,6 +115,9 @@ def judge_line(line, sample_ids, particles, physics):
             particles = particles[np.isin(particles["id"], sample_ids)].copy()
             particles["mass"] *= 64
         return promise, answers.judge_projection(line, query, particles)
+    if kind == "row":
+        query = answers.parameters({"path": line["what"]})
+        return "P140 each row of a series is right", answers.JUDGES[query["query"]](line, query, particles)
     if kind == "kept tracks":
         return "P53 tracks are right", answers.judge_tracks(line, query, particles)
     if kind in ("export", "snapshot"):
@@ -140,7 +143,7 @@ def judge_labs(folder, labs, step, particles, physics):
 
 
 JUDGED = {"sums", "query", "cutout", "everything", "posted", "nearest", "potential", "rotation", "rough", "kept tracks",
-          "export", "snapshot", "python", "field", "energy", "expansion"}
+          "export", "snapshot", "python", "field", "energy", "expansion", "row"}
 
 
 class Record:
@@ -342,9 +345,19 @@ def cutouts_are_sorted(r):
 
 def answers_never_vary(r):
     first = {}
-    for line in r.kind("bound", "rotation", "field", "energy", "expansion"):
+    for line in r.kind("bound", "groups", "rotation", "field", "energy", "expansion"):
         if line["status"] == 200 and (earlier := first.setdefault((line["step"], line["path"].rpartition("/")[2]), line)) is not line:
             yield None if all(earlier.get(key) == line.get(key) for key in ("answer", "sha256")) else tell(line)
+
+
+def series_are_never_lost(r):
+    for line in r.kind("series"):
+        steps = list(range(line["ordered"]["from"], line["ordered"]["to"] + 1, line["ordered"]["every"]))
+        found = [row["step"] for row in line.get("answer", {}).get("rows", [])]
+        if "partial" in line["path"]:
+            yield None if line["status"] in (0, 200, 429, 503) and set(found) <= set(steps) else tell(line)
+        else:
+            yield None if found == steps else tell(line)
 
 
 def runs_are_named(r):
@@ -525,6 +538,7 @@ def further_verdicts(r):
         "P46 samples are fixed and nested": samples_are_nested(r),
         "P47 cutouts are sorted and counted": cutouts_are_sorted(r),
         "P49 bound and rotation curves never vary": answers_never_vary(r),
+        "P141 a series that was accepted becomes whole": series_are_never_lost(r),
         "P57 answers name their run": runs_are_named(r),
         "P60 a pinned step stays": pins_hold(r, False),
         "P61 a released step stays for 45 s": pins_hold(r, True),

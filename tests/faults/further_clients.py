@@ -38,6 +38,7 @@ from support.program import driftwell
 
 PATIENCE_S = 120
 PATIENT_CLIENTS = 3
+MOST_SERIES = 12
 HEADERS = {"named_run": "Driftwell-Run", "run_id": "Driftwell-Run-Id", "count_header": "Driftwell-Count",
            "sample_header": "Driftwell-Sample", "replay_header": "Driftwell-Replay", "retry_after": "Retry-After"}
 
@@ -106,7 +107,7 @@ class Clients:
         self.newest = 0
         self.sightings = collections.deque(maxlen=4000)  # (when, step) of statuses.
         self.trial_tokens = []
-        self.pins, self.fetched = [], set()
+        self.pins, self.series, self.fetched = [], [], set()
         self.scratch = tempfile.TemporaryDirectory(dir=options.out)
         self.run_flag = ["--run", self.run] if self.run else []
 
@@ -252,6 +253,24 @@ class Clients:
                     break
             self.insist("replayer", "everything", f"/v1/steps/{step}/particles?format=npy", keep_cutout)
 
+    def order_series(self):
+        """Orders series of old steps, and of those about to be committed. It reads each as far as it has come."""
+        questions = {"sums": "", "tracks": "&ids=5,77", "profile": "&centre=0,0,0&rmax=99&bins=5"}
+        while len(self.series) < MOST_SERIES and not self.stopping.wait(random.uniform(5, 15)):
+            query, first = random.choice(list(questions)), random.choice([random.randint(0, self.newest), self.newest])
+            path = f"/v1/series?query={query}&from={first}&to={first + 12}&every=3{questions[query]}"
+            if (order := self.insist("series", "series order", path, method="POST", timeout_s=25))["status"] == 202:
+                self.series.append(order)
+            if self.series:
+                self.read_series(random.choice(self.series), "?partial=true")
+
+    def read_series(self, order, options=""):
+        line = self.insist("series", "series", f"/v1/series/{order['answer']['id']}{options}", timeout_s=25,
+                           more={"ordered": order["answer"]})
+        for row in line.get("answer", {}).get("rows", []):
+            self.write({"sent": line["sent"], "got": line["got"], "kind": "row", "step": row["step"], "answer": row,
+                        "what": order["path"]})
+
     def change_tokens(self):
         for number in range(1000):
             name = f"trial{number}"
@@ -290,6 +309,7 @@ class Clients:
             lambda: twice("energy", f"profile?centre={place()}&rmax=1e5&scale=linear&bins=1&mean=energy,distance"
                           f"&observer=8,0,0,0,0,0&ids={random.randint(1, 5000)}"),
             lambda: twice("expansion", f"expansion?centre={place()}&scale=20&nmax=2&lmax=2"),
+            lambda: twice("groups", "groups", record.keep_hash),
             lambda: twice("bound", "bound?count=2000", record.keep_hash),
             lambda: self.ask("reader", "rough", f"/v1/steps/latest/projection?axis=z&centre={place()}"
                              f"&width={random.choice([1, 100, 300])}&pixels=6&format=json&exact=false"),
@@ -400,6 +420,8 @@ class Clients:
             self.insist("prober", "sums", "/v1/steps/latest/sums", url=url)
             self.insist("prober", "record", "/v1/record?every=1", lambda body: {"answer": json.loads(body)["digests"]}, url, timeout_s=20)
         run = json.loads(ask(self.urls[0], f"/v1/runs/{self.run}/status" if self.run else "/v1/status", self.tokens["prober"]).body)
+        for order in self.series:
+            self.read_series(order, "" if order["answer"]["to"] <= run["step"] else "?partial=true")
         if not self.run:  # operations.py has read them.
             for step in range(0, run["step"] + 1, run["run"]["keep_every"]):
                 self.insist("reader", "sums", f"/v1/steps/{step}/sums")
@@ -429,13 +451,14 @@ def main():
     clients = Clients(options)
     signal.signal(signal.SIGTERM, lambda *_: clients.stopping.set())
     for name in ["crowd", *(["patient"] if options.patient else []),
-                 *(["prober", "visitor", "pinner", "replayer", "reader", "python"] if options.extra else [])]:
+                 *(["prober", "visitor", "pinner", "replayer", "series", "reader", "python"] if options.extra else [])]:
         assert clients.issue(name), "a token could not be issued"
     time.sleep(1)
     jobs = [(clients.crowd,)] if options.crowd else []
     if options.extra:
         jobs += [*((clients.probe, url) for url in options.urls), *[(clients.pin,)] * 5, *[(clients.research,)] * 2,
                  (clients.revisit,), (clients.change_tokens,), (clients.use_commands,), (clients.use_python,),
+                 (clients.order_series,),
                  (clients.watch_snapshots,), *([] if options.main_run else [(clients.replay,)])]
 
     def work(job, *arguments):
