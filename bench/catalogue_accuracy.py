@@ -41,8 +41,10 @@ def compare(run: Any, count: int) -> list[float]:
             if distances[nearest] < satellites.half_mass_radius(bound, centre):
                 error = groups.masses[nearest] / bound.mass.sum() - 1
                 unmatched.discard(nearest)
+            of_its_own = run.at(step).sums(group=groups.ids[nearest], galaxy=galaxy).mass / bound.mass.sum() - 1
             lasts = first_ids.setdefault(galaxy, groups.ids[nearest]) == groups.ids[nearest]
-            print(f"  galaxy {galaxy}: {len(bound)} of {own.sum()} bound, {error:+.3f}{'' if lasts else ', other ID'}")
+            print(f"  galaxy {galaxy}: {len(bound)} of {own.sum()} bound, {error:+.3f}, or {of_its_own:+.3f} without "
+                  f"what it has captured{'' if lasts else ', OTHER ID'}")
             errors += [error] if len(bound) >= 100 else []
         print("  the counts of other groups:", groups.counts[sorted(unmatched)], flush=True)
     return errors

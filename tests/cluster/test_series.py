@@ -123,6 +123,7 @@ def test_a_series_outlasts_the_loss_of_its_servers_and_of_their_disks(past, star
     assert rows[77]["momentum"] == connect(pool).at(77).sums().momentum.tolist()
     shutil.rmtree(computer.dir)
     computer.start()
+    wait_until(lambda: pool.status(computer), "its return")
     assert fetch(pool, f"series/{name}", computer).body == whole
 
     pool.kill()

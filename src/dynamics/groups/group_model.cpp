@@ -3,6 +3,7 @@
 #include <numbers>
 
 #include "base/give_way.h"
+#include "dynamics/portable_math.h"
 
 namespace driftwell {
 namespace {
@@ -194,6 +195,37 @@ bool has_best_claim(const GroupModel& group, std::span<const GroupModel> rivals,
   const double density = group.density_at(body);
   return density > 0 &&
          std::ranges::all_of(rivals, [&](const GroupModel& rival) { return rival.density_at(body) < density; });
+}
+
+const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group) {
+  const Body centre{group.centre, group.velocity};
+  const GroupModel* host = nullptr;
+  double highest = 0;
+  for (const GroupModel& other : others) {
+    const bool holds_it = other.mass > group.mass && other.energy_of(centre) < 0 &&
+                          std::sqrt(squared_distance(group.centre, other.centre)) <= other.radii.back();
+    if (!holds_it || other.density_at(centre) <= highest) continue;
+    host = &other;
+    highest = other.density_at(centre);
+  }
+  return host;
+}
+
+Body turned_about(const GroupModel& host, const GroupModel& group, double turns) {
+  const auto cross = [](const Vector& a, const Vector& b) {
+    return Vector{a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
+  };
+  const auto minus = [](const Vector& a, const Vector& b) { return Vector{a[0] - b[0], a[1] - b[1], a[2] - b[2]}; };
+  const Vector spin = cross(minus(group.centre, host.centre), minus(group.velocity, host.velocity));
+  const double size = std::sqrt(squared_distance(spin, {}));
+  const portable::Direction angle = portable::direction(turns);
+  const auto turn = [&](const Vector& point, Vector origin) {
+    const Vector offset = minus(point, origin), ahead = cross(spin, offset);
+    for (int axis = 0; axis < 3; ++axis)
+      origin[axis] += angle.cos * offset[axis] + (size > 0 ? angle.sin * ahead[axis] / size : 0);
+    return origin;
+  };
+  return {turn(group.centre, host.centre), turn(group.velocity, host.velocity)};
 }
 
 std::optional<GroupModel> unbind_roughly(double G, std::span<const Body> bodies, std::vector<uint32_t>& members,

@@ -53,6 +53,11 @@ struct GroupModel {
 // Whether the group is denser there than each of its rivals.
 bool has_best_claim(const GroupModel& group, std::span<const GroupModel> rivals, const Body& body);
 
+// Of the heavier groups to which this one's centre is bound, that which is densest there. Null if there is none.
+const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group);
+// The group's centre and velocity, after that part of a whole turn about the host in the plane of its orbit.
+Body turned_about(const GroupModel& host, const GroupModel& group, double turns);
+
 // Removes the bodies that are not bound in their spherical potential about `centre`, which moves to the densest place
 // nearby. Returns a model without densities, or nothing if too few are left. All bodies need mass.
 std::optional<GroupModel> unbind_roughly(double G, std::span<const Body> bodies, std::vector<uint32_t>& members,

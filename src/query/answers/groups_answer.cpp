@@ -7,20 +7,6 @@ namespace {
 
 constexpr uint64_t kUsualMinCount = 50;  // Smaller groups come and go by chance.
 
-// The heavier group that is densest at this one's centre and velocity, or 0 if it is bound to none.
-uint64_t host_of(const Catalogue& catalogue, size_t index) {
-  const std::vector<Group>& groups = catalogue.found->groups;
-  const Body centre{groups[index].measured.centre, groups[index].measured.velocity};
-  std::pair<double, uint64_t> best;
-  for (size_t other = 0; other < index; ++other) {
-    const GroupModel& model = groups[other].model;
-    const double radius = std::sqrt(squared_distance(centre.position, model.centre));
-    if (radius > model.radii.back() || model.energy_of(centre) >= 0) continue;
-    best = std::max(best, {model.density_at(centre), catalogue.ids[other]});
-  }
-  return best.second;
-}
-
 }  // namespace
 
 Answerer ask_groups(Parameters& parameters) {
@@ -28,6 +14,8 @@ Answerer ask_groups(Parameters& parameters) {
           since = parameters.whole("since", 0, UINT64_MAX),
           format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room&) {
     const Catalogue catalogue = reader.pool().catalogues.get(reader, since);
+    std::vector<GroupModel> models;
+    for (const Group& group : catalogue.found->groups) models.push_back(group.measured);
     std::vector<uint64_t> ids, hosts, counts, sampled;
     std::vector<double> masses, type_masses, centres, velocities, radii;
     for (size_t index = 0; index < catalogue.ids.size(); ++index) {
@@ -35,7 +23,8 @@ Answerer ask_groups(Parameters& parameters) {
       const auto count = static_cast<uint64_t>(std::llround(findings.count()));
       if (count < min_count) continue;
       ids.push_back(catalogue.ids[index]);
-      hosts.push_back(host_of(catalogue, index));
+      const GroupModel* host = host_among(models, measured);
+      hosts.push_back(host ? catalogue.ids[host - models.data()] : 0);
       counts.push_back(count);
       sampled.push_back(findings.is_exact() ? 0 : 1);
       masses.push_back(measured.mass);

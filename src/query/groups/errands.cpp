@@ -51,6 +51,41 @@ pb::GroupFindings search_box(StepReader& reader, const pb::GroupErrand& errand) 
   return findings;
 }
 
+pb::Selection near_in_phase_space(const Vector& centre, double radius, const Vector& velocity, double speed) {
+  pb::Selection selection;
+  selection.mutable_centre()->Assign(centre.begin(), centre.end());
+  selection.mutable_velocity()->Assign(velocity.begin(), velocity.end());
+  *selection.mutable_sphere() = selection.centre();
+  selection.add_sphere(radius);
+  pb::Selection::Cut& cut = *selection.add_cuts();
+  cut.set_quantity(pb::QUANTITY_SPEED);
+  cut.set_high(speed);
+  return selection;
+}
+
+// By its energy, a patch of a cold disc holds itself together. But there is about as much mass all along its orbit.
+bool is_part_of_a_ring(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals) {
+  constexpr int kPlaces = 6;
+  constexpr double kLeastContrast = 4;
+  constexpr double kRadiusInCores = 2, kSpeedInDispersions = 1.3;
+  const GroupModel* host = host_among(rivals, model);
+  if (!host) return false;
+  std::vector<pb::Selection> places;
+  for (int place = 0; place < kPlaces; ++place) {
+    const Body there = turned_about(*host, model, static_cast<double>(place) / kPlaces);
+    places.push_back(near_in_phase_space(there.position,
+                                         std::min(kRadiusInCores * model.core_radius, model.half_mass_radius),
+                                         there.velocity, kSpeedInDispersions * model.dispersion));
+  }
+  pb::Binning counting;
+  counting.set_count(true);
+  const std::vector<Sums> counts = reader.bin_each(places, std::vector(places.size(), counting));
+  double elsewhere = 0;
+  for (const Sums& count : std::span(counts).subspan(1))
+    elsewhere += static_cast<double>(count.words[0]) / (kPlaces - 1);
+  return static_cast<double>(counts.front().words[0]) < kLeastContrast * elsewhere;
+}
+
 pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
   if (errand.kind() == pb::GroupErrand::SEEDS) return search_box(reader, errand);
   const GroupModel model = from_wire(errand.model());
@@ -60,11 +95,11 @@ pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
 
   const pb::Selection around = surroundings_of(model);
   const Particles sample = draw_weighted_sample(reader, around, count_types(reader, around), kSampleToFit).particles;
+  std::optional<GroupModel> fitted;
+  reader.compute(kItemsToFit * sample.size(),
+                 [&] { fitted = fit_group(reader.physics().G, bodies_of(reader.physics(), sample), model, rivals); });
   pb::GroupFindings findings;
-  reader.compute(kItemsToFit * sample.size(), [&] {
-    const auto fitted = fit_group(reader.physics().G, bodies_of(reader.physics(), sample), model, rivals);
-    if (fitted) *findings.add_models() = to_wire(*fitted);
-  });
+  if (fitted && !is_part_of_a_ring(reader, *fitted, rivals)) *findings.add_models() = to_wire(*fitted);
   return findings;
 }
 
@@ -122,15 +157,7 @@ GroupModel from_wire(const pb::GroupModel& message) {
 }
 
 pb::Selection surroundings_of(const GroupModel& model) {
-  pb::Selection selection;
-  selection.mutable_centre()->Assign(model.centre.begin(), model.centre.end());
-  selection.mutable_velocity()->Assign(model.velocity.begin(), model.velocity.end());
-  *selection.mutable_sphere() = selection.centre();
-  selection.add_sphere(model.reach);
-  pb::Selection::Cut& cut = *selection.add_cuts();
-  cut.set_quantity(pb::QUANTITY_SPEED);
-  cut.set_high(model.top_speed());
-  return selection;
+  return near_in_phase_space(model.centre, model.reach, model.velocity, model.top_speed());
 }
 
 Measurement measure_group(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals) {
