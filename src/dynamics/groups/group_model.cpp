@@ -14,6 +14,7 @@ constexpr double kReachInRadii = 2.5;
 constexpr size_t kMembersPerCore = 20;
 constexpr size_t kFewestForCentre = 20;
 constexpr size_t kFewestForVelocity = 100;
+constexpr size_t kFewestInABin = 6;
 constexpr int kMaxRounds = 16;
 constexpr double kSettledWithin = 0.003;
 
@@ -126,8 +127,9 @@ void tabulate_densities(std::span<const Body> bodies, std::span<const double> ba
   double volume_before = 0;
   for (size_t begin = 0; begin < bound.size() && (begin == 0 || group.densities.back() > 0);) {
     const size_t left = bound.size() - begin;
-    size_t count = std::max(kFewestInAGroup, std::min({begin / kGrowth, left / kGrowth, bound.size() / kBins}));
-    if (left < count + kFewestInAGroup / 2) count = left;
+    size_t count = std::max(begin == 0 ? kFewestInAGroup : kFewestInABin,
+                            std::min({begin / kGrowth, left / kGrowth, bound.size() / kBins}));
+    if (left < count + kFewestInABin / 2) count = left;
     const std::span bin = bound.subspan(begin, count);
     const double volume = volume_below(group, bin.back().first, reach);
     group.energies.push_back(bin.back().first);

@@ -1,5 +1,6 @@
 #include "query/groups/errands.h"
 
+#include <numeric>
 #include <random>
 
 #include "dynamics/groups/seeds.h"
@@ -63,27 +64,36 @@ pb::Selection near_in_phase_space(const Vector& centre, double radius, const Vec
   return selection;
 }
 
-// By its energy, a patch of a cold disc holds itself together. But there is about as much mass all along its orbit.
-bool is_part_of_a_ring(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals) {
-  constexpr int kPlaces = 6;
-  constexpr double kLeastContrast = 4;
-  constexpr double kRadiusInCores = 2, kSpeedInDispersions = 1.3;
+// By its energy, a patch of a cold disc or cloud holds itself together. But there is about as much in phase space all
+// along its orbit, or right beside it.
+bool stands_out(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals) {
+  constexpr int kPlacesOnOrbit = 6;
+  constexpr double kContrastWithOrbit = 4, kContrastWithSide = 1.5;
+  constexpr double kRadiusInCores = 2, kSpeedInDispersions = 1.3, kLeastShareOfTopSpeed = 0.1;
   const GroupModel* host = host_among(rivals, model);
-  if (!host) return false;
+  if (!host) return true;
+  const double radius = std::min(kRadiusInCores * model.core_radius, model.half_mass_radius);
+  const double speed = std::max(kSpeedInDispersions * model.dispersion, kLeastShareOfTopSpeed * model.top_speed());
   std::vector<pb::Selection> places;
-  for (int place = 0; place < kPlaces; ++place) {
-    const Body there = turned_about(*host, model, static_cast<double>(place) / kPlaces);
-    places.push_back(near_in_phase_space(there.position,
-                                         std::min(kRadiusInCores * model.core_radius, model.half_mass_radius),
-                                         there.velocity, kSpeedInDispersions * model.dispersion));
+  for (int place = 0; place < kPlacesOnOrbit; ++place) {
+    const Body there = turned_about(*host, model, static_cast<double>(place) / kPlacesOnOrbit);
+    places.push_back(near_in_phase_space(there.position, radius, there.velocity, speed));
   }
+  const double way = std::min(0.5, 2 * radius / std::sqrt(squared_distance(model.centre, host->centre)));
+  const auto toward = [way](Vector from, const Vector& to) {
+    for (int axis = 0; axis < 3; ++axis) from[axis] += way * (to[axis] - from[axis]);
+    return from;
+  };
+  places.push_back(
+      near_in_phase_space(toward(model.centre, host->centre), radius, toward(model.velocity, host->velocity), speed));
+
   pb::Binning counting;
   counting.set_count(true);
-  const std::vector<Sums> counts = reader.bin_each(places, std::vector(places.size(), counting));
-  double elsewhere = 0;
-  for (const Sums& count : std::span(counts).subspan(1))
-    elsewhere += static_cast<double>(count.words[0]) / (kPlaces - 1);
-  return static_cast<double>(counts.front().words[0]) < kLeastContrast * elsewhere;
+  std::vector<double> counts;
+  for (const Sums& sums : reader.bin_each(places, std::vector(places.size(), counting)))
+    counts.push_back(static_cast<double>(sums.words[0]));
+  const double on_orbit = std::accumulate(counts.begin() + 1, counts.end() - 1, 0.0) / (kPlacesOnOrbit - 1);
+  return counts.front() >= std::max(kContrastWithOrbit * on_orbit, kContrastWithSide * counts.back());
 }
 
 pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
@@ -99,7 +109,7 @@ pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
   reader.compute(kItemsToFit * sample.size(),
                  [&] { fitted = fit_group(reader.physics().G, bodies_of(reader.physics(), sample), model, rivals); });
   pb::GroupFindings findings;
-  if (fitted && !is_part_of_a_ring(reader, *fitted, rivals)) *findings.add_models() = to_wire(*fitted);
+  if (fitted && stands_out(reader, *fitted, rivals)) *findings.add_models() = to_wire(*fitted);
   return findings;
 }
 

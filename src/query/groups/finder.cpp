@@ -16,13 +16,14 @@ constexpr double kThinning = 8;
 constexpr double kUsualInABox = 120'000, kMostInABox = 600'000;
 constexpr double kMaxBoxes = 20'000;
 constexpr double kSampledInABox = 32;
+constexpr double kOverlap = 0.05;    // Boxes overlap by about two particles, so that a small clump lies mostly in one.
 constexpr size_t kMaxGroups = 5000;  // Each is compared with each, and a host's errand carries all of its satellites.
 constexpr int kMaxRounds = 12;
 constexpr double kSettledMass = 0.02, kSettledReach = 1.5;
 
 // Divides the box so that each of its parts has as many of the points.
 void divide(Box box, std::span<Vector> points, size_t parts, std::vector<Box>& boxes) {
-  if (parts == 1 || points.size() < parts) return boxes.push_back(box);
+  if (points.empty()) return boxes.push_back(box);
   const auto quantile = [&](int axis, size_t place) {
     std::ranges::nth_element(points, points.begin() + static_cast<ptrdiff_t>(place), {},
                              [axis](const Vector& point) { return std::pair(point[axis], point); });
@@ -32,6 +33,10 @@ void divide(Box box, std::span<Vector> points, size_t parts, std::vector<Box>& b
   for (int axis = 0; axis < 3; ++axis) {
     spread[axis] = quantile(axis, points.size() * 7 / 8);
     spread[axis] -= quantile(axis, points.size() / 8);
+  }
+  if (parts == 1) {
+    for (int axis = 0; axis < 3; ++axis) box[3 + axis] += kOverlap * spread[axis];
+    return boxes.push_back(box);
   }
   const auto axis = static_cast<int>(std::ranges::max_element(spread) - spread.begin());
   const size_t below = points.size() * (parts / 2) / parts;
