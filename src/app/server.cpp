@@ -21,6 +21,7 @@
 #include "platform/folder_quota.h"
 #include "platform/http/http_server.h"
 #include "platform/machine.h"
+#include "platform/memory_watch.h"
 #include "platform/network/tcp_network.h"
 #include "platform/posix_disk.h"
 #include "platform/strangers.h"
@@ -188,7 +189,6 @@ class Server {
     query.is_revoked_token = [this](const std::string& name) {
       return credentials_.access().is_revoked(pb::AccessRecord::TOKEN, name);
     };
-    // The run may fill most of an owner's limit, but seldom most of a machine.
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit
                              : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
@@ -365,6 +365,7 @@ class Server {
   Descriptor lock_;
   EventLoop loop_;
   const Instant started_ = loop_.now();
+  MemoryWatch memory_watch_{MemoryAccount::of_process(), usable_memory_bytes(config_)};
   Credentials credentials_;
   CertificateRenewer certificate_renewer_;
   PeerAuthorizer peer_authorizer_{credentials_.access(), names_of(other_seeds(config_, credentials_))};
