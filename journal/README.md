@@ -121,6 +121,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Energy and the sky](energy-and-the-sky.md): potentials from a refined census, which has the same bits on any split.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
+- [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step.
+- [Series through time](series-through-time.md): orders without a leader, and one replay for many frames.
 - [Independent trials of inputs, satellites and time steps](trials-of-inputs-and-satellites.md), and how `bound` parts systems that pass each other.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
 - [The Python package](python-package.md): a thin client, with its care spent on failures.

@@ -189,6 +189,7 @@ class Server {
     query.is_revoked_token = [this](const std::string& name) {
       return credentials_.access().is_revoked(pb::AccessRecord::TOKEN, name);
     };
+    // The run may fill most of an owner's limit, but seldom most of a machine. If it does, the account allows less.
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit
                              : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);

@@ -56,7 +56,7 @@ def test_satellites_of_a_live_host_keep_their_ids_on_any_split(start_pool):
 
 def test_stripped_satellites_among_their_debris(serve, tmp_path):
     n, worlds, remnants = 2000, [], []
-    for seed in 0, 1, 3, 4, 6, 7:
+    for seed in 0, 1, 3, 4, 6, 7, 9, 10:
         outputs, softening = satellites.strip(seed, tmp_path, n, outputs=2)
         factor, place = SOFTENING / softening, (3000 * seed, 0, 0)
         start, now = (Snapshot.of(world.position * factor + place, world.velocity, world.mass * factor, world.type)

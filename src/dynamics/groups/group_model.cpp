@@ -8,7 +8,8 @@
 namespace driftwell {
 namespace {
 
-constexpr double kDepthMargin = 1.3;  // The true potential is seldom deeper than the spherical one by more.
+constexpr double kDepthMargin = 1.3;    // The true potential is seldom deeper than the spherical one by more.
+constexpr double kClearContrast = 100;  // A satellite that is so much denser at a particle of its host has captured it.
 constexpr double kReachInRadii = 2.5;
 // The frame is that of the innermost members, as in dynamics/unbinding.h.
 constexpr size_t kMembersPerCore = 20;
@@ -169,12 +170,15 @@ double GroupModel::energy_of(const Body& body) const {
          potential_at(std::sqrt(squared_distance(body.position, centre)));
 }
 
-double GroupModel::density_at(const Body& body) const {
+bool GroupModel::may_hold(const Body& body) const {
   const double squared_radius = squared_distance(body.position, centre);
   const double kinetic = squared_distance(body.velocity, velocity) / 2;
-  if (squared_radius > reach * reach || kinetic > -kDepthMargin * potentials.front()) return 0;
-  const double potential = potential_at(std::sqrt(squared_radius));
-  return kinetic < -kDepthMargin * potential ? density_of_energy(*this, kinetic + potential) : 0;
+  return squared_radius <= reach * reach && kinetic < -kDepthMargin * potentials.front() &&
+         kinetic < -kDepthMargin * potential_at(std::sqrt(squared_radius));
+}
+
+double GroupModel::density_at(const Body& body) const {
+  return may_hold(body) ? density_of_energy(*this, energy_of(body)) : 0;
 }
 
 double GroupModel::top_speed() const { return std::sqrt(-2 * kDepthMargin * potentials.front()); }
@@ -193,10 +197,26 @@ bool GroupModel::coincides_with(const GroupModel& other) const {
          is_within(velocity, other.velocity, dispersion, other.dispersion);
 }
 
-bool has_best_claim(const GroupModel& group, std::span<const GroupModel> rivals, const Body& body) {
-  const double density = group.density_at(body);
-  return density > 0 &&
-         std::ranges::all_of(rivals, [&](const GroupModel& rival) { return rival.density_at(body) < density; });
+std::optional<size_t> owner_among(std::span<const Contender> contenders, const Body& body, const Body* earlier) {
+  const auto densest_by = [&](const auto& density_of) {
+    std::pair best(0.0, contenders.size());
+    for (size_t index = 0; index < contenders.size(); ++index) {
+      if (const double density = density_of(contenders[index]); density > best.first) best = {density, index};
+    }
+    return best;
+  };
+  const std::pair now = densest_by([&](const Contender& one) { return one.model.density_at(body); });
+  if (now.first == 0 || !contenders[now.second].ancestor) return now.second;
+  const auto has_a_case = [&](const Contender& one) {
+    return one.ancestor && one.model.may_hold(body) &&
+           (one.model.mass < contenders[now.second].model.mass ||
+            kClearContrast * one.model.density_at(body) > now.first);
+  };
+  if (std::ranges::count_if(contenders, has_a_case) == 1) return now.second;
+  if (!earlier) return std::nullopt;
+  const std::pair then =
+      densest_by([&](const Contender& one) { return has_a_case(one) ? one.ancestor->density_at(*earlier) : 0; });
+  return then.first > 0 ? then.second : now.second;
 }
 
 const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group) {

@@ -41,7 +41,9 @@ struct GroupModel {
 
   double potential_at(double radius) const;
   double energy_of(const Body& body) const;
-  // It is positive a little beyond the energy 0, since the true potential may be deeper than the spherical one.
+  // That reaches a little beyond the energy 0, since the true potential may be deeper than the spherical one.
+  bool may_hold(const Body& body) const;
+  // It is 0 unless the group may hold the body.
   double density_at(const Body& body) const;
   // No faster particle has a density.
   double top_speed() const;
@@ -50,8 +52,16 @@ struct GroupModel {
   bool coincides_with(const GroupModel& other) const;
 };
 
-// Whether the group is denser there than each of its rivals.
-bool has_best_claim(const GroupModel& group, std::span<const GroupModel> rivals, const Body& body);
+// A group that competes for particles, and the same group in a reference step, if it was there.
+struct Contender {
+  GroupModel model;
+  std::optional<GroupModel> ancestor;
+};
+
+// The index of the contender to which a body belongs, or their number if it belongs to none. At the edge of a
+// satellite, its own particles mix with the host's, and `earlier` decides, which is the same particle in the reference
+// step. If that is needed and null, this returns nothing.
+std::optional<size_t> owner_among(std::span<const Contender> contenders, const Body& body, const Body* earlier);
 
 // Of the heavier groups to which this one's centre is bound, that which is densest there. Null if there is none.
 const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group);

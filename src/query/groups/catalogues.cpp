@@ -1,9 +1,8 @@
 #include "query/groups/catalogues.h"
 
-#include <numeric>
+#include <spdlog/spdlog.h>
 
 #include "cluster/consensus/revocations.h"
-#include "query/answers/parameters.h"
 #include "query/answers/samples.h"
 
 namespace driftwell {
@@ -13,7 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kGroupsLast = 1h;
 constexpr Duration kMembersLast = 5min;
-constexpr size_t kBytesOfAGroup = 4096, kBytesOfABlock = 64;
+constexpr size_t kBytesOfAGroup = 5000, kBytesOfABlock = 64;
 constexpr size_t kMemoBytes = 48 << 20;
 constexpr double kMaxSearches = 4;
 // Every server that is scanned gets a selection's sets, at 15 bytes a block.
@@ -23,8 +22,8 @@ constexpr double kMaxMembers = 64.0 * kMaxBlocks;
 constexpr uint64_t kFirstNewId = 1'000'000'000'000;
 
 // Nothing checks another server's part in a catalogue, so none is used across a revocation.
-std::string key_of(const StepReader& reader) {
-  return fmt::format("{} {} {}", reader.run().id(), reader.step().value,
+std::string key_of(const StepReader& reader, Step reference_step) {
+  return fmt::format("{} {} {} {}", reader.pool().run, reader.step().value, reference_step.value,
                      revocations_checksum(*reader.pool().watch.view()->config));
 }
 
@@ -37,36 +36,28 @@ StepReader open_reference(const StepReader& reader, std::optional<uint64_t> step
   return {reader.pool(), reader.pool().run, std::to_string(*step), reader.asker()};
 }
 
-// The number of the group that has the best claim to the body, from 1 on, or 0 if none has any.
-uint64_t owner_of(const StepGroups& found, const Body& body) {
+// The ID of the group that is densest at the body, or 0 if none may hold it.
+uint64_t owner_of(const Catalogue& catalogue, const Body& body) {
   std::pair<double, uint64_t> best;
-  for (size_t index = 0; index < found.groups.size(); ++index) {
-    if (const double density = found.groups[index].model.density_at(body); density > best.first)
-      best = {density, index + 1};
+  for (const Catalogue::Group& group : catalogue.groups) {
+    const double density = catalogue.contenders[group.contender].model.density_at(body);
+    if (density > best.first) best = {density, group.id};
   }
   return best.second;
 }
 
-std::vector<uint64_t> inherit_ids(const StepGroups& now, const StepGroups& then, StepReader& reference) {
+std::vector<uint64_t> inherit_ids(const StepReader& reader, std::span<const FoundModel> models,
+                                  const Catalogue& reference) {
   std::set<uint64_t> tracers;
-  for (const Group& group : now.groups)
-    tracers.insert(group.findings.tracers().begin(), group.findings.tracers().end());
-  std::map<uint64_t, uint64_t> owners;
-  reference.set_urgency(pb::QueryTask::WIDE);
-  for (auto next = tracers.begin(); next != tracers.end();) {
-    pb::Selection some;
-    while (next != tracers.end() && some.ids_size() < static_cast<int>(kMaxIds)) some.add_ids(*next++);
-    const Particles particles = reference.pick_all(some);
-    const std::vector<Body> bodies = bodies_of(reference.physics(), particles);
-    for (size_t i = 0; i < bodies.size(); ++i) owners[particles.id[i]] = owner_of(then, bodies[i]);
-  }
-
+  for (const FoundModel& found : models) tracers.insert(found.tracers.begin(), found.tracers.end());
+  std::map<uint64_t, Body> earlier =
+      bodies_at(reader, reference.reference_step, std::vector(tracers.begin(), tracers.end()));
   std::vector<uint64_t> ids;
-  for (const Group& group : now.groups) {
+  for (const FoundModel& found : models) {
     std::map<uint64_t, int> votes{{0, 0}};
-    uint64_t hash = 0;
-    for (const uint64_t tracer : group.findings.tracers()) {
-      ++votes[owners[tracer]];
+    uint64_t hash = ids.size();
+    for (const uint64_t tracer : found.tracers) {
+      ++votes[owner_of(reference, earlier[tracer])];
       hash = sample_hash(tracer, hash);
     }
     const uint64_t ancestor = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
@@ -76,96 +67,131 @@ std::vector<uint64_t> inherit_ids(const StepGroups& now, const StepGroups& then,
   return ids;
 }
 
+Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
+  const std::vector<FoundModel> models = find_models(reader);
+  const std::vector<uint64_t> ids =
+      reference ? inherit_ids(reader, models, *reference) : std::vector(models.size(), kFirstNewId);
+  Catalogue catalogue{reference ? reference->reference_step : reader.step()};
+  for (size_t index = 0; index < models.size(); ++index) {
+    Contender& contender = catalogue.contenders.emplace_back(Contender{models[index].model});
+    if (ids[index] < kFirstNewId)
+      contender.ancestor = reference->contenders[reference->groups[ids[index] - 1].contender].model;
+  }
+
+  spdlog::debug("A catalogue measures {} groups", models.size());
+  std::vector<pb::GroupErrand> errands(models.size());
+  for (size_t index = 0; index < models.size(); ++index) {
+    pb::GroupErrand& errand = errands[index];
+    errand.set_kind(pb::GroupErrand::MEASURE);
+    errand.set_reference_step(catalogue.reference_step.value);
+    for (const Contender& one : catalogue.contest_of(index))
+      *(errand.has_model() ? errand.add_rivals() : errand.mutable_model()) = to_wire(one);
+  }
+  std::vector<pb::GroupFindings> findings = GroupErrands::run(reader, std::move(errands));
+  for (size_t index = 0; index < findings.size(); ++index) {
+    if (findings[index].models().empty()) continue;
+    if (findings[index].type_masses_size() != kTypes) throw DataError("the measurement of a group is malformed");
+    catalogue.groups.push_back({ids[index], index, from_wire(findings[index].models(0)), findings[index]});
+    catalogue.groups.back().findings.clear_models();
+  }
+  std::ranges::stable_sort(catalogue.groups, std::greater(),
+                           [](const Catalogue::Group& group) { return group.measured.mass; });
+  for (size_t rank = 1; !reference && rank <= catalogue.groups.size(); ++rank) catalogue.groups[rank - 1].id = rank;
+  return catalogue;
+}
+
 [[noreturn]] void refuse_large_set() {
   throw HttpError(413,
                   "those groups have too many particles to be selected; add sample=0.01 or less, or select by galaxy");
 }
 
-// The exact members of a group that was measured in a sample are not known, so its spherical model decides.
-IdSet members_by_model(StepReader& reader, const Group& group, std::span<const GroupModel> rivals, double share) {
-  constexpr uint64_t kItemsInAPiece = 4 * query_params::kPieceParticles;
-  if (group.findings.count() * share > kMaxMembers) refuse_large_set();
-  pb::Selection around = surroundings_of(group.model);
+// The exact members of a group that was measured in a sample are not known, so its spherical potential decides.
+IdSet members_by_model(StepReader& reader, std::span<const Contender> contest, Step reference_step, double share) {
+  const GroupModel& model = contest.front().model;
+  pb::Selection around = surroundings_of(model);
   thin(around, share);
   IdSet members;
-  const auto take = [&](const Bytes& packed) {
-    const Particles particles = unpack(packed);
-    const std::vector<Body> bodies = bodies_of(reader.physics(), particles);
+  const auto take = [&](const Particles& particles) {
+    const Particles claimed = claimed_by(reader, contest, reference_step, particles);
+    const std::vector<Body> bodies = bodies_of(reader.physics(), claimed);
     for (size_t i = 0; i < bodies.size(); ++i) {
-      if (group.model.energy_of(bodies[i]) < 0 && has_best_claim(group.model, rivals, bodies[i]))
-        members.insert(particles.id[i]);
+      if (model.energy_of(bodies[i]) < 0) members.insert(claimed.id[i]);
+    }
+    if (members.blocks() > kMaxBlocks) refuse_large_set();
+  };
+  Particles waiting;
+  const auto collect = [&](std::span<const Bytes> batch) {
+    for (const Bytes& packed : batch) {
+      waiting.append(unpack(packed));
+      if (waiting.size() >= query_params::kParticlesInLaterScan) take(std::exchange(waiting, {}));
     }
   };
   reader.pick(
-      around, {}, [](uint64_t) {},
-      [&](std::span<const Bytes> batch) {
-        for (const Bytes& packed : batch) reader.compute(kItemsInAPiece, [&] { take(packed); });
-        if (members.blocks() > kMaxBlocks) refuse_large_set();
-      });
+      around, {}, [](uint64_t) {}, collect);
+  take(waiting);
   return members;
 }
 
 }  // namespace
 
+std::vector<Contender> Catalogue::contest_of(size_t contender) const {
+  std::vector contest{contenders[contender]};
+  for (const Contender& other : contenders) {
+    if (&other != &contenders[contender] && other.model.overlaps(contest.front().model)) contest.push_back(other);
+  }
+  return contest;
+}
+
 Catalogues::Catalogues(const ViewWatch& watch)
     : searches_(watch.threads()),
-      groups_(watch, kMemoBytes,
-              [](const StepGroups& found) { return (found.groups.size() + found.dissolved.size()) * kBytesOfAGroup; }),
-      ids_(watch, kMemoBytes, [](const std::vector<uint64_t>& ids) { return ids.size() * sizeof(uint64_t); }),
+      catalogues_(watch, kMemoBytes,
+                  [](const Catalogue& catalogue) { return catalogue.contenders.size() * kBytesOfAGroup; }),
       members_(watch, kMemoBytes, [](const IdSet& ids) { return ids.blocks() * kBytesOfABlock; }) {}
 
-std::shared_ptr<const StepGroups> Catalogues::groups_of(StepReader reader) {
-  if (auto known = groups_.find(key_of(reader))) return known;
+SharedCatalogue Catalogues::catalogue_of(StepReader reader, const SharedCatalogue& reference) {
+  const std::string key = key_of(reader, reference ? reference->reference_step : reader.step());
+  if (auto known = catalogues_.find(key)) return known;
   const Admission::Ticket ticket = searches_.admit(reader.asker().user, 1 / kMaxSearches, *reader.asker().cancellation);
   reader.set_urgency(pb::QueryTask::WIDE);
-  return groups_.get(key_of(reader), kGroupsLast, [&] { return find_groups(reader); });
+  return catalogues_.get(key, kGroupsLast, [&] { return make_catalogue(reader, reference); });
 }
 
-Catalogue Catalogues::get(const StepReader& reader, std::optional<uint64_t> reference_step) {
-  StepReader reference = open_reference(reader, reference_step);
-  Catalogue catalogue{groups_of(reader), {}, reference.step()};
-  if (reference.step() == reader.step() || catalogue.found->groups.empty()) {
-    catalogue.ids.resize(catalogue.found->groups.size());
-    std::iota(catalogue.ids.begin(), catalogue.ids.end(), 1);
-    return catalogue;
-  }
-  const std::shared_ptr<const StepGroups> then = groups_of(reference);
-  catalogue.ids = *ids_.get(key_of(reader) + " " + key_of(reference), kGroupsLast,
-                            [&] { return inherit_ids(*catalogue.found, *then, reference); });
-  return catalogue;
+SharedCatalogue Catalogues::get(const StepReader& reader, std::optional<uint64_t> reference_step) {
+  const SharedCatalogue reference = catalogue_of(open_reference(reader, reference_step), nullptr);
+  return reference->reference_step == reader.step() ? reference : catalogue_of(reader, reference);
 }
 
-std::shared_ptr<const IdSet> Catalogues::members_of(StepReader reader, size_t index, double share) {
-  const std::shared_ptr<const StepGroups> found = groups_of(reader);
-  const Group& group = found->groups.at(index);
-  if (group.findings.count() < static_cast<double>(kMaxBlocks) / 2) share = 1;  // That serves every sample.
+std::shared_ptr<const IdSet> Catalogues::members_of(StepReader reader, const Catalogue& catalogue, uint64_t id,
+                                                    double share) {
+  const auto group = std::ranges::find(catalogue.groups, id, &Catalogue::Group::id);
+  if (group == catalogue.groups.end()) return std::make_shared<const IdSet>();
+  if (group->findings.count() < static_cast<double>(kMaxBlocks) / 2) share = 1;  // That serves every sample.
+  if (group->findings.count() * share > kMaxMembers) refuse_large_set();
   reader.set_urgency(pb::QueryTask::WIDE);
-  return members_.get(fmt::format("{} {} {}", key_of(reader), index, share), kMembersLast, [&] {
-    const std::vector<GroupModel> rivals = found->rivals_of(group);
-    if (!group.findings.is_exact()) return members_by_model(reader, group, rivals, share);
+  return members_.get(fmt::format("{} {} {}", key_of(reader, catalogue.reference_step), id, share), kMembersLast, [&] {
+    const std::vector<Contender> contest = catalogue.contest_of(group->contender);
+    if (!group->findings.is_exact()) return members_by_model(reader, contest, catalogue.reference_step, share);
     IdSet members;
-    for (const uint64_t id : measure_group(reader, group.model, rivals).ids) members.insert(id);
+    for (const uint64_t member : measure_group(reader, contest, catalogue.reference_step).ids) members.insert(member);
     return members;
   });
 }
 
 void Catalogues::resolve(const StepReader& reader, pb::Selection& selection) {
   const pb::Selection::Groups named = selection.groups();
-  const Catalogue catalogue = get(reader, named.has_since() ? std::optional(named.since()) : std::nullopt);
-  const StepReader reference = open_reference(reader, catalogue.reference_step.value);
-  const double share = named.share();
-  const size_t original_count = groups_of(reference)->groups.size();
+  const StepReader reference = open_reference(reader, named.has_since() ? std::optional(named.since()) : std::nullopt);
+  const SharedCatalogue then = catalogue_of(reference, nullptr), now = get(reader, reference.step().value);
   const auto present_members = [&](uint64_t id) {
-    const size_t index = std::ranges::find(catalogue.ids, id) - catalogue.ids.begin();
-    if (index < catalogue.ids.size()) return members_of(reader, index, share);
-    if (id <= original_count) return std::make_shared<const IdSet>();  // It has dissolved.
-    throw HttpError(400, "there is no group {}; .../groups lists them", id);
+    if (id > then->groups.size() && std::ranges::count(now->groups, id, &Catalogue::Group::id) == 0) {
+      throw HttpError(400, "there is no group {}; .../groups lists them", id);
+    }
+    return members_of(reader, *now, id, named.share());
   };
 
   IdSet only, except;
   for (const uint64_t id : named.members()) only.insert(*present_members(id));
   for (const uint64_t id : named.debris()) {
-    IdSet lost = id <= original_count ? *members_of(reference, id - 1, share) : IdSet();
+    IdSet lost = *members_of(reference, *then, id, named.share());
     lost.erase(*present_members(id));
     only.insert(lost);
   }
@@ -177,8 +203,8 @@ void Catalogues::resolve(const StepReader& reader, pb::Selection& selection) {
 }
 
 bool Catalogues::sweep() {
-  const bool has_ids = ids_.sweep(kGroupsLast), has_members = members_.sweep(kMembersLast);
-  return groups_.sweep(kGroupsLast) || has_ids || has_members;
+  const bool has_members = members_.sweep(kMembersLast);
+  return catalogues_.sweep(kGroupsLast) || has_members;
 }
 
 }  // namespace driftwell

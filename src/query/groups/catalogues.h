@@ -1,4 +1,5 @@
-// Gives the groups of a step IDs that last through time, and turns a selection by group into one by particle IDs.
+// Measures the groups of a step, gives them IDs that last through time, and turns a selection by group into particle
+// IDs.
 //
 // The groups of a *reference step*, by default the run's first, are numbered by falling mass. A group of any other step
 // has the number of the one to which most of its particles belonged then, unless a heavier group has that number. So an
@@ -12,17 +13,28 @@
 namespace driftwell {
 
 struct Catalogue {
-  std::shared_ptr<const StepGroups> found;
-  std::vector<uint64_t> ids;  // One for each group.
+  struct Group {
+    uint64_t id = 0;
+    size_t contender = 0;
+    GroupModel measured;  // Its model, with the centre, velocity, mass and half-mass radius of the bound particles.
+    pb::GroupFindings findings;
+  };
+
   Step reference_step;
+  std::vector<Contender> contenders;  // Of some, nothing may have stayed bound.
+  std::vector<Group> groups;          // The heaviest first.
+
+  // That contender, and then its rivals.
+  std::vector<Contender> contest_of(size_t contender) const;
 };
+using SharedCatalogue = std::shared_ptr<const Catalogue>;
 
 // Remembers recent results. Any thread. Methods block, and throw as `find_groups` does, or a 429.
 class Catalogues {
  public:
   explicit Catalogues(const ViewWatch& watch);
 
-  Catalogue get(const StepReader& reader, std::optional<uint64_t> reference_step);
+  SharedCatalogue get(const StepReader& reader, std::optional<uint64_t> reference_step);
   // Replaces the selection's `groups` by sets of IDs. Throws a 400 for an unknown group, and a 413 for too large a set.
   void resolve(const StepReader& reader, pb::Selection& selection);
 
@@ -30,12 +42,12 @@ class Catalogues {
   bool sweep();
 
  private:
-  std::shared_ptr<const StepGroups> groups_of(StepReader reader);
-  std::shared_ptr<const IdSet> members_of(StepReader reader, size_t index, double share);
+  // `reference` is null if the reader's step is the reference.
+  SharedCatalogue catalogue_of(StepReader reader, const SharedCatalogue& reference);
+  std::shared_ptr<const IdSet> members_of(StepReader reader, const Catalogue& catalogue, uint64_t id, double share);
 
   Admission searches_;
-  Memo<StepGroups> groups_;
-  Memo<std::vector<uint64_t>> ids_;
+  Memo<Catalogue> catalogues_;
   Memo<IdSet> members_;
 };
 

@@ -3,8 +3,10 @@
 #include <numeric>
 #include <random>
 
+#include "base/give_way.h"
 #include "dynamics/groups/seeds.h"
 #include "dynamics/unbinding.h"
+#include "query/answers/parameters.h"
 #include "query/answers/samples.h"
 #include "store/wire.h"
 
@@ -96,21 +98,38 @@ bool stands_out(StepReader& reader, const GroupModel& model, std::span<const Gro
   return counts.front() >= std::max(kContrastWithOrbit * on_orbit, kContrastWithSide * counts.back());
 }
 
-pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
-  if (errand.kind() == pb::GroupErrand::SEEDS) return search_box(reader, errand);
-  const GroupModel model = from_wire(errand.model());
+pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contenders) {
+  GroupModel& model = contenders.front().model;
   std::vector<GroupModel> rivals;
-  for (const pb::GroupModel& rival : errand.rivals()) rivals.push_back(from_wire(rival));
-  if (errand.kind() == pb::GroupErrand::MEASURE) return measure_group(reader, model, rivals).findings;
-
+  for (const Contender& rival : std::span(contenders).subspan(1)) rivals.push_back(rival.model);
   const pb::Selection around = surroundings_of(model);
   const Particles sample = draw_weighted_sample(reader, around, count_types(reader, around), kSampleToFit).particles;
   std::optional<GroupModel> fitted;
   reader.compute(kItemsToFit * sample.size(),
                  [&] { fitted = fit_group(reader.physics().G, bodies_of(reader.physics(), sample), model, rivals); });
+  if (!fitted || !stands_out(reader, *fitted, rivals)) return {};
+
+  model = *fitted;
+  std::vector<uint64_t> shuffled = claimed_by(reader, contenders, reader.step(), sample).id;
+  std::ranges::sort(shuffled, {}, [](uint64_t id) { return sample_hash(id, 0); });
+  shuffled.resize(std::min(shuffled.size(), kTracers));
   pb::GroupFindings findings;
-  if (fitted && stands_out(reader, *fitted, rivals)) *findings.add_models() = to_wire(*fitted);
+  *findings.add_models() = to_wire(model);
+  findings.mutable_tracers()->Assign(shuffled.begin(), shuffled.end());
   return findings;
+}
+
+pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
+  if (errand.kind() == pb::GroupErrand::SEEDS) return search_box(reader, errand);
+  std::vector<Contender> contenders;
+  const auto add = [&](const pb::GroupModel& message) {
+    contenders.push_back(
+        {from_wire(message), message.has_ancestor() ? std::optional(from_wire(message.ancestor())) : std::nullopt});
+  };
+  add(errand.model());
+  std::ranges::for_each(errand.rivals(), add);
+  if (errand.kind() == pb::GroupErrand::FIT) return fit_model(reader, std::move(contenders));
+  return measure_group(reader, contenders, {errand.reference_step()}).findings;
 }
 
 double half_mass_radius(const Grid& grid, const Particles& members, const Vector& centre, double mass) {
@@ -145,6 +164,12 @@ pb::GroupModel to_wire(const GroupModel& model) {
   return message;
 }
 
+pb::GroupModel to_wire(const Contender& contender) {
+  pb::GroupModel message = to_wire(contender.model);
+  if (contender.ancestor) *message.mutable_ancestor() = to_wire(*contender.ancestor);
+  return message;
+}
+
 GroupModel from_wire(const pb::GroupModel& message) {
   constexpr double kLeastRadius = 1e-200;
   if (message.centre_size() != 3 || message.velocity_size() != 3 || message.radii_size() < 2 ||
@@ -170,18 +195,53 @@ pb::Selection surroundings_of(const GroupModel& model) {
   return near_in_phase_space(model.centre, model.reach, model.velocity, model.top_speed());
 }
 
-Measurement measure_group(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals) {
+std::map<uint64_t, Body> bodies_at(const StepReader& reader, Step step, std::span<const uint64_t> ids) {
+  std::map<uint64_t, Body> found;
+  for (size_t begin = 0; begin < ids.size(); begin += kMaxIds) {
+    StepReader other(reader.pool(), reader.pool().run, std::to_string(step.value), reader.asker(),
+                     StepReader::Purpose::passing);
+    other.set_urgency(pb::QueryTask::WIDE);
+    const std::span some = ids.subspan(begin, std::min(kMaxIds, ids.size() - begin));
+    pb::Selection selection;
+    selection.mutable_ids()->Assign(some.begin(), some.end());
+    std::ranges::sort(*selection.mutable_ids());
+    const Particles particles = other.pick_all(selection);
+    const std::vector<Body> bodies = bodies_of(other.physics(), particles);
+    for (size_t i = 0; i < bodies.size(); ++i) found.emplace_hint(found.end(), particles.id[i], bodies[i]);
+  }
+  return found;
+}
+
+Particles claimed_by(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
+                     const Particles& particles) {
+  const std::vector<Body> bodies = bodies_of(reader.physics(), particles);
+  std::vector<std::optional<size_t>> owners(bodies.size());
+  std::vector<uint64_t> doubtful;
+  reader.compute(kItemsInForce * bodies.size(), [&] {
+    for (size_t i = 0; i < bodies.size(); ++i) {
+      give_way();
+      owners[i] = owner_among(contenders, bodies[i], nullptr);
+      if (!owners[i]) doubtful.push_back(particles.id[i]);
+    }
+  });
+  std::map<uint64_t, Body> earlier = bodies_at(reader, reference_step, doubtful);
+  Particles claimed;
+  reader.compute(kItemsInForce * doubtful.size(), [&] {
+    for (size_t i = 0; i < bodies.size(); ++i) {
+      give_way();
+      if (!owners[i]) owners[i] = owner_among(contenders, bodies[i], &earlier[particles.id[i]]);
+      if (owners[i] == 0U) claimed.push_back(particles.get(i));
+    }
+  });
+  return claimed;
+}
+
+Measurement measure_group(StepReader& reader, std::span<const Contender> contenders, Step reference_step) {
+  const GroupModel& model = contenders.front().model;
   const pb::Selection around = surroundings_of(model);
   const Cells types = count_types(reader, around);
   const WeightedSample sample = draw_weighted_sample(reader, around, types, kSampleToMeasure);
-  Particles claimed;
-  reader.compute(kItemsInForce * sample.particles.size(), [&] {
-    const std::vector<Body> bodies = bodies_of(reader.physics(), sample.particles);
-    for (size_t i = 0; i < bodies.size(); ++i) {
-      if (has_best_claim(model, rivals, bodies[i])) claimed.push_back(sample.particles.get(i));
-    }
-  });
-  Unbinding unbinding(reader.physics(), std::move(claimed), model.centre);
+  Unbinding unbinding(reader.physics(), claimed_by(reader, contenders, reference_step, sample.particles), model.centre);
   for (int round = 0; round < kMaxUnbindingRounds && !unbinding.finished(); ++round) {
     reader.compute(kItemsInForce * unbinding.remaining().size(), [&] { unbinding.run_round(); });
   }
@@ -205,10 +265,6 @@ Measurement measure_group(StepReader& reader, const GroupModel& model, std::span
   measured.half_mass_radius = half_mass_radius(reader.physics().grid, members, measured.centre, measured.mass);
   *findings.add_models() = to_wire(measured);
   findings.set_is_exact(sample.is_whole);
-  std::vector<uint64_t> shuffled = members.id;
-  std::ranges::sort(shuffled, {}, [](uint64_t id) { return sample_hash(id, 0); });
-  shuffled.resize(std::min(shuffled.size(), kTracers));
-  findings.mutable_tracers()->Assign(shuffled.begin(), shuffled.end());
   return {findings, members.id};
 }
 

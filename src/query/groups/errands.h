@@ -13,6 +13,7 @@ namespace driftwell {
 constexpr uint64_t kMaxParticlesOfAnErrand = 1'500'000;
 
 pb::GroupModel to_wire(const GroupModel& model);
+pb::GroupModel to_wire(const Contender& contender);
 // Throws DataError.
 GroupModel from_wire(const pb::GroupModel& message);
 
@@ -23,8 +24,14 @@ struct Measurement {
   pb::GroupFindings findings;
   std::vector<uint64_t> ids;  // Of the members in its sample.
 };
-// What the errand MEASURE does.
-Measurement measure_group(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals);
+// What the errand MEASURE does. Here and below, the first contender is meant, and the others are its rivals.
+Measurement measure_group(StepReader& reader, std::span<const Contender> contenders, Step reference_step);
+// Those of the particles that belong to it, in the same order.
+Particles claimed_by(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
+                     const Particles& particles);
+
+// Where these particles are in that step of the reader's run. The IDs must not repeat.
+std::map<uint64_t, Body> bodies_at(const StepReader& reader, Step step, std::span<const uint64_t> ids);
 
 // Make it before the loop runs, and destroy it after the watch has stopped.
 class GroupErrands {

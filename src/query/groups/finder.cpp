@@ -93,21 +93,9 @@ class Field {
     for (Growth& growth : growths_) growth.has_settled = true;
   }
 
-  StepGroups harvest() {
-    std::vector<Errand> errands;
-    for (const Growth& growth : growths_) errands.push_back(errand_for(growth, Errand::MEASURE));
-    std::vector<pb::GroupFindings> findings = GroupErrands::run(reader_, std::move(errands));
-    StepGroups found;
-    for (size_t index = 0; index < findings.size(); ++index) {
-      if (findings[index].models().empty()) {
-        found.dissolved.push_back(growths_[index].model);
-        continue;
-      }
-      if (findings[index].type_masses_size() != kTypes) throw DataError("the measurement of a group is malformed");
-      found.groups.push_back({growths_[index].model, from_wire(findings[index].models(0)), findings[index]});
-      found.groups.back().findings.clear_models();
-    }
-    std::ranges::stable_sort(found.groups, std::greater(), [](const Group& group) { return group.measured.mass; });
+  std::vector<FoundModel> harvest() const {
+    std::vector<FoundModel> found;
+    for (const Growth& growth : growths_) found.push_back({growth.model, growth.tracers});
     return found;
   }
 
@@ -115,15 +103,16 @@ class Field {
   struct Growth {
     GroupModel model;
     bool has_settled = false;
+    std::vector<uint64_t> tracers;
   };
 
   static bool is_taken(std::span<const Growth> growths, const GroupModel& model) {
     return std::ranges::any_of(growths, [&](const Growth& other) { return other.model.coincides_with(model); });
   }
 
-  Errand errand_for(const Growth& growth, Errand::Kind kind) const {
+  Errand errand_for(const Growth& growth) const {
     Errand errand;
-    errand.set_kind(kind);
+    errand.set_kind(Errand::FIT);
     *errand.mutable_model() = to_wire(growth.model);
     for (const Growth& other : growths_) {
       if (&other != &growth && !other.model.densities.empty() && other.model.overlaps(growth.model))
@@ -135,7 +124,7 @@ class Field {
   void fit_once() {
     std::vector<Errand> errands;
     for (const Growth& growth : growths_) {
-      if (!growth.has_settled) errands.push_back(errand_for(growth, Errand::FIT));
+      if (!growth.has_settled) errands.push_back(errand_for(growth));
     }
     spdlog::debug("A catalogue fits {} of its {} models", errands.size(), growths_.size());
     const std::vector<pb::GroupFindings> findings = GroupErrands::run(reader_, std::move(errands));
@@ -151,7 +140,9 @@ class Field {
       } else {
         const GroupModel model = from_wire(found.models(0));
         changes.emplace_back(model, std::abs(model.mass - (growth.model.densities.empty() ? 0 : growth.model.mass)));
-        fitted.push_back({model, model.reach < kSettledReach * growth.model.reach});
+        fitted.push_back({model,
+                          model.reach < kSettledReach * growth.model.reach,
+                          {found.tracers().begin(), found.tracers().end()}});
       }
     }
     std::ranges::stable_sort(fitted, std::greater(), [](const Growth& growth) { return growth.model.mass; });
@@ -177,16 +168,7 @@ class Field {
 
 }  // namespace
 
-std::vector<GroupModel> StepGroups::rivals_of(const Group& group) const {
-  std::vector<GroupModel> rivals = dissolved;
-  for (const Group& other : groups) {
-    if (&other != &group) rivals.push_back(other.model);
-  }
-  std::erase_if(rivals, [&](const GroupModel& rival) { return !rival.overlaps(group.model); });
-  return rivals;
-}
-
-StepGroups find_groups(StepReader& reader) {
+std::vector<FoundModel> find_models(StepReader& reader) {
   const std::vector<Errand> search = plan_search(reader);
   spdlog::debug("A catalogue searches {} boxes", search.size());
   const std::vector<pb::GroupFindings> seeds = GroupErrands::run(reader, search);
@@ -195,7 +177,6 @@ StepGroups find_groups(StepReader& reader) {
     for (const pb::GroupModel& seed : seeds[index].models()) field.sow(from_wire(seed));
     if (index + 1 == search.size() || search[index + 1].share() != search[index].share()) field.grow();
   }
-  spdlog::debug("A catalogue measures its groups");
   return field.harvest();
 }
 

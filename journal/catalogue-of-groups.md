@@ -1,0 +1,47 @@
+# The catalogue of groups
+
+`centres` stops at 16 peaks, and its survey misses what has under 1 in 1,600 of the particles. `bound` needs the user to leave the host out. A paper on satellites needs all of them, down to 100 particles,
+without labels, with masses within 5% of direct unbinding, and with names that last.
+
+## Finding them
+
+A system of 100 particles is in no sample of a large run, so every particle must be looked at, at about a microsecond each. On the front server alone that would be over 30 steps of 16 servers, and would grow with the pool.
+
+| Option | Verdict |
+|---|---|
+| A finer census, with peaks found on the front server | Not built. It needs a leaf for every dozen particles on one server, and sees no satellite that is less dense than its host |
+| Each holder searches its own slices | Not built. The seeds would depend on the cuts, and so would the catalogue |
+| **Boxes planned from a sample, which any server fetches and searches** | Chosen. It sends each particle once, and needs nothing new of the holders |
+
+A seed is a set of neighbours that is bound by its own gravity. Unlike a peak of density, that never arises from shot noise in a hot halo, so no saddles are needed, and a box can be judged by itself.
+A large system is not bound on the scale of 64 neighbours, but it is in a thin enough sample. So the same search runs on an eighth of the particles, a 64th and so on, for 14% more work.
+
+Without any overlap between boxes, one of ten satellites of 115 particles that had been put where boxes meet was missed. With an overlap of about two particles, all were found.
+
+## Whose particle is it?
+
+Unbinding alone gives a satellite all of its host's slow particles, and a heavy one then swallows the host. So each group gets a spherical model with a density in phase space, and a particle goes to the densest.
+
+The trials have a host with a disc and 12 satellites, from 150 particles to an eighth of its mass, in six runs of 30,000 to 50,000 particles, at five times over 1.6 Gyr. The reference unbinds each galaxy's labelled particles
+by direct summation, and keeps 100 or more in 289 cases. The constants were chosen on these cases.
+
+| Rule | Over 5% too light | Over 5% too heavy | Median error |
+|---|---|---|---|
+| The densest model, with 16 particles in a bin of energy | 20 | 30 | 1.3% |
+| The same with 6 | 23 | 26 | 1.2% |
+| Doubtful particles stay with the group that had them in the reference step, unless a satellite is 10 times as dense there | 4 | 17 | 0.75% |
+| **The same with 100** | 4 | 12 | 0.55% |
+
+The smaller bins were kept for another case: satellites of 115 particles deep in a host of 400,000 were up to 17% too heavy with 16, and up to 11% with 6.
+We had expected the present step to be enough. It is not, because a stripped satellite's density at zero energy is about that of its host, so no rule on positions and velocities can part the two there.
+
+## Pieces of discs and clouds
+
+By its energy, a patch of a cold disc is self-bound. The first version listed 17 of them, with up to 331 particles, in one disc. It also cut a cold uniform sphere into four.
+A tidal radius would drop real satellites at pericentre too, so we did not try it. Instead a group must have four times as many particles in its core as lie at five other places on a circle about its host, and 1.5 times as many as lie beside it.
+Patches of up to about 40 particles still pass, which is why `min_count` is 50 by default.
+
+## Names
+
+A merger tree needs every step in order, and must be stored. Then an ID would depend on which steps somebody had asked for. Here it depends on two steps: the one that is asked for, and a reference step.
+Forty-eight of a group's particles are looked up there, and vote. A run without cosmology has all its satellites from the start, so its first step serves, and that is always stored. The first catalogue on a server therefore costs two.
