@@ -85,7 +85,8 @@ def _load(file: IO[bytes]) -> Arrays:
 def _pictures(arrays: Arrays) -> list[Picture]:
     lengths = arrays.get("png_lengths", [None] * len(arrays["steps"]))
     return [Picture(arrays["png"][row, :lengths[row]].tobytes(), int(step), tuple(arrays["centre"][row].tolist()),
-                    *(float(arrays[name][row]) for name in ("width", "vmin", "vmax")), time=float(arrays["times"][row]))
+                    float(arrays["width"][row]), float(arrays["vmin"][row]), float(arrays["vmax"][row]),
+                    time=float(arrays["times"][row]))
             for row, step in enumerate(arrays["steps"])]
 
 

@@ -16,7 +16,7 @@ IC, STEPS = "encounter:n=1500,seed=3", 24
 QUERIES = [dict(query="sums"),
            dict(query="tracks", ids=[2**40 + 5, 2**41 + 9]),
            dict(query="profile", rmax=50, kinematics="true", follow="galaxy:2", sphere=[0, 0, 0, 30], every=5),
-           dict(query="histogram", x="lz", xrange=[-9e4, 9e4], y="energy", yrange=[-3e5, 0], xbins=4, ybins=3, every=11),
+           dict(query="histogram", x="lz", xrange=[-9e4, 9e4], y="energy", yrange=[-3e5, 0], xbins=4, every=11),
            dict(query="projection", pixels=16, format="png", follow="group:1", every=11),
            dict(query="field", points=[1, 2, 3], every=7),
            dict(query="groups", every=11)]
@@ -138,12 +138,13 @@ def test_a_series_outlasts_the_loss_of_its_servers_and_of_their_disks(past, star
 def test_refusals_limits_and_deletion(start_pool):
     runs = Runs(start_pool("--ic", "plummer:n=200", "--name", "first", "--steps", 2, "--stay"))
     pool = runs.pool
-    for status, words, asked in [(400, "query must be one of", "query=particles"), (400, "rmax", "query=profile"),
-                                 (400, "no parameter 'evry'", "query=sums&evry=2"), (400, "every", "query=sums&every=0"),
-                                 (400, "greater", "query=sums&from=2&to=1"), (400, "follow", "query=sums&follow=star:1"),
-                                 (400, "leave those out", "query=sums&follow=2&centre=1,2,3"),
-                                 (413, "raise every", f"query=sums&to={2**63 - 1}"),
-                                 (413, "MiB", "query=projection&pixels=1024&to=9999")]:
+    for status, words, asked in [
+            (400, "query must be one of", "query=particles"), (400, "rmax", "query=profile"),
+            (400, "no parameter 'evry'", "query=sums&evry=2"), (400, "every", "query=sums&every=0"),
+            (400, "greater", "query=sums&from=2&to=1"), (400, "follow", "query=sums&follow=star:1"),
+            (400, "leave those out", "query=sums&follow=2&centre=1,2,3"),
+            (413, "raise every", f"query=sums&to={2**63 - 1}"),
+            (413, "MiB", "query=projection&pixels=1024&to=9999")]:
         answer = runs.ask(None, f"series?{asked}", "POST")
         assert answer.status == status and words in json.loads(answer.body)["error"], answer
     assert [runs.ask(None, f"series/{name}").status for name in ("0123456789abcdef", "x")] == [404, 404]

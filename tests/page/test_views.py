@@ -182,8 +182,8 @@ def test_on_a_phone_nothing_covers_anything_else(page, pool, tmp_path):
             resize(page, width, height)
             wait_until(lambda: page.each("#sky", "e.width == e.clientWidth") == [True], "the picture's new size")
             page.driver.save_screenshot(str(tmp_path / f"{width}.png"))
-            [stage], [slider], buttons, parts = (page.each(selector, "e.getBoundingClientRect().toJSON()") for selector in (
-                "#stage", "#slider", "#stage button", "header, nav .group, #notice, .keys p, .timeline > *"))
+            kinds = "#stage", "#slider", "#stage button", "header, nav .group, #notice, .keys p, .timeline > *"
+            [stage], [slider], buttons, parts = (page.each(one, "e.getBoundingClientRect().toJSON()") for one in kinds)
             assert len(parts) == 12 and stage["width"] >= 0.6 * width and slider["width"] > 150, width
             assert all(0 <= part["left"] and part["right"] <= stage["right"] and part["bottom"] <= stage["bottom"]
                        for part in parts), width
