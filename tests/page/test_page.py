@@ -198,7 +198,8 @@ def test_a_phone_shows_the_whole_colour_bar_and_the_state(start_pool, page):
         keys, [state], groups = (page.each(selector, "e.getBoundingClientRect().toJSON()")
                                  for selector in ("#colours span, #colours i", "#state", "nav .group"))
         assert len(keys) == 2 and all(0 <= key["left"] and key["right"] <= width for key in keys), width
-        assert all(state["right"] <= group["left"] or state["top"] >= group["bottom"] for group in groups), width
+        assert all(state["right"] <= group["left"] or state["top"] >= group["bottom"] or state["bottom"] <= group["top"]
+                   for group in groups), width
 
 
 def test_loads_are_shown_only_for_a_run_that_advances(start_pool, page, driftwell):
