@@ -1,6 +1,7 @@
 #include "dynamics/groups/group_model.h"
 
 #include <numbers>
+#include <utility>
 
 #include "base/give_way.h"
 #include "dynamics/portable_math.h"
@@ -134,8 +135,11 @@ void tabulate_densities(std::span<const Body> bodies, std::span<const double> ba
     const std::span bin = bound.subspan(begin, count);
     const double volume = volume_below(group, bin.back().first, reach);
     group.energies.push_back(bin.back().first);
-    group.densities.push_back(
-        likeliest_density(bodies, background, bin, std::max(volume - volume_before, kLeastVolume)));
+    const double density = likeliest_density(bodies, background, bin, std::max(volume - volume_before, kLeastVolume));
+    // The group ends where it has next to nothing. Beyond that, some bins would be denser than the background by
+    // chance.
+    const auto own = std::ranges::count_if(bin, [&](const Keyed& one) { return density > background[one.second]; });
+    group.densities.push_back(std::cmp_greater_equal(own, kFewestInABin / 2) ? density : 0);
     volume_before = volume;
     begin += count;
   }
