@@ -10,7 +10,7 @@ namespace {
 using std::chrono::system_clock;
 
 // Several times the largest configuration. A member can make any number of signatures, so there must be a limit.
-constexpr size_t kMaxRememberedBytes = 16 << 20;
+constexpr size_t kMaxRememberedBytes = 32 << 20;
 
 // The first line keeps it from passing for a certificate, which the same key signs. Each text has its length before it.
 std::string text_to_sign(uint64_t pool, const pb::Server& server, int64_t signed_at) {
@@ -68,6 +68,7 @@ Order PoolSignatures::read_order(const pb::Command::SignedRequest& request) {
         verify_request(signers, request.authorization(), "POST", kCommandPath, std::nullopt);
     if (!verified.covers(request.body())) throw DataError("an order is not the one that was signed");
     const auto command = from_json<pb::Command>(request.body());
+    require_right_to(command, verified);
     return Order{
         command, std::max<int64_t>(verified.signed_at, command.serial()),
         verified.signer == kPoolSigner ? std::nullopt : signers.find(pb::AccessRecord::TOKEN, verified.signer)};
