@@ -134,9 +134,12 @@ def apply_change(particles, last_kicks, payload, physics):
         rows[holes[holes < stayed]] = rows[fillers]
     arrivals = unpack(reader.sized())
     paths = Reader(reader.sized()) if head & HAS_PATHS else None
+    if paths:
+        black_holes = {side: unpack(paths.sized()) for side in (-1, 1)}
+        recoils = dict(zip((-1, 1), np.split(np.frombuffer(paths.rest, "<f8"), 2)))
 
     def move(rows, side):
-        drift_past_black_holes(rows, unpack(paths.sized()), side, physics) if paths else drift(rows, physics)
+        drift_past_black_holes(rows, black_holes[side], recoils[side], side, physics) if paths else drift(rows, physics)
 
     move(particles[:stayed], -1)
     particles = np.concatenate([particles[:stayed], arrivals])
