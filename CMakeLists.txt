@@ -66,6 +66,8 @@ target_link_libraries(gravity_test PRIVATE pass_faults)
 
 add_executable(leapfrog_bench EXCLUDE_FROM_ALL bench/leapfrog_bench.cpp)
 target_link_libraries(leapfrog_bench PRIVATE driftwell_dynamics)
+add_executable(step_bench EXCLUDE_FROM_ALL bench/step_bench.cpp)
+target_link_libraries(step_bench PRIVATE driftwell_dynamics)
 add_executable(known_answers EXCLUDE_FROM_ALL bench/known_answers.cpp)
 target_link_libraries(known_answers PRIVATE driftwell_dynamics)
 add_executable(force_bench EXCLUDE_FROM_ALL bench/force_bench.cpp)
