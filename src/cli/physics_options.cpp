@@ -83,14 +83,23 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
       ->type_name("K")
       ->check(whole_number(1, kMaxSubsteps))
       ->group("Physics");
-  // Off (1) by default, since `watch-forces` cannot check such a run, and momentum is conserved less well. Turn it on,
-  // with 6, where black holes set the time step. A run is then about 3 times as fast. See journal/hole-substeps.md.
+  // Off (1) by default, since `watch-forces` cannot check such a run. Turn it on, with 6, where black holes set the
+  // time step. A run is then about 3 times as fast. See journal/hole-substeps.md.
   command
       .add_option("--hole-substeps", choices.hole_substeps,
                   "Black holes (type 5) pull their neighbours K times in each --dt, which can then be longer. Try 6")
       ->type_name("K")
       ->check(whole_number(1, kMaxHoleSubsteps))
       ->group("Physics");
+  // `once` is off by default, since it does not conserve momentum. It saves a pool K exchanges between all servers in
+  // each step. Turn it on for single holes on servers that are far apart. See journal/hole-substeps.md.
+  add_text("--hole-recoil", "WHEN",
+           "Black holes feel their neighbours in every hole substep (always, the default) or once in each --dt",
+           [this](const std::string& text) {
+             if (text != "always" && text != "once")
+               throw InputError("--hole-recoil must be always or once, not '{}'", text);
+             choices.hole_recoil = text == "always" ? HoleRecoil::always : HoleRecoil::once;
+           });
   const auto add_direction = [&](const char* flag, bool backward, const char* help) {
     return command
         .add_flag_callback(

@@ -109,6 +109,7 @@ PhysicsChoices choices_of(const Physics& physics, bool new_grid = false, MassSou
           .dt = physics.dt,
           .substeps = physics.substeps,
           .hole_substeps = physics.hole_substeps,
+          .hole_recoil = physics.hole_recoil,
           .G = physics.G,
           .kernel = physics.kernel,
           .accuracy = physics.accuracy,

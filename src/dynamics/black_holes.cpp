@@ -149,96 +149,36 @@ void glide(const Physics& physics, Particles& particles, double from, double to)
   }
 }
 
-}  // namespace
-
-Particles black_holes_among(const Particles& particles) {
-  Particles holes;
-  for (size_t i = 0; i < particles.size(); ++i) {
-    if (particles.type[i] == kBlackHoleType && holes.size() <= kMaxBlackHoles) holes.push_back(particles.get(i));
-  }
-  return holes;
-}
-
-BlackHolePaths::BlackHolePaths(const Physics& physics, Particles start, Half half)
-    : physics_(physics), half_(half), start_(std::move(start)), end_(start_), stops_((physics.hole_substeps + 1) / 2) {
-  // The owner of a hole that leaves the grid will name it.
-  take_substeps(end_, Direction::forward,
-                [&](size_t stop) -> const Positions& { return stops_[stop] = end_.position; });
-  for (const Positions& stop : stops_) {
-    for (int axis = 0; axis < 3; ++axis) {
-      for (size_t hole = 0; hole < start_.size(); ++hole) {
-        range_ = std::max({range_, std::abs(steps_between(stop[axis][hole], start_.position[axis][hole])),
-                           std::abs(steps_between(stop[axis][hole], end_.position[axis][hole]))});
-      }
+// The greatest component of an acceleration. Floats that are not negative have the order of their bits.
+float strongest(std::span<const Force> forces) {
+  return vectorized([forces] {
+    int32_t greatest = 0;
+    for (const Force& force : forces) {
+      for (const float part : force.acceleration)
+        greatest = std::max(greatest, std::bit_cast<int32_t>(part) & INT32_MAX);
     }
-  }
-  range_ = 1.001 * (range_ + reach_of(physics)) + 8;  // With room for the rounding.
-}
-
-// The small kicks are spread evenly over the step. If one falls on its middle, each drift has half of that one.
-template <class HolesAt>
-Motion::Offender BlackHolePaths::take_substeps(Particles& particles, Direction direction,
-                                               const HolesAt& holes_at) const {
-  const double substeps = physics_.hole_substeps, side = half_ == Half::before_kick ? -1 : 1;
-  const bool is_outward = (half_ == Half::after_kick) == (direction == Direction::forward);
-  Motion::Offender offender;
-  double now = is_outward ? 0 : side;
-  for (size_t k = 0; k < stops_.size(); ++k) {
-    const size_t stop = is_outward ? k : stops_.size() - 1 - k;
-    const double time = side * static_cast<double>(2 * stop + 1 - physics_.hole_substeps % 2) / substeps;
-    glide(physics_, particles, std::exchange(now, time), time);
-    const double share_of_step = (time == 0 ? 0.5 : 1) / substeps * static_cast<int>(direction);
-    offender = std::max(offender, kick(particles, holes_at(stop), share_of_step));
-  }
-  glide(physics_, particles, now, is_outward ? side : 0);
-  return offender;
-}
-
-Motion::Offender BlackHolePaths::kick(Particles& particles, const Positions& holes, double share_of_step) const {
-  const Grid& grid = physics_.grid;
-  const double scale =
-      physics_.G / (grid.position_unit * grid.position_unit) * physics_.dt / grid.velocity_unit * share_of_step;
-  Motion::Offender offender;
-  for_blocks(0, particles.size(), [&](size_t first, size_t count) {
-    std::array<Column, 3> kicks;
-    for (Column& column : kicks) std::fill_n(column.begin(), count, 0);
-    for (size_t hole = 0; hole < start_.size(); ++hole) {
-      const Pairs pairs(physics_, particles, first, count, holes, hole);
-      vectorized([&, count, types = &particles.type[first], factor = scale * start_.mass[hole]] {
-#pragma omp simd
-        for (size_t i = 0; i < count; ++i) {
-          const double near_share = 1 - pairs.far_share[i];
-          const double weight = factor * pairs.strength[i] * (types[i] == kBlackHoleType ? 1 : near_share);
-          for (int axis = 0; axis < 3; ++axis) kicks[axis][i] += weight * pairs.to_hole[axis][i];
-        }
-      });
-    }
-    for (int axis = 0; axis < 3; ++axis) {
-      const auto kick_one = [velocity = particles.velocity[axis].data(), change = kicks[axis].data(), first](size_t i) {
-        return add_rounded<ByHalves>(velocity[i], change[i - first]);
-      };
-      offender = std::max(offender, move_each(first, first + count, kick_one));
-    }
+    return std::bit_cast<float>(greatest);
   });
-  return offender;
 }
 
-// The bits do not depend on how many others are included, since those get no kicks.
-Indices BlackHolePaths::near_after_drift(const Particles& particles, size_t begin, size_t end,
-                                         Direction direction) const {
-  const Positions& holes = (direction == Direction::forward ? end_ : start_).position;
-  const double scale = 1.001 * std::abs(Motion(physics_).drift_scale());
+// All that are within `distance` of a hole, or a drift away from there, after the kick of any `forces`. The bits of a
+// step do not depend on how many others are included, since the near part is zero for those.
+Indices find_near(const Physics& physics, const Particles& particles, size_t begin, size_t end, const Positions& holes,
+                  double distance, std::span<const Force> forces = {}) {
+  const double scale = 1.001 * std::abs(Motion(physics).drift_scale());
+  const double kick_scale = std::abs(physics.dt * force_units(physics).acceleration / physics.grid.velocity_unit);
   Indices near;
   for_blocks(begin, end, [&](size_t first, size_t count) {
     double fastest = 0;
     for (const std::vector<int64_t>& column : particles.velocity)
       fastest = std::max(fastest, static_cast<double>(greatest_size({&column[first], count})) + 1);
-    const auto range = static_cast<uint64_t>(std::min(0x1.fffp62, range_ + scale * fastest));
+    if (!forces.empty()) fastest += kick_scale * strongest(forces.subspan(first, count)) + 1;
+    const auto range = static_cast<uint64_t>(std::min(0x1.fffp62, distance + scale * fastest));
     const int64_t *x = &particles.position[0][first], *y = &particles.position[1][first],
                   *z = &particles.position[2][first];
     std::array<bool, kBlock> is_near{};
     uint64_t found = 0;
-    for (size_t hole = 0; hole < start_.size(); ++hole) {
+    for (size_t hole = 0; hole < holes[0].size(); ++hole) {
       const auto is_in_box = [=, low_x = holes[0][hole] - range, low_y = holes[1][hole] - range,
                               low_z = holes[2][hole] - range](size_t i) {
         return std::max(x[i] - low_x, std::max(y[i] - low_y, z[i] - low_z)) <= 2 * range;
@@ -257,14 +197,222 @@ Indices BlackHolePaths::near_after_drift(const Particles& particles, size_t begi
   return near;
 }
 
+// A part of the force between a hole and another particle.
+struct Share {
+  double of_whole;
+  double of_far;
+};
+constexpr Share kWholeForce{1, 0}, kFarPart{0, 1}, kNearPart{1, -1};
+
+// How these particles accelerate each hole along each axis, for a unit G and Grid::mass_scale, and in grid steps.
+Bytes sum_pulls(const Physics& physics, std::span<const Particles* const> slices, const Positions& holes, Share share) {
+  const size_t hole_count = holes[0].size();
+  const auto sum_chunk = [&](const Particles& particles, Chunk chunk) {
+    std::vector<ReproducibleSum> sums(3 * hole_count);
+    for_blocks(chunk.begin, chunk.end, [&](size_t first, size_t count) {
+      alignas(64) Column masses, weights, terms;
+      std::copy_n(&particles.mass[first], count, masses.begin());
+      for (size_t i = has_black_holes(particles, first, count) ? 0 : count; i < count; ++i) {
+        if (particles.type[first + i] == kBlackHoleType) masses[i] = 0;
+      }
+      for (size_t hole = 0; hole < hole_count; ++hole) {
+        const Pairs pairs(physics, particles, first, count, holes, hole);
+        vectorized([&, count, share, factor = -1 / physics.grid.mass_scale] {
+          for (size_t i = 0; i < count; ++i)
+            weights[i] = masses[i] * factor * pairs.strength[i] * (share.of_whole + share.of_far * pairs.far_share[i]);
+        });
+        for (int axis = 0; axis < 3; ++axis) {
+          vectorized([&, count, to_hole = pairs.to_hole[axis].data()] {
+            for (size_t i = 0; i < count; ++i) terms[i] = weights[i] * to_hole[i];
+          });
+          sums[3 * hole + axis] += ReproducibleSum::of({terms.data(), count});
+        }
+      }
+    });
+    return sums;
+  };
+  std::vector<ReproducibleSum> totals(3 * hole_count);
+  for (const Particles* slice : slices) {
+    for (const auto& sums : map_chunks(slice->size(), [&](Chunk chunk) { return sum_chunk(*slice, chunk); })) {
+      for (size_t k = 0; k < sums.size(); ++k) totals[k] += sums[k];
+    }
+  }
+  ByteWriter out;
+  for (const ReproducibleSum& total : totals) total.encode(out);
+  return out.take();
+}
+
+std::vector<double> add_up_pulls(std::span<const Bytes> parts, size_t hole_count) {
+  std::vector<ReproducibleSum> totals(3 * hole_count);
+  for (const Bytes& part : parts) {
+    ByteReader in(part);
+    for (ReproducibleSum& total : totals) total += ReproducibleSum::decode(in);
+    if (!in.done()) throw DataError("a server pulls more black holes than there are");
+  }
+  std::vector<double> values(totals.size());
+  std::ranges::transform(totals, values.begin(), &ReproducibleSum::value);
+  return values;
+}
+
+// The owners of the particles give them the same kick, and name any offender.
+void kick_copies(const Physics& physics, Particles& copies, std::span<const Force> forces) {
+  const Motion motion(physics);
+  Bytes kicks(copies.size() * motion.kick_bytes(), 0);
+  motion.round_kicks(forces, 0, copies.size(), kicks);
+  motion.kick(copies, 0, copies.size(), kicks, Direction::forward);
+}
+
+size_t stops_in_a_drift(const Physics& physics) { return (physics.hole_substeps + 1) / 2; }
+size_t recoils_in_a_drift(const Physics& physics) {
+  return physics.hole_recoil == HoleRecoil::always ? stops_in_a_drift(physics) : 0;
+}
+
+}  // namespace
+
+Particles black_holes_among(const Particles& particles) {
+  Particles holes;
+  for (size_t i = 0; i < particles.size(); ++i) {
+    if (particles.type[i] == kBlackHoleType && holes.size() <= kMaxBlackHoles) holes.push_back(particles.get(i));
+  }
+  return holes;
+}
+
+BlackHolePaths::BlackHolePaths(const Physics& physics, Particles start, Half half, std::vector<Recoil> recoils)
+    : physics_(physics),
+      half_(half),
+      start_(std::move(start)),
+      end_(start_),
+      recoils_(std::move(recoils)),
+      stops_(stops_in_a_drift(physics)) {
+  // The owner of a hole that leaves the grid will name it.
+  take_substeps(end_, Direction::forward, [&](size_t stop) { stops_[stop] = end_.position; });
+  for (const Positions& stop : stops_) {
+    for (int axis = 0; axis < 3; ++axis) {
+      for (size_t hole = 0; hole < start_.size(); ++hole) {
+        range_ = std::max({range_, std::abs(steps_between(stop[axis][hole], start_.position[axis][hole])),
+                           std::abs(steps_between(stop[axis][hole], end_.position[axis][hole]))});
+      }
+    }
+  }
+  range_ = 1.001 * (range_ + reach_of(physics)) + 8;  // With room for the rounding.
+}
+
+bool BlackHolePaths::is_complete() const { return recoils_.size() == recoils_in_a_drift(physics_); }
+
+// In half steps from the middle of the step, over which the stops are spread evenly.
+double BlackHolePaths::time_of(size_t stop) const {
+  const bool is_before = half_ == Half::before_kick;
+  const size_t from_middle = is_before ? stops_.size() - 1 - stop : stop;
+  return (is_before ? -1 : 1) * static_cast<double>(2 * from_middle + 1 - physics_.hole_substeps % 2) /
+         physics_.hole_substeps;
+}
+
+// From a mass over a squared distance in grid steps to a change of velocity. If a stop falls on the middle of the step,
+// each drift has half of its kick.
+double BlackHolePaths::kick_scale_at(size_t stop) const {
+  const Grid& grid = physics_.grid;
+  const double share_of_step = (time_of(stop) == 0 ? 0.5 : 1) / physics_.hole_substeps;
+  return physics_.G / (grid.position_unit * grid.position_unit) * physics_.dt / grid.velocity_unit * share_of_step;
+}
+
+template <class AtStop>
+Motion::Offender BlackHolePaths::take_substeps(Particles& particles, Direction direction, const AtStop& at_stop) const {
+  double now = half_ == Half::before_kick ? -1 : 0, end = now + 1;
+  if (direction == Direction::backward) std::swap(now, end);
+  Motion::Offender offender;
+  for (size_t k = 0; k < stops_.size(); ++k) {
+    const size_t stop = direction == Direction::forward ? k : stops_.size() - 1 - k;
+    glide(physics_, particles, std::exchange(now, time_of(stop)), time_of(stop));
+    at_stop(stop);
+    offender = std::max(offender, kick(particles, stop, direction));
+  }
+  glide(physics_, particles, now, end);
+  return offender;
+}
+
+Motion::Offender BlackHolePaths::kick(Particles& particles, size_t stop, Direction direction) const {
+  const double sign = static_cast<int>(direction), scale = kick_scale_at(stop) * sign;
+  const Positions& holes = stops_[stop];
+  Motion::Offender offender;
+  for_blocks(0, particles.size(), [&](size_t first, size_t count) {
+    std::array<Column, 3> kicks;
+    for (Column& column : kicks) std::fill_n(column.begin(), count, 0);
+    for (size_t hole = 0; hole < start_.size(); ++hole) {
+      const Pairs pairs(physics_, particles, first, count, holes, hole);
+      vectorized([&, count, types = &particles.type[first], factor = scale * start_.mass[hole]] {
+#pragma omp simd
+        for (size_t i = 0; i < count; ++i) {
+          const double near_share = 1 - pairs.far_share[i];
+          const double weight = factor * pairs.strength[i] * (types[i] == kBlackHoleType ? 1 : near_share);
+          for (int axis = 0; axis < 3; ++axis) kicks[axis][i] += weight * pairs.to_hole[axis][i];
+        }
+      });
+    }
+    for (size_t i = stop < recoils_.size() && has_black_holes(particles, first, count) ? 0 : count; i < count; ++i) {
+      if (particles.type[first + i] != kBlackHoleType) continue;
+      const size_t hole = std::ranges::find(start_.id, particles.id[first + i]) - start_.id.begin();
+      for (int axis = 0; hole < start_.size() && axis < 3; ++axis)
+        kicks[axis][i] += sign * recoils_[stop][3 * hole + axis];
+    }
+    for (int axis = 0; axis < 3; ++axis) {
+      const auto kick_one = [velocity = particles.velocity[axis].data(), change = kicks[axis].data(), first](size_t i) {
+        return add_rounded<ByHalves>(velocity[i], change[i - first]);
+      };
+      offender = std::max(offender, move_each(first, first + count, kick_one));
+    }
+  });
+  return offender;
+}
+
+// None of these moves looks for offenders, since the slice will make them again.
+Particles BlackHolePaths::neighbours_at_first_stop(const Particles& particles, size_t begin, size_t end,
+                                                   std::span<const Force> forces, double range) const {
+  Indices places;
+  if (forces.empty() || physics_.external.empty()) {
+    places = find_near(physics_, particles, begin, end, start_.position, range, forces);
+  } else {  // Only the kick itself shows how far an external field sends them.
+    places.resize(end - begin);
+    std::iota(places.begin(), places.end(), begin);
+  }
+  if (places.empty()) return {};
+  Particles near = gather(particles, places);
+  if (!forces.empty()) {
+    std::vector<Force> own(places.size());
+    std::ranges::transform(places, own.begin(), [&](uint32_t place) { return forces[place]; });
+    kick_copies(physics_, near, own);
+    near = gather(near, find_near(physics_, near, 0, near.size(), start_.position, range));
+  }
+  glide(physics_, near, half_ == Half::before_kick ? -1 : 0, time_of(0));
+  return near;
+}
+
+void BlackHolePaths::pass_stop(Particles& neighbours, size_t stop) const {
+  kick(neighbours, stop, Direction::forward);
+  glide(physics_, neighbours, time_of(stop), time_of(stop + 1));
+}
+
+Bytes BlackHolePaths::near_pulls_of(std::span<const Particles* const> neighbours) const {
+  DW_CHECK(!is_complete());
+  return sum_pulls(physics_, neighbours, stops_[recoils_.size()], kNearPart);
+}
+
+BlackHolePaths BlackHolePaths::with_next_recoil(std::span<const Bytes> pulls) const {
+  DW_CHECK(!is_complete());
+  std::vector<Recoil> recoils = recoils_;
+  for (double& change : recoils.emplace_back(add_up_pulls(pulls, start_.size())))
+    change *= kick_scale_at(recoils_.size()) * physics_.grid.mass_scale;
+  return {physics_, start_, half_, std::move(recoils)};
+}
+
 Motion::Offender BlackHolePaths::deflect(Particles& particles, size_t begin, size_t end, Direction direction) const {
-  const Indices places = near_after_drift(particles, begin, end, direction);
+  DW_CHECK(is_complete());
+  const Indices places =
+      find_near(physics_, particles, begin, end, (direction == Direction::forward ? end_ : start_).position, range_);
   if (places.empty()) return std::nullopt;
   Particles near = gather(particles, places);
   Motion(physics_).drift(near, 0, near.size(),
                          direction == Direction::forward ? Direction::backward : Direction::forward);
-  const Motion::Offender offender =
-      take_substeps(near, direction, [&](size_t stop) -> const Positions& { return stops_[stop]; });
+  const Motion::Offender offender = take_substeps(near, direction, [](size_t) {});
   for (int axis = 0; axis < 3; ++axis) {
     for (size_t k = 0; k < places.size(); ++k) {
       particles.position[axis][places[k]] = near.position[axis][k];
@@ -279,16 +427,26 @@ Bytes StepPaths::encode() const {
   ByteWriter out;
   out.put_bytes(pack(before_kick->start()));
   out.put_bytes(pack(after_kick->start()));
+  for (const SharedPaths& paths : {before_kick, after_kick}) {
+    for (const BlackHolePaths::Recoil& recoil : paths->recoils()) {
+      for (const double change : recoil) out.put(change);
+    }
+  }
   return out.take();
 }
 
 StepPaths StepPaths::decode(const Physics& physics, ByteView bytes) {
   if (!physics.has_hole_substeps() && bytes.empty()) return {};
   ByteReader in(bytes);
+  const ByteView holes_at_start = in.get_bytes(), holes_after_kick = in.get_bytes();
   const auto read = [&](BlackHolePaths::Half half) {
-    Particles holes = unpack(in.get_bytes());
+    Particles holes = unpack(half == BlackHolePaths::Half::before_kick ? holes_at_start : holes_after_kick);
     if (holes.size() > kMaxBlackHoles) throw DataError("a change has too many black holes");
-    return std::make_shared<const BlackHolePaths>(physics, std::move(holes), half);
+    std::vector recoils(recoils_in_a_drift(physics), BlackHolePaths::Recoil(3 * holes.size()));
+    for (BlackHolePaths::Recoil& recoil : recoils) {
+      for (double& change : recoil) change = in.get<double>();
+    }
+    return std::make_shared<const BlackHolePaths>(physics, std::move(holes), half, std::move(recoils));
   };
   StepPaths paths{read(BlackHolePaths::Half::before_kick), read(BlackHolePaths::Half::after_kick)};
   if (!in.done() || !physics.has_hole_substeps()) throw DataError("a change has black holes that its run lacks");
@@ -305,56 +463,24 @@ BlackHoleStep::BlackHoleStep(const Physics& physics, const Particles& holes) : p
       std::make_shared<const BlackHolePaths>(physics, gather(holes, order), BlackHolePaths::Half::before_kick);
 }
 
+void BlackHoleStep::recoil(std::span<const Bytes> pulls) {
+  SharedPaths& paths = paths_.after_kick ? paths_.after_kick : paths_.before_kick;
+  paths = std::make_shared<const BlackHolePaths>(paths->with_next_recoil(pulls));
+}
+
 Bytes BlackHoleStep::pulls_of(std::span<const Particles* const> slices) const {
-  const Particles& holes = paths_.before_kick->end();
-  const auto sum_chunk = [&](const Particles& particles, Chunk chunk) {
-    std::vector<ReproducibleSum> sums(3 * holes.size());
-    for_blocks(chunk.begin, chunk.end, [&](size_t first, size_t count) {
-      alignas(64) Column masses, terms;
-      std::copy_n(&particles.mass[first], count, masses.begin());
-      for (size_t i = has_black_holes(particles, first, count) ? 0 : count; i < count; ++i) {
-        if (particles.type[first + i] == kBlackHoleType) masses[i] = 0;
-      }
-      for (size_t hole = 0; hole < holes.size(); ++hole) {
-        const Pairs pairs(physics_, particles, first, count, holes.position, hole);
-        for (int axis = 0; axis < 3; ++axis) {
-          vectorized([&, count, to_hole = pairs.to_hole[axis].data(), factor = -1 / physics_.grid.mass_scale] {
-            for (size_t i = 0; i < count; ++i) terms[i] = masses[i] * factor * pairs.strength[i] * to_hole[i];
-          });
-          sums[3 * hole + axis] += ReproducibleSum::of({terms.data(), count});
-        }
-      }
-    });
-    return sums;
-  };
-  std::vector<ReproducibleSum> totals(3 * holes.size());
-  for (const Particles* slice : slices) {
-    for (const auto& sums : map_chunks(slice->size(), [&](Chunk chunk) { return sum_chunk(*slice, chunk); })) {
-      for (size_t k = 0; k < sums.size(); ++k) totals[k] += sums[k];
-    }
-  }
-  ByteWriter out;
-  for (const ReproducibleSum& total : totals) total.encode(out);
-  return out.take();
+  return sum_pulls(physics_, slices, paths_.before_kick->end().position,
+                   physics_.hole_recoil == HoleRecoil::always ? kFarPart : kWholeForce);
 }
 
 void BlackHoleStep::kick(std::span<const Bytes> pulls) {
+  DW_CHECK(paths_.before_kick->is_complete());
   Particles holes = paths_.before_kick->end();
-  std::vector<ReproducibleSum> totals(3 * holes.size());
-  for (const Bytes& part : pulls) {
-    ByteReader in(part);
-    for (ReproducibleSum& total : totals) total += ReproducibleSum::decode(in);
-    if (!in.done()) throw DataError("a server pulls more black holes than there are");
-  }
+  const std::vector<double> totals = add_up_pulls(pulls, holes.size());
   forces_.resize(holes.size());
   for (size_t k = 0; k < totals.size(); ++k)
-    forces_[k / 3].acceleration[k % 3] = static_cast<float>(totals[k].value() / fmm::kGridStep / fmm::kGridStep);
-
-  // The holes' owners do the same, and name any offender.
-  const Motion motion(physics_);
-  Bytes kicks(holes.size() * motion.kick_bytes(), 0);
-  motion.round_kicks(forces_, 0, holes.size(), kicks);
-  motion.kick(holes, 0, holes.size(), kicks, Direction::forward);
+    forces_[k / 3].acceleration[k % 3] = static_cast<float>(totals[k] / fmm::kGridStep / fmm::kGridStep);
+  kick_copies(physics_, holes, forces_);
   paths_.after_kick =
       std::make_shared<const BlackHolePaths>(physics_, std::move(holes), BlackHolePaths::Half::after_kick);
 }

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <hwy/targets.h>
 
+#include <numeric>
+
 #include "dynamics/serial_run.h"
 #include "world/random_particles.h"
 
@@ -41,13 +43,45 @@ TEST(BlackHoles, ReverseExactlyOnAnySimdTargetAndInAnyOrder) {
   const Particles start = cloud(3000);
   for (const Kernel kernel : {Kernel::spline, Kernel::plummer}) {
     for (const auto& [substeps, best] : {std::pair<uint32_t, int64_t>{2, HWY_AVX3}, {5, HWY_SSE4}, {6, HWY_AVX2}}) {
-      const Particles there = evolved(physics_with(substeps, 0.05, kernel), start, 4);
-      hwy::DisableTargets(best - 1);
-      const Physics back = physics_with(substeps, -0.05, kernel);
-      EXPECT_EQ(tally(evolved(back, evolved(back, there, 1), 3)), tally(start));
-      hwy::DisableTargets(0);
+      for (const HoleRecoil recoil : {HoleRecoil::always, HoleRecoil::once}) {
+        Physics physics = physics_with(substeps, 0.05, kernel);
+        physics.hole_recoil = recoil;
+        const Particles there = evolved(physics, start, 4);
+        hwy::DisableTargets(best - 1);
+        physics.dt = -physics.dt;
+        EXPECT_EQ(tally(evolved(physics, evolved(physics, there, 1), 3)), tally(start));
+        hwy::DisableTargets(0);
+      }
     }
   }
+}
+
+// A step back gathers the neighbours from the other end of each drift, so it would show any that were missed.
+TEST(BlackHoles, ReverseExactlyWhenKicksAndRecoilsAreViolent) {
+  Particles start = cloud(3000);
+  for (size_t i = 0; i < start.size(); i += 20) start.mass[i] = 5;
+  for (const char* external : {"", "plummer:mass=3000,scale=1"}) {
+    Physics physics = physics_with(6, 0.05);
+    if (*external != 0) physics.external.add(ExternalPotential::parse(external));
+    const Particles there = evolved(physics, start, 2);
+    physics.dt = -physics.dt;
+    EXPECT_EQ(tally(evolved(physics, there, 2)), tally(start)) << external;
+  }
+}
+
+TEST(BlackHoles, ConserveMomentumIfTheyAlwaysRecoil) {
+  const Particles start = cloud(300);
+  const auto momentum = [](const Particles& particles, int axis) {
+    return std::inner_product(particles.mass.begin(), particles.mass.end(), particles.velocity[axis].begin(), 0.0);
+  };
+  const auto error_with = [&](HoleRecoil recoil) {
+    Physics physics = physics_with(6, 0.05);
+    physics.hole_recoil = recoil;
+    const Particles end = evolved(physics, start, 10);
+    const auto change = [&](int axis) { return momentum(end, axis) - momentum(start, axis); };
+    return std::hypot(change(0), change(1), change(2));
+  };
+  EXPECT_LT(error_with(HoleRecoil::always), error_with(HoleRecoil::once) / 10);
 }
 
 TEST(BlackHoles, AreRewound) {
@@ -55,12 +89,17 @@ TEST(BlackHoles, AreRewound) {
   const Particles start = cloud(3000);
   BlackHoleStep step(physics, black_holes_among(start));
   SliceStepper stepper(physics, start);
-  stepper.set_paths(step.paths());
+  const auto set_paths = [&] {
+    while (!step.next_drift().is_complete())
+      step.recoil(std::array{step.next_drift().near_pulls_of(std::array{&stepper.particles()})});
+    stepper.set_paths(step.paths());
+  };
+  set_paths();
   stepper.depart(Cuts({Key{}}), 0);
   step.kick(std::array{step.pulls_of(std::array{&stepper.particles()})});
   std::vector<Force> forces;
   step.complete_forces(stepper.particles(), std::vector<Force>(start.size()), forces);
-  stepper.set_paths(step.paths());
+  set_paths();
   stepper.finish(forces);
   EXPECT_EQ(tally(black_holes_among(stepper.particles())), tally(step.holes_afterwards()));
   stepper.rewind(1);

@@ -39,13 +39,14 @@ SerialRun::SerialRun(const Physics& physics, Particles particles)
       stepper_(physics, along_curve(std::move(particles))),
       gravity_(physics) {}
 
+void SerialRun::find_paths(BlackHoleFollower::Part part) {
+  while (part) part = black_holes_.hear(std::array{std::move(*part)});
+}
+
 void SerialRun::drift() {
   pass_.reset();
-  if (physics_.has_hole_substeps()) {
-    black_holes_ =
-        BlackHoleStep(physics_, black_holes_ ? black_holes_->holes_afterwards() : black_holes_among(particles()));
-    stepper_.set_paths(black_holes_->paths());
-  }
+  if (physics_.has_hole_substeps()) find_paths(black_holes_.begin_step(physics_, {&stepper_}, is_first_step_));
+  is_first_step_ = false;
   stepper_.depart(decomposition_->cuts, 0);
 }
 
@@ -57,12 +58,12 @@ std::span<const Force> SerialRun::compute_forces() {
 }
 
 SliceStepper::Finished SerialRun::kick_and_drift() {
-  if (black_holes_) {
-    black_holes_->kick(std::array{black_holes_->pulls_of(std::array{&particles()})});
-    black_holes_->complete_forces(particles(), pass_->forces(0), with_black_holes_);
-    stepper_.set_paths(black_holes_->paths());
+  std::span<const Force> forces = pass_->forces(0);
+  if (physics_.has_hole_substeps()) {
+    black_holes_.step().kick(std::array{black_holes_.step().pulls_of(std::array{&particles()})});
+    find_paths(black_holes_.end_step({&stepper_}, *pass_));
+    forces = black_holes_.forces(0);
   }
-  const std::span<const Force> forces = black_holes_ ? with_black_holes_ : pass_->forces(0);
   SliceStepper::Finished finished = stepper_.finish(forces, SliceStepper::Record::nothing, pass_->doubtful_forces(0));
   stepper_.forget(0);
   return finished;

@@ -4,7 +4,7 @@
 #include <memory>
 #include <span>
 
-#include "dynamics/leapfrog.h"
+#include "dynamics/black_hole_follower.h"
 
 namespace driftwell {
 
@@ -23,13 +23,15 @@ class SerialRun {
   SliceStepper::Finished kick_and_drift();
 
  private:
+  void find_paths(BlackHoleFollower::Part part);
+
   Physics physics_;
   std::shared_ptr<const Decomposition> decomposition_;
   SliceStepper stepper_;
   Gravity gravity_;
   std::unique_ptr<ForcePass> pass_;
-  std::optional<BlackHoleStep> black_holes_;  // Of the step that is under way, or else of the last.
-  std::vector<Force> with_black_holes_;
+  BlackHoleFollower black_holes_;
+  bool is_first_step_ = true;
 };
 
 }  // namespace driftwell

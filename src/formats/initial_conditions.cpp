@@ -100,6 +100,11 @@ Physics settle_physics(const PhysicsChoices& choices, const std::optional<Physic
     throw InputError("--substeps must be from 1 to {}, not {}", kMaxSubsteps, physics.substeps);
   }
   check_hole_substeps(physics);
+  if (physics.has_hole_substeps()) {
+    physics.hole_recoil = choices.hole_recoil.value_or(given.hole_recoil);
+  } else if (choices.hole_recoil == HoleRecoil::once) {
+    throw InputError("--hole-recoil once needs --hole-substeps");
+  }
   if (choices.backward) {
     if (!*choices.backward && choices.dt && *choices.dt < 0) throw InputError("--forward contradicts a negative --dt");
     physics.dt = std::copysign(physics.dt, *choices.backward ? -1 : 1);

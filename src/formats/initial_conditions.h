@@ -22,6 +22,7 @@ struct PhysicsChoices {
   std::optional<bool> backward;  // Sets the sign of the time step, whether that was given or is the input's own.
   std::optional<uint32_t> substeps;
   std::optional<uint32_t> hole_substeps;
+  std::optional<HoleRecoil> hole_recoil;
   std::optional<double> G;
   std::optional<Kernel> kernel;
   std::optional<double> accuracy;

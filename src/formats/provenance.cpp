@@ -39,7 +39,10 @@ void write_provenance(const hdf5::Handle& file, const Provenance& provenance) {
     hdf5::write_attribute(group, kGridBasisAttribute, std::vector(basis->begin(), basis->end()));
   }
   hdf5::write_scalar(group, "Substeps", physics.substeps);
-  if (physics.has_hole_substeps()) hdf5::write_scalar(group, "HoleSubsteps", physics.hole_substeps);
+  if (physics.has_hole_substeps()) {
+    hdf5::write_scalar(group, "HoleSubsteps", physics.hole_substeps);
+    hdf5::write_scalar<uint32_t>(group, "HolesRecoilAlways", physics.hole_recoil == HoleRecoil::always);
+  }
   if (physics.guards_dt) hdf5::write_scalar<uint32_t>(group, "GuardsTimeStep", 1);
   hdf5::write_scalar(group, "PhysicsVersion", physics.version);
   hdf5::write_scalar(group, "Step", provenance.step);
@@ -83,6 +86,8 @@ std::optional<Provenance> read_provenance(const hdf5::Handle& file) {
   if (substeps.size() == 1) physics.substeps = substeps[0];
   const auto hole_substeps = hdf5::read_attribute<uint32_t>(group, "HoleSubsteps");
   if (hole_substeps.size() == 1) physics.hole_substeps = hole_substeps[0];
+  if (physics.has_hole_substeps() && hdf5::read_attribute<uint32_t>(group, "HolesRecoilAlways") != std::vector{1U})
+    physics.hole_recoil = HoleRecoil::once;
   physics.guards_dt = hdf5::read_attribute<uint32_t>(group, "GuardsTimeStep") == std::vector<uint32_t>{1};
   const auto version = hdf5::read_attribute<uint32_t>(group, "PhysicsVersion");
   if (version.size() == 1) physics.version = version[0];

@@ -167,6 +167,7 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
           {"dt", run.physics().dt()},
           {"substeps", std::max(run.physics().substeps(), 1U)},
           {"hole_substeps", std::max(run.physics().hole_substeps(), 1U)},
+          {"hole_recoil", from_wire(run.physics()).hole_recoil == HoleRecoil::always ? "always" : "once"},
           {"G", run.physics().g()},
           {"softening", run.physics().softening()},
           {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},

@@ -267,25 +267,23 @@ void LocalDomain::take_ownership(const Assignment& assignment, Step committed) {
   });
 }
 
-Bytes LocalDomain::own_black_holes(const Assignment& assignment, Step committed) {
-  take_ownership(assignment, committed);
-  Particles holes;
-  for (const auto& [id, slice] : slices_) holes.append(black_holes_among(slice.stepper.particles()));
-  return pack(holes);
+BlackHoleFollower::Part LocalDomain::prepare_to_depart(const Assignment& assignment, Step committed,
+                                                       bool takes_census) {
+  if (substeps_ == 0) take_ownership(assignment, committed);
+  BlackHoleFollower::Slices steppers;
+  for (auto& [id, slice] : slices_) steppers.push_back(&slice.stepper);
+  return black_holes_.begin_step(physics_, std::move(steppers), takes_census);
 }
 
-void LocalDomain::follow_black_holes(const std::optional<std::vector<Bytes>>& census) {
-  DW_CHECK(census || black_holes_);
-  Particles holes = census ? Particles() : black_holes_->holes_afterwards();
-  for (size_t i = 0; census && i < census->size(); ++i) holes.append(unpack((*census)[i]));
-  black_holes_.emplace(physics_, holes);
-  for (auto& [id, slice] : slices_) slice.stepper.set_paths(black_holes_->paths());
+BlackHoleFollower::Part LocalDomain::prepare_to_finish(const Assignment& assignment) {
+  const Layout& layout = *assignment.layout;
+  BlackHoleFollower::Slices steppers;
+  for (const size_t range : layout.owned) steppers.push_back(&slices_.at(layout.plan->slices[range].id).stepper);
+  return black_holes_.end_step(std::move(steppers), *pass_);
 }
 
-Departures LocalDomain::depart(const Assignment& assignment, Step committed,
-                               const std::optional<std::vector<Bytes>>& census) {
-  if (substeps_ == 0 && !census) take_ownership(assignment, committed);
-  if (physics_.has_hole_substeps()) follow_black_holes(census);
+Departures LocalDomain::depart(const Assignment& assignment, Step committed) {
+  if (substeps_ == 0 && !physics_.has_hole_substeps()) take_ownership(assignment, committed);
   const Layout& layout = *assignment.layout;
   struct Leaving {
     SliceId id;
@@ -489,12 +487,12 @@ TreeSummary LocalDomain::summarize(const Assignment& assignment, double reach_ma
     for (const GridBox& box : pass_->boxes(i)) boxes.push_back(widened(box, distances));
   }
   return {pass_->summaries(), ranges_touching(layout.decomposition->cuts, boxes),
-          physics_.has_hole_substeps() ? black_holes_->pulls_of(slices) : Bytes()};
+          physics_.has_hole_substeps() ? black_holes_.step().pulls_of(slices) : Bytes()};
 }
 
 void LocalDomain::receive_top(TopOfTree top) {
   staying_.clear();  // The round will not be repeated.
-  if (physics_.has_hole_substeps()) black_holes_->kick(top.pulls_on_black_holes);
+  if (physics_.has_hole_substeps()) black_holes_.step().kick(top.pulls_on_black_holes);
   pass_->receive_top(std::move(top.summaries), top.count);
 }
 
@@ -512,13 +510,7 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     const SlicePlan& plan = layout.plan->slices[layout.owned[i]];
     Slice& slice = slices_.at(plan.id);
     const auto record = is_stored_whole(physics_) ? SliceStepper::Record::nothing : SliceStepper::Record::change;
-    std::span<const Force> forces = pass_->forces(i);
-    std::vector<Force> with_black_holes;
-    if (physics_.has_hole_substeps()) {
-      black_holes_->complete_forces(slice.stepper.particles(), forces, with_black_holes);
-      forces = with_black_holes;
-      slice.stepper.set_paths(black_holes_->paths());
-    }
+    const std::span<const Force> forces = physics_.has_hole_substeps() ? black_holes_.forces(i) : pass_->forces(i);
     SliceStepper::Finished& finished = slices[i].finished;
     if (std::optional<DelegatedSlices::Result> result = delegated_.take_result(i)) {
       finished = slice.stepper.finish_with(std::move(result->kicks));

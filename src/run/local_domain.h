@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "dynamics/black_hole_follower.h"
 #include "dynamics/leapfrog.h"
 #include "run/assignment.h"
 #include "run/delegated_slices.h"
@@ -91,9 +92,7 @@ class LocalDomain {
   void prepare(SliceState slice);
 
   // A leapfrog step, in order. A step is `Physics::substeps` of them. No step up to `committed` will ever be undone.
-  // `census` has every worker's `own_black_holes`, if those were asked for before this step.
-  Bytes own_black_holes(const Assignment& assignment, Step committed);
-  Departures depart(const Assignment& assignment, Step committed, const std::optional<std::vector<Bytes>>& census = {});
+  Departures depart(const Assignment& assignment, Step committed);
   // Takes in the migrants, begins a force pass, and returns the size of each owned slice. A second call replaces the
   // first. A slice takes its arrivals in the order of the slices that they come from, and only once from each, so its
   // record has the same bytes whoever computes it and whoever sent them.
@@ -104,6 +103,11 @@ class LocalDomain {
   void receive_top(TopOfTree top);
   // Only the last leapfrog step of a step has more than `targets`, `costs` and `hedges_used` in its output.
   StepOutput finish(const Assignment& assignment);
+
+  // With hole substeps, `depart` and `finish` each need the holes' paths first: see BlackHoleFollower.
+  BlackHoleFollower::Part prepare_to_depart(const Assignment& assignment, Step committed, bool takes_census);
+  BlackHoleFollower::Part prepare_to_finish(const Assignment& assignment);
+  BlackHoleFollower::Part hear_of_black_holes(std::span<const Bytes> parts) { return black_holes_.hear(parts); }
 
   // Hedged walks. Only while the pass is walking:
   DelegatedSlices& delegated();
@@ -160,7 +164,6 @@ class LocalDomain {
   GuestTurn give_up_guest(const Error& error);
   void generate(const Assignment& assignment);
   void take_ownership(const Assignment& assignment, Step committed);
-  void follow_black_holes(const std::optional<std::vector<Bytes>>& census);
   Departures address(std::map<Route, Particles> migrants, const Assignment& assignment);
   void add_substep(Slice& slice, SharedBytes change) const;
   std::optional<Bytes> preview(const Assignment& assignment) const;
@@ -181,7 +184,7 @@ class LocalDomain {
   std::map<Route, Particles> staying_;  // Migrants between this server's own slices.
   uint32_t substeps_ = 0;               // The finished leapfrog steps of the step that is under way.
   Version last_copied_;
-  std::optional<BlackHoleStep> black_holes_;  // Of the leapfrog step that is under way, or else of the last.
+  BlackHoleFollower black_holes_;
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
   std::unique_ptr<ForcePass> finished_pass_;

@@ -293,9 +293,13 @@ TEST(StepRunner, TakesACensusOfBlackHolesOnlyForNewWorkers) {
   plans[5].slices.back().id = 100;
   plans[6] = plans[5];
   for (const size_t group_size : {2, 4}) {
-    const SmallPool pool(particles, plans, {.seed = group_size, .group_size = group_size, .physics = physics});
-    EXPECT_EQ(pool.tallies, serial_tallies(particles, 6, physics));
-    EXPECT_EQ(pool.rounds.size(), 6U + 2 + 1);  // The steps, the censuses, and the first step's lack of a forecast.
+    for (const HoleRecoil recoil : {HoleRecoil::once, HoleRecoil::always}) {
+      physics.hole_recoil = recoil;
+      const SmallPool pool(particles, plans, {.seed = group_size, .group_size = group_size, .physics = physics});
+      EXPECT_EQ(pool.tallies, serial_tallies(particles, 6, physics));
+      // The steps, the censuses, the first step's lack of a forecast, and the recoils.
+      EXPECT_EQ(pool.rounds.size(), 6U + 2 + 1 + (recoil == HoleRecoil::always ? 6 * 4 : 0));
+    }
   }
 }
 

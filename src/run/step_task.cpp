@@ -28,24 +28,19 @@ StepTask::StepTask(RunContext& context, SharedAssignment assignment, Step commit
       assignment_(std::move(assignment)),
       committed_(committed),
       awaits_forecast_(awaits_forecast),
-      round_{assignment_->version.step} {
-  if (needs_census()) stage_ = Stage::census;
-}
+      round_{assignment_->version.step} {}
 
 // All workers come to the same answer.
 bool StepTask::needs_census() const {
   const SharedLayout& known_to = context_.black_holes_known_to;
-  return context_.physics.has_hole_substeps() &&
-         !(known_to && std::ranges::includes(known_to->workers, assignment_->layout->workers));
+  return !(known_to && std::ranges::includes(known_to->workers, assignment_->layout->workers));
 }
 
 std::optional<Job> StepTask::next_job() {
   if (migrants_) migrants_->answer_requests(round_);
   switch (stage_) {
-    case Stage::census:
-      return take_census();
     case Stage::drift:
-      return drift();
+      return find_paths_and_drift();
     case Stage::migrate:
       return unsent_ ? await_forecast() : take_in_migrants();
     case Stage::build:
@@ -57,7 +52,7 @@ std::optional<Job> StepTask::next_job() {
     case Stage::walk:
       return walk();
     case Stage::kick:
-      return context_.inboxes[round_].cell_messages.empty() ? kick() : walk();
+      return context_.inboxes[round_].cell_messages.empty() ? find_paths_and_kick() : walk();
     case Stage::done:
       break;
   }
@@ -65,6 +60,7 @@ std::optional<Job> StepTask::next_job() {
 }
 
 const char* StepTask::awaited() const {
+  if (hole_rounds_) return "wait_top";
   if (stage_ <= Stage::build) return "wait_migrants";  // A neighbour's border comes once it has its migrants.
   return stage_ <= Stage::await_top ? "wait_top" : "wait_remote_mass";
 }
@@ -79,24 +75,38 @@ StepOutput StepTask::take_output() {
   return std::move(output_);
 }
 
-Job StepTask::take_census() {
-  return make_job(
-      "drift",
-      [&domain = context_.domain, assignment = assignment_, committed = committed_] {
-        return domain.own_black_holes(*assignment, committed);
-      },
-      [this](Bytes black_holes) {
-        own_black_holes_ = std::move(black_holes);
-        counts_.assign(assignment_->layout->owned.size(), 0);
-        publish(std::nullopt);
-      });
+std::optional<Job> StepTask::find_paths_and_drift() {
+  if (!context_.physics.has_hole_substeps()) return drift();
+  if (!hole_rounds_) {
+    hole_rounds_.emplace(
+        context_, assignment_, round_,
+        [&domain = context_.domain, assignment = assignment_, committed = committed_, census = needs_census()] {
+          return domain.prepare_to_depart(*assignment, committed, census);
+        });
+  }
+  if (!hole_rounds_->is_done()) return hole_rounds_->next_job();
+  round_ = hole_rounds_->next_round();
+  hole_rounds_.reset();
+  return drift();
+}
+
+// Meanwhile `round_` stays that of the force pass, whose cells other workers may still need.
+std::optional<Job> StepTask::find_paths_and_kick() {
+  if (!context_.physics.has_hole_substeps()) return kick();
+  if (!hole_rounds_) {
+    hole_rounds_.emplace(context_, assignment_, round_.next(), [&domain = context_.domain, assignment = assignment_] {
+      return domain.prepare_to_finish(*assignment);
+    });
+  }
+  return hole_rounds_->is_done() ? kick() : hole_rounds_->next_job();
 }
 
 Job StepTask::drift() {
   return make_job(
       "drift",
-      [&domain = context_.domain, assignment = assignment_, committed = committed_,
-       census = std::exchange(census_, std::nullopt)] { return domain.depart(*assignment, committed, census); },
+      [&domain = context_.domain, assignment = assignment_, committed = committed_] {
+        return domain.depart(*assignment, committed);
+      },
       [this](Departures departures) {
         const SharedDistribution before = std::exchange(context_.distribution, nullptr);
         if (awaits_forecast_ && substep_ == 0) {
@@ -174,7 +184,6 @@ void StepTask::publish(std::optional<TreeSummary> tree) {
   pb::DomainState& state = *summary.mutable_state();
   state.set_server(context_.self);
   state.mutable_counts()->Add(counts_.begin(), counts_.end());
-  if (own_black_holes_) state.set_black_holes(*own_black_holes_);
   if (migrants_ && !is_repeat_)
     state.mutable_unexpected()->Add(migrants_->unexpected().begin(), migrants_->unexpected().end());
   if (tree) {
@@ -195,11 +204,7 @@ std::optional<Job> StepTask::forward() {
 std::optional<Job> StepTask::await_top() {
   std::optional<SummaryExchange::Result> result = summaries_->collect();
   if (!result) return std::nullopt;
-  if (std::exchange(own_black_holes_, std::nullopt)) {
-    census_ = result->distribution.black_holes();
-    round_ = round_.next();
-    stage_ = Stage::drift;
-  } else if (result->distribution.is_complete()) {
+  if (result->distribution.is_complete()) {
     top_ = {std::move(result->summaries), result->distribution.count()};
     if (context_.physics.has_hole_substeps()) {
       top_->pulls_on_black_holes = result->distribution.black_holes();
@@ -252,7 +257,8 @@ Job StepTask::kick() {
         if (output.hedges_used > 0) context_.host.event("helper's kicks used");
         is_planted_ = false;
         output_ = std::move(output);
-        finished_round_ = std::exchange(round_, round_.next());
+        finished_round_ = std::exchange(round_, hole_rounds_ ? hole_rounds_->next_round() : round_.next());
+        hole_rounds_.reset();
         pass_cost_ = 0;
         stage_ = ++substep_ < context_.physics.substeps ? Stage::drift : Stage::done;
       });

@@ -10,12 +10,12 @@
 // A round that follows a right forecast is complete. Otherwise all workers learn from it where every particle is, and
 // their second round cannot fail. So a wrong forecast costs time, and never changes a result.
 //
-// With hole substeps, a drift needs all black holes. Each worker follows them from step to step. If some worker is new,
-// a round that only tells where they are comes first: census --> forward --> await_top --> drift.
+// With hole substeps, `drift` and `kick` each begin with the rounds that find the black holes' paths (hole_rounds.h).
 #pragma once
 
 #include <optional>
 
+#include "run/hole_rounds.h"
 #include "run/job.h"
 #include "run/migrant_exchange.h"
 #include "run/summary_exchange.h"
@@ -25,7 +25,6 @@ namespace driftwell {
 class StepTask {
  public:
   enum class Stage {
-    census,     // Publishes its black holes.
     drift,      // Drifts half a step, and sends the particles that have left its slices.
     migrate,    // Waits for the migrants of the servers near it, and takes them in.
     build,      // Builds its part of the tree, and sends the summaries to its group.
@@ -61,7 +60,8 @@ class StepTask {
 
  private:
   bool needs_census() const;
-  Job take_census();
+  std::optional<Job> find_paths_and_drift();
+  std::optional<Job> find_paths_and_kick();
   Job drift();
   void send_migrants(Departures departures, std::optional<Forecast> forecast);
   std::optional<Job> await_forecast();
@@ -83,9 +83,8 @@ class StepTask {
   Round round_;
   std::optional<Round> finished_round_;
   bool is_repeat_ = false;
-  std::optional<Bytes> own_black_holes_;      // During a census.
-  std::optional<std::vector<Bytes>> census_;  // Its result, until the drift has it.
-  std::optional<Departures> unsent_;          // Until the forecast has come.
+  std::optional<HoleRounds> hole_rounds_;
+  std::optional<Departures> unsent_;  // Until the forecast has come.
   std::optional<Forecast> forecast_;
   std::optional<MigrantExchange> migrants_;
   std::optional<SummaryExchange> summaries_;

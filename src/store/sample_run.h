@@ -73,7 +73,13 @@ class SampleRun {
       Particles holes;
       for (const SliceStepper& stepper : steppers) holes.append(black_holes_among(stepper.particles()));
       BlackHoleStep black_holes(physics_, holes);
+      const auto recoil = [&] {  // Any pulls will do, as any forces do.
+        while (!black_holes.next_drift().is_complete())
+          black_holes.recoil(std::array{black_holes.next_drift().near_pulls_of(std::array{&steppers[0].particles()})});
+      };
+      recoil();
       black_holes.kick({});
+      recoil();
       for (SliceStepper& stepper : steppers) stepper.set_paths(black_holes.paths());
     }
     std::vector<std::map<size_t, Particles>> departures;

@@ -44,7 +44,10 @@ pb::Physics to_wire(const Physics& physics) {
   wire.set_mass_scale(physics.grid.mass_scale);
   wire.set_version(physics.version);
   wire.set_substeps(physics.substeps);
-  if (physics.has_hole_substeps()) wire.set_hole_substeps(physics.hole_substeps);
+  if (physics.has_hole_substeps()) {
+    wire.set_hole_substeps(physics.hole_substeps);
+    wire.set_holes_recoil_always(physics.hole_recoil == HoleRecoil::always);
+  }
   wire.set_guards_dt(physics.guards_dt);
   for (const double number : physics.external.encode()) wire.add_external(number);
   if (physics.grid_basis) wire.mutable_grid_basis()->Add(physics.grid_basis->begin(), physics.grid_basis->end());
@@ -81,6 +84,7 @@ Physics from_wire(const pb::Physics& wire) {
   if (wire.hole_substeps() > kMaxHoleSubsteps)
     throw DataError("black holes cannot have {} substeps", wire.hole_substeps());
   physics.hole_substeps = std::max(wire.hole_substeps(), 1U);
+  if (physics.has_hole_substeps() && !wire.holes_recoil_always()) physics.hole_recoil = HoleRecoil::once;
   physics.guards_dt = wire.guards_dt();
   physics.external = ExternalPotentials::decode(std::vector(wire.external().begin(), wire.external().end()));
   if (!wire.grid_basis().empty())

@@ -27,6 +27,10 @@ constexpr uint8_t kBlackHoleType = 5;
 
 enum class Kernel : uint8_t { spline, plummer };
 
+// When a black hole with substeps feels the particles near it. Only the first conserves momentum, but on a pool it
+// takes an exchange between all servers in each substep.
+enum class HoleRecoil : uint8_t { always, once };
+
 // Maps integers to the user's units: value = origin + (integer - centre) * unit.
 struct Grid {
   // A third of the way along each axis, so that a compact system does not straddle the largest cells of the tree.
@@ -64,6 +68,7 @@ struct Physics {
   uint32_t substeps = 1;
   // Black holes pull their neighbours this many times in each leapfrog step: see dynamics/black_holes.h.
   uint32_t hole_substeps = 1;
+  HoleRecoil hole_recoil = HoleRecoil::always;
   // Set if the grid was chosen for other physics, and has been kept through a restart or a branch. No step depends on
   // it.
   std::optional<GridBasis> grid_basis;

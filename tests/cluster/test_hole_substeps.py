@@ -33,8 +33,9 @@ def test_the_default_step_is_longer_and_keeps_the_energy(driftwell):
     assert [line["energy"] for line in lines[1:]] == pytest.approx([lines[1]["energy"]] * 60, rel=3e-4)
 
 
-def test_a_pool_that_loses_a_server(start_pool, driftwell, tmp_path):
-    flags = "--hole-substeps", 6, "--steps", 30
+@pytest.mark.parametrize("choice, recoil", [((), "always"), (("--hole-recoil", "once"), "once")])
+def test_a_pool_that_loses_a_server(start_pool, driftwell, tmp_path, choice, recoil):
+    flags = "--hole-substeps", 6, *choice, "--steps", 30
     expected = evolve(driftwell, PAIR, *flags)
     pool = start_pool("--ic", PAIR, *flags, "--servers", 4, "--keep-every", 1, "--stay")
     pool.wait_for_step(2)
@@ -42,6 +43,7 @@ def test_a_pool_that_loses_a_server(start_pool, driftwell, tmp_path):
     pool.wait_for_step(30)
     assert states(pool.lines) == states(expected)
     assert pool.status()["run"]["hole_substeps"] == 6
+    assert pool.status()["run"]["hole_recoil"] == recoil
     driftwell("export", "--from", pool.dir, "--step", 29, "--out", tmp_path / "exported.hdf5")
     back = evolve(driftwell, tmp_path / "exported.hdf5", "--steps", 29, "--backward")
     assert back[-1]["digest"] == expected[0]["digest"]
