@@ -20,8 +20,8 @@ import numpy as np
 # Each model, its softening, and for how long it runs.
 MODELS = {
     "galaxy": ("galaxy:n=4e4,star_fraction=0.5", 0.1, 0.5),
-    "encounter": ("encounter:n=4e4,star_fraction=0.5,2.mass_factor=0.5,2.inclination=60,2.pericentre=10,"
-                  "2.separation=25", 0.1, 0.5),
+    "encounter": ("encounter:n=4e4,1.star_fraction=0.5,2.mass_factor=0.5,2.inclination=60,2.pericentre=10,"
+                  "2.separation=25,2.star_fraction=0.5", 0.1, 0.5),
     "plummer": ("plummer:n=4e4", 0.8, 1.0),
 }
 FACTORS = (0.5, 1, 2, 3, 4)  # Of the step that is advised at the start. The first is the reference.

@@ -26,7 +26,7 @@ Job HoleRounds::tell(Work work) {
     state.set_server(context_.self);
     state.mutable_counts()->Resize(static_cast<int>(assignment_->layout->owned.size()), 0);
     state.set_black_holes(std::move(*part));
-    exchange_.emplace(context_, assignment_, round_, std::move(summary));
+    must_forward_ = exchange_.emplace(context_, assignment_, round_, std::move(summary)).has_other_groups();
   });
 }
 
