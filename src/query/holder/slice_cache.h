@@ -5,13 +5,15 @@
 // exists only in memory costs far more to make again than blocks do, so such slices may keep up to half. For the same
 // reason, the logs through which IDs are followed may keep up to a third.
 //
-// An owner's new slice is *reserved*: it is freed last, so that eviction.h can first decide what becomes of it.
+// To write a sorted slice costs less than to rebuild it once. So a new one is *reserved*: it is freed last, and
+// `make_room` has it written first if visitors may still need it.
 #pragma once
 
 #include <functional>
 #include <map>
 
 #include "env/lifetime.h"
+#include "env/memory_account.h"
 #include "env/runtime.h"
 #include "query/holder/served_slice.h"
 #include "store/indexed_log.h"
@@ -21,9 +23,11 @@ namespace driftwell {
 // Used on the loop.
 class SliceCache {
  public:
-  // A reserved slice stays without being used for as long as `is_pinned` says so of its step.
-  SliceCache(Clock& clock, uint64_t max_bytes, std::function<bool(const Version&)> is_pinned)
-      : clock_(clock), max_bytes_(max_bytes), is_pinned_(std::move(is_pinned)) {}
+  // A reserved slice stays without being used for as long as `is_pinned` says so of its step. The account may allow
+  // less than `max_bytes`.
+  SliceCache(Clock& clock, uint64_t max_bytes, std::function<bool(const Version&)> is_pinned,
+             MemoryAccount& account = MemoryAccount::of_process())
+      : clock_(clock), claim_(account, MemoryUse::queries), most_bytes_(max_bytes), is_pinned_(std::move(is_pinned)) {}
 
   // Null unless the slice is open.
   std::shared_ptr<ServedSlice> find(const SliceKey& key) const;
@@ -33,16 +37,15 @@ class SliceCache {
   // in bulk, and not just for a few IDs.
   void put(const SliceKey& key, std::shared_ptr<ServedSlice> slice, bool scanned);
   void erase(const SliceKey& key) { entries_.erase(key); }
-  // Whether the slice is scanned often, in any of its steps.
-  bool is_busy(SliceId slice) const;
 
   // As `put`, for a slice that exists only in memory.
   void reserve(const SliceKey& key, std::shared_ptr<ServedSlice> slice);
   void end_reservation(const SliceKey& key);
   // What must happen before a slice of that size can be reserved.
   struct Shortage {
-    std::vector<SliceKey> leaving;  // The oldest reserved slices of pinned steps. The caller ends their reservations.
-    bool remains = false;           // Even then there is no room.
+    // The oldest reserved slices that have visitors. The caller writes them, and then ends their reservations.
+    std::vector<std::pair<SliceKey, std::shared_ptr<ServedSlice>>> leaving;
+    bool remains = false;  // Even then there is no room.
   };
   Shortage make_room(uint64_t bytes);
 
@@ -57,6 +60,8 @@ class SliceCache {
     Instant used{};
     Instant scanned{};
     bool is_reserved = false;
+    bool is_leaving = false;
+    uint64_t bytes = 0;  // When it was last put.
   };
   struct LogEntry {
     std::shared_ptr<IndexedLog> log;
@@ -68,11 +73,14 @@ class SliceCache {
   uint64_t log_bytes() const;
   void free_one_log();
   void sweep_later();
+  void follow_account_later();
 
   Clock& clock_;
-  const uint64_t max_bytes_;
+  MemoryAccount::Claim claim_;
+  const uint64_t most_bytes_;
+  uint64_t max_bytes_ = most_bytes_;  // What the account allows of that.
+  bool follows_account_ = false;
   const std::function<bool(const Version&)> is_pinned_;
-  std::map<SliceId, double> scans_;  // They fade with each sweep.
   std::map<SliceKey, Entry> entries_;
   std::map<SliceKey, LogEntry> logs_;
   bool sweep_due_ = false;
