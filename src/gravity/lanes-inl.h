@@ -100,9 +100,6 @@ HWY_INLINE Ints counting_from(int first) {
   return load(kCounting.data()) + all_ints(first);
 }
 
-// Operations on vectors take some cycles each, so a loop whose steps are long chains takes this many steps abreast.
-constexpr int kAbreast = kWidth == kLanes ? 4 : 1;  // Others have too few registers.
-
 // A first guess y at 1/sqrt(x), from the bits of x alone: the CPUs' own estimates differ. Then x y^2 is in
 // [3/4, 27/32], and the polynomials below are minimax fits of its powers over that range.
 HWY_INLINE Floats guess_inverse_root(Floats x) {

@@ -55,10 +55,26 @@ HWY_INLINE int longest_axis(const Part& part, Interval& range) {
   return longest;
 }
 
+HWY_INLINE Ints one_more_if(hn::Mask<decltype(kInts)> chosen, Ints counts) {
+  return kWidth == kLanes ? hn::IfThenElse(chosen, counts + all_ints(1), counts) : counts - hn::VecFromMask(kInts, chosen);
+}
+
 HWY_INLINE int count_below(const int32_t* keys, int count, int32_t pivot) {
   size_t below = 0;
   for (int i = 0; i < count; i += kWidth) below += hn::CountTrue(kInts, load(keys + i) < all_ints(pivot));
   return static_cast<int>(below);
+}
+
+// The least of 32 keys that has 16 or more below it. Ranking them all takes no branch, and less time than a search.
+HWY_INLINE int32_t pivot_between_two_leaves(const int32_t* keys) {
+  constexpr int kVectors = 2 * kLanes / kWidth;
+  Ints below[kVectors], least = all_ints(INT32_MAX);
+  DW_UNROLL for (Ints& count : below) count = all_ints(0);
+  _Pragma("GCC unroll 4") for (int j = 0; j < 2 * kLanes; ++j) {
+    DW_UNROLL for (int i = 0; i < kVectors; ++i) below[i] = one_more_if(all_ints(keys[j]) < load(keys + i * kWidth), below[i]);
+  }
+  DW_UNROLL for (int i = 0; i < kVectors; ++i) least = hn::IfThenElse(below[i] < all_ints(kLanes), least, hn::Min(least, load(keys + i * kWidth)));
+  return hn::GetLane(hn::MinOfLanes(kInts, least));
 }
 
 inline std::optional<Split> split_at_gap(const int32_t* keys, int count, Interval range) {
@@ -108,7 +124,7 @@ HWY_INLINE Lanes<int32_t> ranks_by_hash(const Part& part) {
   for (int i = 0; i < kLanes; i += kWidth) {
     Ints below = all_ints(0);
     DW_UNROLL for (const int32_t other : hash) below =
-        hn::IfThenElse(all_ints(other) < load(&hash[i]), below + all_ints(1), below);
+        one_more_if(all_ints(other) < load(&hash[i]), below);
     store(below, &rank[i]);
   }
   return rank;

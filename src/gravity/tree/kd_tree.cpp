@@ -139,6 +139,10 @@ class Builder {
     const int unit = part.count > kLanes * kLanes ? kLanes * kLanes : kLanes;
     const int wanted = ((part.count - 1) / unit + 1) / 2 * unit;
     // Every pivot with that many keys below it gives the same split.
+    if (part.count <= 2 * kLanes) {
+      const int32_t pivot = pivot_between_two_leaves(keys);
+      if (count_below(keys, 2 * kLanes, pivot) == wanted) return {keys, pivot};
+    }
     int guesses = part.count > kMinForGuessing ? kMaxGuesses : 0, below_low = 0, below_high = part.count;
     for (int32_t low = range.low, high = range.high + 1;;) {
       if (high - low <= 1) return split_ties(part, keys, low, wanted);
@@ -253,7 +257,10 @@ class Builder {
     for (std::span<const KdMemory::PlannedLeaf> rest = memory_.leaves; !rest.empty();) {
       const size_t count = std::min(rest.size(), memory_.gathered.size());
       for (size_t i = 0; i < count; ++i) gather(rest[i], memory_.gathered[i]);
-      for (size_t i = 0; i < count; ++i) make_leaf(memory_.gathered[i], tree_, rest[i].cell);
+      std::array<LeafDraft, std::tuple_size_v<decltype(memory_.gathered)>> drafts;
+      for (size_t i = 0; i < count; ++i) find_centre(memory_.gathered[i], drafts[i], rest[i].cell);
+      for (size_t i = 0; i < count; ++i) find_moments(memory_.gathered[i], drafts[i], tree_, *rest[i].cell);
+      for (size_t i = 0; i < count; ++i) finish_leaf(memory_.gathered[i], drafts[i], tree_, *rest[i].cell);
       rest = rest.subspan(count);
     }
   }

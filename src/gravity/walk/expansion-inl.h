@@ -92,6 +92,60 @@ struct Products {
   }
 };
 
+// Sums over sources of a weight times the derivatives of 1/r of the third or fourth degree, at unit directions. Laplace's
+// equation gives those with two or more indices z from the others, so this takes fewer products than `Products` does.
+template <int kDegree>
+struct Harmonics {
+  std::array<Floats, 2 * kDegree + 1> sums;  // Without z by the power of y, and then likewise with one z.
+  Floats weights;
+
+  HWY_INLINE Harmonics() : weights(all(0)) { sums.fill(all(0)); }
+
+  HWY_INLINE void add(Floats weight, const Floats3& u) {
+    const Floats xx = u[0] * u[0], yy = u[1] * u[1], xy = u[0] * u[1], z = weight * u[2];
+    const auto add_term = [&](int k, Floats a, Floats b) DW_STAGE { sums[k] = fma(a, b, sums[k]); };
+    if constexpr (kDegree == 3) {
+      const Floats x = weight * u[0], y = weight * u[1], xx1 = xx - all(1.F / 5), yy1 = yy - all(1.F / 5);
+      add_term(0, x, xx - all(3.F / 5));
+      add_term(1, y, xx1);
+      add_term(2, x, yy1);
+      add_term(3, y, yy - all(3.F / 5));
+      add_term(4, z, xx1);
+      add_term(5, z, xy);
+      add_term(6, z, yy1);
+    } else {
+      const Floats xx1 = xx - all(1.F / 7), yy1 = yy - all(1.F / 7), xx3 = xx - all(3.F / 7), yy3 = yy - all(3.F / 7);
+      add_term(0, weight * xx1, xx - all(5.F / 7));
+      add_term(1, weight * xy, xx3);
+      add_term(2, weight * xx1, yy1);
+      add_term(3, weight * xy, yy3);
+      add_term(4, weight * yy1, yy - all(5.F / 7));
+      add_term(5, z * u[0], xx3);
+      add_term(6, z * u[1], xx1);
+      add_term(7, z * u[0], yy1);
+      add_term(8, z * u[1], yy3);
+      weights += weight;
+    }
+  }
+
+  HWY_INLINE void add_to(Terms& terms) const {
+    constexpr float kConstants[] = {-4.F / 245, 0, 2.F / 245, 0, -4.F / 245};  // What the products above lack.
+    Terms own;
+    constexpr int kBegin = first_term(kDegree), kEnd = first_term(kDegree + 1);
+    DW_UNROLL for (int k = kBegin; k < kEnd; ++k) {
+      const int y = kPowers[k][1], z = kPowers[k][2];
+      if (z < 2) {
+        own[k] = sums[z * (kDegree + 1) + y];
+        if (kDegree == 4 && z == 0 && y % 2 == 0) own[k] = fma(weights, kConstants[y], own[k]);
+      } else {
+        const Powers rest = raised(kPowers[k], 2, -2);
+        own[k] = hn::Neg(own[term_of(raised(rest, 0, 2))] + own[term_of(raised(rest, 1, 2))]);
+      }
+      terms[k] = fma(own[k], kNewton[kDegree], terms[k]);
+    }
+  }
+};
+
 // One vector of a packet's lanes, as M2L sees it.
 struct Receivers {
   int first_lane;
@@ -103,6 +157,7 @@ struct Receivers {
 
 // M2L outside the softening. Monopoles reach all terms, and quadrupoles those up to the second degree. Sources come in
 // batches, each passed over a few times, since the sums do not all fit in registers at once.
+template <template <int> class HighDegree>
 class NewtonianM2L {
  public:
   HWY_INLINE NewtonianM2L(const Rules& rules, const Receivers& receivers, const Sources& sources)
@@ -120,19 +175,29 @@ class NewtonianM2L {
     }
     const Floats mean_diagonal = (low_[4] + low_[7] + low_[9]) * all(1.F / 3);
     terms[0] = fma(low_[0], 1 / receivers_.scale, terms[0]);
-    DW_UNROLL for (int k = 1; k < first_term(3); ++k) {
+    DW_UNROLL for (int k = 1; k < kLowTerms; ++k) {
       const bool diagonal = k == 4 || k == 7 || k == 9;
       terms[k] += diagonal ? (low_[k] - mean_diagonal) * all(2) : low_[k];
     }
-    third_.add_to<0>(terms, kNewton[3]);
-    third_.trace(kNewton[2]).add_to<1>(terms);
-    fourth_.add_to<0>(terms, kNewton[4]);
-    fourth_.trace(kNewton[3]).add_to<1>(terms);
-    fourth_.trace(1).trace(kNewton[2]).add_to<2>(terms);
+    add_to(terms, third_, fourth_);
   }
 
  private:
   static constexpr size_t kBatch = 32;
+  static constexpr int kLowTerms = first_term(3);
+
+  static HWY_INLINE void add_to(Terms& terms, const Products<3>& third, const Products<4>& fourth) {
+    third.add_to<0>(terms, kNewton[3]);
+    third.trace(kNewton[2]).add_to<1>(terms);
+    fourth.add_to<0>(terms, kNewton[4]);
+    fourth.trace(kNewton[3]).add_to<1>(terms);
+    fourth.trace(1).trace(kNewton[2]).add_to<2>(terms);
+  }
+
+  static HWY_INLINE void add_to(Terms& terms, const Harmonics<3>& third, const Harmonics<4>& fourth) {
+    third.add_to(terms);
+    fourth.add_to(terms);
+  }
 
   struct Ray {
     Floats3 direction;
@@ -145,14 +210,19 @@ class NewtonianM2L {
     const Losses lost = receivers_.lost;
     const int first_lane = receivers_.first_lane;
     const bool precise = rules_.precise;
-    Ray* ray = rays_.data();
-    for (const int32_t i : batch) {
-      __builtin_prefetch(&sources_.cell[i]->quadrupole);
-      const Floats3 d = sources_.from_centre_of_mass(i, offset, lost);
-      const Floats w = hn::IfThenElseZero(mask_of(sources_.far[i] >> first_lane), inverse_root(dot(d, d), precise));
-      ray->direction = scaled(d, w);
-      ray++->inverse_distance = w;
-    }
+    const Sources sources = sources_;
+    const auto measure = [&](int k) DW_STAGE {
+      __builtin_prefetch(&sources.cell[batch[k]]->quadrupole);
+      const Floats3 d = sources.from_centre_of_mass(batch[k], offset, lost);
+      return std::pair(d, dot(d, d));
+    };
+    const auto normalize = [&](int k, const std::pair<Floats3, Floats>& apart) DW_STAGE {
+      const Mask takes = mask_of(sources.far[batch[k]] >> first_lane);
+      const Floats w = hn::IfThenElseZero(takes, inverse_root(apart.second, precise));
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) rays_[k].direction[axis] = apart.first[axis] * w;
+      rays_[k].inverse_distance = w;
+    };
+    for_each_in_two_stages(0, static_cast<int>(batch.size()), measure, normalize);
   }
 
   // With v = Q u / d^2 and s = u.v, in units of m / d^(n + 1):
@@ -192,8 +262,8 @@ class NewtonianM2L {
   }
 
   template <int kDegree>
-  HWY_NOINLINE void add_high_degree(size_t count, Products<kDegree>& total) {
-    Products<kDegree> sums = total;
+  HWY_NOINLINE void add_high_degree(size_t count, HighDegree<kDegree>& total) {
+    HighDegree<kDegree> sums = total;
     for (size_t i = 0; i < count; ++i) sums.add(rays_[i].weights[kDegree - 3], rays_[i].direction);
     total = sums;
   }
@@ -202,9 +272,9 @@ class NewtonianM2L {
   const Receivers& receivers_;
   const Sources& sources_;
   std::array<Ray, kBatch> rays_;
-  std::array<Floats, first_term(3)> low_;
-  Products<3> third_;
-  Products<4> fourth_;
+  std::array<Floats, kLowTerms> low_;
+  HighDegree<3> third_;
+  HighDegree<4> fourth_;
 };
 
 // At the centre of a narrow spline, G_3 and G_4 overflow just where the direction that multiplies them is zero. Their

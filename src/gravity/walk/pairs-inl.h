@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "gravity/tree/leaf.h"
+#include "gravity/walk/pipeline-inl.h"
 #include "gravity/walk/softening-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -28,6 +29,12 @@ struct Pull {
     DW_UNROLL for (Floats& component : outward) component = hn::IfThenZeroElse(lanes, component);
   }
 };
+
+HWY_INLINE Floats3 from_particle(const Leaf& leaf, int j, const Floats3& offset) {
+  return {offset[0] - all(leaf.offset[0][j]), offset[1] - all(leaf.offset[1][j]), offset[2] - all(leaf.offset[2][j])};
+}
+
+HWY_INLINE Floats square_of(const Floats3& d, Floats plus) { return fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plus))); }
 
 // The fast kernel gives a pair the Newtonian force of a larger squared distance, r^2 + c. For Plummer's kernel c is the
 // square of its length. For the spline, with s = max(0, 1 - r^2 / h^2), c = h^2 s^4 P(s): a minimax fit, good to 5e-4.
@@ -54,7 +61,7 @@ class FastKernel {
       Floats least;
       DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
         const Floats3 d = from_particle(leaf, j, offset);
-        square[j] = square_of(d);
+        square[j] = square_of(d, plummer_square_);
         // A particle has no mass for itself, so any distance will do that spares the spline.
         if (kSelf) square[j] = hn::IfThenElse(mask_of(1U << j >> own_lane), all(kBeyondTheGrid), square[j]);
         least = j == first ? square[j] : hn::Min(least, square[j]);
@@ -67,14 +74,40 @@ class FastKernel {
     DW_UNROLL for (int first = 0; first < kLanes; first += kTogether) {
       if (is_inside[first / kTogether]) {
         DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
-          add_softened_pair(mass_of<kSelf>(leaf, j, own_lane), from_particle(leaf, j, offset), square[j], pull);
+          add_pair(mass_of<kSelf>(leaf, j, own_lane), from_particle(leaf, j, offset), soften(square[j]), pull);
         }
       } else {
         DW_UNROLL for (int j = first; j < first + kTogether; ++j) {
-          add_pair(mass_of<kSelf>(leaf, j, own_lane), from_particle(leaf, j, offset), square[j], square[j], pull);
+          add_pair(mass_of<kSelf>(leaf, j, own_lane), from_particle(leaf, j, offset), {square[j], square[j]}, pull);
         }
       }
     }
+    return nearest;
+  }
+
+  // The same bits as `add<false>`, and sooner if most pairs lie inside the spline.
+  HWY_INLINE Floats add_inside(const Cell& source, const Floats3& offset, Pull& pull) const {
+    const Leaf& leaf = *source.leaf;
+    Floats square[kLanes], strength[kLanes], nearest = all(INFINITY);
+    Softened softened[kLanes];
+    for_particles_in_stages(
+        [&](int j) DW_STAGE {
+          square[j] = square_of(from_particle(leaf, j, offset), plummer_square_);
+          compute_now(square[j]);
+        },
+        [&](int j) DW_STAGE {
+          nearest = hn::Min(nearest, square[j]);
+          softened[j] = soften(square[j]);
+          compute_now(nearest, softened[j].for_force, softened[j].for_potential);
+        },
+        [&](int j) DW_STAGE {
+          strength[j] = times_inverse_root_cubed(all(leaf.mass[j]), softened[j].for_force);
+          compute_now(strength[j]);
+        },
+        [&](int j) DW_STAGE {
+          add_pull(strength[j], from_particle(leaf, j, offset), softened[j].for_potential, pull);
+          compute_now(pull.psi, pull.outward[0], pull.outward[1], pull.outward[2]);
+        });
     return nearest;
   }
 
@@ -87,30 +120,30 @@ class FastKernel {
   static constexpr float kBeyondTheGrid = 0x1p54F;  // A squared distance.
   static constexpr int kTogether = 4;               // Sources that share one test for the spline.
 
-  HWY_INLINE Floats square_of(const Floats3& d) const {
-    return fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plummer_square_)));
-  }
-
-  static HWY_INLINE Floats3 from_particle(const Leaf& leaf, int j, const Floats3& offset) {
-    return {offset[0] - all(leaf.offset[0][j]), offset[1] - all(leaf.offset[1][j]), offset[2] - all(leaf.offset[2][j])};
-  }
+  struct Softened {  // Squared distances.
+    Floats for_force;
+    Floats for_potential;
+  };
 
   template <bool kSelf>
   static HWY_INLINE Floats mass_of(const Leaf& leaf, int j, int own_lane) {
     return kSelf ? hn::IfThenZeroElse(mask_of(1U << j >> own_lane), all(leaf.mass[j])) : all(leaf.mass[j]);
   }
 
-  static HWY_INLINE void add_pair(Floats mass, const Floats3& d, Floats for_force, Floats for_potential, Pull& pull) {
-    const Floats strength = times_inverse_root_cubed(mass, for_force);
+  static HWY_INLINE void add_pull(Floats strength, const Floats3& d, Floats for_potential, Pull& pull) {
     pull.psi = fma(strength, for_potential, pull.psi);
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] = fma(strength, d[axis], pull.outward[axis]);
   }
 
+  static HWY_INLINE void add_pair(Floats mass, const Floats3& d, const Softened& square, Pull& pull) {
+    add_pull(times_inverse_root_cubed(mass, square.for_force), d, square.for_potential, pull);
+  }
+
   // The potential is the force's factor times r^2 + c (a + b s), which is a fit to 5e-4 as well.
-  HWY_INLINE void add_softened_pair(Floats mass, const Floats3& d, Floats square, Pull& pull) const {
+  HWY_INLINE Softened soften(Floats square) const {
     const Floats s = hn::Max(fma(square, slope_, 1.F), all(0)), s2 = s * s;
     const Floats c = s2 * s2 * fma(fma(fma(fma(s, fit_[4], fit_[3]), s, fit_[2]), s, fit_[1]), s, fit_[0]);
-    add_pair(mass, d, square + c, fma(c, fma(s, -0.23555776F, 1.50822995F), square), pull);
+    return {square + c, fma(c, fma(s, -0.23555776F, 1.50822995F), square)};
   }
 
   Floats plummer_square_;

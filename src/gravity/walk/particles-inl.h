@@ -28,7 +28,7 @@ class LeafTarget {
   // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
   template <bool kMixed>
-  HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
+  HWY_NOINLINE void judge(Sources& queue, int begin, int end) {
     const Sources sources = queue;
     const float inverse_angle = 1 / rules_.lower.angle, blur = kBlur * target_.radius * inverse_angle;
     const float least_mass = kMinMassForCore * target_.heaviest, error_factor = error_factor_;
@@ -37,13 +37,18 @@ class LeafTarget {
     Floats3 offset[kLanes / kWidth];
     DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) offset[part] = load(leaf_.offset, part * kWidth);
 
-    for (int i = begin; i < end; ++i) {
-      const Cell& cell = *sources.cell[i];
+    List far = queue.far_list, near = queue.near_list, passed = queue.passed_list, opened = queue.open_list;
+    float close_mass = close_mass_;
+    const auto measure = [&](int i) DW_STAGE {
       Floats nearest = all(0);
       DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
         const Floats3 d = sources.separation(i, offset[part], kGridStep);
         nearest = part == 0 ? dot(d, d) : hn::Min(nearest, dot(d, d));
       }
+      return nearest;
+    };
+    for_each_in_two_stages(begin, end, measure, [&](int i, Floats nearest) DW_STAGE {
+      const Cell& cell = *sources.cell[i];
       const float size = kMixed ? std::max(own_size, rules_.kernel_size[cell.widest]) : own_size;
       const Floats by_angle = fma(all(cell.radius), inverse_angle, blur);
       const Floats needed = hn::Max(by_angle * by_angle, all(cell.error_size) * all(error_factor));
@@ -54,12 +59,21 @@ class LeafTarget {
         const float clear = size * rules_.clearance + cell.radius;
         refuses = hn::Or(refuses, nearest < all(clear * clear));
       }
-      sources.far[i] = static_cast<int32_t>(bits_of(refuses));
-      sources.near[i] = static_cast<int32_t>(bits_of(nearest < all(size * size * newtonian)));
-      sources.small[i] = cell.is_leaf;
-      sources.lanes[i] = std::bit_cast<int32_t>(cell.mass);
-    }
-    sort(queue, begin, end);
+      const auto mass = std::bit_cast<int32_t>(cell.mass);
+      const int is_massive = mass > 0, is_leaf = cell.is_leaf;
+      const int is_refused = is_massive & static_cast<int>(bits_of(refuses) != 0), is_accepted = is_massive ^ is_refused;
+      const int is_near = is_accepted & static_cast<int>(bits_of(nearest < all(size * size * newtonian)) != 0);
+      far.append_if(is_accepted ^ is_near, i);
+      near.append_if(is_near, i);
+      passed.append_if(is_refused & is_leaf, i);
+      opened.append_if(is_refused & ~is_leaf, i);
+      close_mass += std::bit_cast<float>(mass & -(is_near | (is_refused & is_leaf)));
+    });
+    queue.far_list.size = far.size;
+    queue.near_list.size = near.size;
+    queue.passed_list.size = passed.size;
+    queue.open_list.size = opened.size;
+    close_mass_ = close_mass;
   }
 
   // Once all sources are judged: finds what their multipoles need to act from their exact centres.
@@ -95,7 +109,7 @@ class LeafTarget {
         const bool is_exact = rules_.precise || is_blurred(*cells[i], sources.passed_list.size, kWary);
         if (is_exact) sources.open_list.items[sources.open_list.size++] = i;
         met_itself_ |= leaf == own;
-        if (leaf == own) fast_self_ = !is_exact;
+        if (leaf == own) std::tie(fast_self_, own_place_) = std::pair(!is_exact, i);
         if (is_exact || leaf == own) continue;
       }
       fast.items[fast.size++] = i;
@@ -195,7 +209,13 @@ class LeafTarget {
     return hn::GetLane(sum);
   }
 
-  // The same for the leaves that get the fast kernel.
+  // No less than that sum over all the lists, since no pull inside a kernel is over twice a mass over its size squared.
+  float bound_of_inner_pulls() const {
+    const float size = rules_.kernel_size[target_.widest];
+    return 2 * close_mass_ / (size * size);
+  }
+
+  // `inner_pulls` of the leaves that get the fast kernel.
   float inner_pulls_of_fast_pairs(const Sources& sources) const {
     const float size = rules_.kernel_size[target_.widest];
     const bool is_inside = fast_self_ && target_.radius < size;
@@ -243,30 +263,6 @@ class LeafTarget {
     return {list.items + begin, std::min(kLanes, list.size - begin)};
   }
 
-  static HWY_INLINE void sort(Sources& queue, int begin, int end) {
-    Sources sources = queue;
-    const Ints zero = all_ints(0);
-    store(zero, sources.lanes + end);
-    for (int i = begin; i < end; i += kWidth) {
-      const Ints places = counting_from(i);
-      const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
-      const auto refused = hn::And(massive, load(sources.far + i) > zero), accepted = hn::AndNot(refused, massive);
-      const auto inside = load(sources.near + i) > zero;
-      append_to(sources.far_list, places, hn::AndNot(inside, accepted));
-      append_to(sources.near_list, places, hn::And(inside, accepted));
-      append_to(sources.passed_list, places, hn::And(is_leaf, refused));
-      append_to(sources.open_list, places, hn::AndNot(is_leaf, refused));
-    }
-    queue.far_list = sources.far_list;
-    queue.near_list = sources.near_list;
-    queue.passed_list = sources.passed_list;
-    queue.open_list = sources.open_list;
-  }
-
-  static HWY_INLINE void append_to(List& list, Ints places, hn::Mask<decltype(kInts)> chosen) {
-    list.size += append(places, chosen, list.items + list.size);
-  }
-
   // The softening hides the rounding of the offsets, unless the field is very weak beside the greatest pull of the
   // source, as in a tiny clump. There are `peers` such sources, whose errors may add up.
   HWY_INLINE bool is_blurred(const Cell& source, int peers, bool is_wary) const {
@@ -287,10 +283,15 @@ class LeafTarget {
     Pull pull = total;
     Floats3 across{all(0), all(0), all(0)};
     const bool precise = rules_.precise;
-    for (const int32_t i : std::span<const int32_t>(sources.far_list)) {
-      const Cell& cell = *sources.cell[i];
-      const Floats3 d = sources.from_centre_of_mass(i, offset, lost);
-      const Floats w = inverse_root(dot(d, d), precise), w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
+    const int32_t* places = sources.far_list.items;
+    const auto aim = [&](int k) DW_STAGE {
+      const Floats3 d = sources.from_centre_of_mass(places[k], offset, lost);
+      return std::pair(d, inverse_root(dot(d, d), precise));
+    };
+    for_each_in_two_stages(0, sources.far_list.size, aim, [&](int k, const std::pair<Floats3, Floats>& ray) DW_STAGE {
+      const Cell& cell = *sources.cell[places[k]];
+      const auto& [d, w] = ray;
+      const Floats w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
       const Floats3 e = scaled(d, w2), v = quadrupole_times(cell, e);
       const Floats s = dot(e, v), along = fma(s, 5.F, 1.F) * m3;
       pull.psi += fma(m1, s, m1);
@@ -298,7 +299,7 @@ class LeafTarget {
         pull.outward[axis] = fma(along, d[axis], pull.outward[axis]);
         across[axis] = fma(m3, v[axis], across[axis]);
       }
-    }
+    });
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] = fma(across[axis], -2.F, pull.outward[axis]);
     total = pull;
   }
@@ -344,6 +345,7 @@ class LeafTarget {
     Pull pull{all(0), {all(0), all(0), all(0)}};
     Mask is_close = mask_of(0);
     const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
+    const bool is_dense = !rules_.plummer && target_.radius < rules_.kernel_size[target_.widest];
     for (const int32_t i : std::span<const int32_t>(pairs.others)) {
       const Cell& cell = *sources.cell[i];
       const Floats3 from_source = sources.separation(i, offset, kGridStep);
@@ -351,6 +353,8 @@ class LeafTarget {
       if (kMixed && cell.widest > target_.widest) {
         const FastKernel wider(rules_, rules_.kernel_size[cell.widest]);
         is_close = hn::Or(is_close, wider.is_within(wider.add<false>(cell, from_source, 0, pull), blur));
+      } else if (is_dense) {
+        is_close = hn::Or(is_close, own.is_within(own.add_inside(cell, from_source, pull), blur));
       } else {
         is_close = hn::Or(is_close, own.is_within(own.add<false>(cell, from_source, 0, pull), blur));
       }
@@ -411,20 +415,19 @@ class LeafTarget {
 
   HWY_NOINLINE Pairs add_rough_spline(const Sources& sources, const Floats3& offset, int lane, Pull& total) const {
     const RoughSpline kernel(rules_.kernel_size[target_.widest], tolerance_);
-    Pull pull{all(0), {all(0), all(0), all(0)}};
+    RoughSum sum;
     List rest{sources.small, 0};
-    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
-      if (kernel.suits(target_, *sources.cell[i])) {
-        pull += kernel.pull_of(*sources.cell[i], sources.separation(i, offset, kGridStep));
+    const bool takes_self = fast_self_ && kernel.suits(target_, target_);
+    sources.fast_list.items[sources.fast_list.size] = own_place_;
+    for (const int32_t i : std::span(sources.fast_list.items, sources.fast_list.size + takes_self)) {
+      if (kernel.suits(target_, *sources.cell[i])) [[likely]] {
+        kernel.add(*sources.cell[i], sources.separation(i, offset, kGridStep), sum);
       } else {
         rest.items[rest.size++] = i;
       }
     }
-    const bool takes_self = fast_self_ && kernel.suits(target_, target_);
-    if (takes_self) {
-      pull += kernel.pull_of(target_, offset);
-      pull.psi -= kernel.own_psi(target_, lane);
-    }
+    Pull pull = sum.total();
+    if (takes_self) pull.psi -= kernel.own_psi(target_, lane);
     add_in_true_units(pull, total);
     return {rest, fast_self_ && !takes_self};
   }
@@ -445,6 +448,8 @@ class LeafTarget {
   bool far_is_exact_ = false, near_is_exact_ = false;
   bool met_itself_ = false;
   bool fast_self_ = false;
+  int32_t own_place_ = 0;  // Among the sources.
+  float close_mass_ = 0;  // Of the sources that act from inside the softening, or as pairs.
 };
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "gravity/lanes-inl.h"
+#include "gravity/walk/pipeline-inl.h"
 #include "gravity/walk/walk.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -22,6 +23,12 @@ struct List {
   int size;
 
   operator std::span<const int32_t>() const { return {items, static_cast<size_t>(size)}; }
+
+  // `is_wanted` is 0 or 1. There is no branch to mispredict.
+  HWY_INLINE void append_if(int is_wanted, int32_t item) {
+    items[size] = item;
+    size += is_wanted;
+  }
 };
 
 // Plain pointers into a SourceColumns, which the compiler can keep in registers.
@@ -41,26 +48,19 @@ class Sources {
     point_at_columns();
   }
 
-  void clear_lists() { far_list.size = near_list.size = passed_list.size = 0; }
-
   // Makes room for this many sources, and a vector more.
   HWY_INLINE void reserve(size_t count) {
     if (count + kLanes > columns_.cell.size()) [[unlikely]]
       grow(2 * count + kLanes);
   }
 
-  HWY_INLINE void locate(int begin, int end, const GridVector origin) const {
-    const Cell* const* cells = cell;
-    std::array<float, 4>* out = steps;
-#if HWY_TARGET <= HWY_AVX2
-    if (compact_) [[likely]] {
-      for (int i = begin; i < end; ++i) hn::StoreU(rounded_steps(origin, *cells[i]), kQuad, out[i].data());
-      return;
-    }
-#endif
-    for (int i = begin; i < end; ++i) {
-      for (int axis = 0; axis < 3; ++axis) out[i][axis] = steps_between(origin[axis], cells[i]->centre[axis]);
-    }
+  // Starts the queue of a target with this centre, from `source_at(0)` to `source_at(count - 1)`.
+  template <class SourceAt>
+  HWY_INLINE void start(int count, const GridVector origin, const SourceAt& source_at) {
+    reserve(count);
+    far_list.size = near_list.size = passed_list.size = 0;
+    const Sources queue = *this;
+    for (int i = 0; i < count; ++i) queue.put(i, source_at(i), origin);
   }
 
   // Only a source that acts as a multipole needs its remainder.
@@ -104,8 +104,9 @@ class Sources {
   }
 
   // Appends the children of the open list, for the lanes in `lanes`, and returns the new end.
-  HWY_INLINE int open(int end, std::vector<const Cell*>& missing, WalkObserver* observer) {
+  HWY_INLINE int open(int end, const GridVector origin, std::vector<const Cell*>& missing, WalkObserver* observer) {
     reserve(end + 2 * open_list.size);
+    const Sources queue = *this;
     const Cell** cells = cell;
     int32_t* masks = lanes;
     for (const int32_t i : std::span<const int32_t>(open_list)) {
@@ -116,10 +117,10 @@ class Sources {
         missing.push_back(cells[i]);
         continue;
       }
-      DW_UNROLL for (int line = 0; line < 4; ++line)
+      DW_UNROLL for (int line = 1; line < 4; line += 2)
           __builtin_prefetch(reinterpret_cast<const char*>(children) + 64 * line);
-      cells[end] = children;
-      cells[end + 1] = children + 1;
+      queue.put(end, children, origin);
+      queue.put(end + 1, children + 1, origin);
       masks[end] = masks[end + 1] = masks[i];
       end += 2;
     }
@@ -128,6 +129,15 @@ class Sources {
   }
 
  private:
+  HWY_INLINE void put(int i, const Cell* source, const GridVector& origin) const {
+    cell[i] = source;
+#if HWY_TARGET <= HWY_AVX2
+    if (compact_) [[likely]]
+      return hn::StoreU(rounded_steps(origin, *source), kQuad, steps[i].data());
+#endif
+    for (int axis = 0; axis < 3; ++axis) steps[i][axis] = steps_between(origin[axis], source->centre[axis]);
+  }
+
 #if HWY_TARGET <= HWY_AVX2
   static constexpr hn::FixedTag<float, 4> kQuad{};
   static constexpr hn::FixedTag<double, 4> kWideQuad{};

@@ -109,8 +109,7 @@ class Walker {
   Walker(const Walk& walk, WalkMemory& memory) : walk_(walk), memory_(memory), sources_(walk.rules, memory.sources) {}
 
   JobResult run(const Job& job) {
-    sources_.reserve(job.sources.size());
-    std::copy(job.sources.begin(), job.sources.end(), sources_.cell);
+    sources_.start(static_cast<int>(job.sources.size()), job.target->centre, [&](int i) { return job.sources[i]; });
     visit(*job.target,
           {job.expansion, job.tolerance, job.pulls, job.inner_pulls, job.misplacement,
            static_cast<int>(job.sources.size())},
@@ -129,8 +128,6 @@ class Walker {
   };
 
   void visit(const Cell& target, const ParentState& parent_state, size_t depth) {
-    sources_.clear_lists();
-    sources_.locate(0, parent_state.sources, target.centre);
     target.is_leaf ? visit_leaf(target, parent_state) : visit_packet(target, parent_state, depth);
   }
 
@@ -162,7 +159,7 @@ class Walker {
                               std::max(parent_state.pulls, packet.pulls(lane)),
                               parent_state.inner_pulls + packet.inner_pulls(lane),
                               parent_state.misplacement + packet.misplacement(lane),
-                              claim(deferred_list, passed, lane)};
+                              claim(deferred_list, passed, lane, packet.cell(lane))};
       if (target.is_upper) {
         result_.spawned.push_back(job_for(packet.cell(lane), share));
       } else {
@@ -186,18 +183,24 @@ class Walker {
     }
     LeafForces forces;
     leaf.finish(sources_, parent_state.expansion, forces);
-    const float fast_pulls = leaf.inner_pulls_of_fast_pairs(sources_);
-    const float inner_pulls = parent_state.inner_pulls + fast_pulls + leaf.inner_pulls(sources_, sources_.near_list) +
-                              leaf.inner_pulls(sources_, sources_.open_list);
-    const float pulls = std::max(parent_state.pulls, walk_.rules.keeps_remainders ? inner_pulls : 0);
+    float pulls = parent_state.pulls;
     Errors errors;
-    if (!walk_.rules.keeps_remainders) {
+    const float bound = std::max(pulls, parent_state.inner_pulls + leaf.bound_of_inner_pulls());
+    const bool may_cancel = !walk_.rules.keeps_remainders || !all_exceed(target, forces, 1.01F * bound / walk_.rules.most_cancellation);
+    if (may_cancel) {
+      const float fast_pulls = leaf.inner_pulls_of_fast_pairs(sources_);
+      const float inner_pulls = parent_state.inner_pulls + fast_pulls + leaf.inner_pulls(sources_, sources_.near_list) +
+                              leaf.inner_pulls(sources_, sources_.open_list);
+      if (walk_.rules.keeps_remainders) {
+        pulls = std::max(pulls, inner_pulls);
+      } else {
       const auto unseen = static_cast<float>(kRoundingOfATerm * inner_pulls + kErrorOfFastPairs * fast_pulls);
       errors.misplacement = leaf.misplacement(sources_);
       for (float& error : errors.misplacement) error += parent_state.misplacement + unseen;
+      }
     }
     double cost = kLeafCost + end_leaf(target, end);
-    const bool pulls_cancel = needs_own_walk(walk_.rules, target, forces, pulls);
+    const bool pulls_cancel = may_cancel && needs_own_walk(walk_.rules, target, forces, pulls);
     const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
     if (pulls_cancel) [[unlikely]] {
       Job job = job_for(target, parent_state);
@@ -276,10 +279,7 @@ class Walker {
   // Sets the accelerations, unless a cell is missing. Returns false if the walk would meet too many cells.
   bool walk_alone(const Rules& rules, const Cell& target, float tolerance, LeafForces& forces, Errors& errors,
                   double& cost) {
-    sources_.clear_lists();
-    sources_.reserve(1);
-    sources_.cell[0] = &walk_.root;
-    sources_.locate(0, 1, target.centre);
+    sources_.start(1, target.centre, [&](int) { return &walk_.root; });
     LeafTarget leaf(rules, target, tolerance);
     const int end = choose_sources(leaf, target, 1, rules.most_cells);
     if (end > rules.most_cells) {  // The missing cells could only add to them, so every server gives up alike.
@@ -326,9 +326,7 @@ class Walker {
   }
 
   HWY_INLINE int open(const Cell& target, int end) {
-    const int new_end = sources_.open(end, missing_, walk_.observer);
-    sources_.locate(end, new_end, target.centre);
-    return new_end;
+    return sources_.open(end, target.centre, missing_, walk_.observer);
   }
 
   // Moves the passed sources out of the queue, which the lanes are about to use. Returns their number.
@@ -347,14 +345,13 @@ class Walker {
   }
 
   // Puts one lane's part of a deferred list at the start of the queue. Returns its size.
-  HWY_INLINE int claim(const DeferredList& deferred_list, int count, int lane) const {
+  HWY_INLINE int claim(const DeferredList& deferred_list, int count, int lane, const Cell& target) {
     List places{sources_.far_list.items, 0};
     const int32_t* lanes = deferred_list.lanes.data();
     for (int i = 0; i < count; i += kWidth)
       append_nonzero(places, counting_from(i), load(lanes + i) & all_ints(1 << lane));
     const Cell* const* from = deferred_list.cell.data();
-    const Cell** to = sources_.cell;
-    for (int i = 0; i < places.size; ++i) to[i] = from[places.items[i]];
+    sources_.start(places.size, target.centre, [=](int i) { return from[places.items[i]]; });
     return places.size;
   }
 
