@@ -39,6 +39,12 @@ HWY_INLINE Floats3 load(const std::array<Lanes<float>, 3>& from, int lane) {
   return {load(&from[0][lane]), load(&from[1][lane]), load(&from[2][lane])};
 }
 
+// GCC would copy a whole array in small pieces, and then keep it in memory.
+template <size_t kCount>
+HWY_INLINE void copy_vectors(const std::array<Floats, kCount>& from, std::array<Floats, kCount>& to) {
+  DW_UNROLL for (size_t i = 0; i < kCount; ++i) to[i].raw = from[i].raw;
+}
+
 // a * b + c, rounded once. Highway rounds twice where the CPU has no instruction for it.
 HWY_INLINE Floats fma(Floats a, Floats b, Floats c) {
 #if HWY_NATIVE_FMA
@@ -59,11 +65,17 @@ HWY_INLINE Floats3 scaled(const Floats3& a, Floats factor) { return {a[0] * fact
 
 // One bit for each lane, and back.
 HWY_INLINE uint32_t bits_of(Mask mask) {
+#if HWY_TARGET <= HWY_AVX3
+  return mask.raw;
+#elif HWY_TARGET == HWY_AVX2
+  return _mm256_movemask_ps(mask.raw);
+#else
   uint8_t bytes[8] = {};
   hn::StoreMaskBits(kFloats, mask, bytes);
   uint16_t bits;
   std::memcpy(&bits, bytes, sizeof bits);
   return bits;
+#endif
 }
 HWY_INLINE Mask mask_of(uint32_t bits) {
   const uint64_t padded = bits & ((1 << kWidth) - 1);

@@ -257,10 +257,7 @@ class Builder {
     for (std::span<const KdMemory::PlannedLeaf> rest = memory_.leaves; !rest.empty();) {
       const size_t count = std::min(rest.size(), memory_.gathered.size());
       for (size_t i = 0; i < count; ++i) gather(rest[i], memory_.gathered[i]);
-      std::array<LeafDraft, std::tuple_size_v<decltype(memory_.gathered)>> drafts;
-      for (size_t i = 0; i < count; ++i) find_centre(memory_.gathered[i], drafts[i], rest[i].cell);
-      for (size_t i = 0; i < count; ++i) find_moments(memory_.gathered[i], drafts[i], tree_, *rest[i].cell);
-      for (size_t i = 0; i < count; ++i) finish_leaf(memory_.gathered[i], drafts[i], tree_, *rest[i].cell);
+      for (size_t i = 0; i < count; ++i) make_leaf(memory_.gathered[i], tree_, rest[i].cell);
       rest = rest.subspan(count);
     }
   }

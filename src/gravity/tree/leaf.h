@@ -68,22 +68,20 @@ inline Lanes<float> product(const Lanes<float>& a, const Lanes<float>& b) {
   return result;
 }
 
+template <bool kNarrow>
+void fill_leaf(const LeafParticles& particles, const Lanes<float>& weight, Leaf& leaf, Cell& cell) {
+  DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+    const Lanes<int64_t>& position = particles.position[axis];
+    cell.centre[axis] = displaced(position[0], weighted_sum(weight, offsets_from<kNarrow>(position[0], position)));
+    leaf.offset[axis] = offsets_from<kNarrow>(cell.centre[axis], position);
+  }
+  leaf.mass = particles.mass;
+  leaf.slot = particles.slot;
+}
+
 }  // namespace detail
 
-// A leaf is made in three stages, each a long chain of operations. The CPU overlaps more of them if several leaves take
-// each stage together.
-struct alignas(64) LeafDraft {
-  Lanes<float> weight;  // Each particle's share of the mass.
-  Leaf* leaf;
-  float squared_radius;
-  bool is_narrow;
-
-  Lanes<float> offsets_from(int64_t origin, const Lanes<int64_t>& position) const {
-    return is_narrow ? detail::offsets_from<true>(origin, position) : detail::offsets_from<false>(origin, position);
-  }
-};
-
-inline void find_centre(const LeafParticles& particles, LeafDraft& draft, void* place) {
+inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* place) {
   using namespace detail;
   Cell& cell = *new (place) Cell;
   cell.is_leaf = true;
@@ -97,21 +95,12 @@ inline void find_centre(const LeafParticles& particles, LeafDraft& draft, void* 
   // Tracers get a centre too. Unused lanes count towards it, which does no harm.
   const Lanes<float>& shares = cell.mass > 0 ? particles.mass : kOnes;
   const float total = cell.mass > 0 ? cell.mass : kLanes;
-  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) draft.weight[i] = shares[i] / total;
-  draft.is_narrow = is_narrow(particles.position);
-  DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
-    const Lanes<int64_t>& position = particles.position[axis];
-    cell.centre[axis] = displaced(position[0], weighted_sum(draft.weight, draft.offsets_from(position[0], position)));
-  }
-}
+  Lanes<float> weight;
+  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) weight[i] = shares[i] / total;
 
-inline void find_moments(const LeafParticles& particles, LeafDraft& draft, TreeMemory& memory, Cell& cell) {
-  using namespace detail;
-  const Lanes<float>& weight = draft.weight;
-  Leaf& leaf = *(draft.leaf = new (memory.leaves.take<Leaf>()) Leaf);
-  DW_UNROLL for (int axis = 0; axis < 3; ++axis) leaf.offset[axis] = draft.offsets_from(cell.centre[axis], particles.position[axis]);
-  leaf.mass = particles.mass;
-  leaf.slot = particles.slot;
+  Leaf& leaf = *new (memory.leaves.take<Leaf>()) Leaf;
+  is_narrow(particles.position) ? fill_leaf<true>(particles, weight, leaf, cell)
+                                : fill_leaf<false>(particles, weight, leaf, cell);
   std::array<Lanes<float>, 3> from_centre_of_mass = leaf.offset;
   for (int axis = 0; cell.keeps_remainder && axis < 3; ++axis) {
     const float remainder = weighted_sum(weight, leaf.offset[axis]);
@@ -125,20 +114,9 @@ inline void find_moments(const LeafParticles& particles, LeafDraft& draft, TreeM
   const std::array<Lanes<float>, 3>& d = leaf.offset;
   Lanes<float> square;
   DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) square[i] = d[0][i] * d[0][i] + d[1][i] * d[1][i] + d[2][i] * d[2][i];
-  draft.squared_radius = largest(square);
-}
-
-inline void finish_leaf(const LeafParticles& particles, const LeafDraft& draft, TreeMemory& memory, Cell& cell) {
-  set_radius(cell, std::sqrt(draft.squared_radius));
-  cell.leaf = draft.leaf;
-  if (cell.radius >= kWideRadius) cell.leaf = new (memory.leaves.take<WideLeaf>()) WideLeaf{*draft.leaf, particles.position};
-}
-
-inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* place) {
-  LeafDraft draft;
-  find_centre(particles, draft, place);
-  find_moments(particles, draft, memory, *static_cast<Cell*>(place));
-  finish_leaf(particles, draft, memory, *static_cast<Cell*>(place));
+  set_radius(cell, std::sqrt(largest(square)));
+  cell.leaf = &leaf;
+  if (cell.radius >= kWideRadius) cell.leaf = new (memory.leaves.take<WideLeaf>()) WideLeaf{leaf, particles.position};
 }
 
 inline Lanes<int64_t> exact_positions(const Cell& cell, int axis) {

@@ -96,14 +96,14 @@ struct Products {
 // equation gives those with two or more indices z from the others, so this takes fewer products than `Products` does.
 template <int kDegree>
 struct Harmonics {
-  std::array<Floats, 2 * kDegree + 1> sums;  // Without z by the power of y, and then likewise with one z.
-  Floats weights;
+  // Those without z by the power of y, and then likewise with one z. The fourth degree also sums the weights.
+  std::array<Floats, kDegree == 3 ? 7 : 10> sums;
 
-  HWY_INLINE Harmonics() : weights(all(0)) { sums.fill(all(0)); }
+  HWY_INLINE Harmonics() { sums.fill(all(0)); }
 
   HWY_INLINE void add(Floats weight, const Floats3& u) {
     const Floats xx = u[0] * u[0], yy = u[1] * u[1], xy = u[0] * u[1], z = weight * u[2];
-    const auto add_term = [&](int k, Floats a, Floats b) DW_STAGE { sums[k] = fma(a, b, sums[k]); };
+    const auto add_term = [&](int k, Floats a, Floats b) DW_STAGE { sums[k] = fma(a, b, sums[k]); compute_now(sums[k]); };
     if constexpr (kDegree == 3) {
       const Floats x = weight * u[0], y = weight * u[1], xx1 = xx - all(1.F / 5), yy1 = yy - all(1.F / 5);
       add_term(0, x, xx - all(3.F / 5));
@@ -116,15 +116,15 @@ struct Harmonics {
     } else {
       const Floats xx1 = xx - all(1.F / 7), yy1 = yy - all(1.F / 7), xx3 = xx - all(3.F / 7), yy3 = yy - all(3.F / 7);
       add_term(0, weight * xx1, xx - all(5.F / 7));
-      add_term(1, weight * xy, xx3);
       add_term(2, weight * xx1, yy1);
-      add_term(3, weight * xy, yy3);
       add_term(4, weight * yy1, yy - all(5.F / 7));
-      add_term(5, z * u[0], xx3);
       add_term(6, z * u[1], xx1);
       add_term(7, z * u[0], yy1);
+      add_term(5, z * u[0], xx3);
       add_term(8, z * u[1], yy3);
-      weights += weight;
+      add_term(1, weight * xy, xx3);
+      add_term(3, weight * xy, yy3);
+      sums[9] += weight;
     }
   }
 
@@ -136,7 +136,7 @@ struct Harmonics {
       const int y = kPowers[k][1], z = kPowers[k][2];
       if (z < 2) {
         own[k] = sums[z * (kDegree + 1) + y];
-        if (kDegree == 4 && z == 0 && y % 2 == 0) own[k] = fma(weights, kConstants[y], own[k]);
+        if (kDegree == 4 && z == 0 && y % 2 == 0) own[k] = fma(sums[9], kConstants[y], own[k]);
       } else {
         const Powers rest = raised(kPowers[k], 2, -2);
         own[k] = hn::Neg(own[term_of(raised(rest, 0, 2))] + own[term_of(raised(rest, 1, 2))]);
@@ -168,7 +168,9 @@ class NewtonianM2L {
   HWY_INLINE void add(std::span<const int32_t> list, Terms& terms) {
     for (size_t first = 0; first < list.size(); first += kBatch) {
       const auto batch = list.subspan(first, std::min(kBatch, list.size() - first));
+#ifndef FUSE
       aim(batch);
+#endif
       add_low_degrees(batch);
       add_high_degree(batch.size(), third_);
       add_high_degree(batch.size(), fourth_);
@@ -229,17 +231,32 @@ class NewtonianM2L {
   //   1 + s;   2 v_i - (1 + 5 s) u_i;   (3 + 35 s) u_i u_j - 20 u_(i v_j) + 2 Q_ij / d^2, less its trace.
   // The diagonal of the last is summed at half its value.
   HWY_NOINLINE void add_low_degrees(std::span<const int32_t> batch) {
-    auto sums = low_;
+    decltype(low_) sums;
+    copy_vectors(low_, sums);
     const Floats scale = all(receivers_.scale);
-    Ray* ray = rays_.data();
-    for (const int32_t i : batch) {
-      const Cell& cell = *sources_.cell[i];
+    const Floats3 offset = receivers_.offset;
+    const Losses lost = receivers_.lost;
+    const int first_lane = receivers_.first_lane;
+    const bool precise = rules_.precise;
+    const Sources sources = sources_;
+    const auto aim = [&](int k) DW_STAGE {
+#ifdef FUSE
+      __builtin_prefetch(&sources.cell[batch[k]]->quadrupole);
+      const Floats3 d = sources.from_centre_of_mass(batch[k], offset, lost);
+      const Floats w = hn::IfThenElseZero(mask_of(sources.far[batch[k]] >> first_lane), inverse_root(dot(d, d), precise));
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) rays_[k].direction[axis] = d[axis] * w;
+      rays_[k].inverse_distance = w;
+#endif
+      return &rays_[k];
+    };
+    for_each_in_two_stages(0, static_cast<int>(batch.size()), aim, [&](int source, Ray* ray) DW_STAGE {
+      const Cell& cell = *sources.cell[batch[source]];
       const Floats3 u = ray->direction;
       const Floats w = ray->inverse_distance, w2 = w * w, ratio = w * scale;
       const Floats3 v = quadrupole_times(cell, scaled(u, w2));
       const Floats s = dot(u, v), m0 = w * all(cell.mass), m1 = m0 * w, m2 = m1 * ratio, m3 = m2 * ratio;
       ray->weights[0] = m3;
-      ray++->weights[1] = m3 * ratio;
+      ray->weights[1] = m3 * ratio;
 
       sums[0] += fma(m0, s, m0);
       const Floats along = fma(s, -5.F, -1.F) * m1, across = m1 + m1;
@@ -257,15 +274,16 @@ class NewtonianM2L {
                            : fma(t[a], u[b], fma(t[b], u[a], fma(m2 + m2, q, sums[k])));
         }
       }
-    }
-    low_ = sums;
+    });
+    copy_vectors(sums, low_);
   }
 
   template <int kDegree>
   HWY_NOINLINE void add_high_degree(size_t count, HighDegree<kDegree>& total) {
-    HighDegree<kDegree> sums = total;
+    HighDegree<kDegree> sums;
+    copy_vectors(total.sums, sums.sums);
     for (size_t i = 0; i < count; ++i) sums.add(rays_[i].weights[kDegree - 3], rays_[i].direction);
-    total = sums;
+    copy_vectors(sums.sums, total.sums);
   }
 
   const Rules& rules_;

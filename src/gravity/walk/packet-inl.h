@@ -73,20 +73,16 @@ class Packet {
       const Floats octupole = load(&error_factor_[lane]) * unit * unit;
       const Floats least_mass = load(&heaviest_[lane]) * all(kMinMassForCore);
       const Floats finest = load(&finest_[lane]), widest = load(&widest_[lane]);
-      const auto measure = [&](int i) DW_STAGE {
-        const Floats3 d = sources.separation(i, offset, kGridStep * inverse_scale);
-        const Floats extent = fma(unit, sources.cell[i]->spread, radius);
-        return std::pair(dot(d, d), extent * extent);
-      };
-      for_each_in_two_stages(begin, end, measure, [&](int i, const std::pair<Floats, Floats>& squares) DW_STAGE {
+      for (int i = begin; i < end; ++i) {
         const Cell& cell = *sources.cell[i];
         __builtin_prefetch(cell.children);  // In case it is opened.
         __builtin_prefetch(cell.children + 1);
-        const auto& [square, extent2] = squares;
+        const Floats3 d = sources.separation(i, offset, kGridStep * inverse_scale);
         const Floats pair_size = kMixed ? hn::Max(widest, all(rules_.kernel_size[cell.widest])) : widest;
-        const Floats size = pair_size * unit, mass = all(cell.mass);
+        const Floats size = pair_size * unit, square = dot(d, d), mass = all(cell.mass);
         const Floats distance2 = hn::IfThenElse(mass > least_mass, hn::Max(square, size * size * core), square);
-        const Floats radii = fma(unit, cell.radius, blurred);
+        const Floats radii = fma(unit, cell.radius, blurred), extent = fma(unit, cell.spread, radius);
+        const Floats extent2 = extent * extent;
         const Floats weight = hn::IfThenElse(all(cell.radius) < small_below, mass * all(kSmallSourceWeight), mass);
         Mask accepts = hn::And(radii * radii < distance2 * angle_squared,
                                extent2 * weight * extent2 <= distance2 * tolerance * distance2 * distance2);
@@ -105,7 +101,7 @@ class Packet {
         note(sources.small[i], lane, opens, static_cast<int32_t>(cell.is_leaf) - 1);  // A leaf cannot be opened.
         if (!(cell.mass > 0)) [[unlikely]]
           sources.lanes[i] = 0;
-      });
+      }
     }
   }
 

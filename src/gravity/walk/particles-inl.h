@@ -28,7 +28,7 @@ class LeafTarget {
   // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
   template <bool kMixed>
-  HWY_NOINLINE void judge(Sources& queue, int begin, int end) {
+  HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
     const Sources sources = queue;
     const float inverse_angle = 1 / rules_.lower.angle, blur = kBlur * target_.radius * inverse_angle;
     const float least_mass = kMinMassForCore * target_.heaviest, error_factor = error_factor_;
@@ -37,18 +37,13 @@ class LeafTarget {
     Floats3 offset[kLanes / kWidth];
     DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) offset[part] = load(leaf_.offset, part * kWidth);
 
-    List far = queue.far_list, near = queue.near_list, passed = queue.passed_list, opened = queue.open_list;
-    float close_mass = close_mass_;
-    const auto measure = [&](int i) DW_STAGE {
+    for (int i = begin; i < end; ++i) {
+      const Cell& cell = *sources.cell[i];
       Floats nearest = all(0);
       DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
         const Floats3 d = sources.separation(i, offset[part], kGridStep);
         nearest = part == 0 ? dot(d, d) : hn::Min(nearest, dot(d, d));
       }
-      return nearest;
-    };
-    for_each_in_two_stages(begin, end, measure, [&](int i, Floats nearest) DW_STAGE {
-      const Cell& cell = *sources.cell[i];
       const float size = kMixed ? std::max(own_size, rules_.kernel_size[cell.widest]) : own_size;
       const Floats by_angle = fma(all(cell.radius), inverse_angle, blur);
       const Floats needed = hn::Max(by_angle * by_angle, all(cell.error_size) * all(error_factor));
@@ -59,21 +54,12 @@ class LeafTarget {
         const float clear = size * rules_.clearance + cell.radius;
         refuses = hn::Or(refuses, nearest < all(clear * clear));
       }
-      const auto mass = std::bit_cast<int32_t>(cell.mass);
-      const int is_massive = mass > 0, is_leaf = cell.is_leaf;
-      const int is_refused = is_massive & static_cast<int>(bits_of(refuses) != 0), is_accepted = is_massive ^ is_refused;
-      const int is_near = is_accepted & static_cast<int>(bits_of(nearest < all(size * size * newtonian)) != 0);
-      far.append_if(is_accepted ^ is_near, i);
-      near.append_if(is_near, i);
-      passed.append_if(is_refused & is_leaf, i);
-      opened.append_if(is_refused & ~is_leaf, i);
-      close_mass += std::bit_cast<float>(mass & -(is_near | (is_refused & is_leaf)));
-    });
-    queue.far_list.size = far.size;
-    queue.near_list.size = near.size;
-    queue.passed_list.size = passed.size;
-    queue.open_list.size = opened.size;
-    close_mass_ = close_mass;
+      sources.far[i] = static_cast<int32_t>(bits_of(refuses));
+      sources.near[i] = static_cast<int32_t>(bits_of(nearest < all(size * size * newtonian)));
+      sources.small[i] = cell.is_leaf;
+      sources.lanes[i] = std::bit_cast<int32_t>(cell.mass);
+    }
+    sort(queue, begin, end);
   }
 
   // Once all sources are judged: finds what their multipoles need to act from their exact centres.
@@ -97,14 +83,14 @@ class LeafTarget {
     const bool checks_all = kWary || rules_.precise;
     List fast{sources.fast_list.items, 0};
     sources.open_list.size = 0;
+    float mass = 0;
     for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
       const Leaf* leaf = cells[i]->leaf;
+      mass += cells[i]->mass;
       if (leaf == nullptr) [[unlikely]] {
         missing.push_back(cells[i]);
         continue;
       }
-      DW_UNROLL for (int line = 0; line < 4; ++line)
-          __builtin_prefetch(reinterpret_cast<const char*>(leaf) + 64 * line);
       if (checks_all || leaf == own) [[unlikely]] {
         const bool is_exact = rules_.precise || is_blurred(*cells[i], sources.passed_list.size, kWary);
         if (is_exact) sources.open_list.items[sources.open_list.size++] = i;
@@ -115,6 +101,8 @@ class LeafTarget {
       fast.items[fast.size++] = i;
     }
     sources.fast_list = fast;
+    passed_mass_ = mass;
+    for (int k = 0; fast.size > 0 && k < kLeavesAhead; ++k) sources.prefetch_leaf(fast, k);
   }
 
   HWY_INLINE void finish(Sources& sources, const Expansion& expansion, LeafForces& result) {
@@ -210,9 +198,11 @@ class LeafTarget {
   }
 
   // No less than that sum over all the lists, since no pull inside a kernel is over twice a mass over its size squared.
-  float bound_of_inner_pulls() const {
+  float bound_of_inner_pulls(const Sources& sources) const {
+    float mass = passed_mass_;
+    for (const int32_t i : std::span<const int32_t>(sources.near_list)) mass += sources.cell[i]->mass;
     const float size = rules_.kernel_size[target_.widest];
-    return 2 * close_mass_ / (size * size);
+    return 2 * mass / (size * size);
   }
 
   // `inner_pulls` of the leaves that get the fast kernel.
@@ -253,6 +243,8 @@ class LeafTarget {
 
   static constexpr float kRadiusForNewton = 4;  // In kernel sizes. Few pairs of a wider leaf lie inside the spline.
 
+  static constexpr int kLeavesAhead = 2;
+
   struct Pairs {
     List others;
     bool has_self;
@@ -261,6 +253,30 @@ class LeafTarget {
   static List part_of(const List& list, int first) {
     const int begin = std::min(first, list.size);
     return {list.items + begin, std::min(kLanes, list.size - begin)};
+  }
+
+  static HWY_INLINE void sort(Sources& queue, int begin, int end) {
+    Sources sources = queue;
+    const Ints zero = all_ints(0);
+    store(zero, sources.lanes + end);
+    for (int i = begin; i < end; i += kWidth) {
+      const Ints places = counting_from(i);
+      const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
+      const auto refused = hn::And(massive, load(sources.far + i) > zero), accepted = hn::AndNot(refused, massive);
+      const auto inside = load(sources.near + i) > zero;
+      append_to(sources.far_list, places, hn::AndNot(inside, accepted));
+      append_to(sources.near_list, places, hn::And(inside, accepted));
+      append_to(sources.passed_list, places, hn::And(is_leaf, refused));
+      append_to(sources.open_list, places, hn::AndNot(is_leaf, refused));
+    }
+    queue.far_list = sources.far_list;
+    queue.near_list = sources.near_list;
+    queue.passed_list = sources.passed_list;
+    queue.open_list = sources.open_list;
+  }
+
+  static HWY_INLINE void append_to(List& list, Ints places, hn::Mask<decltype(kInts)> chosen) {
+    list.size += append(places, chosen, list.items + list.size);
   }
 
   // The softening hides the rounding of the offsets, unless the field is very weak beside the greatest pull of the
@@ -346,7 +362,9 @@ class LeafTarget {
     Mask is_close = mask_of(0);
     const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
     const bool is_dense = !rules_.plummer && target_.radius < rules_.kernel_size[target_.widest];
-    for (const int32_t i : std::span<const int32_t>(pairs.others)) {
+    for (int k = 0; k < pairs.others.size; ++k) {
+      sources.prefetch_leaf(pairs.others, k + kLeavesAhead);
+      const int32_t i = pairs.others.items[k];
       const Cell& cell = *sources.cell[i];
       const Floats3 from_source = sources.separation(i, offset, kGridStep);
       const Floats blur = all(clear_of_blur(target_.radius + cell.radius));
@@ -382,7 +400,10 @@ class LeafTarget {
     const RoughNewton kernel(rules_, rules_.kernel_size[target_.widest], tolerance_);
     Pull pull{all(0), {all(0), all(0), all(0)}};
     List rest{sources.small, 0};  // That column is free by now.
-    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
+    const List leaves = sources.fast_list;
+    for (int k = 0; k < leaves.size; ++k) {
+      sources.prefetch_leaf(leaves, k + kLeavesAhead);
+      const int32_t i = leaves.items[k];
       const Cell& cell = *sources.cell[i];
       if (cell.widest > target_.widest) [[unlikely]] {
         rest.items[rest.size++] = i;
@@ -418,8 +439,11 @@ class LeafTarget {
     RoughSum sum;
     List rest{sources.small, 0};
     const bool takes_self = fast_self_ && kernel.suits(target_, target_);
-    sources.fast_list.items[sources.fast_list.size] = own_place_;
-    for (const int32_t i : std::span(sources.fast_list.items, sources.fast_list.size + takes_self)) {
+    List leaves = sources.fast_list;
+    if (takes_self) leaves.items[leaves.size++] = own_place_;
+    for (int k = 0; k < leaves.size; ++k) {
+      sources.prefetch_leaf(leaves, k + kLeavesAhead);
+      const int32_t i = leaves.items[k];
       if (kernel.suits(target_, *sources.cell[i])) [[likely]] {
         kernel.add(*sources.cell[i], sources.separation(i, offset, kGridStep), sum);
       } else {
@@ -448,8 +472,8 @@ class LeafTarget {
   bool far_is_exact_ = false, near_is_exact_ = false;
   bool met_itself_ = false;
   bool fast_self_ = false;
+  float passed_mass_ = 0;
   int32_t own_place_ = 0;  // Among the sources.
-  float close_mass_ = 0;  // Of the sources that act from inside the softening, or as pairs.
 };
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

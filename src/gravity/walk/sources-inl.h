@@ -23,12 +23,6 @@ struct List {
   int size;
 
   operator std::span<const int32_t>() const { return {items, static_cast<size_t>(size)}; }
-
-  // `is_wanted` is 0 or 1. There is no branch to mispredict.
-  HWY_INLINE void append_if(int is_wanted, int32_t item) {
-    items[size] = item;
-    size += is_wanted;
-  }
 };
 
 // Plain pointers into a SourceColumns, which the compiler can keep in registers.
@@ -101,6 +95,12 @@ class Sources {
     if (!lost) return d;
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += fma(all(remainder[i][axis]), -kGridStep, (*lost)[axis]);
     return d;
+  }
+
+  // Prefetching all of a list at once would make the CPU wait, so the kernels call this as they go.
+  HWY_INLINE void prefetch_leaf(const List& list, int k) const {
+    const auto* leaf = reinterpret_cast<const char*>(cell[list.items[std::min(k, list.size - 1)]]->leaf);
+    DW_UNROLL for (int line = 0; line < 4; ++line) __builtin_prefetch(leaf + 64 * line);
   }
 
   // Appends the children of the open list, for the lanes in `lanes`, and returns the new end.

@@ -185,7 +185,7 @@ class Walker {
     leaf.finish(sources_, parent_state.expansion, forces);
     float pulls = parent_state.pulls;
     Errors errors;
-    const float bound = std::max(pulls, parent_state.inner_pulls + leaf.bound_of_inner_pulls());
+    const float bound = std::max(pulls, parent_state.inner_pulls + leaf.bound_of_inner_pulls(sources_));
     const bool may_cancel = !walk_.rules.keeps_remainders || !all_exceed(target, forces, 1.01F * bound / walk_.rules.most_cancellation);
     if (may_cancel) {
       const float fast_pulls = leaf.inner_pulls_of_fast_pairs(sources_);
