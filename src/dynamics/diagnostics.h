@@ -28,7 +28,7 @@ double advised_time_step(double softening, double acceleration);
 // Partial sums. Addition is exactly associative and commutative.
 class Diagnostics {
  public:
-  static constexpr size_t kBlockParticles = BLK;
+  static constexpr size_t kBlockParticles = 512;
   using Velocities = std::array<std::array<int64_t, kBlockParticles>, 3>;
 
   // Of the particles in [begin, end), at most a block. `all_forces` are for the whole slice. They have just been kicked

@@ -25,7 +25,8 @@ double rounder(int place) {
 // The lowest place above which every term rounds to nothing.
 int top_place(std::span<const double> terms) {
   int32_t largest = 0;  // Of the high halves, since AVX2 has no instruction for the greater of 64 bits.
-  for (const double term : terms) largest = std::max(largest, static_cast<int32_t>(std::bit_cast<uint64_t>(term) >> 32) & INT32_MAX);
+  for (const double term : terms)
+    largest = std::max(largest, static_cast<int32_t>(std::bit_cast<uint64_t>(term) >> 32) & INT32_MAX);
   const int exponent = (largest >> (kMantissaBits - 32)) - kExponentBias;
   return std::clamp((exponent + 1 - kLowestExponent) / kPlaceBits, 0, kHighestPlace);
 }

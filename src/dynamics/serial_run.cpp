@@ -2,6 +2,7 @@
 
 #include <tbb/parallel_sort.h>
 
+#include "gravity/tree/arena.h"
 #include "world/chunks.h"
 
 namespace driftwell {
@@ -21,7 +22,10 @@ Particles along_curve(Particles particles) {
   });
   tbb::parallel_sort(order.begin(), order.end());
   const auto reorder = [&](auto& column) {
-    std::remove_reference_t<decltype(column)> sorted(column.size());
+    std::remove_reference_t<decltype(column)> sorted;
+    sorted.reserve(column.size());
+    fmm::ask_for_huge_pages(sorted.data(), column.size() * sizeof column[0]);
+    sorted.resize(column.size());
     for_chunks(column.size(), [&](Chunk chunk) {
       for (size_t i = chunk.begin; i < chunk.end; ++i) sorted[i] = column[order[i].second];
     });

@@ -39,10 +39,10 @@ HWY_INLINE Floats3 load(const std::array<Lanes<float>, 3>& from, int lane) {
   return {load(&from[0][lane]), load(&from[1][lane]), load(&from[2][lane])};
 }
 
-// GCC would copy a whole array in small pieces, and then keep it in memory.
+// GCC would copy a whole array in small pieces, and then keep it in memory. Adding -0 changes no bit.
 template <size_t kCount>
 HWY_INLINE void copy_vectors(const std::array<Floats, kCount>& from, std::array<Floats, kCount>& to) {
-  DW_UNROLL for (size_t i = 0; i < kCount; ++i) to[i].raw = from[i].raw;
+  DW_UNROLL for (size_t i = 0; i < kCount; ++i) to[i] = from[i] + all(-0.F);
 }
 
 // a * b + c, rounded once. Highway rounds twice where the CPU has no instruction for it.

@@ -14,6 +14,11 @@ constexpr size_t kMaxDoublings = 7;  // Blocks grow from one page to 4 MiB.
 
 }  // namespace
 
+void ask_for_huge_pages(void* memory, size_t bytes) {
+  if (std::align(kHugePage, kHugePage, memory, bytes) != nullptr)
+    madvise(memory, bytes / kHugePage * kHugePage, MADV_HUGEPAGE);
+}
+
 void Buffer::reserve(size_t bytes) {
   if (bytes <= capacity_) return;
   if (capacity_ > 0) bytes += bytes / 16;  // What has grown once will grow again.
@@ -23,7 +28,7 @@ void Buffer::reserve(size_t bytes) {
   memory_.reset(std::aligned_alloc(alignment, bytes));
   capacity_ = memory_ ? bytes : 0;
   if (!memory_) throw std::bad_alloc();
-  if (alignment == kHugePage) madvise(memory_.get(), bytes, MADV_HUGEPAGE);
+  ask_for_huge_pages(memory_.get(), bytes);
 }
 
 std::byte* Arena::take_page() {

@@ -10,6 +10,9 @@
 
 namespace driftwell::fmm {
 
+// For those that lie wholly within this memory, before its first use.
+void ask_for_huge_pages(void* memory, size_t bytes);
+
 // An uninitialised block that only grows. Large ones lie on huge pages, since they are written at random.
 class Buffer {
  public:

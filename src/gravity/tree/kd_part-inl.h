@@ -14,7 +14,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace driftwell::fmm::HWY_NAMESPACE {
 
-// Each column has room for a vector more.
+// Each column has room for 16 more.
 struct Part {
   std::array<int32_t*, 4> columns;  // x, y, z and the index in the bucket.
   int count;
@@ -56,7 +56,8 @@ HWY_INLINE int longest_axis(const Part& part, Interval& range) {
 }
 
 HWY_INLINE Ints one_more_if(hn::Mask<decltype(kInts)> chosen, Ints counts) {
-  return kWidth == kLanes ? hn::IfThenElse(chosen, counts + all_ints(1), counts) : counts - hn::VecFromMask(kInts, chosen);
+  return kWidth == kLanes ? hn::IfThenElse(chosen, counts + all_ints(1), counts)
+                          : counts - hn::VecFromMask(kInts, chosen);
 }
 
 HWY_INLINE int count_below(const int32_t* keys, int count, int32_t pivot) {
@@ -71,9 +72,11 @@ HWY_INLINE int32_t pivot_between_two_leaves(const int32_t* keys) {
   Ints below[kVectors], least = all_ints(INT32_MAX);
   DW_UNROLL for (Ints& count : below) count = all_ints(0);
   _Pragma("GCC unroll 4") for (int j = 0; j < 2 * kLanes; ++j) {
-    DW_UNROLL for (int i = 0; i < kVectors; ++i) below[i] = one_more_if(all_ints(keys[j]) < load(keys + i * kWidth), below[i]);
+    DW_UNROLL for (int i = 0; i < kVectors; ++i) below[i] =
+        one_more_if(all_ints(keys[j]) < load(keys + i * kWidth), below[i]);
   }
-  DW_UNROLL for (int i = 0; i < kVectors; ++i) least = hn::IfThenElse(below[i] < all_ints(kLanes), least, hn::Min(least, load(keys + i * kWidth)));
+  DW_UNROLL for (int i = 0; i < kVectors; ++i) least =
+      hn::IfThenElse(below[i] < all_ints(kLanes), least, hn::Min(least, load(keys + i * kWidth)));
   return hn::GetLane(hn::MinOfLanes(kInts, least));
 }
 
@@ -123,8 +126,7 @@ HWY_INLINE Lanes<int32_t> ranks_by_hash(const Part& part) {
   }
   for (int i = 0; i < kLanes; i += kWidth) {
     Ints below = all_ints(0);
-    DW_UNROLL for (const int32_t other : hash) below =
-        one_more_if(all_ints(other) < load(&hash[i]), below);
+    DW_UNROLL for (const int32_t other : hash) below = one_more_if(all_ints(other) < load(&hash[i]), below);
     store(below, &rank[i]);
   }
   return rank;

@@ -121,7 +121,7 @@ class Builder {
     }
     part.width = static_cast<float>(static_cast<uint64_t>(range.high - range.low) << part.shift) * kGridStep;
     int32_t* keys = part.columns[axis];
-    store(all_ints(INT32_MAX), keys + part.count);  // So that the padding never goes left.
+    for (int i = 0; i < kLanes; i += kWidth) store(all_ints(INT32_MAX), keys + part.count + i);  // Padding goes right.
     std::optional<Split> split = part.width > width_for_gaps ? split_at_gap(keys, part.count, range) : std::nullopt;
     if (!split && part.count <= kLanes) return plan_leaf(cell, part);
 

@@ -65,7 +65,14 @@ class Sorter {
     const std::span<uint32_t> bins = bin_of_slot_.subspan(batch.first_slot, batch.size);
     coarse_sorter_.sift(*batch.particles, batch.begin, bins);
     batch.counts.resize(coarse_sorter_.bins().size());
-    for (const uint32_t bin : bins) ++batch.counts[bin];
+    // Neighbours mostly share a bin, and would wait for each other's increments. So distant parts take turns.
+    constexpr size_t kParts = 4;
+    const size_t length = bins.size() / kParts;
+    uint32_t* counts = batch.counts.data();
+    for (size_t i = 0; i < length; ++i) {
+      for (size_t part = 0; part < kParts; ++part) ++counts[bins[part * length + i]];
+    }
+    for (const uint32_t bin : bins.subspan(kParts * length)) ++counts[bin];
   }
 
   void add_up_bins() {

@@ -1,6 +1,8 @@
 // Makes a leaf and its cell from particles (P2M), and gives their exact positions back.
 #pragma once
 
+#include <cstring>
+
 #include "gravity/tree/cell.h"
 
 // GCC would unroll a loop over lanes before it vectorises it, and then leave much of it scalar.
@@ -24,11 +26,17 @@ constexpr float kWideRadius = 0x1p24F * kGridStep;
 namespace detail {
 
 using Quad = float __attribute__((vector_size(16)));
+using Octet = float __attribute__((vector_size(32)));
 
 // The mean of a * b, given a times the weights. The order is fixed, so the width of a vector cannot change a bit.
 inline float weighted_sum(const Lanes<float>& a, const Lanes<float>& b) {
-  const auto x = std::bit_cast<std::array<Quad, 4>>(a), y = std::bit_cast<std::array<Quad, 4>>(b);
-  const Quad sum = (x[0] * y[0] + x[2] * y[2]) + (x[1] * y[1] + x[3] * y[3]);
+  Octet x[2], y[2];
+  DW_UNROLL for (int half = 0; half < 2; ++half) {
+    std::memcpy(&x[half], &a[8 * half], sizeof(Octet));
+    std::memcpy(&y[half], &b[8 * half], sizeof(Octet));
+  }
+  const Octet pairs = x[0] * y[0] + x[1] * y[1];
+  const Quad sum = Quad{pairs[0], pairs[1], pairs[2], pairs[3]} + Quad{pairs[4], pairs[5], pairs[6], pairs[7]};
   return (sum[0] + sum[2]) + (sum[1] + sum[3]);
 }
 

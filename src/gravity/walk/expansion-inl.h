@@ -45,13 +45,14 @@ HWY_INLINE void rescale(Terms& terms, float ratio) {
 // Sums over sources of a weight times each product of kDegree components of the direction.
 template <int kDegree>
 struct Products {
+  static constexpr int kParts = 1;  // See Harmonics.
   static constexpr int kCount = first_term(kDegree + 1) - first_term(kDegree);
   std::array<Floats, kCount> sums;
 
   HWY_INLINE Products() { sums.fill(all(0)); }
   HWY_INLINE Floats operator[](const Powers& powers) const { return sums[term_of(powers) - first_term(kDegree)]; }
 
-  HWY_INLINE void add(Floats weight, const Floats3& u) {
+  HWY_INLINE void add(Floats weight, const Floats3& u, int /*part*/ = 0) {
     DW_UNROLL for (int i = 0; i < kCount; ++i) {
       // Two halves, which the compiler shares between the sums.
       const Powers& powers = kPowers[first_term(kDegree) + i];
@@ -92,18 +93,21 @@ struct Products {
   }
 };
 
-// Sums over sources of a weight times the derivatives of 1/r of the third or fourth degree, at unit directions. Laplace's
-// equation gives those with two or more indices z from the others, so this takes fewer products than `Products` does.
+// Sums over sources of a weight times the derivatives of 1/r of the third or fourth degree, at unit directions.
+// Laplace's equation gives those with two or more indices z from the others, so this takes fewer products than
+// `Products` does.
 template <int kDegree>
 struct Harmonics {
+  static constexpr int kParts = kDegree == 4 && kWidth < kLanes ? 2 : 1;  // Each has a loop, and fits in the registers.
+
   // Those without z by the power of y, and then likewise with one z. The fourth degree also sums the weights.
   std::array<Floats, kDegree == 3 ? 7 : 10> sums;
 
   HWY_INLINE Harmonics() { sums.fill(all(0)); }
 
-  HWY_INLINE void add(Floats weight, const Floats3& u) {
+  HWY_INLINE void add(Floats weight, const Floats3& u, int part) {
     const Floats xx = u[0] * u[0], yy = u[1] * u[1], xy = u[0] * u[1], z = weight * u[2];
-    const auto add_term = [&](int k, Floats a, Floats b) DW_STAGE { sums[k] = fma(a, b, sums[k]); compute_now(sums[k]); };
+    const auto add_term = [&](int k, Floats a, Floats b) DW_STAGE { sums[k] = fma(a, b, sums[k]); };
     if constexpr (kDegree == 3) {
       const Floats x = weight * u[0], y = weight * u[1], xx1 = xx - all(1.F / 5), yy1 = yy - all(1.F / 5);
       add_term(0, x, xx - all(3.F / 5));
@@ -115,15 +119,18 @@ struct Harmonics {
       add_term(6, z, yy1);
     } else {
       const Floats xx1 = xx - all(1.F / 7), yy1 = yy - all(1.F / 7), xx3 = xx - all(3.F / 7), yy3 = yy - all(3.F / 7);
-      add_term(0, weight * xx1, xx - all(5.F / 7));
-      add_term(2, weight * xx1, yy1);
-      add_term(4, weight * yy1, yy - all(5.F / 7));
+      if (part == 0) {
+        add_term(0, weight * xx1, xx - all(5.F / 7));
+        add_term(1, weight * xy, xx3);
+        add_term(2, weight * xx1, yy1);
+        add_term(3, weight * xy, yy3);
+        add_term(4, weight * yy1, yy - all(5.F / 7));
+      }
+      if (part < kParts - 1) return;
+      add_term(5, z * u[0], xx3);
       add_term(6, z * u[1], xx1);
       add_term(7, z * u[0], yy1);
-      add_term(5, z * u[0], xx3);
       add_term(8, z * u[1], yy3);
-      add_term(1, weight * xy, xx3);
-      add_term(3, weight * xy, yy3);
       sums[9] += weight;
     }
   }
@@ -168,9 +175,7 @@ class NewtonianM2L {
   HWY_INLINE void add(std::span<const int32_t> list, Terms& terms) {
     for (size_t first = 0; first < list.size(); first += kBatch) {
       const auto batch = list.subspan(first, std::min(kBatch, list.size() - first));
-#ifndef FUSE
       aim(batch);
-#endif
       add_low_degrees(batch);
       add_high_degree(batch.size(), third_);
       add_high_degree(batch.size(), fourth_);
@@ -231,32 +236,17 @@ class NewtonianM2L {
   //   1 + s;   2 v_i - (1 + 5 s) u_i;   (3 + 35 s) u_i u_j - 20 u_(i v_j) + 2 Q_ij / d^2, less its trace.
   // The diagonal of the last is summed at half its value.
   HWY_NOINLINE void add_low_degrees(std::span<const int32_t> batch) {
-    decltype(low_) sums;
-    copy_vectors(low_, sums);
+    auto sums = low_;
     const Floats scale = all(receivers_.scale);
-    const Floats3 offset = receivers_.offset;
-    const Losses lost = receivers_.lost;
-    const int first_lane = receivers_.first_lane;
-    const bool precise = rules_.precise;
-    const Sources sources = sources_;
-    const auto aim = [&](int k) DW_STAGE {
-#ifdef FUSE
-      __builtin_prefetch(&sources.cell[batch[k]]->quadrupole);
-      const Floats3 d = sources.from_centre_of_mass(batch[k], offset, lost);
-      const Floats w = hn::IfThenElseZero(mask_of(sources.far[batch[k]] >> first_lane), inverse_root(dot(d, d), precise));
-      DW_UNROLL for (int axis = 0; axis < 3; ++axis) rays_[k].direction[axis] = d[axis] * w;
-      rays_[k].inverse_distance = w;
-#endif
-      return &rays_[k];
-    };
-    for_each_in_two_stages(0, static_cast<int>(batch.size()), aim, [&](int source, Ray* ray) DW_STAGE {
-      const Cell& cell = *sources.cell[batch[source]];
+    Ray* ray = rays_.data();
+    for (const int32_t i : batch) {
+      const Cell& cell = *sources_.cell[i];
       const Floats3 u = ray->direction;
       const Floats w = ray->inverse_distance, w2 = w * w, ratio = w * scale;
       const Floats3 v = quadrupole_times(cell, scaled(u, w2));
       const Floats s = dot(u, v), m0 = w * all(cell.mass), m1 = m0 * w, m2 = m1 * ratio, m3 = m2 * ratio;
       ray->weights[0] = m3;
-      ray->weights[1] = m3 * ratio;
+      ray++->weights[1] = m3 * ratio;
 
       sums[0] += fma(m0, s, m0);
       const Floats along = fma(s, -5.F, -1.F) * m1, across = m1 + m1;
@@ -274,15 +264,18 @@ class NewtonianM2L {
                            : fma(t[a], u[b], fma(t[b], u[a], fma(m2 + m2, q, sums[k])));
         }
       }
-    });
-    copy_vectors(sums, low_);
+    }
+    low_ = sums;
   }
 
   template <int kDegree>
   HWY_NOINLINE void add_high_degree(size_t count, HighDegree<kDegree>& total) {
     HighDegree<kDegree> sums;
     copy_vectors(total.sums, sums.sums);
-    for (size_t i = 0; i < count; ++i) sums.add(rays_[i].weights[kDegree - 3], rays_[i].direction);
+    constexpr int kParts = HighDegree<kDegree>::kParts;
+    DW_UNROLL for (int part = 0; part < kParts; ++part) {
+      for (size_t i = 0; i < count; ++i) sums.add(rays_[i].weights[kDegree - 3], rays_[i].direction, part);
+    }
     copy_vectors(sums.sums, total.sums);
   }
 

@@ -77,7 +77,7 @@ class Packet {
         const Cell& cell = *sources.cell[i];
         __builtin_prefetch(cell.children);  // In case it is opened.
         __builtin_prefetch(cell.children + 1);
-        const Floats3 d = sources.separation(i, offset, kGridStep * inverse_scale);
+        const Floats3 d = sources.separation(i, offset, inverse_scale);
         const Floats pair_size = kMixed ? hn::Max(widest, all(rules_.kernel_size[cell.widest])) : widest;
         const Floats size = pair_size * unit, square = dot(d, d), mass = all(cell.mass);
         const Floats distance2 = hn::IfThenElse(mass > least_mass, hn::Max(square, size * size * core), square);
@@ -147,7 +147,7 @@ class Packet {
       if (sources.far_list.size > 0) {
         const Receivers receivers = receivers_at(lane, far_is_exact);
         rules_.has_shortcuts ? NewtonianM2L<Harmonics>(rules_, receivers, sources).add(sources.far_list, terms)
-        : NewtonianM2L<Products>(rules_, receivers, sources).add(sources.far_list, terms);
+                             : NewtonianM2L<Products>(rules_, receivers, sources).add(sources.far_list, terms);
       }
       if (sources.near_list.size > 0) {
         const Receivers receivers = receivers_at(lane, near_is_exact);
@@ -189,7 +189,7 @@ class Packet {
     Floats pulls = all(0);
     for (int i = 0; i < count; ++i) {
       const Cell& cell = *sources.cell[i];
-      const Floats3 d = sources.separation(i, offset, kGridStep);
+      const Floats3 d = sources.separation(i, offset);
       const Floats distance2 = dot(d, d), square = distance2 + fma(all(cell.variance), 0.5F, own_blur);
       // No particle feels itself, however heavy, nor a heap that it is part of.
       const Floats minus_mass =
@@ -218,7 +218,7 @@ class Packet {
     Floats sum = all(0);
     for (const int32_t i : std::span<const int32_t>(sources.near_list)) {
       const Cell& cell = *sources.cell[i];
-      const Floats3 d = sources.separation(i, receivers.offset, kGridStep);
+      const Floats3 d = sources.separation(i, receivers.offset);
       const Floats size = hn::Max(receivers.kernel_size, all(rules_.kernel_size[cell.widest])), square = dot(d, d);
       const Mask counts = hn::And(mask_of(sources.near[i] >> receivers.first_lane), square < size * size);
       sum += hn::IfThenElseZero(counts, inner_pulls_of(rules_, cell, square, size));

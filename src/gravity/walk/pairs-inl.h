@@ -34,7 +34,9 @@ HWY_INLINE Floats3 from_particle(const Leaf& leaf, int j, const Floats3& offset)
   return {offset[0] - all(leaf.offset[0][j]), offset[1] - all(leaf.offset[1][j]), offset[2] - all(leaf.offset[2][j])};
 }
 
-HWY_INLINE Floats square_of(const Floats3& d, Floats plus) { return fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plus))); }
+HWY_INLINE Floats square_of(const Floats3& d, Floats plus) {
+  return fma(d[0], d[0], fma(d[1], d[1], fma(d[2], d[2], plus)));
+}
 
 // The fast kernel gives a pair the Newtonian force of a larger squared distance, r^2 + c. For Plummer's kernel c is the
 // square of its length. For the spline, with s = max(0, 1 - r^2 / h^2), c = h^2 s^4 P(s): a minimax fit, good to 5e-4.

@@ -28,7 +28,7 @@ class LeafTarget {
   // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
   template <bool kMixed>
-  HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
+  HWY_NOINLINE void judge(Sources& queue, int begin, int end) {
     const Sources sources = queue;
     const float inverse_angle = 1 / rules_.lower.angle, blur = kBlur * target_.radius * inverse_angle;
     const float least_mass = kMinMassForCore * target_.heaviest, error_factor = error_factor_;
@@ -41,7 +41,7 @@ class LeafTarget {
       const Cell& cell = *sources.cell[i];
       Floats nearest = all(0);
       DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
-        const Floats3 d = sources.separation(i, offset[part], kGridStep);
+        const Floats3 d = sources.separation(i, offset[part]);
         nearest = part == 0 ? dot(d, d) : hn::Min(nearest, dot(d, d));
       }
       const float size = kMixed ? std::max(own_size, rules_.kernel_size[cell.widest]) : own_size;
@@ -68,7 +68,9 @@ class LeafTarget {
     near_is_exact_ = rules_.keeps_remainders && sources.near_list.size > 0;
     if (far_is_exact_) sources.find_remainders(sources.far_list, target_.centre);
     if (near_is_exact_) sources.find_remainders(sources.near_list, target_.centre);
-    for (int axis = 0; (far_is_exact_ || near_is_exact_) && target_.radius >= kWideRadius && axis < 3; ++axis) {
+    for (int axis = 0; (far_is_exact_ || near_is_exact_) && axis < 3; ++axis) {
+      lost_[axis].fill(0);
+      if (target_.radius < kWideRadius) continue;
       const Lanes<int64_t> position = exact_positions(target_, axis);
       for (int i = 0; i < kLanes; ++i) lost_[axis][i] = lost_steps(target_.centre[axis], position[i]) * kGridStep;
     }
@@ -83,14 +85,14 @@ class LeafTarget {
     const bool checks_all = kWary || rules_.precise;
     List fast{sources.fast_list.items, 0};
     sources.open_list.size = 0;
-    float mass = 0;
     for (const int32_t i : std::span<const int32_t>(sources.passed_list)) {
       const Leaf* leaf = cells[i]->leaf;
-      mass += cells[i]->mass;
       if (leaf == nullptr) [[unlikely]] {
         missing.push_back(cells[i]);
         continue;
       }
+      DW_UNROLL for (int line = 0; line < 4; ++line)
+          __builtin_prefetch(reinterpret_cast<const char*>(leaf) + 64 * line);
       if (checks_all || leaf == own) [[unlikely]] {
         const bool is_exact = rules_.precise || is_blurred(*cells[i], sources.passed_list.size, kWary);
         if (is_exact) sources.open_list.items[sources.open_list.size++] = i;
@@ -101,8 +103,6 @@ class LeafTarget {
       fast.items[fast.size++] = i;
     }
     sources.fast_list = fast;
-    passed_mass_ = mass;
-    for (int k = 0; fast.size > 0 && k < kLeavesAhead; ++k) sources.prefetch_leaf(fast, k);
   }
 
   HWY_INLINE void finish(Sources& sources, const Expansion& expansion, LeafForces& result) {
@@ -189,8 +189,7 @@ class LeafTarget {
     Floats sum = all(0);
     for (const int32_t i : list) {
       const Cell& cell = *sources.cell[i];
-      const std::array<float, 4>& steps = sources.steps[i];
-      const float x = steps[0] * kGridStep, y = steps[1] * kGridStep, z = steps[2] * kGridStep;
+      const float x = sources.place[i][0], y = sources.place[i][1], z = sources.place[i][2];
       const float square = x * x + y * y + z * z, size = rules_.kernel_size[std::max(target_.widest, cell.widest)];
       if (square < size * size) sum += inner_pulls_of(rules_, cell, all(square), all(size));
     }
@@ -198,9 +197,9 @@ class LeafTarget {
   }
 
   // No less than that sum over all the lists, since no pull inside a kernel is over twice a mass over its size squared.
-  float bound_of_inner_pulls(const Sources& sources) const {
-    float mass = passed_mass_;
-    for (const int32_t i : std::span<const int32_t>(sources.near_list)) mass += sources.cell[i]->mass;
+  // Its rounding depends on the width of a vector, so it may only spare work.
+  float bound_of_inner_pulls() const {
+    const float mass = hn::GetLane(hn::SumOfLanes(kFloats, load(close_mass_.data())));
     const float size = rules_.kernel_size[target_.widest];
     return 2 * mass / (size * size);
   }
@@ -225,7 +224,7 @@ class LeafTarget {
           if (cell.radius == 0 && target_.radius < kWideRadius) continue;  // It lies on a point of the grid.
           const float size = rules_.kernel_size[std::max(target_.widest, cell.widest)];
           const float shift = rounding_of_places(target_.radius + cell.radius);
-          const Floats3 d = sources.separation(i, offset, kGridStep);
+          const Floats3 d = sources.separation(i, offset);
           sum += times_inverse_root_cubed(all(cell.mass * shift * kInverseRootCubedUnit),
                                           dot(d, d) + all(size * size * (rules_.plummer ? 1 : kSplineAsPlummer)));
         }
@@ -243,8 +242,6 @@ class LeafTarget {
 
   static constexpr float kRadiusForNewton = 4;  // In kernel sizes. Few pairs of a wider leaf lie inside the spline.
 
-  static constexpr int kLeavesAhead = 2;
-
   struct Pairs {
     List others;
     bool has_self;
@@ -255,10 +252,11 @@ class LeafTarget {
     return {list.items + begin, std::min(kLanes, list.size - begin)};
   }
 
-  static HWY_INLINE void sort(Sources& queue, int begin, int end) {
+  HWY_INLINE void sort(Sources& queue, int begin, int end) {
     Sources sources = queue;
     const Ints zero = all_ints(0);
     store(zero, sources.lanes + end);
+    Floats close_mass = load(close_mass_.data());
     for (int i = begin; i < end; i += kWidth) {
       const Ints places = counting_from(i);
       const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
@@ -268,7 +266,10 @@ class LeafTarget {
       append_to(sources.near_list, places, hn::And(inside, accepted));
       append_to(sources.passed_list, places, hn::And(is_leaf, refused));
       append_to(sources.open_list, places, hn::AndNot(is_leaf, refused));
+      const auto is_close = hn::Or(hn::And(inside, accepted), hn::And(is_leaf, refused));
+      close_mass += hn::BitCast(kFloats, hn::IfThenElseZero(is_close, load(sources.lanes + i)));
     }
+    store(close_mass, close_mass_.data());
     queue.far_list = sources.far_list;
     queue.near_list = sources.near_list;
     queue.passed_list = sources.passed_list;
@@ -362,11 +363,9 @@ class LeafTarget {
     Mask is_close = mask_of(0);
     const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
     const bool is_dense = !rules_.plummer && target_.radius < rules_.kernel_size[target_.widest];
-    for (int k = 0; k < pairs.others.size; ++k) {
-      sources.prefetch_leaf(pairs.others, k + kLeavesAhead);
-      const int32_t i = pairs.others.items[k];
+    for (const int32_t i : std::span<const int32_t>(pairs.others)) {
       const Cell& cell = *sources.cell[i];
-      const Floats3 from_source = sources.separation(i, offset, kGridStep);
+      const Floats3 from_source = sources.separation(i, offset);
       const Floats blur = all(clear_of_blur(target_.radius + cell.radius));
       if (kMixed && cell.widest > target_.widest) {
         const FastKernel wider(rules_, rules_.kernel_size[cell.widest]);
@@ -400,18 +399,15 @@ class LeafTarget {
     const RoughNewton kernel(rules_, rules_.kernel_size[target_.widest], tolerance_);
     Pull pull{all(0), {all(0), all(0), all(0)}};
     List rest{sources.small, 0};  // That column is free by now.
-    const List leaves = sources.fast_list;
-    for (int k = 0; k < leaves.size; ++k) {
-      sources.prefetch_leaf(leaves, k + kLeavesAhead);
-      const int32_t i = leaves.items[k];
+    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
       const Cell& cell = *sources.cell[i];
       if (cell.widest > target_.widest) [[unlikely]] {
         rest.items[rest.size++] = i;
         continue;
       }
       Mask too_close;
-      Pull part = kernel.pull_of(cell, sources.separation(i, offset, kGridStep),
-                                 clear_of_blur(target_.radius + cell.radius), too_close);
+      Pull part =
+          kernel.pull_of(cell, sources.separation(i, offset), clear_of_blur(target_.radius + cell.radius), too_close);
       if (!hn::AllFalse(kFloats, too_close)) [[unlikely]] {
         part.clear(too_close);
         is_clear &= add_close_pairs(sources, i, lane, too_close, total);
@@ -427,7 +423,7 @@ class LeafTarget {
     const FastKernel kernel(rules_, rules_.kernel_size[target_.widest]);
     Pull pull{all(0), {all(0), all(0), all(0)}};
     const Floats nearest =
-        kernel.add<false>(*sources.cell[i], sources.separation(i, load(leaf_.offset, lane), kGridStep), 0, pull);
+        kernel.add<false>(*sources.cell[i], sources.separation(i, load(leaf_.offset, lane)), 0, pull);
     pull.clear(hn::Not(lanes));
     add_in_true_units(pull, total);
     const Floats blur = all(clear_of_blur(target_.radius + sources.cell[i]->radius));
@@ -441,11 +437,9 @@ class LeafTarget {
     const bool takes_self = fast_self_ && kernel.suits(target_, target_);
     List leaves = sources.fast_list;
     if (takes_self) leaves.items[leaves.size++] = own_place_;
-    for (int k = 0; k < leaves.size; ++k) {
-      sources.prefetch_leaf(leaves, k + kLeavesAhead);
-      const int32_t i = leaves.items[k];
+    for (const int32_t i : std::span<const int32_t>(leaves)) {
       if (kernel.suits(target_, *sources.cell[i])) [[likely]] {
-        kernel.add(*sources.cell[i], sources.separation(i, offset, kGridStep), sum);
+        kernel.add(*sources.cell[i], sources.separation(i, offset), sum);
       } else {
         rest.items[rest.size++] = i;
       }
@@ -468,12 +462,12 @@ class LeafTarget {
   const Leaf& leaf_;
   float tolerance_;
   float error_factor_;
-  std::array<Lanes<float>, 3> lost_{};  // See Sources::from_centre_of_mass.
+  std::array<Lanes<float>, 3> lost_;  // See Sources::from_centre_of_mass.
   bool far_is_exact_ = false, near_is_exact_ = false;
   bool met_itself_ = false;
   bool fast_self_ = false;
-  float passed_mass_ = 0;
-  int32_t own_place_ = 0;  // Among the sources.
+  Lanes<float> close_mass_{};  // Its sum is that of the sources that act from inside the softening, or as pairs.
+  int32_t own_place_ = 0;      // Among the sources.
 };
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

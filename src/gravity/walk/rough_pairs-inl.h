@@ -41,7 +41,8 @@ class RoughSum {
         },
         [&](int j) DW_STAGE {
           weights -= weight[j];
-          DW_UNROLL for (int axis = 0; axis < 3; ++axis) inward_[axis] = fma(weight[j], leaf.offset[axis][j], inward_[axis]);
+          DW_UNROLL for (int axis = 0; axis < 3; ++axis) inward_[axis] =
+              fma(weight[j], leaf.offset[axis][j], inward_[axis]);
           compute_now(weights, inward_[0], inward_[1], inward_[2]);
         });
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) inward_[axis] = fma(weights, offset[axis], inward_[axis]);
@@ -99,7 +100,11 @@ class RoughSpline {
   static constexpr float kLeastRadius = 0.6F;
 
   HWY_INLINE RoughSpline(float size, float tolerance)
-      : edge_(kEdge * size), slope_(-kSlope / size), deepening_(kDeepening / kLanes / (size * size)), most_mass_(tolerance * size * size / kError), most_radii_(size / kBlur) {}
+      : edge_(kEdge * size),
+        slope_(-kSlope / size),
+        deepening_(kDeepening / kLanes / (size * size)),
+        most_mass_(tolerance * size * size / kError),
+        most_radii_(size / kBlur) {}
 
   HWY_INLINE bool suits(const Cell& target, const Cell& source) const {
     return source.mass < most_mass_ && source.widest <= target.widest && target.radius + source.radius < most_radii_;

@@ -29,7 +29,7 @@ struct List {
 class Sources {
  public:
   const Cell** cell;
-  std::array<float, 4>*steps, *remainder;
+  std::array<float, 4>*place, *remainder;
   int32_t *lanes, *far, *near, *small;
 
   List far_list{};     // Accepted outside the softening.
@@ -63,10 +63,11 @@ class Sources {
     std::array<float, 4>* out = remainder;
 #if HWY_TARGET <= HWY_AVX2
     if (compact_) [[likely]] {
-      const std::array<float, 4>* rounded = steps;
+      const std::array<float, 4>* rounded = place;
       for (const int32_t i : list) {
         const auto exact = exact_steps(origin, *cells[i]);
-        const auto lost = narrowed(exact - hn::PromoteTo(kWideQuad, hn::LoadU(kQuad, rounded[i].data())));
+        const auto lost = narrowed(
+            exact - hn::PromoteTo(kWideQuad, hn::LoadU(kQuad, rounded[i].data()) * hn::Set(kQuad, 1 / kGridStep)));
         static_assert(offsetof(Cell, quadrupole) ==
                       offsetof(Cell, remainder) + sizeof(Float3));  // It fills the fourth.
         hn::StoreU(lost + hn::LoadU(kQuad, cells[i]->remainder.data()), kQuad, out[i].data());
@@ -80,27 +81,25 @@ class Sources {
     }
   }
 
-  // From source i to targets at these offsets, in units in which a grid step has this length.
-  HWY_INLINE Floats3 separation(int i, const Floats3& offset, float step) const {
-    const std::array<float, 4>& source = steps[i];
-    return {fma(all(source[0]), -step, offset[0]), fma(all(source[1]), -step, offset[1]),
-            fma(all(source[2]), -step, offset[2])};
+  // From source i to targets at these offsets.
+  HWY_INLINE Floats3 separation(int i, const Floats3& offset) const {
+    return {offset[0] - all(place[i][0]), offset[1] - all(place[i][1]), offset[2] - all(place[i][2])};
+  }
+
+  // The same for offsets that have been multiplied by `scale`.
+  HWY_INLINE Floats3 separation(int i, const Floats3& offset, float scale) const {
+    return {fma(all(place[i][0]), -scale, offset[0]), fma(all(place[i][1]), -scale, offset[1]),
+            fma(all(place[i][2]), -scale, offset[2])};
   }
 
   // From the centre of mass of source i to targets at these offsets, which lack `lost` through rounding. The small
   // parts come last, so the result is as precise as a float can be however far both are from the target's centre.
   // That needs `find_remainders` first. Without `lost`, this is the plain separation.
   HWY_INLINE Floats3 from_centre_of_mass(int i, const Floats3& offset, const Losses& lost) const {
-    Floats3 d = separation(i, offset, kGridStep);
+    Floats3 d = separation(i, offset);
     if (!lost) return d;
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += fma(all(remainder[i][axis]), -kGridStep, (*lost)[axis]);
     return d;
-  }
-
-  // Prefetching all of a list at once would make the CPU wait, so the kernels call this as they go.
-  HWY_INLINE void prefetch_leaf(const List& list, int k) const {
-    const auto* leaf = reinterpret_cast<const char*>(cell[list.items[std::min(k, list.size - 1)]]->leaf);
-    DW_UNROLL for (int line = 0; line < 4; ++line) __builtin_prefetch(leaf + 64 * line);
   }
 
   // Appends the children of the open list, for the lanes in `lanes`, and returns the new end.
@@ -133,9 +132,9 @@ class Sources {
     cell[i] = source;
 #if HWY_TARGET <= HWY_AVX2
     if (compact_) [[likely]]
-      return hn::StoreU(rounded_steps(origin, *source), kQuad, steps[i].data());
+      return hn::StoreU(rounded_steps(origin, *source) * hn::Set(kQuad, kGridStep), kQuad, place[i].data());
 #endif
-    for (int axis = 0; axis < 3; ++axis) steps[i][axis] = steps_between(origin[axis], source->centre[axis]);
+    for (int axis = 0; axis < 3; ++axis) place[i][axis] = steps_between(origin[axis], source->centre[axis]) * kGridStep;
   }
 
 #if HWY_TARGET <= HWY_AVX2
@@ -167,7 +166,7 @@ class Sources {
 
   HWY_NOINLINE void grow(size_t size) {
     columns_.cell.resize(size);
-    columns_.steps.resize(size);
+    columns_.place.resize(size);
     columns_.remainder.resize(size);
     for (auto* column : {&columns_.lanes, &columns_.far, &columns_.near, &columns_.small}) column->resize(size);
     for (auto& list : columns_.lists) list.resize(size);
@@ -176,7 +175,7 @@ class Sources {
 
   void point_at_columns() {
     cell = columns_.cell.data();
-    steps = columns_.steps.data();
+    place = columns_.place.data();
     remainder = columns_.remainder.data();
     lanes = columns_.lanes.data();
     far = columns_.far.data();

@@ -185,18 +185,19 @@ class Walker {
     leaf.finish(sources_, parent_state.expansion, forces);
     float pulls = parent_state.pulls;
     Errors errors;
-    const float bound = std::max(pulls, parent_state.inner_pulls + leaf.bound_of_inner_pulls(sources_));
-    const bool may_cancel = !walk_.rules.keeps_remainders || !all_exceed(target, forces, 1.01F * bound / walk_.rules.most_cancellation);
+    const float bound = std::max(pulls, parent_state.inner_pulls + leaf.bound_of_inner_pulls());
+    const bool may_cancel =
+        !walk_.rules.keeps_remainders || !all_exceed(target, forces, 1.01F * bound / walk_.rules.most_cancellation);
     if (may_cancel) {
       const float fast_pulls = leaf.inner_pulls_of_fast_pairs(sources_);
       const float inner_pulls = parent_state.inner_pulls + fast_pulls + leaf.inner_pulls(sources_, sources_.near_list) +
-                              leaf.inner_pulls(sources_, sources_.open_list);
+                                leaf.inner_pulls(sources_, sources_.open_list);
       if (walk_.rules.keeps_remainders) {
         pulls = std::max(pulls, inner_pulls);
       } else {
-      const auto unseen = static_cast<float>(kRoundingOfATerm * inner_pulls + kErrorOfFastPairs * fast_pulls);
-      errors.misplacement = leaf.misplacement(sources_);
-      for (float& error : errors.misplacement) error += parent_state.misplacement + unseen;
+        const auto unseen = static_cast<float>(kRoundingOfATerm * inner_pulls + kErrorOfFastPairs * fast_pulls);
+        errors.misplacement = leaf.misplacement(sources_);
+        for (float& error : errors.misplacement) error += parent_state.misplacement + unseen;
       }
     }
     double cost = kLeafCost + end_leaf(target, end);

@@ -59,8 +59,8 @@ struct Walk {
 // The sources of one packet or leaf, in the order in which they come up. Masks have a bit for each lane.
 struct SourceColumns {
   std::vector<const Cell*> cell;
-  std::vector<std::array<float, 4>> steps;      // From the centre of the target, in grid steps.
-  std::vector<std::array<float, 4>> remainder;  // What that lacks to reach the centre of mass, if the rules keep it.
+  std::vector<std::array<float, 4>> place;      // From the centre of the target.
+  std::vector<std::array<float, 4>> remainder;  // Grid steps from there to the centre of mass, if the rules keep it.
   std::vector<int32_t> lanes;                   // Which lanes have this source.
   std::vector<int32_t> far;                     // Which accept it, outside the softening,
   std::vector<int32_t> near;                    // or inside.
