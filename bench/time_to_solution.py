@@ -34,7 +34,8 @@ def measure(command: list[str], case: str, seed: int) -> str:
     coarseness = max(duration / count / step["advised_dt"] for step in steps)
     phases = " ".join(f"{phase} {1e3 * sum(step['costs']['seconds'].get(phase, 0) for step in steps) / count:.0f}"
                       for phase in steps[-1]["costs"]["seconds"])
-    return f"{time_s:.2f} s, energy {error:.1e}, dt {coarseness:.2f} of advised, {steps[-1]['digest'][:8]}; ms: {phases}"
+    digest = steps[-1]["digest"][:8]
+    return f"{time_s:.2f} s, energy {error:.1e}, dt {coarseness:.2f} of advised, {digest}; ms: {phases}"
 
 
 def main() -> None:
