@@ -105,6 +105,9 @@ struct Rules {
 
   const Criteria& criteria_for(const Cell& target) const { return target.is_upper ? upper : lower; }
 
+  // Whether multipoles outside the softening need no remainders, and a float holds the fourth power of their distance.
+  bool has_lean_multipoles() const { return has_shortcuts && compact && !keeps_far_remainders && !precise; }
+
   bool allows_direct_sum_of(uint64_t count) const {
     return may_sum_directly &&
            count <= static_cast<uint64_t>(most_cells) * kLanes / 2;  // Half of all cells are leaves.

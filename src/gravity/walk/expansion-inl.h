@@ -135,7 +135,7 @@ struct Harmonics {
     }
   }
 
-  HWY_INLINE void add_to(Terms& terms) const {
+  HWY_INLINE void add_to(Terms& terms, float factor) const {
     constexpr float kConstants[] = {-4.F / 245, 0, 2.F / 245, 0, -4.F / 245};  // What the products above lack.
     Terms own;
     constexpr int kBegin = first_term(kDegree), kEnd = first_term(kDegree + 1);
@@ -148,7 +148,7 @@ struct Harmonics {
         const Powers rest = raised(kPowers[k], 2, -2);
         own[k] = hn::Neg(own[term_of(raised(rest, 0, 2))] + own[term_of(raised(rest, 1, 2))]);
       }
-      terms[k] = fma(own[k], kNewton[kDegree], terms[k]);
+      terms[k] = fma(own[k], kNewton[kDegree] * factor, terms[k]);
     }
   }
 };
@@ -164,7 +164,8 @@ struct Receivers {
 
 // M2L outside the softening. Monopoles reach all terms, and quadrupoles those up to the second degree. Sources come in
 // batches, each passed over a few times, since the sums do not all fit in registers at once.
-template <template <int> class HighDegree>
+// The lean form has a quarter fewer multiplications, and a narrower range: see Rules::has_lean_multipoles.
+template <bool kIsLean>
 class NewtonianM2L {
  public:
   HWY_INLINE NewtonianM2L(const Rules& rules, const Receivers& receivers, const Sources& sources)
@@ -176,9 +177,12 @@ class NewtonianM2L {
     for (size_t first = 0; first < list.size(); first += kBatch) {
       const auto batch = list.subspan(first, std::min(kBatch, list.size() - first));
       aim(batch);
-      add_low_degrees(batch);
-      add_high_degree(batch.size(), third_);
-      add_high_degree(batch.size(), fourth_);
+      kIsLean ? add_lean_low_degrees(batch) : add_low_degrees(batch);
+      add_high_degree<3>(batch.size(), third_);
+      add_high_degree<4>(batch.size(), fourth_);
+    }
+    if (kIsLean) {
+      DW_UNROLL for (int k = 1; k < kLowTerms; ++k) low_[k] *= all(k < 4 ? 2 : -10);
     }
     const Floats mean_diagonal = (low_[4] + low_[7] + low_[9]) * all(1.F / 3);
     terms[0] = fma(low_[0], 1 / receivers_.scale, terms[0]);
@@ -186,37 +190,37 @@ class NewtonianM2L {
       const bool diagonal = k == 4 || k == 7 || k == 9;
       terms[k] += diagonal ? (low_[k] - mean_diagonal) * all(2) : low_[k];
     }
-    add_to(terms, third_, fourth_);
+    if constexpr (kIsLean) {
+      third_.add_to(terms, receivers_.scale * receivers_.scale);
+      fourth_.add_to(terms, receivers_.scale * receivers_.scale);
+    } else {
+      third_.template add_to<0>(terms, kNewton[3]);
+      third_.trace(kNewton[2]).template add_to<1>(terms);
+      fourth_.template add_to<0>(terms, kNewton[4]);
+      fourth_.trace(kNewton[3]).template add_to<1>(terms);
+      fourth_.trace(1).trace(kNewton[2]).template add_to<2>(terms);
+    }
   }
 
  private:
   static constexpr size_t kBatch = 32;
   static constexpr int kLowTerms = first_term(3);
 
-  static HWY_INLINE void add_to(Terms& terms, const Products<3>& third, const Products<4>& fourth) {
-    third.add_to<0>(terms, kNewton[3]);
-    third.trace(kNewton[2]).add_to<1>(terms);
-    fourth.add_to<0>(terms, kNewton[4]);
-    fourth.trace(kNewton[3]).add_to<1>(terms);
-    fourth.trace(1).trace(kNewton[2]).add_to<2>(terms);
-  }
-
-  static HWY_INLINE void add_to(Terms& terms, const Harmonics<3>& third, const Harmonics<4>& fourth) {
-    third.add_to(terms);
-    fourth.add_to(terms);
-  }
+  template <int kDegree>
+  using HighDegree = std::conditional_t<kIsLean, Harmonics<kDegree>, Products<kDegree>>;
 
   struct Ray {
     Floats3 direction;
     Floats inverse_distance;  // 0 in lanes that do not take this source.
     Floats weights[2];        // For the third and fourth degrees.
+    Floats square;
   };
 
   HWY_NOINLINE void aim(std::span<const int32_t> batch) {
     const Floats3 offset = receivers_.offset;
-    const Losses lost = receivers_.lost;
+    const Losses lost = kIsLean ? Losses() : receivers_.lost;
     const int first_lane = receivers_.first_lane;
-    const bool precise = rules_.precise;
+    const bool precise = !kIsLean && rules_.precise;
     const Sources sources = sources_;
     const auto measure = [&](int k) DW_STAGE {
       __builtin_prefetch(&sources.cell[batch[k]]->quadrupole);
@@ -228,6 +232,7 @@ class NewtonianM2L {
       const Floats w = hn::IfThenElseZero(takes, inverse_root(apart.second, precise));
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) rays_[k].direction[axis] = apart.first[axis] * w;
       rays_[k].inverse_distance = w;
+      if (kIsLean) rays_[k].square = apart.second;
     };
     for_each_in_two_stages(0, static_cast<int>(batch.size()), measure, normalize);
   }
@@ -266,6 +271,41 @@ class NewtonianM2L {
       }
     }
     low_ = sums;
+  }
+
+  // The same with v and s times d^2. The first degree is summed over 2, the second over -10, and the higher ones over
+  // the square of the scale.
+  HWY_NOINLINE void add_lean_low_degrees(std::span<const int32_t> batch) {
+    decltype(low_) sums;
+    copy_vectors(low_, sums);
+    const Floats scale = all(receivers_.scale);
+    Ray* ray = rays_.data();
+    for (const int32_t i : batch) {
+      const Cell& cell = *sources_.cell[i];
+      const Floats3 u = ray->direction, v = quadrupole_times(cell, u);
+      const Floats w = ray->inverse_distance, s = dot(u, v);
+      const Floats m0 = w * all(cell.mass), m1 = m0 * w * w, m2 = m1 * w, m3 = m2 * (w * scale);
+      const Floats along = fma(s, -2.5F, ray->square * all(-0.5F)), bend = fma(along, 0.3F, hn::Neg(s));
+      ray->weights[0] = m2;
+      ray++->weights[1] = m3;
+
+      sums[0] += fma(m1, s, m0);
+      Floats3 t;
+      DW_UNROLL for (int a = 0; a < 3; ++a) {
+        sums[1 + a] = fma(m2, fma(along, u[a], v[a]), sums[1 + a]);
+        t[a] = fma(bend, u[a], v[a]) * m3;
+      }
+      const Floats plain = m3 * all(-0.1F);
+      DW_UNROLL for (int a = 0; a < 3; ++a) {
+        DW_UNROLL for (int b = a; b < 3; ++b) {
+          const int k = term_of(raised(raised({}, a, 1), b, 1));
+          const float q = cell.quadrupole[k - first_term(2)];
+          sums[k] +=
+              a == b ? fma(t[a], u[a], plain * all(q)) : fma(t[a], u[b], fma(t[b], u[a], (plain + plain) * all(q)));
+        }
+      }
+    }
+    copy_vectors(sums, low_);
   }
 
   template <int kDegree>

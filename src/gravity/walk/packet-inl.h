@@ -146,8 +146,8 @@ class Packet {
       DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = load(&deferred_list.terms[k][lane]);
       if (sources.far_list.size > 0) {
         const Receivers receivers = receivers_at(lane, far_is_exact);
-        rules_.has_shortcuts ? NewtonianM2L<Harmonics>(rules_, receivers, sources).add(sources.far_list, terms)
-                             : NewtonianM2L<Products>(rules_, receivers, sources).add(sources.far_list, terms);
+        rules_.has_lean_multipoles() ? NewtonianM2L<true>(rules_, receivers, sources).add(sources.far_list, terms)
+                                     : NewtonianM2L<false>(rules_, receivers, sources).add(sources.far_list, terms);
       }
       if (sources.near_list.size > 0) {
         const Receivers receivers = receivers_at(lane, near_is_exact);

@@ -123,7 +123,8 @@ class LeafTarget {
     for (int lane = 0; lane < target_.count; lane += kWidth) {
       const Floats3 offset = load(leaf_.offset, lane);
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
-      add_far_cells(sources, lane, pull);
+      rules_.has_lean_multipoles() ? add_far_cells<true>(sources, lane, pull)
+                                   : add_far_cells<false>(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
       const Pairs rest = rules_.has_shortcuts ? add_rough_pairs(sources, offset, lane, pull, is_clear)
                                               : Pairs{sources.fast_list, fast_self_};
@@ -167,7 +168,7 @@ class LeafTarget {
         some.far_list = part_of(sources.far_list, first);
         some.near_list = part_of(sources.near_list, first);
         Pull pull = none;
-        add_far_cells(some, lane, pull);
+        add_far_cells<false>(some, lane, pull);
         add_near_cells(some, lane, pull);
         add(pull);
       }
@@ -294,12 +295,13 @@ class LeafTarget {
   }
 
   // With e = d / |d|^2, v = Q e and s = e.v:   psi = m (1 + s) / |d|,   a = m (2 v - (1 + 5 s) d) / |d|^3.
+  template <bool kIsLean>
   HWY_NOINLINE void add_far_cells(const Sources& sources, int lane, Pull& total) const {
     const Floats3 offset = load(leaf_.offset, lane);
-    const Losses lost = far_is_exact_ ? Losses(load(lost_, lane)) : Losses();
+    const Losses lost = !kIsLean && far_is_exact_ ? Losses(load(lost_, lane)) : Losses();
     Pull pull = total;
     Floats3 across{all(0), all(0), all(0)};
-    const bool precise = rules_.precise;
+    const bool precise = !kIsLean && rules_.precise;
     const int32_t* places = sources.far_list.items;
     const auto aim = [&](int k) DW_STAGE {
       const Floats3 d = sources.from_centre_of_mass(places[k], offset, lost);
@@ -310,11 +312,11 @@ class LeafTarget {
       const auto& [d, w] = ray;
       const Floats w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
       const Floats3 e = scaled(d, w2), v = quadrupole_times(cell, e);
-      const Floats s = dot(e, v), along = fma(s, 5.F, 1.F) * m3;
+      const Floats s = dot(e, v), along = kIsLean ? fma(s, -2.5F, -0.5F) : fma(s, 5.F, 1.F) * m3;
       pull.psi += fma(m1, s, m1);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
-        pull.outward[axis] = fma(along, d[axis], pull.outward[axis]);
-        across[axis] = fma(m3, v[axis], across[axis]);
+        if (!kIsLean) pull.outward[axis] = fma(along, d[axis], pull.outward[axis]);
+        across[axis] = fma(m3, kIsLean ? fma(along, d[axis], v[axis]) : v[axis], across[axis]);
       }
     });
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] = fma(across[axis], -2.F, pull.outward[axis]);

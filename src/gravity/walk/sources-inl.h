@@ -116,7 +116,7 @@ class Sources {
         missing.push_back(cells[i]);
         continue;
       }
-      DW_UNROLL for (int line = 1; line < 4; line += 2)
+      DW_UNROLL for (int line = 0; line < 4; ++line)
           __builtin_prefetch(reinterpret_cast<const char*>(children) + 64 * line);
       queue.put(end, children, origin);
       queue.put(end + 1, children + 1, origin);
