@@ -27,7 +27,9 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Physics versions](physics-versions.md): a margin of a tenth in a cold collapse at no cost, and old runs that keep their bits.
 - [Guards only where they are needed](guards-only-where-needed.md): why the step had slowed, what physics version 10 wins back, and three pair kernels that lost.
 - [Shortcuts for large runs](shortcuts-for-large-runs.md): rough pair kernels and wider tolerances, and why octupoles and the gap rule lost.
-- [Substeps for the near pull of black holes](hole-substeps.md): a step over three times as long at the same error, with no further messages.
+- [Substeps for the near pull of black holes](hole-substeps.md): a step over three times as long at the same error, and why the holes recoil in every substep.
+- [Pipelines and lean multipoles](pipelines.md): a tenth off the step at the same accuracy, nine things that lost, and the roofline that is left.
+- [Longer time steps](longer-time-steps.md): twice the advised step keeps the profiles but not the energy, so the advice stays.
 - [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
 - [Remote cells](remote-cells.md): pulls that describe their targets beat pushed supersets.
