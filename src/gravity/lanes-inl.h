@@ -39,6 +39,12 @@ HWY_INLINE Floats3 load(const std::array<Lanes<float>, 3>& from, int lane) {
   return {load(&from[0][lane]), load(&from[1][lane]), load(&from[2][lane])};
 }
 
+// GCC would copy a whole array in small pieces, and then keep it in memory. Adding -0 changes no bit.
+template <size_t kCount>
+HWY_INLINE void copy_vectors(const std::array<Floats, kCount>& from, std::array<Floats, kCount>& to) {
+  DW_UNROLL for (size_t i = 0; i < kCount; ++i) to[i] = from[i] + all(-0.F);
+}
+
 // a * b + c, rounded once. Highway rounds twice where the CPU has no instruction for it.
 HWY_INLINE Floats fma(Floats a, Floats b, Floats c) {
 #if HWY_NATIVE_FMA
@@ -59,11 +65,17 @@ HWY_INLINE Floats3 scaled(const Floats3& a, Floats factor) { return {a[0] * fact
 
 // One bit for each lane, and back.
 HWY_INLINE uint32_t bits_of(Mask mask) {
+#if HWY_TARGET <= HWY_AVX3
+  return mask.raw;
+#elif HWY_TARGET == HWY_AVX2
+  return _mm256_movemask_ps(mask.raw);
+#else
   uint8_t bytes[8] = {};
   hn::StoreMaskBits(kFloats, mask, bytes);
   uint16_t bits;
   std::memcpy(&bits, bytes, sizeof bits);
   return bits;
+#endif
 }
 HWY_INLINE Mask mask_of(uint32_t bits) {
   const uint64_t padded = bits & ((1 << kWidth) - 1);
@@ -99,9 +111,6 @@ HWY_INLINE Ints counting_from(int first) {
   alignas(64) static constexpr Lanes<int32_t> kCounting{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
   return load(kCounting.data()) + all_ints(first);
 }
-
-// Operations on vectors take some cycles each, so a loop whose steps are long chains takes this many steps abreast.
-constexpr int kAbreast = kWidth == kLanes ? 4 : 1;  // Others have too few registers.
 
 // A first guess y at 1/sqrt(x), from the bits of x alone: the CPUs' own estimates differ. Then x y^2 is in
 // [3/4, 27/32], and the polynomials below are minimax fits of its powers over that range.
