@@ -28,7 +28,7 @@ class LeafTarget {
   // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
   // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
   template <bool kMixed>
-  HWY_NOINLINE void judge(Sources& queue, int begin, int end) const {
+  HWY_NOINLINE void judge(Sources& queue, int begin, int end) {
     const Sources sources = queue;
     const float inverse_angle = 1 / rules_.lower.angle, blur = kBlur * target_.radius * inverse_angle;
     const float least_mass = kMinMassForCore * target_.heaviest, error_factor = error_factor_;
@@ -41,7 +41,7 @@ class LeafTarget {
       const Cell& cell = *sources.cell[i];
       Floats nearest = all(0);
       DW_UNROLL for (int part = 0; part < kLanes / kWidth; ++part) {
-        const Floats3 d = sources.separation(i, offset[part], kGridStep);
+        const Floats3 d = sources.separation(i, offset[part]);
         nearest = part == 0 ? dot(d, d) : hn::Min(nearest, dot(d, d));
       }
       const float size = kMixed ? std::max(own_size, rules_.kernel_size[cell.widest]) : own_size;
@@ -68,7 +68,9 @@ class LeafTarget {
     near_is_exact_ = rules_.keeps_remainders && sources.near_list.size > 0;
     if (far_is_exact_) sources.find_remainders(sources.far_list, target_.centre);
     if (near_is_exact_) sources.find_remainders(sources.near_list, target_.centre);
-    for (int axis = 0; (far_is_exact_ || near_is_exact_) && target_.radius >= kWideRadius && axis < 3; ++axis) {
+    for (int axis = 0; (far_is_exact_ || near_is_exact_) && axis < 3; ++axis) {
+      lost_[axis].fill(0);
+      if (target_.radius < kWideRadius) continue;
       const Lanes<int64_t> position = exact_positions(target_, axis);
       for (int i = 0; i < kLanes; ++i) lost_[axis][i] = lost_steps(target_.centre[axis], position[i]) * kGridStep;
     }
@@ -95,7 +97,7 @@ class LeafTarget {
         const bool is_exact = rules_.precise || is_blurred(*cells[i], sources.passed_list.size, kWary);
         if (is_exact) sources.open_list.items[sources.open_list.size++] = i;
         met_itself_ |= leaf == own;
-        if (leaf == own) fast_self_ = !is_exact;
+        if (leaf == own) std::tie(fast_self_, own_place_) = std::pair(!is_exact, i);
         if (is_exact || leaf == own) continue;
       }
       fast.items[fast.size++] = i;
@@ -121,7 +123,8 @@ class LeafTarget {
     for (int lane = 0; lane < target_.count; lane += kWidth) {
       const Floats3 offset = load(leaf_.offset, lane);
       Pull pull{load(&leaf_.mass[lane]) * all(-own_depth), {all(0), all(0), all(0)}};
-      add_far_cells(sources, lane, pull);
+      rules_.has_lean_multipoles() ? add_far_cells<true>(sources, lane, pull)
+                                   : add_far_cells<false>(sources, lane, pull);
       if (sources.near_list.size > 0) add_near_cells(sources, lane, pull);
       const Pairs rest = rules_.has_shortcuts ? add_rough_pairs(sources, offset, lane, pull, is_clear)
                                               : Pairs{sources.fast_list, fast_self_};
@@ -165,7 +168,7 @@ class LeafTarget {
         some.far_list = part_of(sources.far_list, first);
         some.near_list = part_of(sources.near_list, first);
         Pull pull = none;
-        add_far_cells(some, lane, pull);
+        add_far_cells<false>(some, lane, pull);
         add_near_cells(some, lane, pull);
         add(pull);
       }
@@ -187,15 +190,22 @@ class LeafTarget {
     Floats sum = all(0);
     for (const int32_t i : list) {
       const Cell& cell = *sources.cell[i];
-      const std::array<float, 4>& steps = sources.steps[i];
-      const float x = steps[0] * kGridStep, y = steps[1] * kGridStep, z = steps[2] * kGridStep;
+      const float x = sources.place[i][0], y = sources.place[i][1], z = sources.place[i][2];
       const float square = x * x + y * y + z * z, size = rules_.kernel_size[std::max(target_.widest, cell.widest)];
       if (square < size * size) sum += inner_pulls_of(rules_, cell, all(square), all(size));
     }
     return hn::GetLane(sum);
   }
 
-  // The same for the leaves that get the fast kernel.
+  // No less than that sum over all the lists, since no pull inside a kernel is over twice a mass over its size squared.
+  // Its rounding depends on the width of a vector, so it may only spare work.
+  float bound_of_inner_pulls() const {
+    const float mass = hn::GetLane(hn::SumOfLanes(kFloats, load(close_mass_.data())));
+    const float size = rules_.kernel_size[target_.widest];
+    return 2 * mass / (size * size);
+  }
+
+  // `inner_pulls` of the leaves that get the fast kernel.
   float inner_pulls_of_fast_pairs(const Sources& sources) const {
     const float size = rules_.kernel_size[target_.widest];
     const bool is_inside = fast_self_ && target_.radius < size;
@@ -215,7 +225,7 @@ class LeafTarget {
           if (cell.radius == 0 && target_.radius < kWideRadius) continue;  // It lies on a point of the grid.
           const float size = rules_.kernel_size[std::max(target_.widest, cell.widest)];
           const float shift = rounding_of_places(target_.radius + cell.radius);
-          const Floats3 d = sources.separation(i, offset, kGridStep);
+          const Floats3 d = sources.separation(i, offset);
           sum += times_inverse_root_cubed(all(cell.mass * shift * kInverseRootCubedUnit),
                                           dot(d, d) + all(size * size * (rules_.plummer ? 1 : kSplineAsPlummer)));
         }
@@ -243,10 +253,11 @@ class LeafTarget {
     return {list.items + begin, std::min(kLanes, list.size - begin)};
   }
 
-  static HWY_INLINE void sort(Sources& queue, int begin, int end) {
+  HWY_INLINE void sort(Sources& queue, int begin, int end) {
     Sources sources = queue;
     const Ints zero = all_ints(0);
     store(zero, sources.lanes + end);
+    Floats close_mass = load(close_mass_.data());
     for (int i = begin; i < end; i += kWidth) {
       const Ints places = counting_from(i);
       const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
@@ -256,7 +267,10 @@ class LeafTarget {
       append_to(sources.near_list, places, hn::And(inside, accepted));
       append_to(sources.passed_list, places, hn::And(is_leaf, refused));
       append_to(sources.open_list, places, hn::AndNot(is_leaf, refused));
+      const auto is_close = hn::Or(hn::And(inside, accepted), hn::And(is_leaf, refused));
+      close_mass += hn::BitCast(kFloats, hn::IfThenElseZero(is_close, load(sources.lanes + i)));
     }
+    store(close_mass, close_mass_.data());
     queue.far_list = sources.far_list;
     queue.near_list = sources.near_list;
     queue.passed_list = sources.passed_list;
@@ -281,24 +295,30 @@ class LeafTarget {
   }
 
   // With e = d / |d|^2, v = Q e and s = e.v:   psi = m (1 + s) / |d|,   a = m (2 v - (1 + 5 s) d) / |d|^3.
+  template <bool kIsLean>
   HWY_NOINLINE void add_far_cells(const Sources& sources, int lane, Pull& total) const {
     const Floats3 offset = load(leaf_.offset, lane);
-    const Losses lost = far_is_exact_ ? Losses(load(lost_, lane)) : Losses();
+    const Losses lost = !kIsLean && far_is_exact_ ? Losses(load(lost_, lane)) : Losses();
     Pull pull = total;
     Floats3 across{all(0), all(0), all(0)};
-    const bool precise = rules_.precise;
-    for (const int32_t i : std::span<const int32_t>(sources.far_list)) {
-      const Cell& cell = *sources.cell[i];
-      const Floats3 d = sources.from_centre_of_mass(i, offset, lost);
-      const Floats w = inverse_root(dot(d, d), precise), w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
+    const bool precise = !kIsLean && rules_.precise;
+    const int32_t* places = sources.far_list.items;
+    const auto aim = [&](int k) DW_STAGE {
+      const Floats3 d = sources.from_centre_of_mass(places[k], offset, lost);
+      return std::pair(d, inverse_root(dot(d, d), precise));
+    };
+    for_each_in_two_stages(0, sources.far_list.size, aim, [&](int k, const std::pair<Floats3, Floats>& ray) DW_STAGE {
+      const Cell& cell = *sources.cell[places[k]];
+      const auto& [d, w] = ray;
+      const Floats w2 = w * w, m1 = w * all(cell.mass), m3 = m1 * w2;
       const Floats3 e = scaled(d, w2), v = quadrupole_times(cell, e);
-      const Floats s = dot(e, v), along = fma(s, 5.F, 1.F) * m3;
+      const Floats s = dot(e, v), along = kIsLean ? fma(s, -2.5F, -0.5F) : fma(s, 5.F, 1.F) * m3;
       pull.psi += fma(m1, s, m1);
       DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
-        pull.outward[axis] = fma(along, d[axis], pull.outward[axis]);
-        across[axis] = fma(m3, v[axis], across[axis]);
+        if (!kIsLean) pull.outward[axis] = fma(along, d[axis], pull.outward[axis]);
+        across[axis] = fma(m3, kIsLean ? fma(along, d[axis], v[axis]) : v[axis], across[axis]);
       }
-    }
+    });
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) pull.outward[axis] = fma(across[axis], -2.F, pull.outward[axis]);
     total = pull;
   }
@@ -344,13 +364,16 @@ class LeafTarget {
     Pull pull{all(0), {all(0), all(0), all(0)}};
     Mask is_close = mask_of(0);
     const FastKernel own(rules_, rules_.kernel_size[target_.widest]);
+    const bool is_dense = !rules_.plummer && target_.radius < rules_.kernel_size[target_.widest];
     for (const int32_t i : std::span<const int32_t>(pairs.others)) {
       const Cell& cell = *sources.cell[i];
-      const Floats3 from_source = sources.separation(i, offset, kGridStep);
+      const Floats3 from_source = sources.separation(i, offset);
       const Floats blur = all(clear_of_blur(target_.radius + cell.radius));
       if (kMixed && cell.widest > target_.widest) {
         const FastKernel wider(rules_, rules_.kernel_size[cell.widest]);
         is_close = hn::Or(is_close, wider.is_within(wider.add<false>(cell, from_source, 0, pull), blur));
+      } else if (is_dense) {
+        is_close = hn::Or(is_close, own.is_within(own.add_inside(cell, from_source, pull), blur));
       } else {
         is_close = hn::Or(is_close, own.is_within(own.add<false>(cell, from_source, 0, pull), blur));
       }
@@ -385,8 +408,8 @@ class LeafTarget {
         continue;
       }
       Mask too_close;
-      Pull part = kernel.pull_of(cell, sources.separation(i, offset, kGridStep),
-                                 clear_of_blur(target_.radius + cell.radius), too_close);
+      Pull part =
+          kernel.pull_of(cell, sources.separation(i, offset), clear_of_blur(target_.radius + cell.radius), too_close);
       if (!hn::AllFalse(kFloats, too_close)) [[unlikely]] {
         part.clear(too_close);
         is_clear &= add_close_pairs(sources, i, lane, too_close, total);
@@ -402,7 +425,7 @@ class LeafTarget {
     const FastKernel kernel(rules_, rules_.kernel_size[target_.widest]);
     Pull pull{all(0), {all(0), all(0), all(0)}};
     const Floats nearest =
-        kernel.add<false>(*sources.cell[i], sources.separation(i, load(leaf_.offset, lane), kGridStep), 0, pull);
+        kernel.add<false>(*sources.cell[i], sources.separation(i, load(leaf_.offset, lane)), 0, pull);
     pull.clear(hn::Not(lanes));
     add_in_true_units(pull, total);
     const Floats blur = all(clear_of_blur(target_.radius + sources.cell[i]->radius));
@@ -411,20 +434,20 @@ class LeafTarget {
 
   HWY_NOINLINE Pairs add_rough_spline(const Sources& sources, const Floats3& offset, int lane, Pull& total) const {
     const RoughSpline kernel(rules_.kernel_size[target_.widest], tolerance_);
-    Pull pull{all(0), {all(0), all(0), all(0)}};
+    RoughSum sum;
     List rest{sources.small, 0};
-    for (const int32_t i : std::span<const int32_t>(sources.fast_list)) {
-      if (kernel.suits(target_, *sources.cell[i])) {
-        pull += kernel.pull_of(*sources.cell[i], sources.separation(i, offset, kGridStep));
+    const bool takes_self = fast_self_ && kernel.suits(target_, target_);
+    List leaves = sources.fast_list;
+    if (takes_self) leaves.items[leaves.size++] = own_place_;
+    for (const int32_t i : std::span<const int32_t>(leaves)) {
+      if (kernel.suits(target_, *sources.cell[i])) [[likely]] {
+        kernel.add(*sources.cell[i], sources.separation(i, offset), sum);
       } else {
         rest.items[rest.size++] = i;
       }
     }
-    const bool takes_self = fast_self_ && kernel.suits(target_, target_);
-    if (takes_self) {
-      pull += kernel.pull_of(target_, offset);
-      pull.psi -= kernel.own_psi(target_, lane);
-    }
+    Pull pull = sum.total();
+    if (takes_self) pull.psi -= kernel.own_psi(target_, lane);
     add_in_true_units(pull, total);
     return {rest, fast_self_ && !takes_self};
   }
@@ -441,10 +464,12 @@ class LeafTarget {
   const Leaf& leaf_;
   float tolerance_;
   float error_factor_;
-  std::array<Lanes<float>, 3> lost_{};  // See Sources::from_centre_of_mass.
+  std::array<Lanes<float>, 3> lost_;  // See Sources::from_centre_of_mass.
   bool far_is_exact_ = false, near_is_exact_ = false;
   bool met_itself_ = false;
   bool fast_self_ = false;
+  Lanes<float> close_mass_{};  // Its sum is that of the sources that act from inside the softening, or as pairs.
+  int32_t own_place_ = 0;      // Among the sources.
 };
 
 }  // namespace driftwell::fmm::HWY_NAMESPACE

@@ -1,0 +1,81 @@
+// A group is a self-bound system of particles, such as a galaxy or one of its satellites. Its model is spherical and
+// isotropic: a potential that depends on the radius, and a density in phase space that depends on the energy.
+//
+// A particle may be bound to several groups. It belongs to the one whose model is densest at its position and velocity.
+// That keeps a host's slow particles out of its satellites. journal/catalogue-of-groups.md has the trials.
+//
+// These are pure functions. They give the same bits on every machine, if their input comes in the same order.
+#pragma once
+
+#include <optional>
+
+#include "dynamics/neighbours.h"
+
+namespace driftwell {
+
+// A particle, in the user's units.
+struct Body {
+  Vector position{};
+  Vector velocity{};
+  double mass = 0;
+  double softening = 0;
+};
+std::vector<Body> bodies_of(const Physics& physics, const Particles& particles);
+
+constexpr size_t kFewestInAGroup = 16;
+
+struct GroupModel {
+  Vector centre{};
+  Vector velocity{};
+  double mass = 0;
+  double half_mass_radius = 0;
+  double core_radius = 0;  // It holds the particles that give the centre.
+  double dispersion = 0;   // Their root mean square speed.
+  double reach = 0;        // No particle beyond this radius belongs to it.
+  // The potential at rising radii, from 0 to the outermost member's.
+  std::vector<double> radii;
+  std::vector<double> potentials;
+  // The mass in a unit of phase space, up to each of these rising energies. The last holds for higher ones too.
+  std::vector<double> energies;
+  std::vector<double> densities;
+
+  double potential_at(double radius) const;
+  double energy_of(const Body& body) const;
+  // That reaches a little beyond the energy 0, since the true potential may be deeper than the spherical one.
+  bool may_hold(const Body& body) const;
+  // It is 0 unless the group may hold the body.
+  double density_at(const Body& body) const;
+  // No faster particle has a density.
+  double top_speed() const;
+  bool overlaps(const GroupModel& other) const;
+  // Whether the two have one centre and one velocity, as far as their cores can tell.
+  bool coincides_with(const GroupModel& other) const;
+};
+
+// A group that competes for particles, and the same group in a reference step, if it was there.
+struct Contender {
+  GroupModel model;
+  std::optional<GroupModel> ancestor;
+};
+
+// The index of the contender to which a body belongs, or their number if it belongs to none. At the edge of a
+// satellite, its own particles mix with the host's, and `earlier` decides, which is the same particle in the reference
+// step. If that is needed and null, this returns nothing.
+std::optional<size_t> owner_among(std::span<const Contender> contenders, const Body& body, const Body* earlier);
+
+// Of the heavier groups to which this one's centre is bound, that which is densest there. Null if there is none.
+const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group);
+// The group's centre and velocity, after that part of a whole turn about the host in the plane of its orbit.
+Body turned_about(const GroupModel& host, const GroupModel& group, double turns);
+
+// Removes the bodies that are not bound in their spherical potential about `centre`, which moves to the densest place
+// nearby. Returns a model without densities, or nothing if too few are left. All bodies need mass.
+std::optional<GroupModel> unbind_roughly(double G, std::span<const Body> bodies, std::vector<uint32_t>& members,
+                                         Vector centre);
+
+// Fits the model to the bodies around it, of which the rivals explain their part. It may grow, up to its reach, and
+// gets a new reach. Returns nothing if it dissolves.
+std::optional<GroupModel> fit_group(double G, std::vector<Body> bodies, GroupModel group,
+                                    std::span<const GroupModel> rivals);
+
+}  // namespace driftwell
