@@ -17,6 +17,7 @@ struct Readings {
   uint64_t open_links = 0;
   uint64_t bytes_written = 0;
   uint64_t bytes_stored = 0;
+  uint64_t bytes_cached = 0;  // In files that count as free space.
   uint64_t copies_lost = 0;
   uint64_t disk_limit_bytes = 0;
   uint64_t signed_alerts = 0;

@@ -304,6 +304,7 @@ class Server {
                             .open_links = network_.open_links(),
                             .bytes_written = disk_.bytes_written(),
                             .bytes_stored = store_.bytes_stored(),
+                            .bytes_cached = disk_.cached_bytes(),
                             .copies_lost = store_.losses(),
                             .disk_limit_bytes = config_.disk_bytes,
                             .signed_alerts = credentials_.access().alerts().size(),

@@ -1,5 +1,5 @@
 // Room for the files that a server writes outside its store, within the limit that its owner has set.
-// Methods may be called from any thread, and do not block.
+// Methods may be called from any thread. Only `reserve` blocks, to delete cache files.
 #pragma once
 
 #include <cstdint>
@@ -22,6 +22,8 @@ class DiskQuota {
   virtual uint64_t room(Use use) const = 0;
   // The most that it would grant for scratch files if the server stored nothing else.
   virtual uint64_t most_scratch_room() const = 0;
+  // What the file system counts as used, although it gives way to a reservation (cache_files.h).
+  virtual uint64_t cached_bytes(Use /*use*/) const { return 0; }
   // Throws DiskFullError.
   virtual Reservation reserve(Use use, uint64_t bytes) = 0;
 };

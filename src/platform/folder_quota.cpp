@@ -96,6 +96,10 @@ uint64_t FolderQuota::most_scratch_room() const {
   return is_limited(Use::scratch) ? reservable_bytes({.capacity = config_.limit_bytes}) : UINT64_MAX;
 }
 
+uint64_t FolderQuota::cached_bytes(Use use) const {
+  return use == Use::scratch || holds_snapshots_ ? store_disk_.cached_bytes() : 0;
+}
+
 uint64_t FolderQuota::room_locked(Use use) const {
   if (!is_limited(use)) return UINT64_MAX;
   const Disk::Space space = store_disk_.space();
@@ -106,7 +110,10 @@ uint64_t FolderQuota::room_locked(Use use) const {
 }
 
 DiskQuota::Reservation FolderQuota::reserve(Use use, uint64_t bytes) {
-  if (!is_limited(use)) return nullptr;
+  if (!is_limited(use)) {
+    store_disk_.keep_from_cache(static_cast<int64_t>(bytes));
+    return {this, [this, bytes](const void*) { store_disk_.keep_from_cache(-static_cast<int64_t>(bytes)); }};
+  }
   const std::lock_guard lock(mutex_);
   if (const uint64_t room = room_locked(use); bytes > room) {
     throw DiskFullError("{} bytes are needed, and this server's --disk leaves {} for {}", bytes, room,

@@ -29,6 +29,7 @@ class FolderQuota final : public DiskQuota {
 
   uint64_t room(Use use) const override;
   uint64_t most_scratch_room() const override;
+  uint64_t cached_bytes(Use use) const override;
   Reservation reserve(Use use, uint64_t bytes) override;
 
   // Blocks. A thread of its own calls this regularly.

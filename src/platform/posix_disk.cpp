@@ -17,9 +17,7 @@ constexpr size_t kStagingBytes = 1 << 20;
 
 constexpr const char* kSpareFile = "spare-room";
 
-// Cache files leave this part of the capacity empty. On a disk of 8 GiB, that admits a cutout of five million
-// particles.
-constexpr uint64_t kCapacityOverEmptyPart = 5;
+constexpr uint64_t kCapacityOverEmptyPart = 10;  // Cache files leave that part empty.
 
 [[noreturn]] void fail(const char* action, const std::filesystem::path& path) {
   if (errno == ENOSPC || errno == EDQUOT) throw DiskFullError("the disk is full: cannot {} {}", action, path.string());
@@ -197,9 +195,15 @@ void PosixDisk::count_as_used(int64_t bytes) {
   if (bytes > 0) shrink_cache();
 }
 
+void PosixDisk::keep_from_cache(int64_t bytes) {
+  kept_from_cache_ += bytes;
+  if (bytes > 0) shrink_cache();
+}
+
 bool PosixDisk::has_room_in_cache(uint64_t bytes) const {
   const Space now = space();
-  return now.used + cached_bytes_ + bytes <= now.capacity - now.capacity / kCapacityOverEmptyPart;
+  return now.used + cached_bytes_ + static_cast<uint64_t>(kept_from_cache_) + bytes <=
+         now.capacity - now.capacity / kCapacityOverEmptyPart;
 }
 
 void PosixDisk::shrink_cache() {

@@ -35,9 +35,11 @@ class PosixDisk final : public Disk {
   // room of the files that are removed.
   void keep_spare_room();
 
-  // For FolderQuota, which counts the files outside this folder. Both may block, to delete cache files.
+  // For FolderQuota, which counts the files outside this folder. These three may block, to delete cache files.
   void set_limit(uint64_t bytes);
   void count_as_used(int64_t bytes);
+  void keep_from_cache(int64_t bytes);
+  uint64_t cached_bytes() const { return cached_bytes_; }
 
  private:
   class File;
@@ -71,8 +73,9 @@ class PosixDisk final : public Disk {
   std::mutex cache_mutex_;  // Guards the sizes of the cache files. Never held while the disk is used.
   std::map<std::string, uint64_t> cache_files_;
   std::atomic<uint64_t> cached_bytes_ = 0;  // Their sum. It is no part of `used_`.
-  mutable std::mutex operations_mutex_;     // Guards the two below.
-  std::set<uint64_t> operations_;           // Those under way.
+  std::atomic<int64_t> kept_from_cache_ = 0;
+  mutable std::mutex operations_mutex_;  // Guards the two below.
+  std::set<uint64_t> operations_;        // Those under way.
   uint64_t last_operation_ = 0;
   mutable std::atomic<uint64_t> oldest_operation_ = 0;  // When it was last looked up.
 };

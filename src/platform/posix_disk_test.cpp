@@ -54,6 +54,7 @@ TEST(PosixDisk, CacheFilesCountAsFreeAndGiveWayInTheOrderOfTheirNames) {
   append(*disk.create("slices"), {large, large});
   EXPECT_EQ(disk.list(), (Names{"driftwell-cache-5", "driftwell-cache-6", "slices"}));
   disk.count_as_used(1 << 20);
+  disk.keep_from_cache(1 << 20);
   EXPECT_EQ(disk.list(), (Names{"driftwell-cache-6", "slices"}));
   append(*disk.create("more"), {large, large});
   EXPECT_EQ(disk.list(), (Names{"more", "slices"}));

@@ -118,7 +118,9 @@ struct ResultSet {
 void check_room(const Room& room, uint64_t count) {
   std::filesystem::create_directories(room.scratch_folder());
   const std::filesystem::space_info disk = std::filesystem::space(room.scratch_folder());
-  uint64_t bytes_now = (disk.available - std::min<uint64_t>(disk.available, room.scratch_bytes())) / kScratchShare;
+  const uint64_t available =
+      disk.available + (room.disk_quota() ? room.disk_quota()->cached_bytes(DiskQuota::Use::scratch) : 0);
+  uint64_t bytes_now = (available - std::min<uint64_t>(available, room.scratch_bytes())) / kScratchShare;
   uint64_t bytes_ever = disk.capacity / kScratchShare;
   if (const DiskQuota* quota = room.disk_quota()) {
     bytes_now = std::min(bytes_now, quota->room(DiskQuota::Use::scratch));

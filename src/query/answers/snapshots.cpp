@@ -745,7 +745,8 @@ void Snapshots::write_file(const pb::SnapshotTask& task) {
 }
 
 DiskQuota::Reservation Snapshots::reserve_room(const fs::path& folder, uint64_t bytes) {
-  if (bytes > fs::space(folder).available / kDiskShare) throw DiskError("{} is too full", folder.string());
+  const uint64_t cached = quota_ != nullptr ? quota_->cached_bytes(DiskQuota::Use::snapshot) : 0;
+  if (bytes > (fs::space(folder).available + cached) / kDiskShare) throw DiskError("{} is too full", folder.string());
   return quota_ != nullptr ? quota_->reserve(DiskQuota::Use::snapshot, bytes) : nullptr;
 }
 
