@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "env/cache_files.h"
 #include "query/engine/test_engines.h"
 #include "query/holder/binner.h"
 #include "query/params.h"
@@ -433,6 +434,24 @@ class VisitedPool : public TestEngines {
 TEST(SortedSteps, AreWrittenOnlyWhenTheyMustLeaveTheMemory) {
   EXPECT_THAT(VisitedPool(100 << 20).written(), testing::MatchesRegex("-{5,8}"));
   EXPECT_THAT(VisitedPool(3 << 20).written(), testing::MatchesRegex("w{3,6}-{2,3}"));
+}
+
+TEST(SortedSteps, ACacheFileThatIsGoneTornOrSpoiltChangesNoAnswerAndIsNoLoss) {
+  VisitedPool pool(0);
+  MemoryDisk& disk = pool.hosts[1].disk;
+  size_t harmed = 0;
+  for (const std::string& name : disk.list()) {
+    if (!is_cache_file(name)) continue;
+    Bytes bytes = disk.read(name, 0, disk.size(name).value());
+    bytes[bytes.size() / 2] ^= 1;
+    const ByteView left = ByteView(bytes).substr(0, harmed % 3 == 1 ? bytes.size() / 3 : bytes.size());
+    disk.remove(name);
+    if (harmed++ % 3 > 0) disk.create(name)->append({&left, 1});
+  }
+  ASSERT_GE(harmed, 6U);
+  pool.cut_off({2});  // The backup.
+  for (const auto& [step, answer] : pool.answers) EXPECT_EQ(sums(pool, 0, step), answer) << step;
+  EXPECT_EQ(pool.hosts[1].store.losses(), 0U);
 }
 
 TEST(Latest, CountsTheTimeInWhichTheRunStoodStill) {
