@@ -10,6 +10,7 @@
 #include <span>
 
 #include "gravity/lanes-inl.h"
+#include "gravity/walk/pipeline-inl.h"
 #include "gravity/walk/walk.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -28,7 +29,7 @@ struct List {
 class Sources {
  public:
   const Cell** cell;
-  std::array<float, 4>*steps, *remainder;
+  std::array<float, 4>*place, *remainder;
   int32_t *lanes, *far, *near, *small;
 
   List far_list{};     // Accepted outside the softening.
@@ -41,26 +42,19 @@ class Sources {
     point_at_columns();
   }
 
-  void clear_lists() { far_list.size = near_list.size = passed_list.size = 0; }
-
   // Makes room for this many sources, and a vector more.
   HWY_INLINE void reserve(size_t count) {
     if (count + kLanes > columns_.cell.size()) [[unlikely]]
       grow(2 * count + kLanes);
   }
 
-  HWY_INLINE void locate(int begin, int end, const GridVector origin) const {
-    const Cell* const* cells = cell;
-    std::array<float, 4>* out = steps;
-#if HWY_TARGET <= HWY_AVX2
-    if (compact_) [[likely]] {
-      for (int i = begin; i < end; ++i) hn::StoreU(rounded_steps(origin, *cells[i]), kQuad, out[i].data());
-      return;
-    }
-#endif
-    for (int i = begin; i < end; ++i) {
-      for (int axis = 0; axis < 3; ++axis) out[i][axis] = steps_between(origin[axis], cells[i]->centre[axis]);
-    }
+  // Starts the queue of a target with this centre, from `source_at(0)` to `source_at(count - 1)`.
+  template <class SourceAt>
+  HWY_INLINE void start(int count, const GridVector origin, const SourceAt& source_at) {
+    reserve(count);
+    far_list.size = near_list.size = passed_list.size = 0;
+    const Sources queue = *this;
+    for (int i = 0; i < count; ++i) queue.put(i, source_at(i), origin);
   }
 
   // Only a source that acts as a multipole needs its remainder.
@@ -69,10 +63,11 @@ class Sources {
     std::array<float, 4>* out = remainder;
 #if HWY_TARGET <= HWY_AVX2
     if (compact_) [[likely]] {
-      const std::array<float, 4>* rounded = steps;
+      const std::array<float, 4>* rounded = place;
       for (const int32_t i : list) {
         const auto exact = exact_steps(origin, *cells[i]);
-        const auto lost = narrowed(exact - hn::PromoteTo(kWideQuad, hn::LoadU(kQuad, rounded[i].data())));
+        const auto lost = narrowed(
+            exact - hn::PromoteTo(kWideQuad, hn::LoadU(kQuad, rounded[i].data()) * hn::Set(kQuad, 1 / kGridStep)));
         static_assert(offsetof(Cell, quadrupole) ==
                       offsetof(Cell, remainder) + sizeof(Float3));  // It fills the fourth.
         hn::StoreU(lost + hn::LoadU(kQuad, cells[i]->remainder.data()), kQuad, out[i].data());
@@ -86,26 +81,31 @@ class Sources {
     }
   }
 
-  // From source i to targets at these offsets, in units in which a grid step has this length.
-  HWY_INLINE Floats3 separation(int i, const Floats3& offset, float step) const {
-    const std::array<float, 4>& source = steps[i];
-    return {fma(all(source[0]), -step, offset[0]), fma(all(source[1]), -step, offset[1]),
-            fma(all(source[2]), -step, offset[2])};
+  // From source i to targets at these offsets.
+  HWY_INLINE Floats3 separation(int i, const Floats3& offset) const {
+    return {offset[0] - all(place[i][0]), offset[1] - all(place[i][1]), offset[2] - all(place[i][2])};
+  }
+
+  // The same for offsets that have been multiplied by `scale`.
+  HWY_INLINE Floats3 separation(int i, const Floats3& offset, float scale) const {
+    return {fma(all(place[i][0]), -scale, offset[0]), fma(all(place[i][1]), -scale, offset[1]),
+            fma(all(place[i][2]), -scale, offset[2])};
   }
 
   // From the centre of mass of source i to targets at these offsets, which lack `lost` through rounding. The small
   // parts come last, so the result is as precise as a float can be however far both are from the target's centre.
   // That needs `find_remainders` first. Without `lost`, this is the plain separation.
   HWY_INLINE Floats3 from_centre_of_mass(int i, const Floats3& offset, const Losses& lost) const {
-    Floats3 d = separation(i, offset, kGridStep);
+    Floats3 d = separation(i, offset);
     if (!lost) return d;
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += fma(all(remainder[i][axis]), -kGridStep, (*lost)[axis]);
     return d;
   }
 
   // Appends the children of the open list, for the lanes in `lanes`, and returns the new end.
-  HWY_INLINE int open(int end, std::vector<const Cell*>& missing, WalkObserver* observer) {
+  HWY_INLINE int open(int end, const GridVector origin, std::vector<const Cell*>& missing, WalkObserver* observer) {
     reserve(end + 2 * open_list.size);
+    const Sources queue = *this;
     const Cell** cells = cell;
     int32_t* masks = lanes;
     for (const int32_t i : std::span<const int32_t>(open_list)) {
@@ -118,8 +118,8 @@ class Sources {
       }
       DW_UNROLL for (int line = 0; line < 4; ++line)
           __builtin_prefetch(reinterpret_cast<const char*>(children) + 64 * line);
-      cells[end] = children;
-      cells[end + 1] = children + 1;
+      queue.put(end, children, origin);
+      queue.put(end + 1, children + 1, origin);
       masks[end] = masks[end + 1] = masks[i];
       end += 2;
     }
@@ -128,6 +128,15 @@ class Sources {
   }
 
  private:
+  HWY_INLINE void put(int i, const Cell* source, const GridVector& origin) const {
+    cell[i] = source;
+#if HWY_TARGET <= HWY_AVX2
+    if (compact_) [[likely]]
+      return hn::StoreU(rounded_steps(origin, *source) * hn::Set(kQuad, kGridStep), kQuad, place[i].data());
+#endif
+    for (int axis = 0; axis < 3; ++axis) place[i][axis] = steps_between(origin[axis], source->centre[axis]) * kGridStep;
+  }
+
 #if HWY_TARGET <= HWY_AVX2
   static constexpr hn::FixedTag<float, 4> kQuad{};
   static constexpr hn::FixedTag<double, 4> kWideQuad{};
@@ -157,7 +166,7 @@ class Sources {
 
   HWY_NOINLINE void grow(size_t size) {
     columns_.cell.resize(size);
-    columns_.steps.resize(size);
+    columns_.place.resize(size);
     columns_.remainder.resize(size);
     for (auto* column : {&columns_.lanes, &columns_.far, &columns_.near, &columns_.small}) column->resize(size);
     for (auto& list : columns_.lists) list.resize(size);
@@ -166,7 +175,7 @@ class Sources {
 
   void point_at_columns() {
     cell = columns_.cell.data();
-    steps = columns_.steps.data();
+    place = columns_.place.data();
     remainder = columns_.remainder.data();
     lanes = columns_.lanes.data();
     far = columns_.far.data();

@@ -1,0 +1,20 @@
+// Finds the models of one step's self-bound groups, without any label of its particles.
+//
+// It searches all particles for seeds (dynamics/groups/seeds.h), then an eighth of them, and so on. Beginning with the
+// seeds of the thinnest sample, which are the largest systems, it lets the models grow side by side until they have
+// settled. The result does not depend on the servers or the slices.
+#pragma once
+
+#include "query/groups/errands.h"
+
+namespace driftwell {
+
+struct FoundModel {
+  GroupModel model;
+  std::vector<uint64_t> tracers;  // The IDs of a few of its particles.
+};
+
+// The heaviest comes first. Blocks, and throws as the reader does, or a 413 if there are too many particles or groups.
+std::vector<FoundModel> find_models(StepReader& reader);
+
+}  // namespace driftwell
