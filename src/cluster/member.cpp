@@ -525,7 +525,9 @@ void Member::give_up_work(std::string why) {
 
 // ---- State ----
 
-bool Member::may_stand() const { return can_take_part() && find_member(*metadata_.config(), context_.self); }
+bool Member::may_stand() const {
+  return can_take_part() && !context_.options.self.is_guest() && find_member(*metadata_.config(), context_.self);
+}
 
 void Member::publish() {
   ViewPublisher::Status status{.leader = leader(), .blocked_reason = search_.blocked_reason()};

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/catalog/view.h"
 #include "cluster/consensus/history.h"
 
 namespace driftwell {
@@ -22,5 +23,7 @@ std::string describe_dt_pause(const pb::Run& run);
 // All but those that the operator has signed.
 // The accuracy of a submitter's run is mentioned only if that run is `selected`.
 std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories, RunId selected = 0);
+// For a live pool, which also knows who is absent.
+std::vector<std::string> pool_alerts(const PoolView& view);
 
 }  // namespace driftwell

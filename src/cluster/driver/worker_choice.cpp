@@ -21,8 +21,8 @@ std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t c
   std::set<std::string> labs;
   std::map<std::tuple<size_t, bool, size_t>, ServerId> ranked;
   for (size_t i = 0; i < servers.size(); ++i)
-    ranked[{on_machine[servers[i].machine]++, labs.size() >= 2 || !labs.insert(servers[i].lab).second, i}] =
-        servers[i].id;
+    ranked[{on_machine[servers[i].machine]++,
+            servers[i].is_guest || labs.size() >= 2 || !labs.insert(servers[i].lab).second, i}] = servers[i].id;
   std::set<ServerId> best;
   for (auto next = ranked.begin(); best.size() < count; ++next) best.insert(next->second);
   return best;
@@ -115,7 +115,8 @@ WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
                                   departures_.contains(id) || faulty.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().cpu_share = node_status.cpu_share();
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
-    if (!worker_set.servers.back().draining) machines.insert(server.machine());
+    worker_set.servers.back().is_guest = server.is_guest();
+    if (!worker_set.servers.back().draining && !server.is_guest()) machines.insert(server.machine());
   }
   // If all are draining, the balancer gives work to all. The sound servers must then do it, even if they are leaving.
   // So they must if the others lack the memory, for the moment until the epoch ends.
@@ -183,12 +184,15 @@ bool WorkerChoice::lacks_memory() const {
 void WorkerChoice::review_disks(const Participants& participants) {
   next_disk_review_ = context_.now() + context_.options.timing.suspicion / 8;
   std::map<ServerId, std::string> machines;
+  std::set<ServerId> guests;
   for (const auto& [id, node_status] : participants) {
+    if (node_status.server().is_guest()) guests.insert(id);
     // A server that is removed by force must not be kept for its disk, even if the run then has to wait for room.
-    if (!departures_.is_forced(id)) machines[id] = node_status.server().machine();
+    if (!departures_.is_forced(id) && !guests.contains(id)) machines[id] = node_status.server().machine();
   }
   const bool was_full = disks_.outlook().full;
-  disks_.review(machines, lead_.config().members_size(), context_.now(), [&](std::set<ServerId> without) {
+  disks_.set_guests(std::move(guests));
+  disks_.review(machines, count_voting(lead_.config()), context_.now(), [&](std::set<ServerId> without) {
     // One that is leaving still counts, as it may only restart. Once it is away, the rule for absent servers applies.
     without.merge(faulty_servers(lead_.config()));
     const History& history = metadata_.history();
@@ -217,16 +221,16 @@ void WorkerChoice::spare_servers(WorkerSet& worker_set, const pb::Run& run) cons
   std::set<std::string> all_labs;
   for (const ServerTraits& server : worker_set.servers) {
     if (server.draining) continue;
-    all_labs.insert(server.lab);
+    if (!server.is_guest) all_labs.insert(server.lab);
     if (spared.contains(server.id)) continue;
     *rest[server.id].mutable_server() = lead_.participants().at(server.id).server();
+    if (server.is_guest) continue;
     machines.insert(server.machine);
     labs.insert(server.lab);
   }
   if (machines.size() < worker_set.copies || labs.size() < std::min<size_t>(all_labs.size(), 2)) return;
-  if (active_run(lead_.config()).id() == 0 ||
-      !lack_of_memory(lead_.epoch()->recovery_point.particles, rest, {}).empty())
-    return;
+  const uint64_t beside = is_side_run(run) ? particles_of(lead_.config(), metadata_.histories(), run) : 0;
+  if (run.id() == 0 || !lack_of_memory(lead_.epoch()->recovery_point.particles + beside, rest, {}).empty()) return;
   for (ServerTraits& server : worker_set.servers) server.draining |= spared.contains(server.id);
 }
 

@@ -1,0 +1,49 @@
+// The pieces of work on a catalogue of groups. Each reads a bounded number of particles through the query engine and
+// works on them in memory. It depends only on its step, so the front server deals them out to whichever servers answer.
+#pragma once
+
+#include "dynamics/groups/group_model.h"
+#include "proto/groups.pb.h"
+#include "query/answers/step_reader.h"
+#include "query/background.h"
+
+namespace driftwell {
+
+// A box may have more than was planned, if many particles lie at one place.
+constexpr uint64_t kMaxParticlesOfAnErrand = 1'500'000;
+
+pb::GroupModel to_wire(const GroupModel& model);
+pb::GroupModel to_wire(const Contender& contender);
+// Throws DataError.
+GroupModel from_wire(const pb::GroupModel& message);
+
+// All the particles at which the model has a density.
+pb::Selection surroundings_of(const GroupModel& model);
+
+struct Measurement {
+  pb::GroupFindings findings;
+  std::vector<uint64_t> ids;  // Of the members in its sample.
+};
+// What the errand MEASURE does. Here and below, the first contender is meant, and the others are its rivals.
+Measurement measure_group(StepReader& reader, std::span<const Contender> contenders, Step reference_step);
+// Those of the particles that belong to it, in the same order.
+Particles claimed_by(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
+                     const Particles& particles);
+
+// Where these particles are in that step of the reader's run. The IDs must not repeat.
+std::map<uint64_t, Body> bodies_at(const StepReader& reader, Step step, std::span<const uint64_t> ids);
+
+// Make it before the loop runs, and destroy it after the watch has stopped.
+class GroupErrands {
+ public:
+  // Serves METHOD_GROUP_ERRAND. Keeps the reference.
+  GroupErrands(const PoolAccess& pool, net::Rpc& rpc);
+
+  // Returns their findings in the same order. Blocks, and throws as the reader does.
+  static std::vector<pb::GroupFindings> run(StepReader& reader, std::vector<pb::GroupErrand> errands);
+
+ private:
+  BackgroundCalls calls_;
+};
+
+}  // namespace driftwell
