@@ -31,7 +31,13 @@ void Researchers::require_answers(const std::vector<Host*>& hosts) {
 }
 
 void Researchers::ask_latest(Host& host) {
-  const RunId run = host.view()->run().id();
+  // A submitter's run is never the default, so it is named if the operator has none that has begun.
+  const auto view = host.view();
+  const auto has_begun = [&](const pb::Run& each) {
+    return !each.hidden() && !each.submitter().empty() && !history_of(view->histories, each.id()).empty();
+  };
+  const auto own = std::ranges::find_if(view->config->runs(), has_begun);
+  const RunId run = view->history().empty() && own != view->config->runs().end() ? own->id() : view->run().id();
   host.queries().latest(run, [this, &host, run, owed = latest_given_[run]](const QueryOutcome<Step>& outcome) {
     const Step* step = std::get_if<Step>(&outcome);
     if (step == nullptr) return world_.timeline.count(host.name(), "(query) no latest step");
