@@ -298,7 +298,6 @@ TEST(QueryEngine, AReaderInPassingGetsTheSameAnswersInAnyOrderOfStepsAndSortsNot
     return std::pair(total.encode(), particles);
   };
   for (const uint64_t step : {0, 1, 3, 4, 2, 5}) EXPECT_EQ(answers(pool, step, true), answers(sorting, step, false));
-  pool.run(query_params::kCursorIsInUseFor);
   EXPECT_EQ(answers(pool, 0, true), answers(sorting, 0, false));
   const SliceKey first{pool.hosts[1].store.versions(SampleRun::kRun).front(), 1};
   EXPECT_EQ(ServedSlice::open(pool.hosts[1].store, first), nullptr);

@@ -57,7 +57,7 @@ class SliceCache {
   // A reader that goes through the steps in turn, as a series does, rolls one unsorted copy of each slice forward. That
   // costs a tenth of sorting it. The copy is used only by wide work, of which one piece runs at a time.
   using Cursor = std::shared_ptr<std::optional<SliceState>>;
-  // Null if there is no room for one, or if the slice's cursor is in use at a later step.
+  // Null if all of the slice's cursors are in use at later steps, and there is no room for another.
   Cursor cursor_for(const SliceKey& key, uint64_t particles);
 
  private:
@@ -97,7 +97,7 @@ class SliceCache {
   const std::function<bool(const Version&)> is_pinned_;
   std::map<SliceKey, Entry> entries_;
   std::map<SliceKey, LogEntry> logs_;
-  std::map<std::pair<RunId, SliceId>, CursorEntry> cursors_;
+  std::multimap<std::pair<RunId, SliceId>, CursorEntry> cursors_;
   bool sweep_due_ = false;
   Lifetime lifetime_;
 };
