@@ -88,7 +88,7 @@ class ForcePass {
   enum class Stage {
     sorting,
     building,
-    awaiting_top,  // Its part of the tree is built, and it waits for `receive_top`.
+    awaiting_top,  // Its part of the tree is built, and it exchanges cells until `receive_top`.
     planting,      // It joins the summaries into the top of the tree.
     walking,
     finished,  // Its forces are complete. Other servers may still need answers from it.

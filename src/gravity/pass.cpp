@@ -15,6 +15,7 @@ namespace {
 // What one thread gets through in about 6 ms.
 constexpr size_t kParticlesBuiltInTurn = 200'000;
 constexpr size_t kParticlesWalkedInTurn = 45'000;
+constexpr size_t kBytesCodedInTurn = 500'000;
 constexpr size_t kLongerTurnsAlone = 32;     // With no cell messages to answer.
 constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe a server to other groups.
 // A guest has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
@@ -80,6 +81,8 @@ ForcePass::Output Pass::advance() {
       output = serve();
       break;
     case Stage::awaiting_top:
+      output = await_top();
+      break;
     case Stage::failed:
       break;
   }
@@ -112,8 +115,31 @@ ForcePass::Output Pass::build() {
     return {};
   }
   const bool more = buckets_->build(turn(kParticlesBuiltInTurn));
-  if (buckets_->complete()) stage_ = brief_ ? Stage::planting : Stage::awaiting_top;
-  return {.more = more || stage_ == Stage::planting};
+  if (!buckets_->complete()) return {.more = more};
+  stage_ = brief_ ? Stage::planting : Stage::awaiting_top;
+  if (domain_.size() > 0) remote_.emplace(rules_, publication_.emplace(domain_, own_summaries()), workspace_);
+  return {.more = true};
+}
+
+// The turns are short, since the whole pool may wait for this server to pass summaries on.
+ForcePass::Output Pass::await_top() {
+  Output output;
+  if (!remote_) return output;
+  const auto needs_top = [](const RemoteCells::Received& one) { return kind_of(one.bytes) == Message::request; };
+  if (!std::exchange(has_asked_early_, true)) {
+    remote_->ask_early(domain_, own_summaries(), output.cell_messages);
+  } else {
+    const auto ready = std::stable_partition(cell_messages_.begin(), cell_messages_.end(), needs_top);
+    const auto kept = static_cast<size_t>(ready - cell_messages_.begin());
+    for (size_t bytes = 0; cell_messages_.size() > kept && bytes < turn(kBytesCodedInTurn); cell_messages_.pop_back()) {
+      const size_t answers = output.cell_messages.size();
+      remote_->receive({&cell_messages_.back(), 1}, output.cell_messages);
+      bytes += (output.cell_messages.size() > answers ? output.cell_messages.back().bytes : cell_messages_.back().bytes)
+                   .size();
+    }
+  }
+  output.more = !std::ranges::all_of(cell_messages_, needs_top);
+  return output;
 }
 
 std::vector<Summary> Pass::own_summaries() const {
@@ -125,8 +151,7 @@ std::vector<Summary> Pass::own_summaries() const {
 
 Bytes Pass::summaries() const {
   DW_CHECK(stage_ == Stage::awaiting_top);
-  if (domain_.size() == 0) return encode_summaries({}, domain_.self());
-  return encode_summaries(choose_summaries(domain_, TopTree(own_summaries())), domain_.self());
+  return encode_summaries(publication_ ? publication_->summaries() : std::vector<Summary>(), domain_.self());
 }
 
 std::vector<GridBox> Pass::boxes(size_t i) const {
@@ -160,9 +185,9 @@ ForcePass::Output Pass::plant_top_tree() {
   for (uint32_t branch_node = 0; branch_node < branch_nodes.size(); ++branch_node) {
     if (branch_nodes[branch_node].cell.owner == 0) own_branch_nodes.push_back(branch_node);
   }
-  top_.emplace(branch_nodes);
+  top_ = std::make_shared<TopTree>(branch_nodes);
   if (top_->count() != count_) throw DataError("the tree holds {} particles in place of {}", top_->count(), count_);
-  remote_.emplace(rules_, *top_, workspace_).foresee(own_branch_nodes, brief_ ? kToleranceOfAGuest : 1);
+  remote_->foresee(top_, own_branch_nodes, brief_ ? kToleranceOfAGuest : 1);
   // The staged particles are all in leaves by now.
   static_assert(sizeof(Force) == sizeof(Staged));
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());

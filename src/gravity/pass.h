@@ -46,6 +46,7 @@ class Pass : public ForcePass {
  private:
   Output sort();
   Output build();
+  Output await_top();
   Output plant_top_tree();
   Output walk();
   Output serve();
@@ -66,12 +67,14 @@ class Pass : public ForcePass {
   std::vector<RemoteCells::Received> borders_;
   std::vector<RemoteCells::Received> cell_messages_;
   size_t message_bytes_ = 0;
+  bool has_asked_early_ = false;
 
   std::optional<Buckets> buckets_;
 
   std::span<Force> forces_;
   // A server with no particles has none of these.
-  std::optional<TopTree> top_;
+  std::optional<Publication> publication_;
+  std::shared_ptr<const TopTree> top_;
   std::optional<RemoteCells> remote_;
   std::optional<WorkQueue> work_queue_;
   std::optional<Delegations> delegations_;

@@ -3,6 +3,7 @@
 
 #include <tbb/enumerable_thread_specific.h>
 
+#include "gravity/exchange/cell_selector.h"
 #include "gravity/tree/kd_tree.h"
 #include "gravity/tree/key_runs.h"
 #include "gravity/walk/walk.h"
@@ -45,6 +46,9 @@ struct Workspace {
   std::array<bool, 2> in_use{};
   size_t current = 0;
   SortMemory sort;
+  // Hints for the next pass's early requests. Nothing below the branch nodes of that tree may be read.
+  std::shared_ptr<const TopTree> last_top;
+  std::vector<Target> last_lanes;
   tbb::enumerable_thread_specific<PerThread> threads{[this] { return PerThread(&arenas[current]); }};
 };
 

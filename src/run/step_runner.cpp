@@ -227,7 +227,8 @@ void StepRunner::run(Job job) {
   DW_CHECK(!is_computing_);
   is_computing_ = true;
   context_.meter.charge_wait(awaited_);
-  replicator_.busy();
+  // The top is taken as soon as it has come, so a job before that only fills a wait.
+  task_ && task_->awaits_summaries() ? replicator_.idle() : replicator_.busy();
   context_.host.set_idle(false);
   warmer_.set_idle(false);
 

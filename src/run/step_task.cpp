@@ -190,6 +190,7 @@ std::optional<Job> StepTask::build() {
 
 void StepTask::publish(std::optional<TreeSummary> tree) {
   context_.gauge.publish_tree();
+  has_published_tree_ = tree.has_value();
   pb::MemberSummary summary;
   pb::DomainState& state = *summary.mutable_state();
   state.set_server(context_.self);
@@ -208,13 +209,13 @@ void StepTask::publish(std::optional<TreeSummary> tree) {
 }
 
 std::optional<Job> StepTask::forward() {
-  if (!summaries_->group_has_written()) return std::nullopt;
+  if (!summaries_->group_has_written()) return exchange_cells_early();
   return summaries_->forward([this] { stage_ = Stage::await_top; });
 }
 
 std::optional<Job> StepTask::await_top() {
   std::optional<SummaryExchange::Result> result = summaries_->collect();
-  if (!result) return std::nullopt;
+  if (!result) return exchange_cells_early();
   if (std::exchange(own_black_holes_, std::nullopt)) {
     census_ = result->distribution.black_holes();
     round_ = round_.next();
@@ -236,6 +237,20 @@ std::optional<Job> StepTask::await_top() {
     stage_ = Stage::migrate;
   }
   return next_job();
+}
+
+std::optional<Job> StepTask::exchange_cells_early() {
+  CellMessages& messages = context_.inboxes[round_].cell_messages;
+  if (!has_published_tree_ || (!pass_has_work_ && messages.empty())) return std::nullopt;
+  return make_job(
+      "tree",
+      [&domain = context_.domain, messages = std::exchange(messages, {})]() mutable {
+        return domain.advance_pass(std::move(messages)).output;
+      },
+      [this](ForcePass::Output output) {
+        send_cell_messages(context_, round_, std::move(output.cell_messages));
+        pass_has_work_ = output.more;
+      });
 }
 
 std::optional<Job> StepTask::walk() {

@@ -30,7 +30,7 @@ class StepTask {
     migrate,    // Waits for the migrants of the servers near it, and takes them in.
     build,      // Builds its part of the tree, and sends the summaries to its group.
     forward,    // Waits for its group's summaries, and passes them on to the other groups.
-    await_top,  // Waits for the summaries of the other groups.
+    await_top,  // Waits for the summaries of the other groups. In both, it exchanges cells with those that wait too.
     walk,       // Computes the forces, fetching cells from other workers and serving its own.
     kick,       // Kicks, drifts the second half, and makes the records.
     done,
@@ -46,6 +46,7 @@ class StepTask {
   std::optional<Job> build_early();
 
   Stage stage() const { return stage_; }
+  bool awaits_summaries() const { return stage_ == Stage::forward || stage_ == Stage::await_top; }
   // The phase to charge while it has no job.
   const char* awaited() const;
   double cost_so_far() const { return cost_; }
@@ -72,6 +73,7 @@ class StepTask {
   void publish(std::optional<TreeSummary> tree);
   std::optional<Job> forward();
   std::optional<Job> await_top();
+  std::optional<Job> exchange_cells_early();
   std::optional<Job> walk();
   Job kick();
 
@@ -91,9 +93,10 @@ class StepTask {
   std::optional<Forecast> forecast_;
   std::optional<MigrantExchange> migrants_;
   std::optional<SummaryExchange> summaries_;
-  std::vector<uint64_t> counts_;  // Of the particles in each owned slice.
-  std::optional<TopOfTree> top_;  // Until the force pass has it.
-  bool pass_has_work_ = false;    // It can go on without a further message.
+  std::vector<uint64_t> counts_;     // Of the particles in each owned slice.
+  std::optional<TopOfTree> top_;     // Until the force pass has it.
+  bool pass_has_work_ = false;       // It can go on without a further message.
+  bool has_published_tree_ = false;  // In this round.
   bool is_planted_ = false;
   enum class EarlyBuild { not_begun, under_way, done } early_build_ = EarlyBuild::not_begun;
   double pass_cost_ = 0;

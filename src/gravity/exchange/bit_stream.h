@@ -154,7 +154,7 @@ class BitReader {
 };
 
 // Every message starts with what it is.
-enum class Message : uint8_t { border, summaries, targets, request, reply, audit };
+enum class Message : uint8_t { border, summaries, targets, request, reply, audit, early_request };
 
 inline BitWriter start_message(Message kind) {
   BitWriter writer;

@@ -74,6 +74,18 @@ class ToleranceGuess {
   double pulls_ = 0;
 };
 
+void guess_tolerances(const Rules& rules, const TopTree& tree, std::span<const Cell* const> cells,
+                      std::span<Target> targets) {
+  const Rules walk_rules = rules.for_tree(tree.cell(TopTree::kRoot), tree.count());
+  tbb::parallel_for(tbb::blocked_range<size_t>(0, targets.size(), 64), [&](const auto& run) {
+    for (size_t i = run.begin(); i < run.end(); ++i) {
+      // A lane may stand for many servers, which would all send the same request if it were misjudged.
+      const bool roughly = targets[i].kind != Target::Kind::lane;
+      targets[i].tolerance = kToleranceMargin * ToleranceGuess(walk_rules, tree, *cells[i], roughly).value();
+    }
+  });
+}
+
 }  // namespace
 
 void Target::put(BitWriter& writer) const {
@@ -127,14 +139,18 @@ std::vector<Target> describe_targets(const Rules& rules, const TopTree& tree, st
     targets.push_back({kind, cell.centre, cell.radius, node.quantized_box, 0});
     cells.push_back(&cell);
   }
-  const Rules walk_rules = rules.for_tree(tree.cell(TopTree::kRoot), tree.count());
-  tbb::parallel_for(tbb::blocked_range<size_t>(0, targets.size(), 64), [&](const auto& run) {
-    for (size_t i = run.begin(); i < run.end(); ++i) {
-      // A lane may stand for many servers, which would all send the same request if it were misjudged.
-      const bool roughly = targets[i].kind != Target::Kind::lane;
-      targets[i].tolerance = kToleranceMargin * ToleranceGuess(walk_rules, tree, *cells[i], roughly).value();
-    }
-  });
+  guess_tolerances(rules, tree, cells, targets);
+  return targets;
+}
+
+std::vector<Target> describe_buckets(const Rules& rules, const TopTree& field, std::span<const Summary> buckets) {
+  std::vector<Target> targets;
+  std::vector<const Cell*> cells;
+  for (const Summary& bucket : buckets) {
+    targets.push_back({Target::Kind::bucket, bucket.cell.centre, bucket.cell.radius, bucket.quantized_box, 0});
+    cells.push_back(&bucket.cell);
+  }
+  guess_tolerances(rules, field, cells, targets);
   return targets;
 }
 

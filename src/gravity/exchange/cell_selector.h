@@ -35,6 +35,9 @@ std::vector<Target> decode_targets(ByteView bytes);  // Throws DataError.
 std::vector<Target> describe_targets(const Rules& rules, const TopTree& tree, std::span<const uint32_t> branch_nodes,
                                      uint64_t region_size);
 
+// Describes the walk for new buckets, in the field of a tree that may be a little older.
+std::vector<Target> describe_buckets(const Rules& rules, const TopTree& field, std::span<const Summary> buckets);
+
 // How many of these branch nodes, in rising order, a node holds.
 size_t branch_nodes_within(const TopTree::Node& node, std::span<const uint32_t> branch_nodes);
 

@@ -20,14 +20,14 @@ class Publisher {
     for (size_t i = 0; i < borders.size(); i += servers_per_landmark_) landmarks_.push_back(position_of(borders[i]));
   }
 
-  void add(uint32_t index, std::vector<Summary>& summaries) const {
+  void add(uint32_t index, std::vector<uint32_t>& nodes) const {
     const TopTree::Node& node = tree_.node(index);
     if (node.children == 0 || (node.count <= domain_.size() / kSummariesPerServer && domain_.contains(node.name) &&
                                !draws_a_crowd(tree_.cell(index)))) {
-      return summaries.push_back(tree_.summary(index));
+      return nodes.push_back(index);
     }
-    add(node.children, summaries);
-    add(node.children + 1, summaries);
+    add(node.children, nodes);
+    add(node.children + 1, nodes);
   }
 
  private:
@@ -47,9 +47,14 @@ class Publisher {
 
 }  // namespace
 
-std::vector<Summary> choose_summaries(const Domain& domain, const TopTree& own_tree) {
+Publication::Publication(const Domain& domain, std::span<const Summary> buckets) : tree(buckets) {
+  Publisher(domain, tree).add(TopTree::kRoot, nodes);
+}
+
+std::vector<Summary> Publication::summaries() const {
   std::vector<Summary> summaries;
-  Publisher(domain, own_tree).add(TopTree::kRoot, summaries);
+  summaries.reserve(nodes.size());
+  for (const uint32_t node : nodes) summaries.push_back(tree.summary(node));
   return summaries;
 }
 

@@ -9,7 +9,13 @@
 
 namespace driftwell::fmm {
 
-// From a tree of this server's buckets alone. The result covers them all.
-std::vector<Summary> choose_summaries(const Domain& domain, const TopTree& own_tree);
+// Its nodes cover all of the buckets, of which there must be one at least.
+struct Publication {
+  Publication(const Domain& domain, std::span<const Summary> buckets);
+  std::vector<Summary> summaries() const;
+
+  TopTree tree;  // Of this server's buckets alone. From `nodes` down, it is a part of the global tree.
+  std::vector<uint32_t> nodes;
+};
 
 }  // namespace driftwell::fmm

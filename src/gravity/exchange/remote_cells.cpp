@@ -12,17 +12,42 @@ namespace {
 constexpr int kLevelBits = 4;
 constexpr int kMaxLevels = (1 << kLevelBits) - 1;
 constexpr size_t kMaxParts = 32;
+constexpr size_t kMinSubtreeBytes = 4;
+// A node of the last top that reaches over more ranges than this was not expected to be opened.
+constexpr size_t kMaxRangesAskedEarly = 16;
 
-// Calls `visit(cell, openers)` for each branch node of the tree that another server keeps, and that someone would open.
+// Calls `visit(index, openers)` for each branch node of the tree that someone would open.
 template <class Visit>
 void for_opened_branch_nodes(const TopTree& top, uint32_t index, CellSelector& cell_selector,
                              CellSelector::Openers parents, const Visit& visit) {
   const CellSelector::Openers openers = cell_selector.openers(top.cell(index), parents);
   if (openers.empty()) return;
   const uint32_t children = top.node(index).children;
-  if (children == 0) return visit(top.cell(index), openers);
+  if (children == 0) return visit(index, openers);
   for_opened_branch_nodes(top, children, cell_selector, openers, visit);
   for_opened_branch_nodes(top, children + 1, cell_selector, openers, visit);
+}
+
+// For each server, the targets that would open one of its branch nodes. `keepers_of(index)` says whose that is.
+template <class Keepers>
+std::map<ServerId, std::vector<Target>> targets_by_keeper(const Rules& rules, const TopTree& top,
+                                                          std::span<const Target> targets, const Keepers& keepers_of) {
+  CellSelector cell_selector(rules, targets);
+  std::map<ServerId, std::vector<bool>> is_near;
+  const auto mark = [&](uint32_t index, CellSelector::Openers openers) {
+    for (const ServerId keeper : keepers_of(index)) {
+      cell_selector.mark(openers, is_near.try_emplace(keeper, targets.size()).first->second);
+    }
+  };
+  for_opened_branch_nodes(top, TopTree::kRoot, cell_selector, cell_selector.everyone(), mark);
+  std::map<ServerId, std::vector<Target>> result;
+  for (const auto& [keeper, near] : is_near) {
+    std::vector<Target>& its_targets = result[keeper];
+    for (size_t i = 0; i < targets.size(); ++i) {
+      if (near[i]) its_targets.push_back(targets[i]);
+    }
+  }
+  return result;
 }
 
 void attach(const Cell& stub, const Cell& whole) {
@@ -39,7 +64,7 @@ void attach(const Cell& stub, const Cell& whole) {
 // One part of a reply: subtrees, as deep as they are asked for or predicted to be opened.
 class PartWriter {
  public:
-  PartWriter(const Rules& rules, const TopTree& top, std::span<const Target> targets)
+  PartWriter(const Rules& rules, const TopTree* top, std::span<const Target> targets)
       : top_(top), cell_selector_(rules, targets) {}
 
   void add(const Cell& cell, int levels) { add(cell, levels, cell_selector_.everyone()); }
@@ -49,7 +74,7 @@ class PartWriter {
 
  private:
   void add(const Cell& cell, int levels, CellSelector::Openers parents) {
-    if (cell.owner != 0) return put_foreign(writer, cell, top_.node_of(cell)->name);
+    if (cell.owner != 0) return put_foreign(writer, cell, top_->node_of(cell)->name);
     if (!cell.is_stub()) cell.is_leaf ? prefetch(std::span(cell.leaf, 1)) : prefetch(std::span(cell.children, 2));
     const CellSelector::Openers openers = cell_selector_.openers(cell, parents);
     if (levels <= 0 && openers.empty()) {
@@ -62,7 +87,7 @@ class PartWriter {
     add(cell.children[1], levels - 1, openers);
   }
 
-  const TopTree& top_;
+  const TopTree* top_;  // Not needed below published nodes.
   CellSelector cell_selector_;
 };
 
@@ -76,25 +101,48 @@ std::span<const Cell* const> cells_of_part(std::span<const Cell* const> cells, s
 
 }  // namespace
 
-RemoteCells::RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace)
-    : rules_(rules), top_(top), workspace_(workspace) {}
+RemoteCells::RemoteCells(const Rules& rules, const Publication& own, Workspace& workspace)
+    : rules_(rules), own_(own), workspace_(workspace) {}
 
-void RemoteCells::foresee(std::span<const uint32_t> own_branch_nodes, float share_of_tolerance) {
-  if (own_branch_nodes.size() == top_.node(TopTree::kRoot).end_branch_node) return;
-  std::vector<Target> targets = describe_targets(rules_, top_, own_branch_nodes, 0);
-  for (Target& target : targets) target.tolerance *= share_of_tolerance;
-  CellSelector cell_selector(rules_, targets);
-  std::map<ServerId, std::vector<bool>> is_near;
-  for_opened_branch_nodes(top_, TopTree::kRoot, cell_selector, cell_selector.everyone(),
-                          [&](const Cell& cell, CellSelector::Openers openers) {
-                            if (cell.owner == 0) return;
-                            want(cell, 1);
-                            cell_selector.mark(openers, is_near.try_emplace(cell.owner, targets.size()).first->second);
-                          });
-  for (const auto& [owner, near] : is_near) {
-    for (size_t i = 0; i < targets.size(); ++i) {
-      if (near[i]) peers_[owner].next.targets.push_back(targets[i]);
-    }
+void RemoteCells::ask_early(const Domain& domain, std::span<const Summary> buckets, std::vector<CellMessage>& out) {
+  if (!workspace_.last_top || domain.contains({})) return;
+  const TopTree& top = *workspace_.last_top;
+  std::vector<Target> targets = describe_buckets(rules_, top, buckets);
+  targets.insert(targets.end(), workspace_.last_lanes.begin(), workspace_.last_lanes.end());
+  const auto present_owners = [&](uint32_t index) {
+    const Prefix& name = top.node(index).name;
+    const size_t first = domain.cuts().range_of(name.first), end = domain.cuts().range_of(name.last()) + 1;
+    std::set<ServerId> owners;
+    for (size_t range = first; range < end && end - first <= kMaxRangesAskedEarly; ++range)
+      owners.insert(domain.owners()[range]);
+    // Each owner of a shared bucket has all of it.
+    if (owners.erase(domain.self()) > 0 && top.node(index).count <= kBucketSize) owners.clear();
+    return owners;
+  };
+  for (auto& [server, near] : targets_by_keeper(rules_, top, targets, present_owners)) {
+    out.push_back({server, encode({.targets = std::move(near)})});
+    peers_[server].owes_early_reply = true;
+  }
+}
+
+void RemoteCells::foresee(std::shared_ptr<const TopTree> top, std::span<const uint32_t> own_branch_nodes,
+                          float share_of_tolerance) {
+  workspace_.last_top = top_ = std::move(top);
+  workspace_.last_lanes.clear();
+  place_early_cells();
+  if (own_branch_nodes.size() == top_->node(TopTree::kRoot).end_branch_node) return;
+  std::vector<Target> targets = describe_targets(rules_, *top_, own_branch_nodes, 0);
+  for (Target& target : targets) {
+    if (target.kind == Target::Kind::lane) workspace_.last_lanes.push_back(target);
+    target.tolerance *= share_of_tolerance;
+  }
+  const auto want_if_lacking = [&](uint32_t index) {
+    const Cell& cell = top_->cell(index);
+    if (cell.is_stub()) want(cell, 1);
+    return std::span(&cell.owner, cell.is_stub() ? 1 : 0);
+  };
+  for (auto& [server, near] : targets_by_keeper(rules_, *top_, targets, want_if_lacking)) {
+    peers_[server].next.targets = std::move(near);
   }
 }
 
@@ -107,20 +155,21 @@ void RemoteCells::want(const Cell& cell, int levels) {
 
 void RemoteCells::send_requests(std::vector<CellMessage>& out) {
   for (auto& [server, peer] : peers_) {
-    if (peer.next.cells.empty() || !peer.awaited.empty()) continue;
-    out.push_back({server, encode(peer.next)});
+    if (peer.next.cells.empty() || !peer.awaited.empty() || peer.owes_early_reply) continue;
+    std::erase_if(peer.next.cells, [](const Cell* cell) { return !cell->is_stub(); });
+    if (!peer.next.cells.empty()) out.push_back({server, encode(peer.next)});
     peer.awaited = std::exchange(peer.next, {}).cells;
   }
 }
 
 Bytes RemoteCells::encode(const Request& request) const {
-  BitWriter writer = start_message(Message::request);
+  BitWriter writer = start_message(request.cells.empty() ? Message::early_request : Message::request);
   writer.put(request.levels, kLevelBits);
   writer.put_number(request.targets.size());
   for (const Target& target : request.targets) target.put(writer);
   writer.put_number(request.cells.size());
   for (const Cell* cell : request.cells) {
-    const TopTree::Node* node = top_.node_of(*cell);
+    const TopTree::Node* node = top_->node_of(*cell);
     writer.put_flag(node != nullptr || cell->by_name);
     if (node != nullptr || cell->by_name) {
       writer.put_name(node != nullptr ? node->name : names_[cell->handle]);
@@ -134,7 +183,8 @@ Bytes RemoteCells::encode(const Request& request) const {
 const Cell& RemoteCells::read_kept_cell(const Peer& peer, BitReader& reader) const {
   const Cell* cell = nullptr;
   if (reader.get_flag()) {
-    cell = top_.find(reader.get_name());
+    const Prefix name = reader.get_name();
+    cell = top_ ? top_->find(name) : nullptr;
   } else if (const uint64_t handle = reader.get_number(); handle < peer.lent.size()) {
     cell = peer.lent[handle];
   }
@@ -142,23 +192,37 @@ const Cell& RemoteCells::read_kept_cell(const Peer& peer, BitReader& reader) con
   return *cell;
 }
 
+std::vector<const Cell*> RemoteCells::choose_published(std::span<const Target> targets, BitWriter& heading) const {
+  CellSelector cell_selector(rules_, targets);
+  std::vector<const Cell*> cells;
+  for (const uint32_t node : own_.nodes) {
+    const Cell& cell = own_.tree.cell(node);
+    if (!cell_selector.openers(cell, cell_selector.everyone()).empty()) cells.push_back(&cell);
+  }
+  heading.put_number(cells.size());
+  for (const Cell* cell : cells) heading.put_name(own_.tree.node_of(*cell)->name);
+  return cells;
+}
+
 Bytes RemoteCells::answer(Peer& peer, ByteView request) const {
-  BitReader reader = open_message(request, Message::request);
+  const bool is_early = kind_of(request) == Message::early_request;
+  BitReader reader = open_message(request, is_early ? Message::early_request : Message::request);
   const auto levels = static_cast<int>(reader.get(kLevelBits));
   std::vector<Target> targets(reader.get_count());
   for (Target& target : targets) target = Target::get(reader);
   std::vector<const Cell*> cells(reader.get_count());
   for (const Cell*& cell : cells) cell = &read_kept_cell(peer, reader);
+  BitWriter heading = start_message(Message::reply);
+  if (is_early) cells = choose_published(targets, heading);
 
   std::vector<Bytes> parts(part_count(cells.size()));
   std::vector<std::vector<const Cell*>> lent(parts.size());
   deal(parts.size(), [&](size_t i) {
-    PartWriter part(rules_, top_, targets);
+    PartWriter part(rules_, top_.get(), targets);
     for (const Cell* cell : cells_of_part(cells, i)) part.add(*cell, levels);
     parts[i] = part.writer.take();
     lent[i] = std::move(part.lent);
   });
-  BitWriter heading = start_message(Message::reply);
   size_t size = 0;
   for (size_t i = 0; i < parts.size(); ++i) {
     heading.put_number(peer.lent.size());
@@ -174,7 +238,15 @@ Bytes RemoteCells::answer(Peer& peer, ByteView request) const {
 
 void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
   BitReader heading = open_message(reply, Message::reply);
-  const std::vector<const Cell*> cells = std::exchange(peer.awaited, {});
+  std::vector<const Cell*> cells = std::exchange(peer.awaited, {});
+  const bool is_early = std::exchange(peer.owes_early_reply, false);
+  if (is_early) {
+    peer.unplaced.resize(heading.get_count(kMinSubtreeBytes));
+    for (auto& [name, cell] : peer.unplaced) {
+      name = heading.get_name();
+      cells.push_back(&cell);
+    }
+  }
   std::vector<uint32_t> first_handles;
   std::vector<size_t> sizes;
   for (size_t i = 0; i < part_count(cells.size()); ++i) {
@@ -192,9 +264,18 @@ void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {
     for (const Cell* stub : cells_of_part(cells, i)) {
       Cell whole;
       subtrees.get(&whole);
-      attach(*stub, whole);
+      is_early ? void(const_cast<Cell&>(*stub) = whole) : attach(*stub, whole);
     }
   });
+}
+
+// A node is left out if the top has a coarser one in its place, or if it is a bucket that came from its other owner.
+void RemoteCells::place_early_cells() {
+  for (auto& [server, peer] : peers_) {
+    for (const auto& [name, whole] : std::exchange(peer.unplaced, {})) {
+      if (const Cell* stub = top_->find(name); stub != nullptr && stub->is_stub()) attach(*stub, whole);
+    }
+  }
 }
 
 void RemoteCells::receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out) {
@@ -209,7 +290,7 @@ void RemoteCells::receive(std::span<const Received> cell_messages, std::vector<C
   deal(cell_messages.size(), [&](size_t i) {
     const Received& cell_message = cell_messages[i];
     Peer& peer = peers_.at(cell_message.from);
-    if (kind_of(cell_message.bytes) == Message::request) {
+    if (kind_of(cell_message.bytes) != Message::reply) {
       answers[i] = answer(peer, cell_message.bytes);
     } else {
       fill_in(cell_message.from, peer, cell_message.bytes);
@@ -218,6 +299,7 @@ void RemoteCells::receive(std::span<const Received> cell_messages, std::vector<C
   for (size_t i = 0; i < cell_messages.size(); ++i) {
     if (!answers[i].empty()) out.push_back({cell_messages[i].from, std::move(answers[i])});
   }
+  if (top_) place_early_cells();
 }
 
 }  // namespace driftwell::fmm

@@ -4,15 +4,21 @@
 // will open. A stub is a cell without what lies below it. Stubs that the walk still has to open are asked for in small
 // follow-ups. One request to a peer is open at a time. A node of the top tree is asked for by its name, and a lower
 // cell by the handle under which its owner sent it.
+//
+// From its second pass on, a server sends those first requests *early*, before the top of the tree is known. It goes
+// by the top of its last pass and names no cells, and the peer answers from the nodes that it has published. So most
+// bytes travel while both wait for the slowest server. The true top then shows what is still to be asked for.
 #pragma once
 
 #include <tbb/concurrent_vector.h>
 
 #include <map>
+#include <memory>
 #include <unordered_set>
 #include <vector>
 
 #include "gravity/exchange/cell_selector.h"
+#include "gravity/exchange/publish.h"
 #include "gravity/workspace.h"
 
 namespace driftwell::fmm {
@@ -25,15 +31,17 @@ class RemoteCells {
     Bytes bytes;
   };
 
-  RemoteCells(const Rules& rules, const TopTree& top, Workspace& workspace);
+  RemoteCells(const Rules& rules, const Publication& own, Workspace& workspace);
 
-  // Asks for what the walk for these branch nodes of the top tree is likely to need, if it has this share
-  // of the predicted tolerance. A lower share costs bytes, and saves follow-ups.
-  void foresee(std::span<const uint32_t> own_branch_nodes, float share_of_tolerance);
+  void ask_early(const Domain& domain, std::span<const Summary> buckets, std::vector<CellMessage>& out);
+  // Takes the top of the tree. Asks for what the walk for these of its branch nodes is likely to lack, if it has this
+  // share of the predicted tolerance. A lower share costs bytes, and saves follow-ups.
+  void foresee(std::shared_ptr<const TopTree> top, std::span<const uint32_t> own_branch_nodes,
+               float share_of_tolerance);
   // Asks for a stub, and this many levels below it.
   void want(const Cell& cell, int levels);
 
-  // Answers requests, and fills in the cells that replies bring.
+  // Answers requests, and fills in the cells that replies bring. Until `foresee`, requests must be early ones.
   void receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out);
   void send_requests(std::vector<CellMessage>& out);
   Bytes answer_guest(uint64_t guest, ByteView request) { return answer(guests_[guest], request); }
@@ -47,18 +55,23 @@ class RemoteCells {
   struct Peer {
     Request next;
     std::vector<const Cell*> awaited;
+    bool owes_early_reply = false;
+    std::vector<std::pair<Prefix, Cell>> unplaced;  // What that has brought, until the top is known.
 
     std::vector<const Cell*> lent;  // The stubs sent to it, by handle.
   };
 
   Bytes encode(const Request& request) const;
   const Cell& read_kept_cell(const Peer& peer, BitReader& reader) const;
+  std::vector<const Cell*> choose_published(std::span<const Target> targets, BitWriter& heading) const;
   Bytes answer(Peer& peer, ByteView request) const;
 
   void fill_in(ServerId from, Peer& peer, ByteView reply);
+  void place_early_cells();
 
   const Rules& rules_;
-  const TopTree& top_;
+  const Publication& own_;
+  std::shared_ptr<const TopTree> top_;  // Null until `foresee`.
   Workspace& workspace_;
   std::map<ServerId, Peer> peers_;
   std::map<uint64_t, Peer> guests_;
