@@ -9,8 +9,10 @@
 #include "balance/balancer.h"
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/config_size.h"
+#include "cluster/catalog/deletions.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/catalog/submitters.h"
 #include "cluster/consensus/revocations.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
@@ -71,6 +73,8 @@ pb::Run settings_of(const pb::Run& run) {
   settings.set_audit_share(run.audit_share());
   settings.set_balance_mode(run.balance_mode());
   settings.set_share(run.share());
+  settings.set_suite(run.suite());
+  settings.set_submitter(run.submitter());
   *settings.mutable_labels() = run.labels();
   settings.set_parent(run.parent());
   if (run.has_parent_tally()) *settings.mutable_parent_tally() = run.parent_tally();
@@ -111,6 +115,7 @@ class Rules {
         signatures_(signatures),
         old_records_(records_in(committed, signatures)),
         old_runs_(ends_of_use(committed)),
+        old_deletions_(committed, signatures),
         allows_unsigned_(committed.members().empty() ? signatures.has_unsigned_past() : !committed.is_checked()) {}
 
   void check_identity(const Config& next) const {
@@ -148,10 +153,14 @@ class Rules {
 
   void check_runs(const Config& next) const {
     const std::map<RunId, Step> in_use = ends_of_use(next);
+    const Deletions deletions(next, signatures_);
     std::set<RunId> earlier;
+    std::set<uint64_t> numbers;
     for (const pb::Run& run : next.runs()) {
-      require(run.id() != 0 && !earlier.contains(run.id()), "run {:?} has no ID of its own", run.name());
-      check_run(run, in_use.contains(run.id()));
+      require(run.id() != 0 && !run.has_block() && !earlier.contains(run.id()), "run {:?} has no ID of its own",
+              run.name());
+      const bool is_as_committed = !allows_unsigned_ && !run.hidden() && find_run(old_, run.id()) == &run;
+      if (!is_as_committed) check_run(run, in_use.contains(run.id()));
       if (!in_use.contains(run.id())) check_unused_run(run, next);
       // The leader ends a replay whose run has gone.
       const pb::Run* replayed = run.has_replay() ? find_run(next, run.replay().run()) : nullptr;
@@ -159,12 +168,18 @@ class Rules {
       if (in_use.contains(run.id()) && run.parent() != 0) {
         require(earlier.contains(run.parent()), "the parent of run {:?} is missing", run.name());
       }
-      require(run.hidden() || !next.deletions().contains(run.id()), "the deleted run {:?} is back", run.name());
+      const bool was_deleted = next.deletions().contains(run.id()) || deletions.include(run);
+      require(run.hidden() || !was_deleted, "the deleted run {:?} is back", run.name());
+      require(!run.has_submission() || run.number() == 0 || numbers.insert(run.number()).second,
+              "run {:?} has no number of its own", run.name());
+      require(!run.has_submission() || !may_be_forgotten(run, run.submission()), "run {:?} {}", run.name(),
+              kSubmittedBeforeADeletion);
       earlier.insert(run.id());
     }
     check_order(next);
-    check_deletions(next);
-    check_recoverable_runs(next);
+    require(deletions.follow(old_deletions_), "it forgets that some runs are deleted");
+    check_deletions(next, deletions);
+    check_recoverable_runs(next, deletions);
   }
 
   // `is_in_use` is false for a replay, and for what is left of a run or a replay that has gone.
@@ -292,6 +307,12 @@ class Rules {
     return order;
   }
 
+  pb::Command read_order_about(const pb::Run* run, const Request& request) const {
+    Order order = read_order(request);
+    require(!run || may_change(order.submitter(), *run), "a submitter has changed another's run");
+    return std::move(order.command);
+  }
+
   bool is_committed(const Request& request) const {
     const auto is_it = [&](const Request& known) { return known.authorization() == request.authorization(); };
     const auto is_in_entry = [&](const auto& entry) { return is_it(entry.second); };
@@ -307,16 +328,18 @@ class Rules {
   const pb::Run* check_unchanged(const pb::Run& run) const {
     const pb::Run* old = old_runs_.contains(run.id()) && !allows_unsigned_ ? find_run(old_, run.id()) : nullptr;
     require(!old || (!run.has_replay() && are_equal(settings_of(run), settings_of(*old)) &&
-                     are_equal(run.submission(), old->submission())),
+                     are_equal(run.submission(), old->submission()) && run.number() == old->number()),
             "the settings of run {:?} have changed", run.name());
     return old;
   }
 
   // Checks the run against its submission, and returns the run that was submitted.
   pb::Run submitted_as(const pb::Run& run) const {
-    const pb::Command command = read_order(run.submission()).command;
+    const Order order = read_order(run.submission());
+    const pb::Command& command = order.command;
     pb::Run submitted = command.submit().run();
     // The leader fills these in.
+    assign_to(order.submitter(), submitted);
     if (submitted.name().empty() && flaw_of_name(run.name()).empty()) submitted.set_name(run.name());
     if (submitted.model().empty() && !submitted.has_initial()) *submitted.mutable_initial() = run.initial();
     submitted.set_replaces(command.submit().replace() ? command.run() : 0);
@@ -337,7 +360,7 @@ class Rules {
   void check_later_orders(const pb::Run& run, pb::Run first, const pb::Run* old) const {
     if (run.hidden() && !is_recoverable(run)) return;
     if (run.has_state_order()) {
-      const pb::Command command = read_order(run.state_order()).command;
+      const pb::Command command = read_order_about(&run, run.state_order());
       const bool is_replaced = is_replacement_of(command, run.id());
       require(is_replaced || (command.has_set_state() && is_about(command, run.id())),
               "no operator has set the state of run {:?}", run.name());
@@ -345,7 +368,7 @@ class Rules {
     }
     if (first.state() == pb::Run::RUNNING && may_be_paused_by_recheck(run)) first.set_state(pb::Run::PAUSED);
     if (run.has_last_step_order()) {
-      const pb::Command command = read_order(run.last_step_order()).command;
+      const pb::Command command = read_order_about(&run, run.last_step_order());
       require(command.has_set_last_step() && is_about(command, run.id()),
               "no operator has set the last step of run {:?}", run.name());
       first.set_last_step(command.set_last_step());
@@ -371,26 +394,35 @@ class Rules {
   // The order decides which run is meant by a query or a command that names none.
   void check_order(const Config& next) const {
     if (allows_unsigned_) return;
-    ptrdiff_t last_place = 0;
+    std::unordered_map<RunId, int> places;
+    for (int place = 0; place < old_.runs_size(); ++place) places[old_.runs(place).id()] = place;
+    int last_place = 0;
     for (const pb::Run& run : next.runs()) {
       if (run.hidden()) continue;
-      const ptrdiff_t place = std::ranges::find(old_.runs(), run.id(), &pb::Run::id) - old_.runs().begin();
-      const pb::Run* old = place < old_.runs_size() ? &old_.runs(static_cast<int>(place)) : nullptr;
+      const int place = places.contains(run.id()) ? places.at(run.id()) : old_.runs_size();
+      const pb::Run* old = place < old_.runs_size() ? &old_.runs(place) : nullptr;
       const bool is_new = !old || (old->hidden() && !is_recoverable(*old));
       require(is_new || place >= last_place, "run {:?} is out of order", run.name());
       last_place = is_new ? old_.runs_size() : place;
     }
   }
 
+  bool may_be_forgotten(const pb::Run& run, const Request& submission) const {
+    return !find_run(old_, run.id()) && serial_of(submission) <= old_deletions_.submitted_until(run.submitter());
+  }
+
   // A replacement deletes its run once it has computed a step. Nobody signs that step, but the operator's orders show
   // whether there may have been one, and whether the operator has thought better of it since.
   bool may_have_replaced(const Request& submission, const Config& next) const {
     const Order order = read_order(submission);
-    const pb::Run& submitted = order.command.submit().run();
+    pb::Run submitted = order.command.submit().run();
+    assign_to(order.submitter(), submitted);
     const pb::Run* replaced = find_run(old_, order.command.run());
     if (replaced && serial_of(replaced->state_order()) > order.serial) return false;
-    if (old_.deletions().contains(submitted.id())) return false;
-    if (next.deletions().contains(submitted.id())) return true;
+    if (old_.deletions().contains(submitted.id()) || may_be_forgotten(submitted, submission)) return false;
+    if (const Request* deletion = find_in(next.deletions(), submitted.id())) {
+      return may_change(signatures_.read_order(*deletion).submitter(), submitted);
+    }
     const pb::Run* run = find_run(next, submitted.id());
     if (!run || run->hidden()) return false;
     if (!run->has_last_step() || run->last_step() > run->first_step()) return true;
@@ -412,10 +444,12 @@ class Rules {
   }
 
   // Nothing that cannot be undone happens to a run on a leader's word, and only the operator undoes a replacement.
-  void check_recoverable_runs(const Config& next) const {
+  void check_recoverable_runs(const Config& next, const Deletions& deletions) const {
     for (const auto& [id, deletion] : old_.deletions()) {
       const Request* now = find_in(next.deletions(), id);
       const pb::Run* run = find_run(next, id);
+      const pb::Run* old = find_run(old_, id);
+      if (!run && !now && (deletions.sum_up(old_deletions_, id) || (old && deletions.include(*old)))) continue;
       const bool is_withdrawn = run && !run->hidden() && serial_of(run->state_order()) > serial_of(deletion);
       require(is_recoverable_in(old_, id) ? now || is_withdrawn : now && !is_recoverable_in(next, id),
               "it forgets that run {} is deleted", run_id_text(id));
@@ -433,10 +467,10 @@ class Rules {
     }
   }
 
-  void check_deletions(const Config& next) const {
+  void check_deletions(const Config& next, const Deletions& deletions) const {
     for (const auto& [id, request] : next.deletions()) {
       if (const Request* old = find_in(old_.deletions(), id); old && are_equal(*old, request)) continue;
-      const pb::Command command = read_order(request).command;
+      const pb::Command command = read_order_about(find_run(find_run(old_, id) ? old_ : next, id), request);
       const bool is_replaced = is_replacement_of(command, id) && may_have_replaced(request, next);
       require(is_replaced || (command.has_delete_run() && command.run() == id), "no operator has deleted run {}",
               run_id_text(id));
@@ -444,6 +478,7 @@ class Rules {
     for (const pb::Run& old : old_.runs()) {
       const pb::Run* run = find_run(next, old.id());
       if (old.hidden() || (run && !run->hidden()) || next.deletions().contains(old.id()) || allows_unsigned_) continue;
+      if (!run && deletions.include(old)) continue;
       const auto is_unsigned_replacement = [&](const pb::Run& other) {
         return !other.hidden() && !other.has_submission() && other.replaces() == old.id();
       };
@@ -486,6 +521,7 @@ class Rules {
   Signatures& signatures_;
   const AccessRecords old_records_;
   const std::map<RunId, Step> old_runs_;  // Those that are in use.
+  const Deletions old_deletions_;
   // A version without signatures may have changed anything since the committed configuration.
   const bool allows_unsigned_;
 };
