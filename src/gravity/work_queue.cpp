@@ -19,7 +19,15 @@ WorkQueue::WorkQueue(const Rules& rules, const TopTree& top, std::vector<uint32_
             [this](const Cell& cell) { return branch_nodes_within(*top_.node_of(cell), own_branch_nodes_) > 0; },
             workspace.observer},
       is_aside_(own_branch_nodes_.size()),
+      goes_first_(own_branch_nodes_.size()),
       costs_(own_branch_nodes_.size()) {
+  const std::set<Prefix> refined = std::exchange(workspace.refined_buckets, {});
+  for (uint32_t bucket = 0; bucket < goes_first_.size(); ++bucket) {
+    const Prefix& name = name_of(bucket);
+    const auto next = refined.lower_bound(name);
+    goes_first_[bucket] =
+        (next != refined.end() && name.contains(*next)) || (next != refined.begin() && std::prev(next)->contains(name));
+  }
   add(root_job(top.cell(TopTree::kRoot)));
 }
 
@@ -78,8 +86,9 @@ std::vector<WorkQueue::Task> WorkQueue::take_batch(size_t particles) {
   std::vector<Task>& from = upper_.empty() ? ready_ : upper_;
   if (upper_.empty()) {
     // Along the curve, neighbours find each other's sources in the cache.
-    std::stable_sort(ready_.begin() + in_order_, ready_.end(),
-                     [](const Task& a, const Task& b) { return a.bucket > b.bucket; });
+    std::stable_sort(ready_.begin() + in_order_, ready_.end(), [&](const Task& a, const Task& b) {
+      return std::pair(!goes_first_[a.bucket], a.bucket) > std::pair(!goes_first_[b.bucket], b.bucket);
+    });
   }
   std::vector<Task> batch;
   for (size_t taken = 0; !from.empty() && (taken < particles || batch.size() < thread_count()); from.pop_back()) {
@@ -105,6 +114,7 @@ void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
   for (StalledJob& stalled : result.stalled) {
     // A first miss is a near miss. Each further one shows the prediction to be more wrong.
     const auto stalls = stalled.is_refining ? 1 : task.stalls + 1;
+    if (stalled.is_refining) workspace_.refined_buckets.insert(name_of(task.bucket));
     for (const Cell* cell : stalled.missing) remote.want(*cell, 2 * stalls);
     stalled_.push_back({std::move(stalled.job), task.bucket, stalls, std::move(stalled.missing)});
   }

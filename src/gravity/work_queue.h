@@ -1,5 +1,6 @@
 // The jobs of one server's walk. Those above the buckets go first, since they show what is missing. Those that waited
-// for remote cells come next, since they may need more. The interior of the domain fills the time in between.
+// for remote cells come next, since they may need more, and then those that did so in the last pass. The rest of the
+// domain fills the time in between.
 #pragma once
 
 #include <numeric>
@@ -46,6 +47,7 @@ class WorkQueue {
   JobResult run(const Task& task) const;
   void file(const Task& task, JobResult result, RemoteCells& remote);
   void add(Job job);
+  const Prefix& name_of(uint32_t bucket) const { return top_.branch_node(own_branch_nodes_[bucket]).name; }
 
   const TopTree& top_;
   Workspace& workspace_;
@@ -56,7 +58,8 @@ class WorkQueue {
   size_t in_order_ = 0;      // How many of those have been sorted.
   std::vector<Task> stalled_;
   std::vector<Task> aside_;
-  std::vector<bool> is_aside_;  // For each bucket.
+  std::vector<bool> is_aside_;  // These three are for each bucket.
+  std::vector<bool> goes_first_;
   std::vector<double> costs_;
   std::vector<uint32_t> doubtful_;
 };

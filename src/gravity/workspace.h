@@ -3,6 +3,9 @@
 
 #include <tbb/enumerable_thread_specific.h>
 
+#include <memory>
+#include <set>
+
 #include "gravity/exchange/cell_selector.h"
 #include "gravity/tree/kd_tree.h"
 #include "gravity/tree/key_runs.h"
@@ -49,6 +52,7 @@ struct Workspace {
   // Hints for the next pass's early requests. Nothing below the branch nodes of that tree may be read.
   std::shared_ptr<const TopTree> last_top;
   std::vector<Target> last_lanes;
+  std::set<Prefix> refined_buckets;  // Those of the last pass in which a leaf's own walk had to wait for cells.
   tbb::enumerable_thread_specific<PerThread> threads{[this] { return PerThread(&arenas[current]); }};
 };
 
