@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "gravity/tree/leaf.h"
-#include "world/vectorized.h"
-
 namespace driftwell::fmm {
 
 // Finds the new key runs, and where the latecomers go among the sorted particles.
@@ -54,9 +51,12 @@ Admission::Admission(const Domain& domain, std::span<const Latecomers> latecomer
   for (const Latecomers& some : latecomers) {
     const uint32_t first = domain.first_slot(some.i) + some.place;
     const uint32_t place = first - static_cast<uint32_t>(slots.size());
-    if (among_slots_.empty() || among_slots_.back().place != place) among_slots_.push_back({place, 0});
-    among_slots_.back().count += some.count;
     for (uint32_t i = 0; i < some.count; ++i) slots.push_back(first + i);
+    shifts_.push_back({place, static_cast<uint32_t>(slots.size())});
+  }
+  for (size_t first = 0; first < domain.size(); first += kSlotsInABlock) {
+    const uint32_t shift = shift_of(first);
+    shifts_of_blocks_.push_back(shift == shift_of(first + kSlotsInABlock - 1) ? shift : kNoSlot);
   }
   keyed_ = sort_by_key(domain, slots);
 }
@@ -88,39 +88,29 @@ void Admission::merge_into(SortedParticles& sorted, const Rules& rules) const {
                      std::back_inserter(sorted.key_runs), {}, &KeyRun::begin, &KeyRun::begin);
 }
 
-inline void Admission::renumber(Lanes<uint32_t>& slots) const {
-  Lanes<uint32_t> shifts{};
-  for (const Insertion insertion : among_slots_) {
-    DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) shifts[i] += slots[i] >= insertion.place ? insertion.count : 0;
-  }
-  DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) slots[i] += slots[i] == kNoSlot ? 0 : shifts[i];
+uint32_t Admission::shift_of(size_t slot) const {
+  const auto next = std::ranges::upper_bound(shifts_, slot, {}, &Shift::from_slot);
+  return next == shifts_.begin() ? 0 : std::prev(next)->by;
 }
 
 void Admission::renumber(std::span<uint32_t> slots) const {
-  vectorized([&] {
-    const auto renumber_next = [&](size_t count) {
-      Lanes<uint32_t> some{};
-      std::copy_n(slots.begin(), count, some.begin());
-      renumber(some);
-      std::copy_n(some.begin(), count, slots.begin());
-      slots = slots.subspan(count);
-    };
-    while (slots.size() >= kLanes) renumber_next(kLanes);
-    renumber_next(slots.size());
-  });
+  for (uint32_t& slot : slots) {
+    const uint32_t shift = shifts_of_blocks_[slot / kSlotsInABlock];
+    slot += shift != kNoSlot ? shift : shift_of(slot);
+  }
 }
 
 // The leaves are found first, so that their cache misses overlap.
 void Admission::renumber(const Cell& cell) const {
   std::vector<const Cell*> cells{&cell};
-  std::vector<Leaf*> leaves;
+  std::vector<const Cell*> leaves;
   cells.reserve(4 * cell.count / kLanes);
   leaves.reserve(2 * cell.count / kLanes);
   for (size_t i = 0; i < cells.size(); ++i) {
     const Cell& next = *cells[i];
     if (next.is_leaf) {
       __builtin_prefetch(&next.leaf->slot, 1);
-      leaves.push_back(const_cast<Leaf*>(next.leaf));  // Nobody reads the tree yet.
+      leaves.push_back(&next);
       continue;
     }
     for (const Cell* child : {next.children, next.children + 1}) {
@@ -128,9 +118,8 @@ void Admission::renumber(const Cell& cell) const {
       cells.push_back(child);
     }
   }
-  vectorized([&] {
-    for (Leaf* leaf : leaves) renumber(leaf->slot);
-  });
+  // Nobody reads the tree yet.
+  for (const Cell* leaf : leaves) renumber(std::span(const_cast<Leaf*>(leaf->leaf)->slot).first(leaf->count));
 }
 
 }  // namespace driftwell::fmm

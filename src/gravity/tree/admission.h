@@ -19,7 +19,7 @@ class Admission {
 
   // Afterwards it gives the same buckets as a new sort would. A key run that gains no particle keeps its name.
   void merge_into(SortedParticles& sorted, const Rules& rules) const;
-  // Gives the particles below this cell their new slots.
+  // Gives the particles below this cell their new slots. All must be this server's.
   void renumber(const Cell& cell) const;
 
  private:
@@ -28,14 +28,20 @@ class Admission {
     uint32_t place;
     uint32_t count;
   };
+  struct Shift {
+    size_t from_slot;
+    uint32_t by;
+  };
   struct Merger;
+  static constexpr size_t kSlotsInABlock = 256;
 
-  void renumber(Lanes<uint32_t>& slots) const;
+  uint32_t shift_of(size_t slot) const;
   void renumber(std::span<uint32_t> slots) const;
 
   const Domain& domain_;
-  std::vector<Insertion> among_slots_;
-  std::vector<KeyedSlot> keyed_;  // The latecomers.
+  std::vector<Shift> shifts_;
+  std::vector<uint32_t> shifts_of_blocks_;  // kNoSlot where the shift changes within the block.
+  std::vector<KeyedSlot> keyed_;            // The latecomers.
 };
 
 }  // namespace driftwell::fmm
