@@ -82,6 +82,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [When a server may be removed](removing-a-server.md): one rule in place of a remembered step number.
 - [A departure is part of the member's entry](committed-departures.md): the order is committed, and each leader makes its own findings.
 - [An absent server delays nothing](absent-servers.md): uploads avoid it, snapshots have a copy in another lab, and an export goes on elsewhere.
+- [Guests](guests.md): lent servers have no vote, are never the only holders, and leave nothing behind.
+- [A restart copies no old steps](restarts-copy-nothing.md): repair lets the first 20 s of a shortage pass.
 - [A server hands its snapshots over before it goes](handing-snapshots-over.md): files are copied to an heir, and no step is computed again.
 - [Copies of kept steps](copies-of-kept-steps.md): repair that went two steps at a time lost half of them.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
@@ -128,6 +130,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Energy and the sky](energy-and-the-sky.md): potentials from a refined census, which has the same bits on any split.
 - [Bound mass and nuclei](bound-mass-and-nuclei.md): a second sample around the remnant, spheres that stand still, and units that agree with G.
 - [Finding satellites](finding-satellites.md): a census of all particles, peaks judged by contrast, and a stated resolution.
+- [The catalogue of groups](catalogue-of-groups.md): seeds in phase space, models that compete, and IDs from a reference step.
+- [Series through time](series-through-time.md): orders without a leader, and one replay for many frames.
 - [Independent trials of inputs, satellites and time steps](trials-of-inputs-and-satellites.md), and how `bound` parts systems that pass each other.
 - [The live page](live-page.md): the pool sends grey pictures, and the browser smooths and colours them.
 - [The Python package](python-package.md): a thin client, with its care spent on failures.
@@ -173,6 +177,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking departures and doubt](checking-departures-and-doubt.md): every run of an independent check of the pool without etcd, and the one mark that it found missing.
 - [Checking answers from logs, and physics version 10](checking-logs-and-version-10.md): the same check on the final code, and where `bound` and the forces missed.
 - [Checking hedges and runs side by side](checking-hedges-and-side-runs.md): the same check of hot slices, hedging, sorted steps, shares and copies of snapshots.
+- [A check of copies failed, although no copy was missing](a-copy-that-was-not-missing.md): what the record proves, and what it cannot show.
 
 ## Bugs
 

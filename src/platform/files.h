@@ -13,6 +13,8 @@ namespace driftwell {
 inline std::filesystem::path store_folder(const std::filesystem::path& server_dir) { return server_dir / "store"; }
 // The digest of every step of every run.
 inline std::filesystem::path digests_folder(const std::filesystem::path& server_dir) { return server_dir / "digests"; }
+// The series that clients have asked for, and their rows.
+inline std::filesystem::path series_folder(const std::filesystem::path& server_dir) { return server_dir / "series"; }
 // Where large answers are put together.
 inline std::filesystem::path scratch_folder(const std::filesystem::path& server_dir) { return server_dir / "scratch"; }
 
@@ -43,5 +45,8 @@ void write_secret(const std::filesystem::path& path, ByteView contents);
 // Makes the folder, and keeps other processes from locking it while the result lives. Throws InputError if one has.
 Descriptor lock_folder(const std::filesystem::path& folder);
 bool folder_is_locked(const std::filesystem::path& folder);
+
+// Whether the folder, which need not exist yet, is on a file system that a power cut empties.
+bool is_in_memory(std::filesystem::path folder);
 
 }  // namespace driftwell
