@@ -1,7 +1,8 @@
 # Pipelines and lean multipoles
 
 After [the shortcuts](shortcuts-for-large-runs.md), a step took 0.77 to 0.79 of eb82e7a's, the target was 0.72, and the margin of accuracy was spent.
-These changes take about a tenth off the step, and change forces only by rounding. [The guide](../docs/performance.md#time-to-solution) has the result on a quiet machine.
+These changes take about a tenth off the step, and change forces only by rounding. [The guide](../docs/performance.md#time-to-solution) has the result. **The target is met with AVX-512 and with a small softening, and missed otherwise.** With AVX2 on Zen 5, 2M particles gave 0.72, 0.73 and 0.72.
+On 31 inputs of 230,000 particles, the mean change of a force was under 1e-5. The largest was 2e-3, probably where rounding tipped a test.
 
 The figures here are milliseconds of CPU in one step of `merger` with 2M particles (`bench/step_bench.cpp`), on a very busy AMD EPYC (Zen 5). The builds ran at once on one core, and `perf` divided the time among
 their functions. A step took 470 to 750 ms with AVX-512, and 800 to 1,400 with AVX2, as the load varied. So compare only within a cell. Each is one comparison, and is good to 2 or 3 ms.
@@ -54,3 +55,8 @@ With AVX-512, pairs are 27% of a step, multipoles 19%, tests and lists 22%, the 
 so the kernels can gain little more on this method. A step of 410 ms at 3.1 GHz is 640 cycles a particle, where the multiplications need about 230 by our count.
 The rest is spread over some thirty short loops, none above 8%, which wait for mispredicted ends and for the cache. The aim of 0.55 would need fewer interactions, as from mutual ones, which is a rewrite of the walk.
 Coding the kicks is under 1% of a pooled server's CPU time, so it was left alone.
+
+## An earlier comparison
+
+Driftwell 6596be3 took 15 times as many steps an hour as GADGET-4, with 32M particles on 16 cores: 1.1 to 1.2 s a step against 16.5 to 17.6. Both had one shared time step.
+Users of GADGET-4 would turn its individual steps on, so the guide now compares the time to solution.

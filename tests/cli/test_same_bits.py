@@ -24,6 +24,14 @@ def test_any_number_of_threads(evolve):
         assert results(evolve(MODEL, STEPS, threads=threads)) == results(alone)
 
 
+@pytest.mark.parametrize("version, seed, steps, digest", [(9, 3, 2, "bb0904d59f7933b64cacb6d937b781aa"),
+                                                          (10, 1, 1, "9b3c32d0a5d83ec4eb31a620e6698625")])
+def test_large_runs_keep_their_bits(evolve, version, seed, steps, digest):
+    """From 200,000 particles on, version 10 takes shortcuts. The digest of version 9 is from release 0.5."""
+    flags = "--softening", 0.3, "--physics-version", version
+    assert evolve(f"merger:n=2.1e5,seed={seed}", steps, *flags).digests[-1] == digest
+
+
 @pytest.mark.parametrize("target", ["avx512", "avx2", "portable"])
 def test_every_simd_target(target, evolve):
     assert results(evolve(MODEL, STEPS, env={"DRIFTWELL_SIMD": target})) == results(evolve(MODEL, STEPS))
