@@ -379,6 +379,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`frame` in Python could mix two steps](bug-frame-of-two-steps.md)
 - [Frequent restarts kept old steps on the disks](bug-restarts-keep-recent-steps.md)
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
+- [Large messages were sent several times](bug-large-messages-sent-again.md): a check overtook them on another route.
 - [Going on from a series of snapshots overwrote that series](bug-series-overwrote-snapshots.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](bug-gravity-rounded-away.md)
 - [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)

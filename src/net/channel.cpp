@@ -58,19 +58,21 @@ void Channel::send(ServerId to, Lane lane, Message message) {
   DW_CHECK(message.body != nullptr);
   Peer& peer = await(to);
   Stream& stream = peer.streams[static_cast<size_t>(lane)];
-  transmit(to, peer, lane, stream.sent(), message);
+  const Passage passage = transmit(to, peer, lane, stream.sent(), message);
   ++peer.unacknowledged_messages;
   peer.unacknowledged_bytes += message.body->size();
   const std::chrono::duration<double> transfer(static_cast<double>(message.body->size()) / kMinBytesPerSecond);
   stream.all_due = std::max(stream.all_due, clock_.now()) + std::chrono::duration_cast<Duration>(transfer);
-  stream.unacknowledged.push_back({std::move(message), clock_.now(), stream.all_due});
+  stream.unacknowledged.push_back({std::move(message), clock_.now(), stream.all_due, passage});
 }
 
-void Channel::transmit(ServerId to, Peer& peer, Lane lane, uint64_t number, const Message& message) {
+Passage Channel::transmit(ServerId to, Peer& peer, Lane lane, uint64_t number, const Message& message) {
   pb::Frame head = frame_with_counts(Kind::MESSAGE, peer);
   head.mutable_channel()->set_number(number);
   head.mutable_channel()->set_head(message.head);
-  if (overlay_.send(to, lane, std::move(head), message.body) != to) peer.forwarded = clock_.now();
+  const Passage passage = overlay_.send(to, lane, std::move(head), message.body);
+  if (passage.is_forwarded) peer.forwarded = clock_.now();
+  return passage;
 }
 
 void Channel::receive(const Arrival& arrival) {
@@ -126,12 +128,12 @@ void Channel::resend(ServerId to, Peer& peer, const pb::ChannelFrame& request) {
   Stream& stream = peer.streams[request.lane()];
   // A check that left before the last resend says nothing about that resend.
   if (request.check() <= stream.checks_at_resend) return;
-  stream.checks_at_resend = stream.checks;
-  overlay_.event("messages resent");
   const uint64_t end = std::min(request.number(), stream.sent());
   for (uint64_t number = std::max(request.missing(), stream.acknowledged); number < end; ++number) {
-    const Message& message = stream.unacknowledged[number - stream.acknowledged].message;
-    transmit(to, peer, static_cast<Lane>(request.lane()), number, message);
+    Sent& sent = stream.unacknowledged[number - stream.acknowledged];
+    if (overlay_.may_still_arrive(sent.passage)) return;
+    if (std::exchange(stream.checks_at_resend, stream.checks) != stream.checks) overlay_.event("messages resent");
+    sent.passage = transmit(to, peer, static_cast<Lane>(request.lane()), number, sent.message);
   }
 }
 
@@ -178,7 +180,8 @@ void Channel::ping(ServerId server, Peer& peer) {
     if (stream.is_behind()) {
       pb::Frame check = frame(Kind::CHECK, stream.sent());
       check.mutable_channel()->set_check(++stream.checks);
-      overlay_.send(server, static_cast<Lane>(lane), std::move(check));
+      const Passage passage = overlay_.send(server, static_cast<Lane>(lane), std::move(check));
+      for (Sent& sent : stream.unacknowledged) sent.passage.note_check(passage);
     }
     stream.sent_at_ping = stream.sent();
     for (Sent& sent : stream.unacknowledged) {

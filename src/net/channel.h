@@ -62,6 +62,7 @@ class Channel {
     Message message;
     Instant at{};
     Instant due{};  // When it should have arrived, even on a slow link.
+    Passage passage;
     bool pinged = false;
   };
   // One lane between this server and one peer, in both directions.
@@ -105,7 +106,7 @@ class Channel {
   Peer& await(ServerId server);
   pb::Frame frame(pb::ChannelFrame::Kind kind, uint64_t number = 0) const;
   pb::Frame frame_with_counts(pb::ChannelFrame::Kind kind, const Peer& peer) const;
-  void transmit(ServerId to, Peer& peer, Lane lane, uint64_t number, const Message& message);
+  Passage transmit(ServerId to, Peer& peer, Lane lane, uint64_t number, const Message& message);
   void ask_transport(ServerId server, Peer& peer) const;
   bool needs_ping(const Peer& peer) const;
   void ping(ServerId server, Peer& peer);

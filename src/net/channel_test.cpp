@@ -62,6 +62,36 @@ TEST_F(ChannelTest, DoesNotRepeatAMessageThatIsOnlySlow) {
   EXPECT_EQ(bodies, 1);
 }
 
+// The first copy never comes, but the sender cannot tell that from a slow link.
+class OvertakenMessageTest : public ChannelTest {
+ protected:
+  OvertakenMessageTest() {
+    pool_.filter = [this](ServerId from, ServerId to, const pb::Frame&, const SharedBytes& body) {
+      if (from == 1 && body) return ++copies_ > 1;
+      return !(is_stalled_ && from == 1 && to == 2);
+    };
+    channels_[0].send(2, Lane::store, {.body = share("1" + Bytes(10'000'000, ' '))});
+  }
+
+  int copies_ = 0;
+  bool is_stalled_ = true;
+};
+
+TEST_F(OvertakenMessageTest, GetsTimeToArriveIfOnlyTheChecksTookADetour) {
+  run(1200ms);
+  EXPECT_EQ(pool_[1].overlay.next_hop(2), 3U);
+  is_stalled_ = false;
+  run(3s);
+  EXPECT_EQ(copies_, 1);
+  run(2s);
+  EXPECT_EQ(received_, std::vector{1});
+}
+
+TEST_F(OvertakenMessageTest, IsSentAgainSoonerIfItsLinkStaysSilent) {
+  run(kSilenceOfALostRoute + 1s);
+  EXPECT_EQ(received_, std::vector{1});
+}
+
 class DeliveredChannelTest : public ChannelTest {
  protected:
   DeliveredChannelTest() {

@@ -88,13 +88,13 @@ bool Overlay::is_active(ServerId server) const {
 
 // ---- Sending and receiving ----
 
-ServerId Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body, SendOptions how) {
+Passage Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body, SendOptions how) {
   if (to == self()) {
     frame.set_incarnation(incarnation_);
     clock_.after({}, lifetime_.guard([this, lane, frame = std::move(frame), body = std::move(body)] {
       deliver(self(), lane, frame, body);
     }));
-    return to;
+    return {to};
   }
   const auto detour = detours_.find(to);
   const bool has_room = links_.contains(to) || links_.size() < kMaxLinks;
@@ -105,8 +105,19 @@ ServerId Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body
   if (how.awaits_answer) health_.await(to);
   if (body) recent_bytes_[to] += static_cast<double>(body->size());
   if (body && frame.has_channel()) usage_.peers.insert(hop);
+  const std::chrono::duration<double> transfer(body ? static_cast<double>(body->size()) / kOvertakenBytesPerSecond : 0);
   transmit(hop, to, lane, std::move(frame), std::move(body));
-  return hop;
+  // A forwarder may change its route unseen.
+  return {hop, hop != to, hop != to,
+          clock_.now() + std::min(std::chrono::duration_cast<Duration>(transfer), kLongestWaitIfOvertaken)};
+}
+
+bool Overlay::may_still_arrive(const Passage& passage) const {
+  if (!passage.may_be_overtaken || clock_.now() >= passage.due_if_overtaken) return false;
+  if (passage.is_forwarded && !is_active(passage.first_hop)) return false;
+  const auto link = links_.find(passage.first_hop);
+  return link != links_.end() && link->second.heard != Instant{} && !health_.is_gone(passage.first_hop) &&
+         link->second.silence(clock_.now()) < kSilenceOfALostRoute;
 }
 
 // Returns the first hop. A peer whose packets come through a forwarder is not silent, so no probe would look for a

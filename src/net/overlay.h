@@ -57,6 +57,16 @@ struct SendOptions {
   ServerId first_hop = 0;
 };
 
+// How a packet left. If a check that follows it arrives first, it was lost, but only if both took the same route.
+struct Passage {
+  ServerId first_hop = 0;
+  bool is_forwarded = false;
+  bool may_be_overtaken = false;
+  Instant due_if_overtaken{};
+
+  void note_check(const Passage& check) { may_be_overtaken |= check.first_hop != first_hop; }
+};
+
 // Used on the loop. It takes over the network's handlers for all lanes.
 class Overlay {
  public:
@@ -84,8 +94,10 @@ class Overlay {
 
   // ---- Sending and receiving ----
 
-  // Never blocks. A packet for this server itself arrives later, like any other. Returns the first hop.
-  ServerId send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr, SendOptions how = {});
+  // Never blocks. A packet for this server itself arrives later, like any other.
+  Passage send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr, SendOptions how = {});
+  // Whether a packet that its receiver has missed may still be on its way, so that it should not be sent again yet.
+  bool may_still_arrive(const Passage& passage) const;
   // Sets the one handler for a kind of frame. If the handler throws DataError, the packet is counted as bad.
   void on_frame(pb::Frame::KindCase kind, std::function<void(const Arrival&)> handler);
   // Adds a handler for hints that a peer's process is gone.

@@ -46,6 +46,13 @@ constexpr size_t kMaxBulkPeers = 24;
 constexpr Duration kChooseBulkPeersEvery = 2s;
 constexpr double kMinBulkBytes = 64 << 10;  // Of a count that is halved at each choice.
 
+// A packet that a later one may have overtaken, on another route, gets the time that it would take at this rate. A
+// one-core forwarder with several slices in its queue was about as slow.
+constexpr double kOvertakenBytesPerSecond = 2e6;
+constexpr Duration kLongestWaitIfOvertaken = 30s;
+// That wait ends once its first link has answered no probe for this long.
+constexpr Duration kSilenceOfALostRoute = 2s;
+
 // ---- The channel ----
 
 // In steps of about a second, nearly all acknowledgements ride on the messages of the next step.

@@ -18,9 +18,11 @@ Duration PeerHealth::expected_stall(ServerId peer) const {
   return found == expected_stalls_.end() ? Duration{} : found->second;
 }
 
-bool PeerHealth::is_suspect(ServerId peer) const {
+bool PeerHealth::is_suspect(ServerId peer) const { return is_gone(peer) || silence(peer) >= kSuspectAfter; }
+
+bool PeerHealth::is_gone(ServerId peer) const {
   const auto found = peers_.find(peer);
-  return found != peers_.end() && (clock_.now() < found->second.gone_until || silence(peer) >= kSuspectAfter);
+  return found != peers_.end() && clock_.now() < found->second.gone_until;
 }
 
 bool PeerHealth::is_warm(ServerId peer) const {

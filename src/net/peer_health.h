@@ -30,6 +30,7 @@ class PeerHealth {
   Duration expected_stall(ServerId peer) const;
   // Whether the peer has been silent for a while, or its process is known to be gone. Prefer another, if there is one.
   bool is_suspect(ServerId peer) const;
+  bool is_gone(ServerId peer) const;
   // Whether packets have lately passed both ways without a forwarder.
   bool is_warm(ServerId peer) const;
   // When the peer last answered, by any route or directly. These are 0 if it never has.

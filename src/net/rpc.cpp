@@ -80,7 +80,7 @@ void Rpc::tick() {
     } else if (now - call.checked >= call.until_check && call.to != overlay_.self()) {
       call.checked = now;
       call.until_check = kProbeEvery;
-      send_to_callee(call, call.options.lane, rpc_frame(Kind::CHECK, id, call.attempt));
+      call.passage.note_check(send_to_callee(call, call.options.lane, rpc_frame(Kind::CHECK, id, call.attempt)));
     }
   }
   for (auto& [id, result] : failed) finish(id, std::move(result));
@@ -111,11 +111,12 @@ void Rpc::send_request(uint64_t id, Outgoing& call) {
   pb::Frame frame = rpc_frame(Kind::REQUEST, id, ++call.attempt);
   frame.mutable_rpc()->set_method(call.method);
   frame.mutable_rpc()->set_timeout_ms(std::clamp<int64_t>(left.count(), 0, std::numeric_limits<uint32_t>::max()));
-  send_to_callee(call, call.options.lane, std::move(frame), call.request);
+  call.passage = send_to_callee(call, call.options.lane, std::move(frame), call.request);
 }
 
-void Rpc::send_to_callee(const Outgoing& call, Lane lane, pb::Frame frame, SharedBytes body) {
-  overlay_.send(call.to, lane, std::move(frame), std::move(body), {.awaits_answer = true, .dial = call.options.dial});
+Passage Rpc::send_to_callee(const Outgoing& call, Lane lane, pb::Frame frame, SharedBytes body) {
+  return overlay_.send(call.to, lane, std::move(frame), std::move(body),
+                       {.awaits_answer = true, .dial = call.options.dial});
 }
 
 void Rpc::take_from_callee(const Arrival& arrival) {
@@ -126,6 +127,7 @@ void Rpc::take_from_callee(const Arrival& arrival) {
   Outgoing& call = found->second;
 
   if (frame.kind() == Kind::UNKNOWN && frame.attempt() == call.attempt) {
+    if (overlay_.may_still_arrive(call.passage)) return;
     overlay_.event("request resent");
     send_request(id, call);
   } else if (frame.kind() == Kind::WORKING && call.options.lane >= Lane::query) {
@@ -206,7 +208,7 @@ void Rpc::respond(const IncomingKey& key, SharedBytes body, std::optional<std::s
 void Rpc::send_response(const IncomingKey& key, Incoming& call) {
   pb::Frame frame = rpc_frame(Kind::RESPONSE, key.second, ++call.attempt);
   if (call.error) frame.mutable_rpc()->set_error(*call.error);
-  overlay_.send(key.first, call.lane, std::move(frame), call.response);
+  call.passage = overlay_.send(key.first, call.lane, std::move(frame), call.response);
 }
 
 void Rpc::take_from_caller(const Arrival& arrival) {
@@ -214,8 +216,8 @@ void Rpc::take_from_caller(const Arrival& arrival) {
   const IncomingKey key{arrival.from, frame.call()};
   const auto answer = [&](pb::RpcFrame::Kind kind, Lane lane, uint32_t attempt) {
     // If a response has been lost, the route back may be broken. Awaiting the caller's answer gets it repaired.
-    overlay_.send(arrival.from, lane, rpc_frame(kind, frame.call(), attempt), nullptr,
-                  {.awaits_answer = kind == Kind::RESPONDED});
+    return overlay_.send(arrival.from, lane, rpc_frame(kind, frame.call(), attempt), nullptr,
+                         {.awaits_answer = kind == Kind::RESPONDED});
   };
   const auto found = incoming_.find(key);
   if (found == incoming_.end()) {
@@ -224,11 +226,11 @@ void Rpc::take_from_caller(const Arrival& arrival) {
   }
   Incoming& call = found->second;
   if (frame.kind() == Kind::RELEASE) return release(key, call);
-  if (call.state != Incoming::State::responded) return answer(Kind::WORKING, Lane::control, 0);
+  if (call.state != Incoming::State::responded) return void(answer(Kind::WORKING, Lane::control, 0));
 
   call.expires = clock_.now() + kResponseKeptFor;
-  if (frame.kind() == Kind::CHECK) return answer(Kind::RESPONDED, call.lane, call.attempt);
-  if (frame.attempt() != call.attempt) return;
+  if (frame.kind() == Kind::CHECK) return call.passage.note_check(answer(Kind::RESPONDED, call.lane, call.attempt));
+  if (frame.attempt() != call.attempt || overlay_.may_still_arrive(call.passage)) return;
   overlay_.event("response resent");
   send_response(key, call);
 }

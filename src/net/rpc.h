@@ -108,6 +108,7 @@ class Rpc {
     Instant checked{};
     Duration until_check = kProbeEvery;  // From `checked`.
     uint32_t attempt = 0;
+    Passage passage;  // Of the request.
     std::function<void(CallResult)> done;
   };
   struct Cancelled {
@@ -125,6 +126,7 @@ class Rpc {
     SharedBytes response;
     std::optional<std::string> error;
     uint32_t attempt = 0;
+    Passage passage;  // Of the response.
   };
   using IncomingKey = std::pair<ServerId, uint64_t>;
 
@@ -132,7 +134,7 @@ class Rpc {
   void tick();
 
   void send_request(uint64_t id, Outgoing& call);
-  void send_to_callee(const Outgoing& call, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
+  Passage send_to_callee(const Outgoing& call, Lane lane, pb::Frame frame, SharedBytes body = nullptr);
   void take_from_callee(const Arrival& arrival);
   void finish(uint64_t id, CallResult result);
   void cancel(uint64_t id);
