@@ -220,6 +220,7 @@ def finished_runs(options: argparse.Namespace) -> dict[str, float]:
         while pool.unfinished_runs():
             time.sleep(1)
         making_s = time.monotonic() - began
+        assert pool.submit_as_researcher("latecomer", "--ic", "plummer:n=1000", "--steps", 1).wait() == 0
         order("resume")
         time.sleep(RETENTION_S)
         beside, cpu_beside = measure()

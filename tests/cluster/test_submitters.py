@@ -82,6 +82,7 @@ def test_a_submitter_changes_only_its_own_runs(runs, reference, tmp_path):
 
 def test_limits_on_disk_and_a_revoked_key(runs):
     ada = Submitter(runs, "ada", "--disk", "460kB")  # Each run takes 0.1 MB.
+    assert "--audit-share" in ada.refusal("submit", "--ic", SMALL, "--audit-share", 1)
     assert "needs an end" in ada.refusal("submit", "--ic", SMALL, "--keep-every", 5)
     assert "limit of 0.5 MB" in ada.refusal("submit", "--ic", SMALL, "--keep-every", 1, "--steps", 50)
     assert "first 4 of 5 runs are added" in ada.refusal("submit", "--ic", SMALL, "--name", "s", "--vary", "seed=1..5")

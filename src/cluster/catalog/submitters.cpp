@@ -14,6 +14,8 @@ namespace driftwell {
 namespace {
 
 constexpr uint64_t kMaxUnfinishedRuns = 1000;  // Of one submitter.
+constexpr size_t kMaxOrderBytes = 16 << 10, kMaxConfigBytes = 16 << 20;
+constexpr double kMaxAuditShare = 0.1;  // Audits do not count against the submitter's cores.
 constexpr std::string_view kTokenNote = "token/";
 
 // The first step, the newest with its log, and those that are kept or written as snapshots. It follows from what was
@@ -53,8 +55,9 @@ std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& 
       all[note.first.substr(kTokenNote.size())];
   }
   for (const pb::Run& run : config.runs()) {
-    // A deleted run that is still listed keeps steps for its branches, or is about to go.
-    if (run.submitter().empty() || (run.hidden() && std::ranges::count(config.runs(), run.id(), &pb::Run::parent) == 0))
+    if (run.submitter().empty()) continue;
+    // A hidden run keeps steps if it can be brought back, or has branches.
+    if (run.hidden() && !is_recoverable(run) && std::ranges::count(config.runs(), run.id(), &pb::Run::parent) == 0)
       continue;
     SubmittedRuns& own = all[run.submitter()];
     own.count += run.hidden() ? 0 : 1;
@@ -82,6 +85,14 @@ std::string objection_to_order(const pb::ClusterConfig& config, const Histories&
                        named->submitter().empty() ? "the operator" : named->submitter());
   }
   pb::Run run = command.has_expect_run() ? command.expected_settings() : command.submit().run();
+  if (command.has_expect_run()) run.set_id(command.expect_run());
+  // Every server keeps the order in memory, and a newcomer gets all orders in one message.
+  if (!command.has_delete_run() && command.signed_request().body().size() > kMaxOrderBytes)
+    return "the order is too long";
+  if (!command.has_delete_run() && config.ByteSizeLong() > kMaxConfigBytes)
+    return "the pool's list of runs is full until some are deleted";
+  if (run.audit_share() > kMaxAuditShare)
+    return fmt::format("a submitter's --audit-share is at most {}", kMaxAuditShare);
   if (adds ? find_run(config, run.id()) != nullptr : !named || !command.has_set_last_step()) return "";
 
   SubmittedRuns own = runs_by_submitter(config, histories)[submitter];

@@ -187,7 +187,8 @@ pb::Reply CommandRunner::write_note(const pb::Command::Note& note) {
   const bool is_revocation = record && record->revoked();  // Filling the configuration must not prevent one.
   size_t bytes = lead_.config().ByteSizeLong() + note.ByteSizeLong();
   for (const auto& deletion : lead_.config().deletions())
-    bytes -= deletion.second.ByteSizeLong();  // Nobody can remove them.
+    bytes -= deletion.second.ByteSizeLong();                                     // Nobody can remove them.
+  for (const pb::Run& run : lead_.config().runs()) bytes -= run.ByteSizeLong();  // These have limits of their own.
   if (!is_revocation && bytes > kMaxConfigBytes) {
     return refuse("the cluster configuration is full");
   }

@@ -105,16 +105,16 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
     old = find_run(config, command.run());
     if (!old || old->hidden()) return refuse("the run to replace has been deleted");
   }
-  const size_t most = run.submitter().empty() ? kMaxRuns : kMaxRuns - 100;  // The last places are the operator's.
-  if (runs.size() - (old ? 1 : 0) >= most) {
+  const int reserved = run.submitter().empty() ? 0 : 100;  // The last places are the operator's.
+  if (runs.size() - (old ? 1 : 0) >= kMaxRuns - reserved) {
     return refuse(fmt::format("the pool has {} runs, and takes no more until some are deleted", runs.size()));
   }
-  if (std::ranges::count_if(config.runs(), is_deleted) >= kMaxDeletedRuns) {
+  if (std::ranges::count_if(config.runs(), is_deleted) >= kMaxDeletedRuns - reserved) {
     return refuse(
         fmt::format("the pool has {} replaced runs and deleted ancestors of branches, which is the most; export a "
                     "step of the branch with the most ancestors, delete that branch, and submit the file, or delete "
                     "the replaced runs that `driftwell runs` lists",
-                    kMaxDeletedRuns));
+                    kMaxDeletedRuns - reserved));
   }
   const auto is_taken = [&](const std::string& name) {
     return std::ranges::any_of(runs, [&](const pb::Run* other) { return other->name() == name && other != old; });
