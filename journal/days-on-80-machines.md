@@ -60,3 +60,8 @@ Both days of eb82e7a were worse than its first, which made 721 steps an hour, mo
 
 The next things to try are to make fewer steps readable, or each more cheaply, and to cut the bytes and packets of a step. The stricter rules for hedging have not been switched on and off on real machines,
 and `--sorted-steps memory` and `none` have not run there. Both rebuild more than the default, so we expect them to lose.
+
+## The third question
+
+Sorted steps that leave the memory now go to disposable files, a step sends fewer packets, and a server keeps one account of its memory. On one machine a packet costs almost nothing, and 80 disks of 8 GiB do not fit.
+So: **does the day still collapse when the disks fill, what does a calm step cost now, and does a run start without false epochs?** The last answer decides whether a day on 600 machines is worth its price.
