@@ -4,6 +4,7 @@
 #include <tbb/parallel_for.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "balance/params.h"
 #include "dynamics/model.h"
@@ -163,25 +164,28 @@ void LocalDomain::keep_backed_up_slices_hot(const Layout& layout, Step step) {
   }
 }
 
-// The arrivals are not yet in `slices_`.
-uint64_t LocalDomain::bytes_for_owned(uint64_t arrivals) {
-  uint64_t owned = arrivals;
-  for (const auto& [id, slice] : slices_) owned += slice.stepper.particles().size();
-  most_owned_ = std::max(most_owned_, owned);
-  const double reserved =
-      std::max(static_cast<double>(arrivals), kShareOfArrivalsReserved * static_cast<double>(owned));
-  return static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
-                               reserved * balance::kMemoryBytesArrived);
+uint64_t LocalDomain::owned_count() const {
+  uint64_t count = 0;
+  for (const auto& [id, slice] : slices_) count += slice.stepper.particles().size();
+  return count;
 }
 
-// Guests and hot slices make way for the owned particles.
+// Guests and hot slices make way for the owned particles. The arrivals are not yet in `slices_`.
 void LocalDomain::fit_hot_slices(uint64_t arrivals) {
-  owned_bytes_ = bytes_for_owned(arrivals);
+  const uint64_t owned = owned_count() + arrivals;
+  most_owned_ = std::max(most_owned_, owned);
+  const auto bytes_with = [&](double arriving) {
+    return static_cast<uint64_t>(static_cast<double>(most_owned_) * balance::kMemoryBytesOwned +
+                                 arriving * balance::kMemoryBytesArrived);
+  };
+  used_bytes_ = bytes_with(static_cast<double>(arrivals));
+  owned_bytes_ = std::max(used_bytes_, bytes_with(kShareOfArrivalsReserved * static_cast<double>(owned)));
   if (memory_bytes_ != 0 && owned_bytes_ + guests_bytes_ > memory_bytes_) free_guests_memory();
   leave_the_rest_to_hot_slices();
 }
 
 void LocalDomain::leave_the_rest_to_hot_slices() {
+  claim_.set(used_bytes_ + guests_bytes_);
   const uint64_t needed = owned_bytes_ + guests_bytes_;
   hot_.set_room(memory_bytes_ == 0 ? UINT64_MAX : memory_bytes_ - std::min(memory_bytes_, needed));
 }
@@ -189,6 +193,15 @@ void LocalDomain::leave_the_rest_to_hot_slices() {
 void LocalDomain::stand_by(const Assignment& assignment, Step committed) {
   take_ownership(assignment, committed);
   slices_.clear();
+  fit_hot_slices();
+}
+
+void LocalDomain::free_passes() {
+  if (std::exchange(most_owned_, 0) == 0) return;
+  DW_CHECK(!pass_);
+  finished_pass_.reset();
+  free_guests_memory();
+  gravity_ = std::make_unique<Gravity>(physics_);
   fit_hot_slices();
 }
 
@@ -239,6 +252,7 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
     SliceRecord& record = output.deliveries[i].record;
     record.payload = base_of(slices_.at(record.info.slice).stepper, physics_);
   });
+  if (2 * owned_count() < most_owned_) free_passes();
   output.preview = preview(assignment);
   output.targets = targets_;
   output.takeovers = std::exchange(takeovers_, {});
@@ -350,7 +364,7 @@ Departures LocalDomain::address(std::map<Route, Particles> migrants, const Assig
 
 std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const SharedBatches& batches,
                                           std::vector<RangeForecast> ranges) {
-  pass_.reset();
+  if (!std::exchange(is_pass_early_, false)) pass_.reset();
   const Layout& layout = *assignment.layout;
   struct Source {
     const Particles* particles = nullptr;
@@ -370,7 +384,9 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     for (const pb::Migrants::Transfer& transfer : batch->transfers()) {
       const bool is_own = std::binary_search(layout.owned.begin(), layout.owned.end(), transfer.range());
       if (!is_own) throw DataError("migrants came for a slice of another server");
-      sources.try_emplace({transfer.range(), transfer.source_slice()}, Source{.packed = &transfer.particles()});
+      const Route route{transfer.range(), transfer.source_slice()};
+      // Of two on one route, an early pass may have had the other.
+      if (!sources.try_emplace(route, Source{.packed = &transfer.particles()}).second) pass_.reset();
     }
   }
   fit_hot_slices(all_arrivals);
@@ -378,13 +394,18 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
   std::vector<OwnedRange> owned(layout.owned.size());
   std::vector<uint64_t> counts(owned.size());
   std::vector<DelegatedSlices::Slice> steppers(owned.size());
+  std::vector<std::vector<Latecomers>> latecomers(owned.size());
   each_in_parallel(owned.size(), [&](size_t i) {
     const size_t range = layout.owned[i];
+    Slice& slice = slices_.at(layout.plan->slices[range].id);
     Particles arrivals;
     for (auto next = sources.lower_bound({range, 0}); next != sources.end() && next->first.first == range; ++next) {
+      const size_t before = arrivals.size();
       next->second.packed ? arrivals.append(unpack(*next->second.packed)) : arrivals.append(*next->second.particles);
+      if (arrived_.contains(next->first)) continue;
+      latecomers[i].push_back({i, static_cast<uint32_t>(slice.stepper.particles().size() + before),
+                               static_cast<uint32_t>(arrivals.size() - before)});
     }
-    Slice& slice = slices_.at(layout.plan->slices[range].id);
     slice.arrivals = arrivals.size();
     slice.stepper.arrive(std::move(arrivals));
     owned[i] = {range, &slice.stepper.particles()};
@@ -392,9 +413,25 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
     counts[i] = slice.stepper.particles().size();
   });
 
-  pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(ranges));
+  arrived_.clear();
+  for (const auto& [route, source] : sources) arrived_.insert(route);
+  std::vector<Latecomers> all;
+  for (const std::vector<Latecomers>& some : latecomers) all.insert(all.end(), some.begin(), some.end());
+  uint64_t late_count = 0;
+  for (const Latecomers& some : all) late_count += some.count;
+  if (pass_ && late_count <= most_latecomers(std::reduce(counts.begin(), counts.end()) - late_count)) {
+    pass_->admit(all);
+  } else {
+    pass_.reset();
+    pass_ = gravity_->begin(self_, layout.decomposition, std::move(owned), std::move(ranges));
+  }
   delegated_.begin(*pass_, std::move(steppers));
   return counts;
+}
+
+bool LocalDomain::build_early() {
+  is_pass_early_ = true;
+  return pass_->build_early();
 }
 
 PassTurn LocalDomain::advance_pass(CellMessages messages) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "dynamics/leapfrog.h"
@@ -99,6 +100,8 @@ class LocalDomain {
   // record has the same bytes whoever computes it and whoever sent them.
   std::vector<uint64_t> arrive(const Assignment& assignment, const SharedBatches& batches,
                                std::vector<RangeForecast> ranges);
+  // See ForcePass::build_early. The next `arrive` must have the same batches and more, and keeps what it can of this.
+  bool build_early();
   PassTurn advance_pass(CellMessages messages);
   TreeSummary summarize(const Assignment& assignment, double reach_margin) const;
   void receive_top(TopOfTree top);
@@ -125,6 +128,8 @@ class LocalDomain {
 
   // A step in which this server owns nothing.
   void stand_by(const Assignment& assignment, Step committed);
+  // Gives back the memory of the force passes. Nobody may need the finished one any more.
+  void free_passes();
 
   // After an error the slices in memory cannot be trusted. The finished pass stays, as others may still need it.
   void clear();
@@ -154,7 +159,7 @@ class LocalDomain {
   void load(SliceId slice, const Version& version, HotSlices::Use use);
   void keep_backed_up_slices_hot(const Layout& layout, Step step);
   void free_guests_memory();
-  uint64_t bytes_for_owned(uint64_t arrivals);
+  uint64_t owned_count() const;
   void fit_hot_slices(uint64_t arrivals = 0);
   void leave_the_rest_to_hot_slices();
   GuestTurn give_up_guest(const Error& error);
@@ -174,8 +179,10 @@ class LocalDomain {
   std::map<SliceId, Slice> slices_;
   std::map<SliceId, SliceState> prepared_;
   HotSlices hot_;
+  MemoryAccount::Claim claim_{MemoryAccount::of_process(), MemoryUse::particles};
   uint64_t memory_bytes_;
-  uint64_t owned_bytes_ = 0;            // What is set aside for the owned particles.
+  uint64_t used_bytes_ = 0;             // By the owned particles and their arrivals.
+  uint64_t owned_bytes_ = 0;            // What is set aside for them, with room for more arrivals.
   uint64_t most_owned_ = 0;             // `gravity_` keeps the memory for so many particles.
   Takeovers takeovers_;                 // Since the last StepOutput.
   std::map<Route, Particles> staying_;  // Migrants between this server's own slices.
@@ -184,6 +191,8 @@ class LocalDomain {
   std::optional<BlackHoleStep> black_holes_;  // Of the leapfrog step that is under way, or else of the last.
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
+  std::set<Route> arrived_;     // In that pass.
+  bool is_pass_early_ = false;  // It awaits more.
   std::unique_ptr<ForcePass> finished_pass_;
   DelegatedSlices delegated_;
   uint64_t guests_bytes_ = 0;  // `guests_gravity_` keeps the memory of its largest guest.

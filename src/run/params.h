@@ -24,6 +24,12 @@ constexpr double kMinShareKept = 0.5;
 // or if such batches from all servers would together be at most this many times the sender's own particles.
 constexpr uint64_t kUnaskedMigrantsFactor = 2;
 
+// A server that waits for migrants begins its tree once at most this share of its senders, or one, have yet to write.
+// Sooner, it would build many buckets twice (journal/building-before-the-migrants.md).
+constexpr double kShareOfSendersNotAwaited = 0.25;
+// The tree of fewer particles takes under 5 ms.
+constexpr uint64_t kLeastCountToBuildEarly = 100'000;
+
 // Migrants sent and received. This much keeps one core busy for about half a second, with the records that follow.
 constexpr size_t kBytesOfALargeMove = 24 << 20;
 
@@ -34,6 +40,10 @@ constexpr double kWaitOfAnEarlyServer = 0.15;
 // A server that has waited for a whole step and this much more sends its records, whether their holders are early or
 // not.
 constexpr Duration kLongestWaitForAHolder = std::chrono::milliseconds(50);
+
+// The balancer is told of a server's waits for cells as if they were work, up to this share of its busy time. In a
+// galaxy's core they are 0.2 in every step. Longer ones come from a slow peer (journal/what-faults-cost.md).
+constexpr double kMaxWaitInALoad = 0.25;
 
 // A server that is never idle still draws a sample for an audit after this many force passes, and a larger one.
 constexpr uint32_t kMaxPassesWithoutAudit = 4;

@@ -31,9 +31,9 @@ std::vector<SliceId> given_away(const Assignment& assignment, ServerId self) {
   return handovers(assignment, [&](ServerId old_owner, ServerId) { return old_owner == self; });
 }
 
-Hedging hedging_of(const pb::Run& run) {
-  return run.balance_mode() == static_cast<uint32_t>(BalanceMode::scrambled) ? Hedging::at_random : Hedging::when_late;
-}
+bool is_scrambled(const pb::Run& run) { return run.balance_mode() == static_cast<uint32_t>(BalanceMode::scrambled); }
+
+Hedging hedging_of(const pb::Run& run) { return is_scrambled(run) ? Hedging::at_random : Hedging::when_late; }
 
 void log_costs(Step step, uint64_t particles, const pb::Costs& costs) {
   std::string details;
@@ -82,6 +82,7 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
       forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
       step_{plan.step()},
       committed_(start_.step) {
+  if (is_scrambled(run_)) context_.least_count_to_build_early = 0;
   // They are used only once, so that a bad one cannot spoil epoch after epoch.
   KeptForecasts kept = std::exchange(kept_forecasts_, {});
   start_distribution_ = kept.distributions[start_];
@@ -260,7 +261,8 @@ std::optional<Job> StepRunner::next_job() {
   if (std::optional<Job> job = hedge()) return job;
   if (hedger_.holds_walk()) return std::nullopt;
   if (std::optional<Job> job = advance_step()) return job;
-  return draw_sample();
+  if (std::optional<Job> job = draw_sample()) return job;
+  return task_ ? task_->build_early() : std::nullopt;
 }
 
 // A backup has a slice only as it was between steps, so only the first leapfrog step of a step can be hedged.
@@ -352,11 +354,14 @@ std::optional<Job> StepRunner::begin_step() {
   context_.distribution.reset();
   context_.black_holes_known_to.reset();
   replicator_.send_all();
-  return Job{"drift",
-             [&domain = context_.domain, assignment = found->second, committed = committed_] {
-               domain.stand_by(*assignment, committed);
-             },
-             [this] { end_step({}); }};
+  if (finished_pass_ && finished_pass_->round.step <= committed_) finished_pass_.reset();
+  return Job{
+      "drift",
+      [&domain = context_.domain, assignment = found->second, committed = committed_, is_done = !finished_pass_] {
+        domain.stand_by(*assignment, committed);
+        if (is_done) domain.free_passes();
+      },
+      [this] { end_step({}); }};
 }
 
 std::optional<Job> StepRunner::draw_sample() {
@@ -387,7 +392,9 @@ void StepRunner::finish_task() {
   kept_forecasts_.keep(version(step_), context_.distribution);
   kept_forecasts_.peers_targets = context_.peers_targets;
   std::optional<pb::Report> loads = output.loads.empty() ? std::nullopt : std::optional(loads_of(output));
+  const bool is_first = step_ == start_.step + 1;
   end_step(std::move(output), std::move(loads));
+  if (is_first) replicator_.send_all();  // The pool has shown nothing since before the fault.
 }
 
 // The balancer plans for one leapfrog step. It must see this server's own speed, or it would leave a lasting slowness
@@ -396,9 +403,9 @@ pb::Report StepRunner::loads_of(const StepOutput& output) {
   pb::Report report;
   report.set_step(step_.value);
   const Meter& meter = context_.meter;
-  const double busy_s = meter.busy_s() + context_.gauge.take_spared_s();
-  const double cpu_s =
-      meter.hedge_s() > 0 ? meter.cpu_s() * busy_s / (meter.busy_s() + meter.hedge_s()) : meter.cpu_s();
+  const double waited_s = std::min(meter.time_s("wait_remote_mass"), kMaxWaitInALoad * meter.busy_s());
+  const double busy_s = meter.busy_s() + context_.gauge.take_spared_s() + waited_s;
+  const double cpu_s = meter.busy_s() > 0 ? meter.cpu_s() * busy_s / (meter.busy_s() + meter.hedge_s()) : meter.cpu_s();
   const ServerLoad load{.id = context_.self,
                         .busy_s = busy_s / context_.physics.substeps,
                         .slices = output.loads,

@@ -9,6 +9,8 @@
 #include "cluster/catalog/runs.h"
 #include "cluster/consensus/log_replicator.h"
 #include "cluster/consensus/log_text.h"
+#include "cluster/health/grace.h"
+#include "cluster/health/params.h"
 
 namespace driftwell {
 namespace {
@@ -23,12 +25,9 @@ bool is_for_earlier_incarnation(const pb::StepPlan& step_plan, const Context& co
 }
 
 // A poll can bring an append's configuration before the append itself has come, so the very same one is not old.
-bool has_old_revision(const pb::Append& append, const pb::ClusterConfig& known) {
+bool has_old_revision(const pb::Append& append, const SharedConfig& config, const pb::ClusterConfig& known) {
   using google::protobuf::util::MessageDifferencer;
-  if (append.has_config()) {
-    return config_version(append.config()) <= config_version(known) &&
-           !MessageDifferencer::Equals(append.config(), known);
-  }
+  if (config) return config_version(*config) <= config_version(known) && !MessageDifferencer::Equals(*config, known);
   if (!append.has_update() || append.update().revision() > known.revision()) return false;
   return append.update().revision() < known.revision() ||
          !MessageDifferencer::Equals(append.update().retention(), known.retention());
@@ -48,7 +47,8 @@ Session::Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers)
       leader_(leader),
       handlers_(std::move(handlers)),
       epoch_(epoch),
-      links_(parts.context, epoch, std::bind_front(&Session::dispatch, this)),
+      links_(parts.context, epoch, std::bind_front(&Session::dispatch, this),
+             std::bind_front(&Session::grace_for, this)),
       active_(make_run_session(0)),
       failure_reports_(parts.context, epoch, leader) {
   parts.store_worker.abandon();
@@ -183,21 +183,19 @@ void Session::take_append(ServerId from, pb::Append append) {
       Epoch{(append.has_config() ? append.config() : *parts_.metadata.config()).epoch()} != epoch()) {
     throw DataError("an append came out of turn");
   }
+  const SharedConfig config = append.has_config() ? unabridged(append.config(), parts_.metadata.config()) : nullptr;
   // After a forged revision the leader's own would be acknowledged and ignored. A new epoch starts again from 0.
-  if (has_old_revision(append, *parts_.metadata.config())) {
+  if (has_old_revision(append, config, *parts_.metadata.config())) {
     // If its plan came very late, this server may have stood for election meanwhile, and heard of the revision then.
     if (!confirmed_ && !uncommitted_) return close();
     throw DataError("an append has an old revision of the cluster configuration");
   }
   mark_committed(append.number() - 1, false);
-  if (append.has_config() && !accept("a cluster configuration", from, parts_.metadata.objection_to(append.config()))) {
-    return;
-  }
-  const pb::ClusterConfig* config = append.has_config() ? &append.config() : nullptr;
+  if (config && !accept("a cluster configuration", from, parts_.metadata.objection_to(*config))) return;
   pb::Message message;
   *message.mutable_append() = append;
   parts_.backlog.put_before(*append.mutable_commits());
-  if (!accept("an append", from, parts_.metadata.doubt_about(config, append.commits()))) return;
+  if (!accept("an append", from, parts_.metadata.doubt_about(config.get(), append.commits()))) return;
   links_.send(layout->children, Lane::step, message);
 
   active_->forget_plans_before(step);
@@ -222,6 +220,7 @@ void Session::take_append(ServerId from, pb::Append append) {
   acked.mutable_acked()->set_number(append.number());
   pb::DiskReport& disk = *acked.mutable_acked()->add_disks() = parts_.store_worker.disk_report();
   disk.set_sync_s(static_cast<float>(seconds(parts_.metadata.sync_time())));
+  disk.set_cpu_ms(parts_.context.executor.process_cpu_time() / std::chrono::milliseconds(1));
   const bool is_excused = std::ranges::count(append.excused(), parts_.context.self) > 0;
   uncommitted_ = std::move(append);
   parts_.metadata.save(lifetime_.guard([this, acked, is_excused] {
@@ -293,6 +292,21 @@ void Session::fail_in(uint32_t stint, const std::exception_ptr& failure) {
     failure_report.set_stuck(error.what());
   }
   complain(std::move(failure_report));
+}
+
+Duration Session::grace_for(ServerId peer) const {
+  if (!active_->worker()) return {};
+  const Layout& layout = *active_->layouts().rbegin()->second;
+  const MetadataLog& metadata = parts_.metadata;
+  const Duration timeout = parts_.context.suspicion_timeout;
+  Duration grace{};
+  if (!layout.is_worker || !std::ranges::binary_search(layout.workers, peer))
+    grace = grace_without_slices(parts_.step_pace.usual().value_or(Duration{}), timeout);
+  const uint64_t commits = metadata.history().end().value;
+  if (commits >= health::kStepsOfAStart || layout.workers.empty()) return grace;
+  const uint64_t particles = parts_.context.options.particle_weight *
+                             particles_of(*metadata.config(), metadata.histories(), active_run(*metadata.config()));
+  return std::max(grace, grace_at_the_start(particles / layout.workers.size(), commits, timeout));
 }
 
 void Session::report_delays(bool was_paused) {

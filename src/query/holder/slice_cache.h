@@ -5,13 +5,15 @@
 // exists only in memory costs far more to make again than blocks do, so such slices may keep up to half. For the same
 // reason, the logs through which IDs are followed may keep up to a third.
 //
-// An owner's new slice is *reserved*: it is freed last, so that eviction.h can first decide what becomes of it.
+// To write a sorted slice costs less than to rebuild it once. So a new one is *reserved*: it is freed last, and
+// `make_room` has it written first if visitors may still need it.
 #pragma once
 
 #include <functional>
 #include <map>
 
 #include "env/lifetime.h"
+#include "env/memory_account.h"
 #include "env/runtime.h"
 #include "query/holder/served_slice.h"
 #include "store/indexed_log.h"
@@ -21,9 +23,11 @@ namespace driftwell {
 // Used on the loop.
 class SliceCache {
  public:
-  // A reserved slice stays without being used for as long as `is_pinned` says so of its step.
-  SliceCache(Clock& clock, uint64_t max_bytes, std::function<bool(const Version&)> is_pinned)
-      : clock_(clock), max_bytes_(max_bytes), is_pinned_(std::move(is_pinned)) {}
+  // A reserved slice stays without being used for as long as `is_pinned` says so of its step. The account may allow
+  // less than `max_bytes`.
+  SliceCache(Clock& clock, uint64_t max_bytes, std::function<bool(const Version&)> is_pinned,
+             MemoryAccount& account = MemoryAccount::of_process())
+      : clock_(clock), claim_(account, MemoryUse::queries), most_bytes_(max_bytes), is_pinned_(std::move(is_pinned)) {}
 
   // Null unless the slice is open.
   std::shared_ptr<ServedSlice> find(const SliceKey& key) const;
@@ -33,16 +37,15 @@ class SliceCache {
   // in bulk, and not just for a few IDs.
   void put(const SliceKey& key, std::shared_ptr<ServedSlice> slice, bool scanned);
   void erase(const SliceKey& key) { entries_.erase(key); }
-  // Whether the slice is scanned often, in any of its steps.
-  bool is_busy(SliceId slice) const;
 
   // As `put`, for a slice that exists only in memory.
   void reserve(const SliceKey& key, std::shared_ptr<ServedSlice> slice);
   void end_reservation(const SliceKey& key);
   // What must happen before a slice of that size can be reserved.
   struct Shortage {
-    std::vector<SliceKey> leaving;  // The oldest reserved slices of pinned steps. The caller ends their reservations.
-    bool remains = false;           // Even then there is no room.
+    // The oldest reserved slices that have visitors. The caller writes them, and then ends their reservations.
+    std::vector<std::pair<SliceKey, std::shared_ptr<ServedSlice>>> leaving;
+    bool remains = false;  // Even then there is no room.
   };
   Shortage make_room(uint64_t bytes);
 
@@ -51,30 +54,50 @@ class SliceCache {
   void put_log(const SliceKey& base, std::shared_ptr<IndexedLog> log);
   void erase_log(const SliceKey& base) { logs_.erase(base); }
 
+  // A reader that goes through the steps in turn, as a series does, rolls one unsorted copy of each slice forward. That
+  // costs a tenth of sorting it. The copy is used only by wide work, of which one piece runs at a time.
+  using Cursor = std::shared_ptr<std::optional<SliceState>>;
+  // Null if there is no room for one, or if the slice's cursor is in use at a later step.
+  Cursor cursor_for(const SliceKey& key, uint64_t particles);
+
  private:
+  struct CursorEntry {
+    Cursor cursor;
+    Step step;
+    Instant used{};
+    uint64_t bytes = 0;
+  };
   struct Entry {
     std::shared_ptr<ServedSlice> slice;
     Instant used{};
     Instant scanned{};
     bool is_reserved = false;
+    bool is_leaving = false;
+    uint64_t bytes = 0;  // When it was last put.
   };
   struct LogEntry {
     std::shared_ptr<IndexedLog> log;
     Instant used{};
   };
 
+  bool is_empty() const { return entries_.empty() && logs_.empty() && cursors_.empty(); }
   // Returns false if the slices fit already.
   bool free_one();
   uint64_t log_bytes() const;
+  uint64_t cursor_bytes() const;
   void free_one_log();
   void sweep_later();
+  void follow_account_later();
 
   Clock& clock_;
-  const uint64_t max_bytes_;
+  MemoryAccount::Claim claim_;
+  const uint64_t most_bytes_;
+  uint64_t max_bytes_ = most_bytes_;  // What the account allows of that.
+  bool follows_account_ = false;
   const std::function<bool(const Version&)> is_pinned_;
-  std::map<SliceId, double> scans_;  // They fade with each sweep.
   std::map<SliceKey, Entry> entries_;
   std::map<SliceKey, LogEntry> logs_;
+  std::map<std::pair<RunId, SliceId>, CursorEntry> cursors_;
   bool sweep_due_ = false;
   Lifetime lifetime_;
 };

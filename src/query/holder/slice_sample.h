@@ -1,4 +1,4 @@
-// A fixed sample of a slice, unpacked and in memory. It has the particles that `sample=kFixedSampleShare` selects.
+// A fixed sample of a slice, which stays in memory. It has the particles that `sample=kFixedSampleShare` selects.
 // Samples by the hash of the ID are nested, so it also holds every smaller sample, and a scan for one reads nothing
 // else.
 #pragma once
@@ -13,7 +13,7 @@ namespace driftwell {
 
 class ServedSlice;
 
-// It takes under a byte of memory for each particle of the slice. journal/cheap-wide-queries.md compares it with
+// Packed, it takes half a byte of memory for each particle of the slice. journal/cheap-wide-queries.md compares it with
 // summaries.
 constexpr double kFixedSampleShare = 1.0 / 64;
 
@@ -28,7 +28,8 @@ struct SliceSample {
   // Reads all of the slice. Blocks, and throws as ServedSlice does.
   static SliceSample draw(const ServedSlice& slice, uint64_t salt);
 
-  size_t bytes() const;
+  // Adds those of the next block's particles that belong.
+  void take_from(uint8_t number, const Particles& members);
 
   uint64_t salt = 0;
   Particles particles;          // Block by block,
