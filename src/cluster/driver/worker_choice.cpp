@@ -1,13 +1,44 @@
 #include "cluster/driver/worker_choice.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "balance/params.h"
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/capacity.h"
+#include "cluster/catalog/run_queue.h"
 #include "cluster/consensus/succession.h"
+#include "cluster/driver/reservations.h"
 
 namespace driftwell {
 namespace {
+
+constexpr uint64_t kStepsToMakeWay = 12;
+
+// The first servers, as far as that leaves them on as many machines as can be, and in two labs.
+std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t count) {
+  std::map<std::string, size_t> on_machine;
+  std::set<std::string> labs;
+  std::map<std::tuple<size_t, bool, size_t>, ServerId> ranked;
+  for (size_t i = 0; i < servers.size(); ++i)
+    ranked[{on_machine[servers[i].machine]++,
+            servers[i].is_guest || labs.size() >= 2 || !labs.insert(servers[i].lab).second, i}] = servers[i].id;
+  std::set<ServerId> best;
+  for (auto next = ranked.begin(); best.size() < count; ++next) best.insert(next->second);
+  return best;
+}
+
+// Takes the memory of another run's particles off each server's limit. A limit of 0 would mean none.
+void leave_memory_for(const Planned& other, uint64_t particle_weight, WorkerSet& worker_set) {
+  std::map<ServerId, uint64_t> owned;
+  for (const SlicePlan& slice : other.plan->slices) {
+    if (other.counts.contains(slice.id)) owned[slice.owner] += other.counts.at(slice.id) * particle_weight;
+  }
+  for (ServerTraits& server : worker_set.servers) {
+    const uint64_t taken = owned[server.id] * static_cast<uint64_t>(balance::kMemoryBytesOwned);
+    if (server.memory_bytes > 0) server.memory_bytes -= std::min(taken, server.memory_bytes - 1);
+  }
+}
 
 double median_or_one(std::vector<double> values) {
   std::erase_if(values, [](double value) { return !(std::isnormal(value) && value > 0); });
@@ -84,7 +115,8 @@ WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
                                   departures_.contains(id) || faulty.contains(id) || disks_.is_relieved(id), speed});
     worker_set.servers.back().cpu_share = node_status.cpu_share();
     worker_set.servers.back().store_limit_bytes = disks_.store_limit_bytes(id, step_s);
-    if (!worker_set.servers.back().draining) machines.insert(server.machine());
+    worker_set.servers.back().is_guest = server.is_guest();
+    if (!worker_set.servers.back().draining && !server.is_guest()) machines.insert(server.machine());
   }
   // If all are draining, the balancer gives work to all. The sound servers must then do it, even if they are leaving.
   // So they must if the others lack the memory, for the moment until the epoch ends.
@@ -110,7 +142,7 @@ WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
   }
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
   worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);
-  spare_slow_links(worker_set);
+  spare_servers(worker_set, run);
   return worker_set;
 }
 
@@ -126,6 +158,12 @@ WorkerSet WorkerChoice::next_worker_set(const Plan& current) {
                                      lead_.coordinator()->planned()};
     }
   }
+  std::erase_if(reservations_, [&](const auto& entry) {
+    return std::ranges::none_of(lead_.config().runs(), [&](const pb::Run& run) {
+      return !run.has_suspended_at() && reservation_of(run) == entry.first;
+    });
+  });
+  for (auto& entry : reservations_) ++entry.second.steps;
   return worker_set();
 }
 
@@ -146,12 +184,15 @@ bool WorkerChoice::lacks_memory() const {
 void WorkerChoice::review_disks(const Participants& participants) {
   next_disk_review_ = context_.now() + context_.options.timing.suspicion / 8;
   std::map<ServerId, std::string> machines;
+  std::set<ServerId> guests;
   for (const auto& [id, node_status] : participants) {
+    if (node_status.server().is_guest()) guests.insert(id);
     // A server that is removed by force must not be kept for its disk, even if the run then has to wait for room.
-    if (!departures_.is_forced(id)) machines[id] = node_status.server().machine();
+    if (!departures_.is_forced(id) && !guests.contains(id)) machines[id] = node_status.server().machine();
   }
   const bool was_full = disks_.outlook().full;
-  disks_.review(machines, lead_.config().members_size(), context_.now(), [&](std::set<ServerId> without) {
+  disks_.set_guests(std::move(guests));
+  disks_.review(machines, count_voting(lead_.config()), context_.now(), [&](std::set<ServerId> without) {
     // One that is leaving still counts, as it may only restart. Once it is away, the rule for absent servers applies.
     without.merge(faulty_servers(lead_.config()));
     const History& history = metadata_.history();
@@ -162,10 +203,16 @@ void WorkerChoice::review_disks(const Participants& participants) {
 }
 
 // That is only for the sake of speed, so it must cost no copy, no second lab, and no room that the run needs.
-void WorkerChoice::spare_slow_links(WorkerSet& worker_set) const {
+void WorkerChoice::spare_servers(WorkerSet& worker_set, const pb::Run& run) const {
   std::set<ServerId> spared = slow_links_.spared(context_.now());
   for (const auto& [id, node_status] : lead_.participants()) {
     if (node_status.has_old_cpu()) spared.insert(id);  // The smallest share of the work would hold up the step.
+  }
+  for (const auto& [id, reservation] : reservations_) {
+    // The active run leaves a few at a time, so that none of its steps has to move many slices.
+    const auto& [servers, steps] = reservation;
+    const size_t left = is_side_run(run) ? 0 : std::min(steps, kStepsToMakeWay) * servers.size() / kStepsToMakeWay;
+    spared.insert(servers.begin(), std::next(servers.begin(), static_cast<ptrdiff_t>(left)));
   }
   if (spared.empty() || disks_.outlook().tight) return;
   Participants rest;
@@ -174,17 +221,116 @@ void WorkerChoice::spare_slow_links(WorkerSet& worker_set) const {
   std::set<std::string> all_labs;
   for (const ServerTraits& server : worker_set.servers) {
     if (server.draining) continue;
-    all_labs.insert(server.lab);
+    if (!server.is_guest) all_labs.insert(server.lab);
     if (spared.contains(server.id)) continue;
     *rest[server.id].mutable_server() = lead_.participants().at(server.id).server();
+    if (server.is_guest) continue;
     machines.insert(server.machine);
     labs.insert(server.lab);
   }
   if (machines.size() < worker_set.copies || labs.size() < std::min<size_t>(all_labs.size(), 2)) return;
-  if (active_run(lead_.config()).id() == 0 ||
-      !lack_of_memory(lead_.epoch()->recovery_point.particles, rest, {}).empty())
-    return;
+  const uint64_t beside = is_side_run(run) ? particles_of(lead_.config(), metadata_.histories(), run) : 0;
+  if (run.id() == 0 || !lack_of_memory(lead_.epoch()->recovery_point.particles + beside, rest, {}).empty()) return;
   for (ServerTraits& server : worker_set.servers) server.draining |= spared.contains(server.id);
+}
+
+// ---- Side runs ----
+
+// The start was chosen for the servers of the poll. Whoever has come or gone since is left to the next stint.
+void WorkerChoice::choose_servers_of_stint(const pb::Run& run, const std::optional<WholeVersion>& start) {
+  Stint& stint = lead_.epoch()->stints.at(run.id());
+  if (start) {
+    for (const FoundSlice& slice : start->slices) stint.workers.insert(slice.holders.begin(), slice.holders.end());
+  }
+  const std::set<ServerId> holders = std::exchange(stint.workers, wanted_servers(run, worker_set(run)));
+  std::erase_if(stint.servers, [&](ServerId server) {
+    return server != context_.self && !holders.contains(server) && !stint.workers.contains(server) &&
+           may_take_part(server);
+  });
+}
+
+// A server must get the appends, and must not be about to go.
+bool WorkerChoice::may_take_part(ServerId server) const {
+  return server == context_.self ||
+         (lead_.replicator().committed_plan()->parents.contains(server) && !departures_.is_free(server));
+}
+
+// They stay the `present` ones, or else are those where the fewest side runs work. The leader has enough to do.
+std::set<ServerId> WorkerChoice::pick(std::vector<ServerTraits> able, size_t count, const std::set<ServerId>& present,
+                                      RunId run) const {
+  constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
+  std::map<ServerId, size_t> load{{context_.self, 1}};
+  for (const auto& entry : lead_.epoch()->stints) {
+    for (const ServerId server : entry.second.workers) load[server] += 2;
+  }
+  std::ranges::sort(able, {}, [&](const ServerTraits& server) {
+    return std::tuple(!present.contains(server.id), load[server.id], (server.id ^ run) * kGoldenRatio);
+  });
+  return spread_out(able, std::min(count, able.size()));
+}
+
+bool WorkerChoice::fits_on(const std::set<ServerId>& servers, const pb::Run& run, size_t times) const {
+  std::set<ServerId> others = ids_of(lead_.participants());
+  for (const ServerId server : servers) others.erase(server);
+  return can_do_without(lead_.participants(), others, run,
+                        times * particles_of(lead_.config(), metadata_.histories(), run));
+}
+
+// Leaves only the servers that are reserved for the run, if there are any.
+void WorkerChoice::reserve(const pb::Run& run, std::vector<ServerTraits>& able) {
+  const RunId id = reservation_of(run);
+  const ServerClaim claim =
+      claims_on_servers(lead_.config(), metadata_.histories(), able, context_.options.particle_weight)[id];
+  if (claim.servers == 0 || disks_.outlook().tight) return void(reservations_.erase(id));
+  if (!claim.is_worth_moving && !reservations_.contains(id)) return;
+  const std::set<ServerId>& present =
+      reservations_.contains(id) ? reservations_.at(id).servers : lead_.epoch()->stints.at(run.id()).workers;
+  const std::set<ServerId> servers = pick(able, claim.servers, present, id);
+  const uint64_t of_active_run = lead_.epoch()->recovery_point.particles;
+  const bool fits = fits_on(servers, run, id == 0 ? kMaxSharedRuns : 2);
+  if ((!fits && id != 0) ||
+      !can_do_without(lead_.participants(), servers, active_run(lead_.config()), 2 * of_active_run))
+    return void(reservations_.erase(id));
+  if (!fits) return;
+  reservations_[id].servers = servers;
+  std::erase_if(able, [&](const ServerTraits& server) { return !servers.contains(server.id); });
+}
+
+// A replay is short, and stays where its run has left the slices.
+std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const WorkerSet& all) {
+  std::set<ServerId> everyone;
+  std::vector<ServerTraits> able;
+  for (const ServerTraits& server : all.servers) {
+    if (!may_take_part(server.id)) continue;
+    everyone.insert(server.id);
+    if (!server.draining) able.push_back(server);
+  }
+  if (run.hidden()) return everyone;
+  const size_t all_able = able.size();
+  reserve(run, able);
+  const uint64_t particles = particles_of(lead_.config(), metadata_.histories(), run);
+  const size_t count = std::max<size_t>(all.copies, useful_servers(particles * context_.options.particle_weight));
+  std::set<ServerId> few = pick(able, count, lead_.epoch()->stints.at(run.id()).workers, run.id());
+  return few.size() < all_able && fits_on(few, run, 2) ? few : everyone;
+}
+
+// The stint's servers. If the run needs others, the stint ends with the step that is being planned.
+WorkerSet WorkerChoice::worker_set_of_stint(const pb::Run& run) {
+  const Stint& own = lead_.epoch()->stints.at(run.id());
+  WorkerSet worker_set = this->worker_set(run);
+  const std::set<ServerId> wanted = wanted_servers(run, worker_set);
+  const bool lacks_some = !std::ranges::includes(own.servers, wanted);
+  const bool may_all_stay = std::ranges::all_of(own.servers, std::bind_front(&WorkerChoice::may_take_part, this));
+  if (own.coordinator && (lacks_some || !may_all_stay)) own.coordinator->hold();
+  std::erase_if(worker_set.servers, [&](const ServerTraits& server) { return !own.servers.contains(server.id); });
+  for (ServerTraits& server : worker_set.servers) server.draining |= !lacks_some && !wanted.contains(server.id);
+  // The active run has the first claim on memory, and the earlier stints the next.
+  const uint64_t weight = context_.options.particle_weight;
+  for (const auto& [other_id, other] : lead_.epoch()->stints) {
+    if (other.coordinator && other.number < own.number)
+      leave_memory_for(other.coordinator->latest(), weight, worker_set);
+  }
+  return worker_set;
 }
 
 }  // namespace driftwell

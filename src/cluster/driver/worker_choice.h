@@ -1,4 +1,4 @@
-// Chooses the servers that take part in an epoch, and tells the balancer which of them may have slices.
+// Chooses the servers that take part in an epoch or a stint, and tells the balancer which of them may have slices.
 #pragma once
 
 #include "cluster/driver/leadership.h"
@@ -34,8 +34,24 @@ class WorkerChoice {
   void review_disks(const Participants& participants);
   bool is_disk_review_due() const { return context_.now() >= next_disk_review_; }
 
+  // These are for side runs.
+  bool may_take_part(ServerId server) const;
+  void choose_servers_of_stint(const pb::Run& run, const std::optional<WholeVersion>& start);
+  WorkerSet worker_set_of_stint(const pb::Run& run);
+
  private:
-  void spare_slow_links(WorkerSet& worker_set) const;
+  struct Reservation {  // See reservations.h.
+    std::set<ServerId> servers;
+    uint64_t steps = 0;  // That the active run has planned since it was made.
+  };
+
+  std::set<ServerId> wanted_servers(const pb::Run& run, const WorkerSet& all);
+  void reserve(const pb::Run& run, std::vector<ServerTraits>& able);
+  std::set<ServerId> pick(std::vector<ServerTraits> able, size_t count, const std::set<ServerId>& present,
+                          RunId run) const;
+  // Whether these servers could hold that many times the run's particles.
+  bool fits_on(const std::set<ServerId>& servers, const pb::Run& run, size_t times) const;
+  void spare_servers(WorkerSet& worker_set, const pb::Run& run) const;
 
   Context& context_;
   const MetadataLog& metadata_;
@@ -45,6 +61,7 @@ class WorkerChoice {
   const HealthMonitor& health_;
   const SlowLinks& slow_links_;
   Instant next_disk_review_{};
+  std::map<RunId, Reservation> reservations_;
 };
 
 }  // namespace driftwell

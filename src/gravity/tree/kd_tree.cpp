@@ -121,7 +121,7 @@ class Builder {
     }
     part.width = static_cast<float>(static_cast<uint64_t>(range.high - range.low) << part.shift) * kGridStep;
     int32_t* keys = part.columns[axis];
-    store(all_ints(INT32_MAX), keys + part.count);  // So that the padding never goes left.
+    for (int i = 0; i < kLanes; i += kWidth) store(all_ints(INT32_MAX), keys + part.count + i);  // Padding goes right.
     std::optional<Split> split = part.width > width_for_gaps ? split_at_gap(keys, part.count, range) : std::nullopt;
     if (!split && part.count <= kLanes) return plan_leaf(cell, part);
 
@@ -139,6 +139,10 @@ class Builder {
     const int unit = part.count > kLanes * kLanes ? kLanes * kLanes : kLanes;
     const int wanted = ((part.count - 1) / unit + 1) / 2 * unit;
     // Every pivot with that many keys below it gives the same split.
+    if (part.count <= 2 * kLanes) {
+      const int32_t pivot = pivot_between_two_leaves(keys);
+      if (count_below(keys, 2 * kLanes, pivot) == wanted) return {keys, pivot};
+    }
     int guesses = part.count > kMinForGuessing ? kMaxGuesses : 0, below_low = 0, below_high = part.count;
     for (int32_t low = range.low, high = range.high + 1;;) {
       if (high - low <= 1) return split_ties(part, keys, low, wanted);

@@ -1,0 +1,210 @@
+#include "query/groups/catalogues.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/consensus/revocations.h"
+#include "query/answers/samples.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kGroupsLast = 1h;
+constexpr Duration kMembersLast = 5min;
+constexpr size_t kBytesOfAGroup = 5000, kBytesOfABlock = 64;
+constexpr size_t kMemoBytes = 48 << 20;
+constexpr double kMaxSearches = 4;
+// Every server that is scanned gets a selection's sets, at 15 bytes a block.
+constexpr size_t kMaxBlocks = 300'000;
+constexpr double kMaxMembers = 64.0 * kMaxBlocks;
+// A group that the reference step did not have gets a number from here on. All stay exact in JSON's numbers.
+constexpr uint64_t kFirstNewId = 1'000'000'000'000;
+
+// Nothing checks another server's part in a catalogue, so none is used across a revocation.
+std::string key_of(const StepReader& reader, Step reference_step) {
+  return fmt::format("{} {} {} {}", reader.pool().run, reader.step().value, reference_step.value,
+                     revocations_checksum(*reader.pool().watch.view()->config));
+}
+
+StepReader open_reference(const StepReader& reader, std::optional<uint64_t> step) {
+  const PoolView view = reader.pool().view();
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    if (!step && is_held(*view.config, run->id(), {run->first_step()})) step = run->first_step();
+  }
+  if (!step || Step{*step} == reader.step()) return reader;
+  return {reader.pool(), reader.pool().run, std::to_string(*step), reader.asker()};
+}
+
+// The ID of the group that is densest at the body, or 0 if none may hold it.
+uint64_t owner_of(const Catalogue& catalogue, const Body& body) {
+  std::pair<double, uint64_t> best;
+  for (const Catalogue::Group& group : catalogue.groups) {
+    const double density = catalogue.contenders[group.contender].model.density_at(body);
+    if (density > best.first) best = {density, group.id};
+  }
+  return best.second;
+}
+
+std::vector<uint64_t> inherit_ids(const StepReader& reader, std::span<const FoundModel> models,
+                                  const Catalogue& reference) {
+  std::set<uint64_t> tracers;
+  for (const FoundModel& found : models) tracers.insert(found.tracers.begin(), found.tracers.end());
+  std::map<uint64_t, Body> earlier =
+      bodies_at(reader, reference.reference_step, std::vector(tracers.begin(), tracers.end()));
+  std::vector<uint64_t> ids;
+  for (const FoundModel& found : models) {
+    std::map<uint64_t, int> votes{{0, 0}};
+    uint64_t hash = ids.size();
+    for (const uint64_t tracer : found.tracers) {
+      ++votes[owner_of(reference, earlier[tracer])];
+      hash = sample_hash(tracer, hash);
+    }
+    const uint64_t ancestor = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
+    ids.push_back(ancestor != 0 && std::ranges::count(ids, ancestor) == 0 ? ancestor
+                                                                          : kFirstNewId + hash % kFirstNewId);
+  }
+  return ids;
+}
+
+Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
+  const std::vector<FoundModel> models = find_models(reader);
+  const std::vector<uint64_t> ids =
+      reference ? inherit_ids(reader, models, *reference) : std::vector(models.size(), kFirstNewId);
+  Catalogue catalogue{reference ? reference->reference_step : reader.step()};
+  for (size_t index = 0; index < models.size(); ++index) {
+    Contender& contender = catalogue.contenders.emplace_back(Contender{models[index].model});
+    if (ids[index] < kFirstNewId)
+      contender.ancestor = reference->contenders[reference->groups[ids[index] - 1].contender].model;
+  }
+
+  spdlog::debug("A catalogue measures {} groups", models.size());
+  std::vector<pb::GroupErrand> errands(models.size());
+  for (size_t index = 0; index < models.size(); ++index) {
+    pb::GroupErrand& errand = errands[index];
+    errand.set_kind(pb::GroupErrand::MEASURE);
+    errand.set_reference_step(catalogue.reference_step.value);
+    for (const Contender& one : catalogue.contest_of(index))
+      *(errand.has_model() ? errand.add_rivals() : errand.mutable_model()) = to_wire(one);
+  }
+  std::vector<pb::GroupFindings> findings = GroupErrands::run(reader, std::move(errands));
+  for (size_t index = 0; index < findings.size(); ++index) {
+    if (findings[index].models().empty()) continue;
+    if (findings[index].type_masses_size() != kTypes) throw DataError("the measurement of a group is malformed");
+    catalogue.groups.push_back({ids[index], index, from_wire(findings[index].models(0)), findings[index]});
+    catalogue.groups.back().findings.clear_models();
+  }
+  std::ranges::stable_sort(catalogue.groups, std::greater(),
+                           [](const Catalogue::Group& group) { return group.measured.mass; });
+  for (size_t rank = 1; !reference && rank <= catalogue.groups.size(); ++rank) catalogue.groups[rank - 1].id = rank;
+  return catalogue;
+}
+
+[[noreturn]] void refuse_large_set() {
+  throw HttpError(413,
+                  "those groups have too many particles to be selected; add sample=0.01 or less, or select by galaxy");
+}
+
+// The exact members of a group that was measured in a sample are not known, so its spherical potential decides.
+IdSet members_by_model(StepReader& reader, std::span<const Contender> contest, Step reference_step, double share) {
+  const GroupModel& model = contest.front().model;
+  pb::Selection around = surroundings_of(model);
+  thin(around, share);
+  IdSet members;
+  const auto take = [&](const Particles& particles) {
+    const Particles claimed = claimed_by(reader, contest, reference_step, particles);
+    const std::vector<Body> bodies = bodies_of(reader.physics(), claimed);
+    for (size_t i = 0; i < bodies.size(); ++i) {
+      if (model.energy_of(bodies[i]) < 0) members.insert(claimed.id[i]);
+    }
+    if (members.blocks() > kMaxBlocks) refuse_large_set();
+  };
+  Particles waiting;
+  const auto collect = [&](std::span<const Bytes> batch) {
+    for (const Bytes& packed : batch) {
+      waiting.append(unpack(packed));
+      if (waiting.size() >= query_params::kParticlesInLaterScan) take(std::exchange(waiting, {}));
+    }
+  };
+  reader.pick(
+      around, {}, [](uint64_t) {}, collect);
+  take(waiting);
+  return members;
+}
+
+}  // namespace
+
+std::vector<Contender> Catalogue::contest_of(size_t contender) const {
+  std::vector contest{contenders[contender]};
+  for (const Contender& other : contenders) {
+    if (&other != &contenders[contender] && other.model.overlaps(contest.front().model)) contest.push_back(other);
+  }
+  return contest;
+}
+
+Catalogues::Catalogues(const ViewWatch& watch)
+    : searches_(watch.threads()),
+      catalogues_(watch, kMemoBytes,
+                  [](const Catalogue& catalogue) { return catalogue.contenders.size() * kBytesOfAGroup; }),
+      members_(watch, kMemoBytes, [](const IdSet& ids) { return ids.blocks() * kBytesOfABlock; }) {}
+
+SharedCatalogue Catalogues::catalogue_of(StepReader reader, const SharedCatalogue& reference) {
+  const std::string key = key_of(reader, reference ? reference->reference_step : reader.step());
+  if (auto known = catalogues_.find(key)) return known;
+  const Admission::Ticket ticket = searches_.admit(reader.asker().user, 1 / kMaxSearches, *reader.asker().cancellation);
+  reader.set_urgency(pb::QueryTask::WIDE);
+  return catalogues_.get(key, kGroupsLast, [&] { return make_catalogue(reader, reference); });
+}
+
+SharedCatalogue Catalogues::get(const StepReader& reader, std::optional<uint64_t> reference_step) {
+  const SharedCatalogue reference = catalogue_of(open_reference(reader, reference_step), nullptr);
+  return reference->reference_step == reader.step() ? reference : catalogue_of(reader, reference);
+}
+
+std::shared_ptr<const IdSet> Catalogues::members_of(StepReader reader, const Catalogue& catalogue, uint64_t id,
+                                                    double share) {
+  const auto group = std::ranges::find(catalogue.groups, id, &Catalogue::Group::id);
+  if (group == catalogue.groups.end()) return std::make_shared<const IdSet>();
+  if (group->findings.count() < static_cast<double>(kMaxBlocks) / 2) share = 1;  // That serves every sample.
+  if (group->findings.count() * share > kMaxMembers) refuse_large_set();
+  reader.set_urgency(pb::QueryTask::WIDE);
+  return members_.get(fmt::format("{} {} {}", key_of(reader, catalogue.reference_step), id, share), kMembersLast, [&] {
+    const std::vector<Contender> contest = catalogue.contest_of(group->contender);
+    if (!group->findings.is_exact()) return members_by_model(reader, contest, catalogue.reference_step, share);
+    IdSet members;
+    for (const uint64_t member : measure_group(reader, contest, catalogue.reference_step).ids) members.insert(member);
+    return members;
+  });
+}
+
+void Catalogues::resolve(const StepReader& reader, pb::Selection& selection) {
+  const pb::Selection::Groups named = selection.groups();
+  const StepReader reference = open_reference(reader, named.has_since() ? std::optional(named.since()) : std::nullopt);
+  const SharedCatalogue then = catalogue_of(reference, nullptr), now = get(reader, reference.step().value);
+  const auto present_members = [&](uint64_t id) {
+    if (id > then->groups.size() && std::ranges::count(now->groups, id, &Catalogue::Group::id) == 0) {
+      throw HttpError(400, "there is no group {}; .../groups lists them", id);
+    }
+    return members_of(reader, *now, id, named.share());
+  };
+
+  IdSet only, except;
+  for (const uint64_t id : named.members()) only.insert(*present_members(id));
+  for (const uint64_t id : named.debris()) {
+    IdSet lost = *members_of(reference, *then, id, named.share());
+    lost.erase(*present_members(id));
+    only.insert(lost);
+  }
+  for (const uint64_t id : named.excluded()) except.insert(*present_members(id));
+  if (only.blocks() + except.blocks() > kMaxBlocks) refuse_large_set();
+  if (named.members_size() + named.debris_size() > 0) *selection.mutable_only_ids() = only.to_wire();
+  if (except.blocks() > 0) *selection.mutable_except_ids() = except.to_wire();
+  selection.clear_groups();
+}
+
+bool Catalogues::sweep() {
+  const bool has_members = members_.sweep(kMembersLast);
+  return catalogues_.sweep(kGroupsLast) || has_members;
+}
+
+}  // namespace driftwell
