@@ -20,7 +20,7 @@ constexpr uint32_t kCheckpointCopies = 3;
 extern const uint64_t kMaxKeptSteps;
 
 // What stays on disk has a rank, and these are the ranks from the highest to the lowest. A lower rank gets only the
-// room that the higher ones will not need (retention/disk_budget.h), and is repaired after them.
+// room that the higher ones will not need (retention/room.h), and is repaired after them.
 enum class Rank {
   recovery,  // The steps from which a run goes on, and those from which lost ones are recomputed.
   kept,      // The operator's k-th steps.

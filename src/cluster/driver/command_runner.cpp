@@ -203,6 +203,10 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
       if (waits_for_replay(lead_.config(), command)) stop_waiting_for_replay(replicator.amend(), command);
       return accept();
     case pb::Command::kReplay:
+      if (const std::optional<pb::Reply> reply = wait_for_owed_step(retention, inputs, command)) {
+        replicator.set_retention(std::move(retention));
+        return *reply;
+      }
       return request_replay(replicator.amend(), inputs, command);
     case pb::Command::kRecheck:
       return command.recheck() ? begin_recheck(replicator.amend(), inputs, command.run())

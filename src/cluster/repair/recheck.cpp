@@ -8,7 +8,7 @@
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/repair/store_worker.h"
-#include "cluster/retention/disk_budget.h"
+#include "cluster/retention/room.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -270,7 +270,7 @@ pb::Reply begin_recheck(pb::ClusterConfig& config, const RetentionInputs& inputs
   if (steps.empty() && run->recheck().not_before_ms() != 0) run->clear_recheck();
   if (steps.empty()) return accept();
   const bool has_begun = run->has_recheck() && run->recheck().not_before_ms() == 0;
-  if (!has_begun && !DiskBudget(config.retention(), inputs).has_room_to_recompute(id)) {
+  if (!has_begun && !PoolRoom(config.retention(), inputs).has_room_to_recompute(id)) {
     return refuse("the pool's disks have no room for a replay");
   }
   run->mutable_recheck()->clear_not_before_ms();
@@ -294,7 +294,7 @@ std::vector<pb::Alert> review_rechecks(const Amend& amend, const RetentionInputs
     const pb::Run& run = inputs.config.runs(i);
     if (run.hidden() || !run.has_recheck()) continue;
     if (const uint64_t due_ms = run.recheck().not_before_ms(); due_ms != 0) {
-      if (inputs.clock_ms >= due_ms && DiskBudget(inputs.config.retention(), inputs).has_room_to_recompute(run.id()))
+      if (inputs.clock_ms >= due_ms && PoolRoom(inputs.config.retention(), inputs).has_room_to_recompute(run.id()))
         begin_recheck(amend(), inputs, run.id());
       continue;
     }

@@ -199,7 +199,7 @@ class RepairPlanner {
     const ServerId source = sources.front();
     const bool lacks_a_lab = spread.labs.size() < labs;
     const bool is_served = wanted.rank == Rank::served;
-    ServerId target = lacks_a_lab && is_served ? choose_target(slice, source, spread, true, kRoomyShare) : 0;
+    ServerId target = lacks_a_lab && is_served ? choose_target(slice, source, spread, true, kTightShare) : 0;
     if (target == 0 && lacks_a_lab) target = choose_target(slice, source, spread, true);
     if (target == 0 && too_few) target = choose_target(slice, source, spread, false);
     const RunStep step{slice.info.version.run, slice.info.version.step};
@@ -226,7 +226,7 @@ class RepairPlanner {
       if (inventory_.at(fullest).used_share > kTightShare && rest.machines.size() >= wanted.copies &&
           rest.labs.size() >= labs) {
         add_order({}, fullest, slice.info).set_drop(true);
-      } else if (is_served && may_copy && inventory_.at(fullest).used_share > kSheddingShare &&
+      } else if (is_served && may_copy && inventory_.at(fullest).used_share > kReadersShare &&
                  could_drop(slice.info, fullest)) {
         movable_[fullest].push_back(slice);
       }
@@ -249,7 +249,7 @@ class RepairPlanner {
     for (auto slice = slices.rbegin(); slice != slices.rend() && moves < kMovesOfAnInventory; ++slice) {
       const std::vector<ServerId> sources = sources_of(*slice);
       const ServerId target =
-          choose_target(*slice, sources.front(), spread_of(slice->holders, from), true, kRoomyShare);
+          choose_target(*slice, sources.front(), spread_of(slice->holders, from), true, kTightShare);
       if (target == 0 || inventory_.at(target).is_slow) continue;
       order_fetch({SIZE_MAX, Rank::served}, *slice, sources, target);
       ++moves;

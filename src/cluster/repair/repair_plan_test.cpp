@@ -76,7 +76,7 @@ TEST_F(RepairPlanTest, AFullDiskDropsAVisitedStepOnlyOnceARoomyOneHasItsCopy) {
     wanted[{kRun, {step}}] = visited;
   }
   inventory[1].holdings[2].set_has_base(0, false);  // Step 30 is rebuilt from step 20, and newer ones may be from 40.
-  inventory[1].used_share = inventory[3].used_share = inventory[4].used_share = kSheddingShare + 0.01;
+  inventory[1].used_share = inventory[3].used_share = inventory[4].used_share = kReadersShare + 0.01;
   EXPECT_THAT(plan_repairs(wanted, inventory).orders, testing::IsEmpty());
 
   inventory[4].used_share = 0.3;
@@ -94,9 +94,9 @@ TEST_F(RepairPlanTest, AFullDiskDropsAVisitedStepOnlyOnceARoomyOneHasItsCopy) {
 TEST_F(RepairPlanTest, AVisitedStepIsRepairedOnARoomyDiskIfThereIsOne) {
   store(10, 0, {1});
   const std::map<RunStep, WantedStep> wanted{{{kRun, {10}}, {.count = 1, .rank = Rank::served}}};
-  inventory[2].used_share = inventory[3].used_share = kTightShare;
+  inventory[2].used_share = inventory[3].used_share = kTightShare + 0.01;
   EXPECT_THAT(plan_repairs(wanted, inventory).orders, ElementsAre(testing::Key(4)));
-  inventory[4].used_share = kTightShare;
+  inventory[4].used_share = kTightShare + 0.01;
   EXPECT_THAT(plan_repairs(wanted, inventory).orders, ElementsAre(testing::Key(2)));
 }
 

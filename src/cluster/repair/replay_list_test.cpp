@@ -10,9 +10,9 @@
 #include "cluster/repair/replay_requests.h"
 #include "cluster/repair/replay_review.h"
 #include "cluster/repair/test_pool.h"
-#include "cluster/retention/disk_budget.h"
 #include "cluster/retention/pins.h"
 #include "cluster/retention/retention_policy.h"
+#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -178,7 +178,7 @@ TEST_F(ReplayListTest, AReplayThatLacksMemoryWaitsUntilTheRunGivesUpItsOwn) {
 }
 
 TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore) {
-  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .tight = true};
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.5, .tight = true};
   pass_seconds(100);
   const uint64_t newest = histories[kSecond].newest().step();
   const auto is_back = [&](uint64_t step) { return run_storing(config, config.runs(1), {step}).has_replay(); };
@@ -201,7 +201,7 @@ TEST_F(ReplayListTest, OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore
 }
 
 TEST_F(ReplayListTest, AnOwedStepThatIsWantedForAPinDoesNotQueueWithVisitors) {
-  disks = {.usable_bytes = 1000 * bytes_of_a_step(0, 2), .used_share = 0.6, .tight = true, .fullest_share = 0.78};
+  disks = {.usable_bytes = 1000 * bytes_of_a_step(0, 2), .used_share = 0.6, .tight = true, .fullest_share = 0.849};
   pass_seconds(100);
   const uint64_t newest = histories[kSecond].newest().step();
   for (uint64_t back = 4; back <= 16; back += 4) ask_for_owed(newest - back);
@@ -224,7 +224,7 @@ TEST_F(ReplayListTest, TheReplayOfAnOwedStepStoresOneStepAndBeginsAgainIfThatIsL
   EXPECT_NE(find_replay(config, kSecond, owed)->id(), id);
 }
 
-TEST_F(ReplayListTest, AnOwedStepComesBackThoughThePlanHasLostItsRoom) {
+TEST_F(ReplayListTest, AnOwedStepComesBackIfTheDisksReportRoomForIt) {
   pass_seconds(100);
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.68, .tight = true};
   pass_seconds(100);
@@ -232,6 +232,7 @@ TEST_F(ReplayListTest, AnOwedStepComesBackThoughThePlanHasLostItsRoom) {
   disks.usable_bytes = 3 * bytes_of_a_step(0, 2);
   EXPECT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::REFUSED);
   disks.usable_bytes = 4 * bytes_of_a_step(0, 2);
+  disks.used_share *= 3.0 / 4;
   ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
   const auto is_back = [&] { return run_storing(config, config.runs(1), owed).has_replay(); };
   for (int seconds = 0; seconds < 30 && !is_back(); ++seconds) pass_seconds(1);
@@ -239,7 +240,7 @@ TEST_F(ReplayListTest, AnOwedStepComesBackThoughThePlanHasLostItsRoom) {
 }
 
 TEST_F(ReplayListTest, TheReplayOfAnOwedStepGivesWayToARunThatGoesOnWaitingForRoom) {
-  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .tight = true};
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.5, .tight = true};
   pass_seconds(100);
   const Step owed{histories[kSecond].newest().step() - 30};
   ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
@@ -254,7 +255,7 @@ TEST_F(ReplayListTest, TheReplayOfAnOwedStepGivesWayToARunThatGoesOnWaitingForRo
 }
 
 TEST_F(ReplayListTest, TheLongReplayOfAnOwedStepHoldsUpNoShortOneAndEndsWhenNobodyAsks) {
-  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .tight = true};
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.5, .tight = true};
   pass_seconds(2000);
   const uint64_t newest = histories[kSecond].newest().step();
   EXPECT_EQ(ask_for_owed(newest - 1000).outcome(), pb::Reply::DONE);
@@ -354,7 +355,7 @@ TEST_F(ReplayListTest, AReplayedStepKeepsItsRoomAfterAReleaseOnlyIfAnotherProgra
     remove_pins(*config.mutable_retention(), inputs(), 0, release);
   };
   pin_and_release(9999, 1);
-  EXPECT_EQ(DiskBudget(config.retention(), inputs()).taken(Rank::pinned), 0);
+  EXPECT_EQ(PoolRoom(config.retention(), inputs()).taken_by_pins(), 0);
   pass_seconds(120);
   pin_and_release(9998, 2);
   for (uint64_t step = 9997; step > 9988; --step, pass_seconds(6)) ask(step, "grace");

@@ -9,8 +9,8 @@
 #include "cluster/repair/repair_plan.h"
 #include "cluster/repair/replay_source.h"
 #include "cluster/repair/store_worker.h"
-#include "cluster/retention/disk_budget.h"
 #include "cluster/retention/pins.h"
+#include "cluster/retention/room.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -49,8 +49,8 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
                         const std::string& owner) {
   // The pool's own replays are for the operator's snapshots, which rank above pins. They have places of their own.
   if (owner.empty()) return inputs.disks.crowded ? kNoRoom : "";
-  const DiskBudget budget(config.retention(), inputs);
-  double pinned_bytes = budget.taken(Rank::pinned) + budget.step_bytes(replayed);
+  const PoolRoom room(config.retention(), inputs);
+  double pinned_bytes = room.taken_by_pins() + room.step_bytes(replayed);
   int in_pool = 0;
   int owned = 0;
   int awaited = 0;
@@ -60,7 +60,7 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
     const bool waits = is_awaited_by(run.replay(), owner);
     in_pool += released_until_ms(config, run) ? 0 : 1;
     // It stores the step from which it starts, and will pin the one that it reaches.
-    if (run.replay().stage() == Replay::COMPUTING) pinned_bytes += 2 * budget.step_bytes(run.replay().run());
+    if (run.replay().stage() == Replay::COMPUTING) pinned_bytes += 2 * room.step_bytes(run.replay().run());
     awaited += waits && run.replay().stage() == Replay::COMPUTING ? 1 : 0;
     owned += waits || std::ranges::any_of(config.retention().holds(), is_its_pin) ? 1 : 0;
   }
@@ -71,7 +71,7 @@ std::string check_quota(const pb::ClusterConfig& config, const RetentionInputs& 
     return fmt::format("this token has {} replayed steps, which is the most; release one first", owned);
   }
   if (in_pool >= kMaxReplays) return fmt::format("the pool has {} replayed steps, which is the most", in_pool);
-  return pinned_bytes <= budget.room(Rank::pinned, replayed) ? "" : kNoRoom;
+  return pinned_bytes <= room.for_pins(replayed) ? "" : kNoRoom;
 }
 
 // The pool leaves half of the places to clients, but has a quarter however many they hold.
@@ -208,7 +208,7 @@ double count_replays_ahead(const RetentionInputs& inputs, const ReplayRoute& rou
 }
 
 // Whether the step is wanted for a pin that would be granted. That ranks above visitors, and does not queue with them.
-bool is_for_a_pin(const RetentionInputs& inputs, const DiskBudget& budget, RunId run, const pb::Command::Pin& pin) {
+bool is_for_a_pin(const RetentionInputs& inputs, const PoolRoom& room, RunId run, const pb::Command::Pin& pin) {
   if (pin.owner().empty() || !check_one_more_pin(inputs.config.retention(), inputs.config, pin.owner()).empty()) {
     return false;
   }
@@ -216,36 +216,19 @@ bool is_for_a_pin(const RetentionInputs& inputs, const DiskBudget& budget, RunId
     return !other.replay().owed_to().empty() && other.replay().stage() == Replay::COMPUTING;
   };
   const auto replays = static_cast<double>(std::ranges::count_if(inputs.config.runs(), is_under_way));
-  return budget.taken(Rank::pinned) + (replays + 1) * budget.step_bytes(run) <= budget.room(Rank::pinned, run);
+  return room.taken_by_pins() + (replays + 1) * room.step_bytes(run) <= room.for_pins(run);
 }
 
 // The sender repeats this for as long as its client waits, and each time the step stays owed for longer.
 pb::Reply recompute_owed_step(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Run& run,
-                              const pb::Command::ReplayStep& request) {
+                              const pb::Command& command) {
+  if (const auto reply = wait_for_owed_step(*config.mutable_retention(), inputs, command)) return *reply;
+  const pb::Command::ReplayStep& request = command.replay();
   const Step step{request.pin().step()};
-  if (is_held(config, run_storing(config, run, step).id(), step)) return accept();
-  if (!is_owed(config.retention(), run.id(), step)) return refuse("it is no longer owed");
-  const pb::Run* earlier = find_replay(config, run.id(), step);
-  if (earlier && earlier->replay().stage() == Replay::FAILED) return refuse("its replay failed: " + earlier->failure());
-  const bool is_under_way = earlier && earlier->replay().stage() == Replay::COMPUTING;
-  if (earlier && !is_under_way) end_replay(config, *find_run(config, earlier->id()));
+  if (const pb::Run* earlier = find_replay(config, run.id(), step))
+    end_replay(config, *find_run(config, earlier->id()));
   const std::optional<ReplayRoute> route = route_to(inputs, run, step, Sources::any);
-  if (!is_under_way && !route) return refuse("the pool has no step of this run from which to recompute it");
-  if (std::string why = owe_step(*config.mutable_retention(), inputs, run.id(), request.pin()); !why.empty()) {
-    return refuse(why);
-  }
-  if (is_under_way) return accept();
-
-  const DiskBudget budget(config.retention(), inputs);
-  const double step_bytes = budget.step_bytes(run.id());
-  if (!budget.has_room_to_recompute(run.id())) return refuse("the pool's disks have no room to recompute it");
-  const double others = count_replays_ahead(inputs, *route);
-  const double needed = budget.taken(Rank::served) + (others + 1) * (1 + kMinStepsOfRoomToAdvance) * step_bytes;
-  const bool must_queue = others > 0 && needed > budget.room(Rank::served, run.id()) &&
-                          !is_for_a_pin(inputs, budget, run.id(), request.pin());
-  if (must_queue || std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2) {
-    return refuse("other steps are recomputed first");
-  }
+  if (!route) return refuse("the pool has no step of this run from which to recompute it");
   pb::Run& replay = begin_replay(config, inputs, *route, unused_run_id(config, inputs.clock_ms));
   make_replay_of_owed_step(config, replay, request.pin().charged_to());
   *replay.mutable_replay()->mutable_expected() = request.expected();
@@ -298,6 +281,34 @@ std::vector<pb::Command> requests_for(const pb::Run& run) {
 
 }  // namespace
 
+std::optional<pb::Reply> wait_for_owed_step(pb::Retention& retention, const RetentionInputs& inputs,
+                                            const pb::Command& command) {
+  const pb::ClusterConfig& config = inputs.config;
+  const pb::Command::Pin& pin = command.replay().pin();
+  const Step step{pin.step()};
+  const pb::Run* run = find_run(config, command.run());
+  if (!pin.may_be_owed() || !is_wanted(config, command.run(), step) || run->has_replay()) return std::nullopt;
+  if (std::chrono::seconds(pin.seconds()) > kLongestPin) return std::nullopt;
+  if (is_held(config, run_storing(config, *run, step).id(), step)) return accept();
+  if (!is_owed(retention, run->id(), step)) return refuse("it is no longer owed");
+  const pb::Run* earlier = find_replay(config, run->id(), step);
+  if (earlier && earlier->replay().stage() == Replay::FAILED) return refuse("its replay failed: " + earlier->failure());
+  if (std::string why = owe_step(retention, inputs, run->id(), pin); !why.empty()) return refuse(why);
+  if (earlier && earlier->replay().stage() == Replay::COMPUTING) return accept();
+
+  const std::optional<ReplayRoute> route = route_to(inputs, *run, step, Sources::any);
+  if (!route) return refuse("the pool has no step of this run from which to recompute it");
+  const PoolRoom room(retention, inputs);
+  if (!room.has_room_to_recompute(run->id())) return refuse("the pool's disks have no room to recompute it");
+  const double others = count_replays_ahead(inputs, *route);
+  const bool must_queue = others > 0 && (others + 1) * kStepsOfRoomForAReplay > room.free_slots(run->id()) &&
+                          !is_for_a_pin(inputs, room, run->id(), pin);
+  if (must_queue || std::ranges::count_if(config.runs(), &pb::Run::has_replay) >= kMaxReplays + kMaxReplays / 2) {
+    return refuse("other steps are recomputed first");
+  }
+  return std::nullopt;
+}
+
 pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, const pb::Command& command) {
   const pb::Command::ReplayStep& request = command.replay();
   const pb::Command::Pin& pin = request.pin();
@@ -307,7 +318,7 @@ pb::Reply request_replay(pb::ClusterConfig& config, const RetentionInputs& input
   const History& history = history_of(inputs.histories, run->id());
   if (step.value < run->first_step() || step >= history.end()) return refuse("the run has not committed that step");
   if (std::chrono::seconds(pin.seconds()) > kLongestPin) return refuse("the time is beyond the limit for pins");
-  if (pin.may_be_owed()) return recompute_owed_step(config, inputs, *run, request);
+  if (pin.may_be_owed()) return recompute_owed_step(config, inputs, *run, command);
   if (const pb::Run& holder = run_storing(config, *run, step); is_held(config, holder.id(), step)) {
     return pin_and_restore(config, inputs, holder, request);
   }

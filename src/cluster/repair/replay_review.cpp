@@ -7,7 +7,7 @@
 #include "cluster/catalog/standing.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/repair/store_worker.h"
-#include "cluster/retention/disk_budget.h"
+#include "cluster/retention/room.h"
 #include "store/wire.h"
 
 namespace driftwell {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/retention/disk_budget.h"
+#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -55,7 +55,7 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
                                : fmt::format(". `driftwell delete {}` frees what is left of the replaced run {}",
                                              run_id_text(replaced->id()), replaced->name()));
   }
-  const double pinned = DiskBudget(retention, inputs).taken(Rank::pinned);
+  const double pinned = PoolRoom(retention, inputs).taken_by_pins();
   const double spare = room.left - room.needed - room.kept - pinned;
   if (pinned > 0 && spare < 0) return refuse_for_pins(retention, inputs, room.needed + room.kept, pinned);
 

@@ -186,7 +186,8 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
     if (is_full(server)) full_.insert(server);
     tight += share > kTightShare || lacks_headroom(report_of(server)) ? 1 : 0;
   }
-  const bool is_pool_crowded = used_bytes > kCrowdedShare * usable_bytes;
+  const double mean_share = used_bytes / std::max(usable_bytes, 1.0);
+  const bool is_pool_crowded = mean_share > kCrowdedShare;
   usable_bytes = room_for_two_copies(usable_of_machine);
   // The disks of absent members, and those that have not been reported yet, are probably like the others.
   members_per_report_ =
@@ -199,7 +200,8 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
   constexpr size_t kServersForEachOddDisk = 32;
   std::ranges::sort(own_shares, std::greater());
   outlook_.fullest_share = own_shares.empty() ? 0 : own_shares[own_shares.size() / kServersForEachOddDisk];
-  outlook_.crowded = outlook_.used_share > kCrowdedShare;
+  outlook_.above_mean = outlook_.used_share - mean_share;
+  outlook_.crowded = outlook_.used_share > kCrowdedShare && is_pool_crowded;
   // A few disks that fill up do not cost the whole pool its recent steps. They hand over their work when they are full.
   outlook_.tight = are_many(tight);
 

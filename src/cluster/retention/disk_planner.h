@@ -21,7 +21,7 @@ struct DiskOutlook {
   uint64_t usable_bytes = 0;  // Of all members together.
   double used_share = 0;      // Many of them are at least this full.
   bool tight = false;         // Many of them are.
-  bool crowded = false;       // Many of them are.
+  bool crowded = false;       // Many of them are, and so is the pool as a whole.
   bool full = false;          // Many of them are, so the run waits.
   bool stuck = false;         // The run has waited in vain, so kept steps go if that helps.
   double fullest_share = 0;   // Of the fullest few, apart from full ones and those that other programs have filled.
@@ -31,8 +31,10 @@ struct DiskOutlook {
   // By how much the pool as a whole is less full than `used_share`. It is 0 unless the run can do without the servers
   // that are crowded, since it could not use that room otherwise.
   double share_elsewhere = 0;
-  Duration full_for{};  // How long the run has been waiting.
+  Duration full_for{};    // How long the run has been waiting.
+  double above_mean = 0;  // By how much `used_share` exceeds the share of all bytes that is used.
 
+  double mean_share() const { return used_share - above_mean; }
   double pooled_share() const { return used_share - share_elsewhere; }
 };
 

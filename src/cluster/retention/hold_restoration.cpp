@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "cluster/catalog/replays.h"
-#include "cluster/retention/disk_budget.h"
 #include "cluster/retention/floor.h"
+#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {

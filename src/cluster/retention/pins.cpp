@@ -6,7 +6,7 @@
 
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/replays.h"
-#include "cluster/retention/disk_budget.h"
+#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -14,10 +14,14 @@ namespace {
 
 using Hold = pb::Hold;
 
-constexpr double kAlmostOne = 0.999;  // Sizes are rounded, so a whole number of steps may come out a little short.
-
 bool is_pin_for_latest(const Hold& hold) {
   return hold.reason() == Hold::PIN && hold.owner().empty() && hold.charged_to().empty();
+}
+
+// Names with an @ are the pool's own, as for snapshots.
+bool is_visitors_pin(const Hold& hold) {
+  return hold.reason() == Hold::PIN && is_brief(hold) && !is_pin_for_latest(hold) &&
+         !hold.charged_to().starts_with('@');
 }
 
 // Whether the run, or the token's queries, have more brief pins than they may have. `retention` includes the pin.
@@ -38,37 +42,33 @@ std::string check_number_of_brief_pins(const pb::Retention& retention, const Hol
   return pinned.size() > in_all ? fmt::format("{} steps are pinned already, which is the most", in_all) : "";
 }
 
-// Whether the pin takes room that its rank, or its token, does not have. `retention` includes the pin.
-std::string check_room_for_pin(const pb::Retention& retention, const RetentionInputs& inputs, const Hold& pin,
-                               bool is_renewal) {
-  const DiskBudget budget(retention, inputs);
-  const Rank rank = rank_of(pin);
-  const double step = budget.step_bytes(pin.run());
-  const double room = budget.room(rank, pin.run());
-  const auto is_on_another_step = [&](const Hold& hold) {
-    return hold.run() != pin.run() || hold.first() != pin.first();
-  };
-  if (budget.taken_as_bases(rank) == budget.taken_as_bases(rank, is_on_another_step)) return "";
-
-  // When the room has shrunk, the newest steps that fit in it can still be renewed, and the older ones run out.
-  const double taken = budget.taken(rank, [&](const Hold& hold) {
+// `retention` includes the pin. When the room has shrunk, the newest steps that fit in it can still be renewed.
+std::string check_room_for_pin(const PoolRoom& room, const Hold& pin, bool is_renewal) {
+  const double taken = room.taken_by_pins([&](const Hold& hold) {
     return !is_renewal || (hold.reason() == Hold::PIN && (hold.run() != pin.run() || hold.first() >= pin.first()));
   });
-  const double by_token = budget.taken(rank, [&](const Hold& hold) {
-    return hold.reason() == Hold::PIN && hold.owner() == pin.owner() && hold.charged_to() == pin.charged_to();
-  });
-  if (rank == Rank::pinned) {
-    if (taken > room) return "the pool's disks have no room for another pinned step";
-    if (!is_renewal && budget.is_overdrawn(pin.run())) return "the pool is making room for pins; ask again in a minute";
-    return "";
+  if (taken > room.for_pins(pin.run())) return "the pool's disks have no room for another pinned step";
+  return !is_renewal && room.is_overdrawn(pin.run()) ? "the pool is making room for pins; ask again in a minute" : "";
+}
+
+// For a step that had no brief pin. `retention` includes the new one.
+std::string check_slot_for_visit(const pb::Retention& retention, const PoolRoom& room, const Hold& pin) {
+  size_t visited = 0;
+  size_t by_token = 0;
+  for (const Hold& hold : retention.holds()) {
+    if (is_clients_pin(hold) && hold.run() == pin.run() && hold.first() == pin.first()) return "";
+    if (hold.reason() != Hold::PIN || !is_brief(hold) || room.stays_anyway(hold)) continue;
+    ++visited;
+    by_token += hold.charged_to() == pin.charged_to() ? 1 : 0;
   }
-  const char* const no_room = "the pool's disks have no room to keep another step for readers; ask for `latest`";
-  // The pool's own pins are for `latest`, which tokens must not be able to hold back.
-  if (pin.charged_to().empty()) {
-    return taken > room && kAlmostOne * by_token > budget.room_for_latest(pin.run()) ? no_room : "";
+  const size_t fixed = room.slots_for_latest(pin.run());
+  const bool is_for_latest = is_pin_for_latest(pin);  // Tokens must not be able to hold it back.
+  const bool has_free_slot = room.free_slots(pin.run()) >= 1 && fixed == kStepsForLatest;
+  if (!has_free_slot && (is_for_latest ? by_token > fixed : visited >= fixed || visited > kStepsForLatestToMove)) {
+    return "the pool's disks have no room to keep another step for readers; ask for `latest`";
   }
-  if (taken + (is_renewal ? 0 : step) > room) return no_room;
-  return by_token > std::max(room / 2, step) ? "this token's queries take half of the room for readers; wait" : "";
+  const bool takes_half = !is_for_latest && by_token > room.slots_for_a_token(pin.run());
+  return takes_half ? "this token's queries take half of the room for readers; wait" : "";
 }
 
 // Turns the oldest pin for `latest` before `next` into a step that is owed. Returns whether there was one.
@@ -176,8 +176,8 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   hold->set_expires_ms(std::max(hold->expires_ms(), expiry_after(term, inputs)));
 
   const bool is_renewal = std::ranges::any_of(retention.holds(), [&](const Hold& other) {
-    return other.run() == run.id() && other.reason() != Hold::RECENT && rank_of(other) == rank_of(*hold) &&
-           range_of(other).contains(step);
+    return other.run() == run.id() && other.first() == step.value && rank_of(other) == rank_of(*hold) &&
+           (other.reason() == Hold::PIN || !is_brief(other));
   });
   const Hold wanted = *hold;
   if (is_new && !is_pin_for_latest(wanted)) {
@@ -192,7 +192,11 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   std::string why_not;
   do {
     why_not = is_brief(wanted) ? check_number_of_brief_pins(draft, wanted, particles) : "";
-    if (why_not.empty()) why_not = check_room_for_pin(draft, inputs, wanted, is_renewal);
+    if (!why_not.empty() || (is_brief(wanted) && is_renewal)) continue;
+    const PoolRoom room(draft, inputs);
+    if (room.stays_anyway(wanted)) continue;
+    why_not =
+        is_brief(wanted) ? check_slot_for_visit(draft, room, wanted) : check_room_for_pin(room, wanted, is_renewal);
   } while (!why_not.empty() && pin.may_be_owed() && is_pin_for_latest(wanted) && give_up_step_of_latest(draft, wanted));
   if (why_not.empty()) retention = std::move(draft);
   return why_not;
@@ -272,9 +276,53 @@ std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, Ru
     }
   }
   Hold& owed = found != all.end() ? *found : (*all.Add() = hold_on_step(Hold::PIN, run, {pin.step()}, 0));
+  // Each change goes to every server, so it is made to serve the requests of the next moments too.
+  const uint64_t expires_ms = expiry_after(std::chrono::seconds(pin.seconds()), inputs);
+  if (owed.expires_ms() >= expires_ms) return "";
   owed.set_charged_to(pin.charged_to());
-  owed.set_expires_ms(std::max(owed.expires_ms(), expiry_after(std::chrono::seconds(pin.seconds()), inputs)));
+  owed.set_expires_ms(expires_ms + milliseconds_in(kRecomputedStepStays));
   return "";
+}
+
+void evict_visitors(pb::Retention& retention, const RetentionInputs& inputs) {
+  const PoolRoom room(retention, inputs);
+  const RunId active = active_run(inputs.config).id();
+  const double lacking = -room.free_slots(active);
+  const auto is_being_freed = [&](const Hold& owed) {
+    return owed.asked_ms() != 0 && inputs.clock_ms - owed.asked_ms() < milliseconds_in(kTimeToFreeRoom);
+  };
+  if (lacking <= 0 || !does_a_run_advance(inputs) || std::ranges::any_of(retention.owed(), is_being_freed)) return;
+
+  // The newest pins are on the steps that `latest` names now and next, whoever has renewed them.
+  std::set<uint64_t> spared;
+  for (const Hold* pin : holds_of(retention, active, Hold::PIN)) {
+    if (is_brief(*pin)) spared.insert(pin->first());
+  }
+  const size_t most_spared = std::min(room.slots_for_latest(active), kStepsForLatestToMove);
+  while (spared.size() > most_spared) spared.erase(spared.begin());
+  std::vector<Hold> visits;
+  std::ranges::copy_if(retention.holds(), std::back_inserter(visits), [&](const Hold& hold) {
+    if (!is_visitors_pin(hold) || room.stays_anyway(hold)) return false;
+    const pb::Run& run = *find_run(inputs.config, hold.run());
+    if (!run.has_replay()) return run.id() != active || !spared.contains(hold.first());
+    return inputs.clock_ms > run.replay().stage_began_ms() + 2 * milliseconds_in(kRecomputedStepStays);
+  });
+  // A pin that nobody has renewed in time has probably been left. Of the others, the oldest has the fewest visitors.
+  std::ranges::stable_sort(visits, {}, [&](const Hold& hold) {
+    return std::pair(hold.expires_ms() > inputs.clock_ms + milliseconds_in(kOwedAfterARequest), hold.first());
+  });
+
+  // One small disk can make a large pool lack many slots, so at most a quarter go at once.
+  const double count = std::ceil(std::min(lacking, static_cast<double>(visits.size()) / 4));
+  if (!inputs.disks.full) visits.resize(static_cast<size_t>(count));
+  for (const Hold& visit : visits) {
+    erase_holds(retention, [&](const Hold& hold) {
+      return is_visitors_pin(hold) && hold.run() == visit.run() && hold.first() == visit.first();
+    });
+    Hold& owed = *retention.add_owed() = visit;
+    if (const pb::Run& run = *find_run(inputs.config, visit.run()); run.has_replay()) owed.set_run(run.replay().run());
+    owed.set_asked_ms(inputs.clock_ms);
+  }
 }
 
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin) {

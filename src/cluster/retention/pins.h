@@ -5,7 +5,7 @@
 
 namespace driftwell {
 
-// Returns why the step cannot be pinned, or nothing. A pin gets only the room that is left to its rank (disk_budget.h).
+// Returns why the step cannot be pinned, or nothing. A pin gets only the room that is left to its rank (room.h).
 // A client's pin starts unconfirmed, until an inventory has found its copies. Where a brief pin allows it, a step for
 // which there is no room becomes owed instead, and so do the earlier steps of `latest` if the next needs their room.
 std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
@@ -19,6 +19,8 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
                                const std::string& owner);
 // Promises the step for the pin's time without holding it. Returns why the token may be owed no more, or nothing.
 std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Pin& pin);
+// While a run advances and no slot is free, turns the visited steps that are least wanted into owed ones.
+void evict_visitors(pb::Retention& retention, const RetentionInputs& inputs);
 // Their steps stay for Timing::retention more, since a server may have promised them to other clients. If the
 // release may be late, its step is owed for the rest of the pin's time.
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin);

@@ -1,10 +1,10 @@
 #include "cluster/retention/retention_policy.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "cluster/catalog/view.h"
-#include "cluster/retention/disk_budget.h"
+#include "cluster/retention/pins.h"
+#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -37,6 +37,17 @@ void review_owed_steps(pb::Retention& retention, const RetentionInputs& inputs) 
   all.erase(std::remove_if(all.begin(), all.end(), has_ended), all.end());
 }
 
+// The oldest step for which a query's request for a pin may still be on its way.
+Step oldest_step_to_pin(const History& history, Step newest) {
+  double age_s = 0;
+  Step step = newest;
+  for (; step > Step{} && age_s < seconds(kTimeToPin) && history.find(step - 1) && history.find(step);
+       step = step - 1) {
+    age_s += history.find(step)->interval_s();
+  }
+  return step;
+}
+
 // While there is room, a step stays for Timing::retention after the next one is shown, so that servers can name any
 // new step to a client without asking the leader. When there is not, the steps that were promised so far get a hold
 // of their own that runs out, and from then on only the newest few stay. The others are owed.
@@ -60,11 +71,8 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   }
   Step first = is_active ? inputs.of(run).oldest_owed : newest;
   if (window.notice_ms() == 0) {
-    const double step_s = sustained_step_s(history);
     const bool is_crowded = inputs.disks.crowded || inputs.disks.fullest_share > kReadersShare;
-    const bool advances = step_s > 0 && wants_steps(run, history) && !is_crowded;
-    const uint64_t steps_to_pin = advances ? static_cast<uint64_t>(std::ceil(seconds(kTimeToPin) / step_s)) : 0;
-    first = std::max(first, newest - std::min(newest.value, steps_to_pin));
+    first = std::max(first, wants_steps(run, history) && !is_crowded ? oldest_step_to_pin(history, newest) : newest);
     const Step oldest_owed = std::max(Step{window.first()}, is_active ? inputs.of(run).oldest_owed : Step{});
     if (!had_notice) owe_recent_steps(retention, inputs, run.id(), oldest_owed, std::min(first, newest));
   }
@@ -198,8 +206,7 @@ Hold::Allowance next_allowance(Hold::Allowance last, uint64_t steps_that_fit, ui
 
 // An old step goes only to make room for a new one, so disks that something else fills for a while cost few steps.
 // It never goes for room that a lower rank takes.
-void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
-                       const DiskBudget& budget) {
+void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   const History& history = history_of(inputs.histories, run.id());
   const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::KEPT);
   if (holds.empty() || history.empty()) return;
@@ -208,13 +215,10 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
   const Step end = std::min(std::max(end_of_stored_steps(inputs, run), reviewed_end), history.end());
   const size_t kept = count_kept_steps(retention, run.id(), end);
   const size_t reviewed = count_kept_steps(retention, run.id(), reviewed_end);
+  if (kept <= reviewed) return;
   const DiskOutlook& disks = inputs.disks;
-  double passing = budget.taken_by_readers() + budget.taken_by_uploads();
-  for (const pb::Run& other : inputs.config.runs()) {
-    if (!other.has_replay() || other.replay().stage() != pb::Replay::COMPUTING) continue;
-    passing += (1 + kMinStepsOfRoomToAdvance) * budget.step_bytes(other.replay().run());
-  }
-  const double passing_share = passing / std::max(static_cast<double>(disks.usable_bytes), 1.0);
+  const double passing_share =
+      PoolRoom(retention, inputs).taken_for_a_while() / std::max(static_cast<double>(disks.usable_bytes), 1.0);
   const bool is_crowded = disks.pooled_share() - passing_share > kCrowdedShare;
   size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
   const Hold::Allowance allowance = next_allowance(last_reviewed.allowance(), allowed, kept, inputs);
@@ -224,7 +228,6 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
     drop_one_kept_step(retention, inputs, run, end);
   }
   for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) {
-    if (kept <= reviewed) break;
     hold->set_reviewed_end(end.value);
     *hold->mutable_allowance() = allowance;
   }
@@ -232,10 +235,36 @@ void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, 
 
 // Uploads go first, since nothing has been promised about them. Pins cannot be renewed while the disks are full, so the
 // run then waits for them to end. Kept steps go last.
-void make_room_for_waiting_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
-                               const DiskBudget& budget) {
+void make_room_for_waiting_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   if (std::ranges::any_of(retention.holds(), is_upload)) return erase_holds(retention, is_upload);
-  if (budget.taken(Rank::pinned) == 0) drop_kept_steps_for_room(retention, inputs, run);
+  if (PoolRoom(retention, inputs).taken_by_pins() == 0) drop_kept_steps_for_room(retention, inputs, run);
+}
+
+struct RunToReview {
+  const pb::Run* run;
+  bool has_room_for_recent_steps;
+  bool has_room_for_notice;
+};
+
+// Leaves out the runs that have come to rest, of which a pool may have thousands.
+std::vector<RunToReview> runs_to_review(const pb::Retention& retention, const RetentionInputs& inputs) {
+  std::set<RunId> unsettled;
+  for (const Hold& hold : retention.holds()) {
+    if (hold.reason() != Hold::RECENT && hold.reason() != Hold::KEPT) continue;
+    const bool is_on_newest = hold.has_last() && hold.first() == hold.last() &&
+                              Step{hold.last() + 1} == history_of(inputs.histories, hold.run()).end();
+    if (hold.notice_ms() == 0 || hold.has_expires_ms() || (hold.reason() == Hold::RECENT && !is_on_newest)) {
+      unsettled.insert(hold.run());
+    }
+  }
+  const PoolRoom room(retention, inputs);
+  std::vector<RunToReview> runs;
+  for (const pb::Run& run : inputs.config.runs()) {
+    if (run.has_suspended_at() && !unsettled.contains(run.id())) continue;
+    runs.push_back(
+        {&run, !run.has_suspended_at() && room.has_room_for_recent_steps(run), room.has_room_for_notice(run)});
+  }
+  return runs;
 }
 
 }  // namespace
@@ -249,19 +278,19 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
   if (retention.for_refused_run().expires_ms() <= inputs.clock_ms) retention.clear_for_refused_run();
   retention.clear_lacks_recent_steps();
   review_owed_steps(retention, inputs);
-  const DiskBudget budget(retention, inputs);
-  for (const pb::Run& run : inputs.config.runs()) {
-    const bool is_active = !run.has_suspended_at();
-    review_recent_steps(retention, inputs, run, is_active && budget.has_room_for_recent_steps(run.id()));
-    review_notice(retention, inputs, run, budget.has_room_for_notice(run.id()));
-    if (!is_active) continue;
+  evict_visitors(retention, inputs);
+  for (const RunToReview& each : runs_to_review(retention, inputs)) {
+    const pb::Run& run = *each.run;
+    review_recent_steps(retention, inputs, run, each.has_room_for_recent_steps);
+    review_notice(retention, inputs, run, each.has_room_for_notice);
+    if (run.has_suspended_at()) continue;
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
     // The steps that were under way when a run was paused, stopped or deleted push out no old one. The operator has
     // been told which steps it has, and its branches may share them.
-    if (!is_deleted(run) && run.state() == pb::Run::RUNNING) review_kept_steps(retention, inputs, run, budget);
+    if (!is_deleted(run) && run.state() == pb::Run::RUNNING) review_kept_steps(retention, inputs, run);
     if (inputs.disks.stuck && wants_steps(run, history_of(inputs.histories, run.id()))) {
-      make_room_for_waiting_run(retention, inputs, run, budget);
+      make_room_for_waiting_run(retention, inputs, run);
     }
   }
 }

@@ -10,9 +10,7 @@ namespace driftwell {
 // A particle takes 33 to 41 bytes in a base, with its last kick.
 constexpr uint64_t kPackedBytesPerParticle = 41;
 constexpr double kMinPackedBytesPerParticle = 33;
-// An indexed base of a merger takes 33, and its description a little more.
-constexpr double kIndexedBytesPerParticle = 34;
-// A change takes 3.5 bytes in a merger. The run's own figure is used as soon as it is known.
+// A change takes 3.5 bytes in a merger.
 constexpr double kChangeBytesPerParticle = 3.5;
 
 // ---- Room, as a number of whole steps. journal/ranks-on-disk.md has the trials. ----
@@ -25,25 +23,24 @@ constexpr double kMinStepsOfRoomToAdvance = 2;
 // The replay of an owed step stores only its newest step, which on such a disk is one and a half bases. So is the
 // run's.
 constexpr double kStepsOfRoomToRecompute = 1.25;
+// Any other also keeps the step from which it starts.
+constexpr double kStepsOfRoomForAReplay = 1 + kMinStepsOfRoomToAdvance;
 // Clients' pins leave this much, so that `latest` can move on while one token stays on an earlier step.
 constexpr double kMinServedSteps = 3;
 // In a large run `latest` moves on about every 12 s, and each of its steps is pinned for about 80 s.
-constexpr double kStepsForLatest = 8;
+constexpr size_t kStepsForLatest = 8;
 // On disks that have no room for the recent steps, a step of `latest` is pinned only for the 15 s in which it is named
 // and the 35 s that are then owed. So `latest` keeps its pace with five steps.
 constexpr std::chrono::seconds kShortestPinForLatest(51);
 // It needs room for the present step and the next. Without that it is the newest step, and all its steps are only owed.
-constexpr double kStepsForLatestToMove = 2;
+constexpr size_t kStepsForLatestToMove = 2;
 
 // ---- Shares of a server's usable disk space. ----
 // Kept steps, checkpoints and first steps are planned to take at most this much.
 constexpr double kLastingShare = 0.45;
 // Beyond this, spare copies are dropped. If many disks are beyond it, the recent steps shrink to the newest one.
 constexpr double kTightShare = 0.6;
-// Beyond this, a server's bases of visited steps move to disks that are below the second share.
-constexpr double kSheddingShare = 0.63;
-constexpr double kRoomyShare = 0.57;
-// Pins and served steps are granted only while the disks stay below this.
+// Readers get no room once many disks are beyond this, and such a disk's visited steps move to ones that are not tight.
 constexpr double kReadersShare = 0.7;
 // Beyond this, a server gets no more copies, and the number of kept steps stops growing.
 constexpr double kCrowdedShare = 0.75;
@@ -54,7 +51,6 @@ constexpr double kFullShare = 0.85;
 constexpr double kMinHeadroomBytes = 24e6;
 static_assert(kLastingShare < kTightShare && kTightShare < kReadersShare && kReadersShare < kCrowdedShare &&
               kCrowdedShare < kFullShare);
-static_assert(kRoomyShare < kTightShare && kTightShare < kSheddingShare && kSheddingShare < kReadersShare);
 
 // ---- Slow disks. journal/slow-disks.md has the trials. ----
 // The time of a smaller write says more about the disk's latency than about its speed.
@@ -92,6 +88,8 @@ constexpr std::chrono::seconds kLongestPin = std::chrono::hours(1);
 constexpr std::chrono::seconds kLongestWaitForCopies(20);
 // Even without room for recent steps, a step stays long enough for a query's request for a pin to reach the leader.
 constexpr std::chrono::seconds kTimeToPin(1);
+// After visitors have lost a step, the stores get this long to free its room and to report that.
+constexpr std::chrono::seconds kTimeToFreeRoom(5);
 // If others took the room that the thinning of kept steps had freed, no more are dropped for their sake for this long.
 constexpr std::chrono::seconds kRestAfterVainThinning = std::chrono::hours(1);
 // If pins alone make `submit` refuse a run, its room stays free for this long after they have ended.

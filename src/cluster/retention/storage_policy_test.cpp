@@ -4,10 +4,10 @@
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/upgrade.h"
 #include "cluster/retention/admission.h"
-#include "cluster/retention/disk_budget.h"
 #include "cluster/retention/floor.h"
 #include "cluster/retention/pins.h"
 #include "cluster/retention/retention_policy.h"
+#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -42,8 +42,24 @@ class RetentionPolicyTest : public testing::Test {
       commit.set_interval_s(1);
       commit.mutable_tally()->set_count(particles);
       histories[kRun].add(commit);
+      report_disks();
       review_holds(*config.mutable_retention(), inputs());
     }
+  }
+
+  // What the held steps take if each has bases, or else follows the one before it. The newest has the shortest log.
+  double steps_on_disk() const {
+    double steps = kMinStepsOfRoomToAdvance - 1;
+    for (Step step; step < history_of(histories, kRun).end(); step = step + 1) {
+      const bool follows = step > Step{} && is_held(config, kRun, step - 1);
+      if (is_held(config, kRun, step)) steps += follows ? kChangeBytesPerParticle / kPackedBytesPerParticle : 1;
+    }
+    return steps;
+  }
+  void report_disks() {
+    if (!disks_report) return;
+    disks.used_share = steps_on_disk() * bytes_of_steps(1) / static_cast<double>(disks.usable_bytes);
+    disks.fullest_share = disks.used_share;
   }
 
   void set_room_for_steps(uint64_t steps) {
@@ -65,6 +81,7 @@ class RetentionPolicyTest : public testing::Test {
     pin.set_seconds(seconds);
     pin.set_owner(owner);
     pin.set_charged_to(charged_to);
+    report_disks();
     return add_pin(*config.mutable_retention(), inputs(), config.runs(0), pin).empty();
   }
 
@@ -78,6 +95,7 @@ class RetentionPolicyTest : public testing::Test {
   Timing timing;
   DiskOutlook disks{.usable_bytes = 1 << 30};
   uint64_t particles = kParticles;
+  bool disks_report = false;
 };
 
 TEST_F(RetentionPolicyTest, ThinsKeptStepsEvenlyAndSaysSo) {
@@ -206,14 +224,13 @@ TEST_F(RetentionPolicyTest, TheStepThatACutOffServerShowsIsOwedForAsLongAsItMayB
 TEST_F(RetentionPolicyTest, AStepThatWasNamedIsNeverRefusedAndTakesNoRoomThatIsNotThere) {
   start(0, 0);
   set_room_for_steps(20);
+  disks_report = true;
   std::vector<uint64_t> named;
   for (uint64_t now = 12; now <= 600; now += 12) {
     commit_up_to(now);
     ASSERT_TRUE(name(named.emplace_back(now), ""));
     for (const uint64_t step : named) ASSERT_TRUE(is_promised(step) && name(step, "greedy")) << step << " at " << now;
-    const RetentionInputs given = inputs();
-    const DiskBudget budget(config.retention(), given);
-    EXPECT_FALSE(budget.is_overdrawn(kRun));
+    EXPECT_LE(steps_on_disk(), kFullShare * 20);
   }
   EXPECT_FALSE(name(13, "greedy"));
   commit_up_to(700);
@@ -240,16 +257,6 @@ TEST_F(RetentionPolicyTest, ReadersGetNoRoomThatTheRunNeedsToAdvance) {
   commit_up_to(50);
   EXPECT_TRUE(name(50, "") && is_owed(config.retention(), kRun, {50}));
   EXPECT_EQ(find_pin(config.retention(), kRun, {50}, ""), nullptr);
-
-  const auto can_recompute = [&] {
-    const RetentionInputs given = inputs();
-    return DiskBudget(config.retention(), given).has_room_to_recompute(kRun);
-  };
-  EXPECT_TRUE(can_recompute());  // Beside the shortest logs.
-  set_room_for_steps(5);
-  EXPECT_FALSE(can_recompute());
-  config.mutable_runs(0)->set_state(pb::Run::PAUSED);
-  EXPECT_TRUE(can_recompute());
 }
 
 TEST_F(RetentionPolicyTest, FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn) {
@@ -388,7 +395,7 @@ TEST_F(RetentionPolicyTest, OneCrowdedDiskAndAFewServedStepsKeepNoPinOut) {
   commit_up_to(40);
   for (uint64_t step = 20; step < 35; ++step) ASSERT_TRUE(read(step, "visitor"));
   disks.used_share = 0.6;
-  disks.fullest_share = 0.78;
+  disks.fullest_share = kFullShare - 0.001;
   EXPECT_FALSE(read(39, "visitor"));
   EXPECT_TRUE(pin(40, "ada"));
 }
@@ -587,6 +594,7 @@ TEST_F(AdmissionTest, ARunThatWaitsForRoomEndsUploadsBeforeItDropsKeptSteps) {
 TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinTheirRoom) {
   start(0, 0);
   set_room_for_steps(40);
+  disks_report = true;
   std::set<uint64_t> visited;
   size_t most_visited = 0;
   for (uint64_t now = 12; now <= 900; now += 12) {
@@ -596,10 +604,7 @@ TEST_F(RetentionPolicyTest, VisitorsGiveWayToLatestAndTogetherTheyStayWithinThei
     std::erase_if(visited, [&](uint64_t step) { return !read(step, fmt::format("visitor {}", step)); });
     visited.insert(now);
     most_visited = std::max(most_visited, visited.size());
-    const RetentionInputs given = inputs();
-    const DiskBudget budget(config.retention(), given);
-    const double for_the_run = 1.5 + 1.5 + kMinStepsOfRoomToAdvance;  // With its first step and a checkpoint.
-    EXPECT_LE(budget.taken_by_readers() / bytes_of_steps(1), kFullShare * 40 - for_the_run - kStepsOfRoomToRecompute);
+    EXPECT_LE(steps_on_disk(), kFullShare * 40 - kStepsOfRoomToRecompute);
   }
   EXPECT_THAT(most_visited, testing::AllOf(testing::Ge(10U), testing::Le(40U)));
   EXPECT_TRUE(visited.contains(900 - 5 * 12)) << "the oldest steps must be the ones that go";
@@ -627,8 +632,23 @@ TEST_F(RetentionPolicyTest, VisitorsGetNoMoreStepsOnceTheFullestDisksHaveNoRoom)
   commit_up_to(40);
   disks.used_share = 0.3;
   for (uint64_t step = 1; step <= 20; ++step) ASSERT_TRUE(read(step, std::to_string(step)));
-  disks.fullest_share = kReadersShare + 0.01;
+  disks.fullest_share = kFullShare;
   EXPECT_FALSE(read(21, "ada"));
+}
+
+TEST_F(RetentionPolicyTest, VisitorsKeepTheirStepsUntilADiskNearlyFillsAndThenTheOneThatWasLeftIsOwed) {
+  start(0, 0);
+  set_room_for_steps(50);
+  commit_up_to(40);
+  for (uint64_t step = 1; step <= 30; ++step) ASSERT_TRUE(name(step, std::to_string(step)));
+  disks.used_share = 0.57;
+  disks.fullest_share = 0.8;
+  commit_up_to(90);
+  for (uint64_t step = 1; step <= 30; ++step) ASSERT_TRUE(step == 7 || read(step, std::to_string(step)));
+  disks.fullest_share = 0.82;
+  commit_up_to(93);
+  for (uint64_t step = 1; step <= 30; ++step) EXPECT_EQ(is_held(config, kRun, {step}), step != 7) << step;
+  EXPECT_TRUE(is_promised(7));
 }
 
 TEST_F(RetentionPolicyTest, TheReserveForLatestDoesNotLowerTheShareUpToWhichVisitorsAreServed) {
@@ -702,10 +722,11 @@ TEST_F(RetentionPolicyTest, FastThinningOnSmallDisksEndsTheNoticeAfterItsPromise
   start(1, 0);
   commit_up_to(5);
   set_room_for_steps(30);
+  disks.tight = true;
   commit_up_to(40);
   EXPECT_TRUE(is_held(config, kRun, {5}));
-  EXPECT_FALSE(is_held(config, kRun, {7}));
-  commit_up_to(52);
+  EXPECT_FALSE(is_held(config, kRun, {11}));
+  commit_up_to(56);
   EXPECT_FALSE(is_held(config, kRun, {5}));
 }
 

@@ -10,9 +10,9 @@
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/retention/admission.h"
-#include "cluster/retention/disk_budget.h"
 #include "cluster/retention/hold_restoration.h"
 #include "cluster/retention/retention_policy.h"
+#include "cluster/retention/room.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
 

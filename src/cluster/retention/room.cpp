@@ -1,0 +1,340 @@
+#include "cluster/retention/room.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "cluster/retention/storage_params.h"
+
+namespace driftwell {
+namespace {
+
+using Hold = pb::Hold;
+
+// A server's metadata log, its open log files, and the steps that a fast run writes before the leader hears that the
+// disk is full. None of these shrinks with the run.
+constexpr double kOverheadBytesOfAServer = 4e6;
+constexpr double kMaxOverheadShare = 0.125;
+
+uint64_t particles_in(const History& history) { return history.empty() ? 0 : history.newest().tally().count(); }
+
+// Whether the run advances, or will when it has its turn or is resumed.
+bool may_advance(const pb::Run& run, const History& history) {
+  if (run.state() != pb::Run::PAUSED) return wants_steps(run, history);
+  return !is_deleted(run) && (!run.has_last_step() || history.end().value <= run.last_step());
+}
+
+bool has_own_share(const pb::Run& run) { return is_side_run(run) && !run.has_replay(); }
+
+// Whether the run is long enough to need a checkpoint, however fast its steps are.
+bool is_long(const pb::Run& run, const Timing& timing) {
+  return !run.has_last_step() || run.last_step() >= run.first_step() + timing.checkpoint_every_steps;
+}
+
+bool has_checkpoint(const pb::Retention& retention, RunId run) {
+  return std::ranges::any_of(retention.holds(),
+                             [&](const Hold& hold) { return hold.run() == run && hold.reason() == Hold::CHECKPOINT; });
+}
+
+double bytes_of(uint64_t particles, uint32_t copies) { return static_cast<double>(bytes_of_a_step(particles, copies)); }
+
+double bytes_of_a_checkpoint(const pb::Run& run, uint64_t particles) {
+  return bytes_of(particles, std::max(copies_of(run), kCheckpointCopies));
+}
+
+// What the newest step needs beyond its bases, if the run is to advance at all.
+double least_log_bytes(const pb::Run& run, uint64_t particles) {
+  return (kMinStepsOfRoomToAdvance - 1) * bytes_of(particles, copies_of(run));
+}
+
+// What a run needs beyond the room to advance, so that a step that it has shown can be recomputed. A replay advances
+// like any run. But if the run ends before its first log is full, the replay can wait for that, and use the log's room.
+double bytes_to_recompute(const pb::Run& run, double step_bytes) {
+  const bool ends_soon = run.has_last_step() && run.last_step() <= run.first_step() + kChangesInALog;
+  return step_bytes * (ends_soon ? 2 * kStepsOfRoomToRecompute - kMinStepsOfRoomToAdvance : kMinStepsOfRoomToAdvance);
+}
+
+bool is_replay(const pb::ClusterConfig& config, RunId id) {
+  const pb::Run* run = find_run(config, id);
+  return run != nullptr && run->has_replay();
+}
+
+// All that the runs and the uploads take, or are sure to take. Every decision about room starts from this one count.
+struct Claims {
+  // First, newest and kept steps and checkpoints, also of the runs that have not begun.
+  double lasting = 0;
+  double replays = 0;     // The part of that which replays hold. It ranks below the kept steps.
+  double least_logs = 0;  // Of the runs that have a share of the pool, and of the largest other that may advance.
+  double uploads = 0;
+};
+
+// Leaves out one run, or its upload. A kept step counts once it is reviewed.
+Claims count_claims(const pb::Retention& retention, const RetentionInputs& inputs, RunId except = 0) {
+  std::map<RunId, uint64_t> announced;
+  for (const Hold& hold : retention.holds()) {
+    if (hold.reason() == Hold::INITIAL) announced[hold.run()] = hold.particles();
+  }
+  const auto particles_of = [&](RunId run) {
+    const History& history = history_of(inputs.histories, run);
+    return history.empty() ? announced[run] : particles_in(history);
+  };
+
+  Claims claims;
+  for (const Hold& hold : retention.holds()) {
+    if (hold.run() == except) continue;
+    if (hold.reason() == Hold::UPLOAD) claims.uploads += bytes_of(hold.particles(), kCheckpointCopies);
+    const pb::Run* run = hold.has_expires_ms() ? nullptr : find_run(inputs.config, hold.run());
+    if (!run || particles_of(run->id()) == 0) continue;
+    const Step end = std::min(history_of(inputs.histories, run->id()).end(), Step{hold.reviewed_end()});
+    const auto steps = static_cast<double>(hold.reason() == Hold::KEPT ? count_steps_of(hold, end) : 1);
+    const double bytes = steps * bytes_of(particles_of(run->id()), std::max(hold.copies(), copies_of(*run)));
+    claims.lasting += bytes;
+    if (run->has_replay() || (hold.reason() == Hold::BRANCH && is_replay(inputs.config, hold.branch()))) {
+      claims.replays += bytes;
+    }
+  }
+  double logs_beside = 0;
+  for (const pb::Run& run : inputs.config.runs()) {
+    if (run.id() == except || !may_advance(run, history_of(inputs.histories, run.id()))) continue;
+    const double log = least_log_bytes(run, particles_of(run.id()));
+    if (has_own_share(run)) {
+      logs_beside += log;
+    } else {
+      claims.least_logs = std::max(claims.least_logs, log);
+    }
+    if (!run.has_replay() && is_long(run, inputs.timing) && !has_checkpoint(retention, run.id())) {
+      claims.lasting += bytes_of_a_checkpoint(run, particles_of(run.id()));
+    }
+  }
+  claims.least_logs += logs_beside;
+  return claims;
+}
+
+double room_for_steps(const RetentionInputs& inputs) {
+  const auto usable = static_cast<double>(inputs.disks.usable_bytes);
+  const double overhead = std::min(kOverheadBytesOfAServer * inputs.config.members_size(), kMaxOverheadShare * usable);
+  return kFullShare * usable - overhead;
+}
+
+// How many steps after `from` the run's schedule asks for.
+uint64_t kept_steps_to_come(const pb::Run& run, uint64_t from) {
+  const uint64_t last = run.has_last_step() ? std::max(run.last_step(), from) : UINT64_MAX;
+  return run.keep_every() == 0 ? 0 : last / run.keep_every() - from / run.keep_every();
+}
+
+}  // namespace
+
+uint64_t bytes_of_a_step(uint64_t particles, uint32_t copies) {
+  return (particles + 1) * kPackedBytesPerParticle * std::max(copies, 2U);
+}
+
+bool does_a_run_advance(const RetentionInputs& inputs) {
+  return std::ranges::any_of(inputs.config.runs(), [&](const pb::Run& run) {
+    return !run.has_replay() && wants_steps(run, history_of(inputs.histories, run.id()));
+  });
+}
+
+uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                             uint64_t particles) {
+  // The run also needs room for its first step, and for one checkpoint.
+  const Claims others = count_claims(retention, inputs, run.id());
+  const double taken = 2 * bytes_of(particles, kCheckpointCopies) + others.lasting - others.replays;
+  const double room = kLastingShare * static_cast<double>(inputs.disks.usable_bytes);
+  auto budget = static_cast<uint64_t>(std::max(room - taken, 0.0));
+  if (run.keep_bytes() > 0) budget = std::min(budget, run.keep_bytes());
+  return std::clamp<uint64_t>(budget / bytes_of_a_step(particles, copies_of(run)), 1, kMaxKeptSteps);
+}
+
+double least_bytes_of_lasting_steps(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+  const History& history = history_of(inputs.histories, run.id());
+  const std::set<Step> steps = steps_held_for(
+      retention, run.id(), {Hold::INITIAL, Hold::CHECKPOINT, Hold::KEPT, Hold::BRANCH, Hold::TRUSTED}, history.end());
+  const auto follows_another = [&](Step step) { return step != Step{} && steps.contains(step - 1); };
+  const auto changes = static_cast<double>(std::ranges::count_if(steps, follows_another));
+  const double bases = static_cast<double>(steps.size()) - changes;
+  return (bases * kMinPackedBytesPerParticle + changes * kChangeBytesPerParticle) *
+         static_cast<double>(particles_in(history) + 1) * std::max(copies_of(run), 2U);
+}
+
+bool has_room_for_checkpoint(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+  if (is_long(run, inputs.timing) || has_checkpoint(retention, run.id())) return true;
+  const uint64_t particles = particles_in(history_of(inputs.histories, run.id()));
+  const double free = (kFullShare - inputs.disks.used_share) * static_cast<double>(inputs.disks.usable_bytes);
+  return bytes_of_a_checkpoint(run, particles) + least_log_bytes(run, particles) <= free;
+}
+
+RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
+                        uint64_t particles) {
+  const Claims others = count_claims(retention, inputs, run.id());
+  RoomForRun room{.needed = bytes_of(particles, copies_of_first_step(run)), .uploads = others.uploads};
+  room.left = room_for_steps(inputs) - others.lasting - others.least_logs;
+  if (run.has_last_step() && run.last_step() <= run.first_step()) return room;
+
+  const double step = bytes_of(particles, copies_of(run));
+  room.needed += step + least_log_bytes(run, particles);
+  room.needed += bytes_to_recompute(run, step);
+  if (!has_own_share(run)) room.left += std::min(others.least_logs, least_log_bytes(run, particles));
+  if (is_long(run, inputs.timing)) room.needed += bytes_of_a_checkpoint(run, particles);
+  if (run.keep_every() > 0) {
+    const uint64_t asked_for = kept_steps_to_come(run, run.first_step());
+    room.kept =
+        step * static_cast<double>(std::min(asked_for, kept_steps_that_fit(retention, inputs, run, particles) - 1));
+  }
+  return room;
+}
+
+PoolRoom::PoolRoom(const pb::Retention& retention, const RetentionInputs& inputs)
+    : retention_(retention), inputs_(inputs) {
+  for (const Hold& hold : retention.holds()) {
+    const Hold::Reason reason = hold.reason();
+    if (reason == Hold::INITIAL || reason == Hold::TRUSTED || reason == Hold::KEPT) lasting_.emplace(hold.run(), &hold);
+  }
+  const Claims claims = count_claims(retention, inputs);
+  double to_keep = 0;
+  double largest_step = 0;
+  for (const pb::Run& run : inputs.config.runs()) {
+    const History& history = history_of(inputs.histories, run.id());
+    const double step = bytes_of(particles_in(history), copies_of(run));
+    largest_step = std::max(largest_step, step);
+    if (!may_advance(run, history)) continue;
+    to_keep += step * static_cast<double>(kept_steps_to_come(run, newest_or_first(run, history).value));
+  }
+  const auto usable = static_cast<double>(inputs.disks.usable_bytes);
+  const double reserved = std::max(kLastingShare * usable - claims.lasting, 0.0);
+  left_now_ = kFullShare * usable - claims.lasting - claims.least_logs - claims.uploads;
+  left_for_good_ = left_now_ - std::min(reserved, to_keep);
+  // An idle pool will be given another run before the pins have ended, and probably one like those that it has.
+  constexpr double kLongerLogs = kStepsOfRoomToAdvance / (kMinStepsOfRoomToAdvance - 1) - 1;
+  left_for_pins_ = claims.least_logs > 0 ? left_for_good_ - kLongerLogs * claims.least_logs
+                                         : left_now_ - reserved - kStepsOfRoomToAdvance * largest_step;
+}
+
+double PoolRoom::step_bytes(RunId id) const {
+  const pb::Run* run = find_run(inputs_.config, id);
+  return bytes_of(particles_in(history_of(inputs_.histories, id)), run ? copies_of(*run) : 0);
+}
+
+// The disks may fill unevenly, or with spare copies, so their reports can lower it.
+double PoolRoom::for_pins(RunId run) const {
+  const DiskOutlook& disks = inputs_.disks;
+  if (disks.crowded) return 0;
+  const double free = (kReadersShare - disks.used_share) * static_cast<double>(disks.usable_bytes);
+  const double room = std::min(left_for_pins_, taken_for_a_while() + free) - kMinServedSteps * step_bytes(run);
+  return std::max(std::max(room, step_bytes(run)) - static_cast<double>(retention_.for_refused_run().bytes()), 0.0);
+}
+
+bool PoolRoom::is_overdrawn(RunId run) const {
+  const double promised = bytes_of_recent_steps(&Hold::has_expires_ms);
+  return promised + taken_by_pins() > std::max(left_for_good_, kMinServedSteps * step_bytes(run));
+}
+
+double PoolRoom::taken_for_a_while() const {
+  double bytes = taken(Rank::pinned) + taken(Rank::served) + bytes_of_recent_steps({});
+  for (const Hold& hold : retention_.holds()) {
+    if (is_upload(hold)) bytes += bytes_of(hold.particles(), kCheckpointCopies);
+  }
+  for (const pb::Run& run : inputs_.config.runs()) {
+    if (!run.has_replay() || run.replay().stage() != pb::Replay::COMPUTING) continue;
+    bytes += kStepsOfRoomForAReplay * step_bytes(run.replay().run());
+  }
+  return bytes;
+}
+
+// A client's pin lasts so long that the kept step under it may be thinned out.
+bool PoolRoom::stays_anyway(const Hold& hold) const {
+  const pb::Run* run = find_run(inputs_.config, hold.run());
+  if (!run) return true;
+  const History& history = history_of(inputs_.histories, run->id());
+  const Step step{hold.first()};
+  const bool stands_still = !wants_steps(*run, history) || (is_brief(hold) && inputs_.disks.full);
+  if (stands_still && !run->has_replay() && step == newest_or_first(*run, history)) return true;
+  const auto [first, end] = lasting_.equal_range(run->id());
+  return std::any_of(first, end, [&](const auto& entry) {
+    const bool is_sure = entry.second->reason() != Hold::KEPT || is_brief(hold) || !may_advance(*run, history);
+    return is_sure && range_of(*entry.second).contains(step);
+  });
+}
+
+double PoolRoom::taken(Rank rank, const HoldTest& test) const {
+  std::set<std::pair<RunId, uint64_t>> steps;
+  double bytes = 0;
+  for (const Hold& hold : retention_.holds()) {
+    if (rank_of(hold) != rank || hold.reason() == Hold::RECENT || (test && !test(hold))) continue;
+    if (steps.emplace(hold.run(), hold.first()).second && !stays_anyway(hold)) bytes += step_bytes(hold.run());
+  }
+  return bytes;
+}
+
+// Repair needs disks that are not crowded. And visited steps fill the fastest servers first, which must stay at work.
+double PoolRoom::free_slots(RunId run) const {
+  const DiskOutlook& disks = inputs_.disks;
+  const auto usable = static_cast<double>(disks.usable_bytes);
+  const double on_average = (kReadersShare - disks.mean_share()) * usable;
+  const double on_fullest = room_for_steps(inputs_) - std::max(disks.fullest_share, disks.pooled_share()) * usable;
+  return std::min(on_average / step_bytes(run), on_fullest / step_bytes(run) - kMinStepsOfRoomToAdvance);
+}
+
+size_t PoolRoom::slots_for_latest(RunId run) const {
+  if (inputs_.disks.full && does_a_run_advance(inputs_)) return 0;
+  const double slots = (left_now_ - taken_by_pins()) / step_bytes(run) - kStepsOfRoomToRecompute;
+  return slots < kStepsForLatestToMove ? 0 : static_cast<size_t>(std::min<double>(slots, kStepsForLatest));
+}
+
+size_t PoolRoom::slots_for_a_token(RunId run) const {
+  const double for_logs = does_a_run_advance(inputs_) ? kStepsOfRoomToAdvance - 1 : 0;
+  return static_cast<size_t>(std::max(((left_now_ - taken_by_pins()) / step_bytes(run) - for_logs) / 2, 1.0));
+}
+
+bool PoolRoom::has_room_to_recompute(RunId run) const {
+  const double free = (kFullShare - inputs_.disks.pooled_share()) * static_cast<double>(inputs_.disks.usable_bytes);
+  return free >= kStepsOfRoomToRecompute * step_bytes(run);
+}
+
+double PoolRoom::log_bytes(const pb::Run& run, uint64_t steps) const {
+  return static_cast<double>(steps) * kChangeBytesPerParticle / kPackedBytesPerParticle * step_bytes(run.id());
+}
+
+double PoolRoom::bytes_of_recent_steps(const HoldTest& test) const {
+  double bytes = 0;
+  for (const Hold& hold : retention_.holds()) {
+    if (hold.reason() != Hold::RECENT || range_of(hold).last.value <= hold.first() || (test && !test(hold))) continue;
+    const pb::Run* run = find_run(inputs_.config, hold.run());
+    const uint64_t steps = count_steps_of(hold, history_of(inputs_.histories, hold.run()).end());
+    if (run && steps > 0) bytes += log_bytes(*run, steps - 1);
+  }
+  return bytes;
+}
+
+// They are either held or owed. A new leader may not know yet how old they are.
+uint64_t PoolRoom::count_recent_steps(const pb::Run& run) const {
+  const uint64_t newest = newest_or_first(run, history_of(inputs_.histories, run.id())).value;
+  uint64_t first = newest;
+  for (const auto* list : {&retention_.holds(), &retention_.owed()}) {
+    for (const Hold& hold : *list) {
+      if (hold.run() == run.id() && hold.reason() == Hold::RECENT) first = std::min(first, hold.first());
+    }
+  }
+  return newest - std::clamp(inputs_.of(run).oldest_owed.value, first, newest);
+}
+
+double PoolRoom::for_unasked_promises(RunId run) const {
+  return std::max(left_for_good_ - taken_by_pins() - kMinServedSteps * step_bytes(run), step_bytes(run));
+}
+
+// Side runs share the room, so what the others hold counts too.
+bool PoolRoom::has_room_for_recent_steps(const pb::Run& run) const {
+  const double of_others = bytes_of_recent_steps([&](const Hold& hold) { return hold.run() != run.id(); });
+  return !inputs_.disks.tight && of_others + log_bytes(run, count_recent_steps(run)) <= for_unasked_promises(run.id());
+}
+
+bool PoolRoom::has_room_for_notice(const pb::Run& run) const {
+  if (run.has_suspended_at() || run.keep_every() == 0) return true;
+  uint64_t stride = UINT64_MAX;
+  for (const Hold* kept : holds_of(retention_, run.id(), Hold::KEPT)) {
+    if (!kept->has_last()) stride = std::min(stride, range_of(*kept).stride);
+  }
+  const uint64_t added = count_recent_steps(run) / stride;
+  const double left = for_unasked_promises(run.id()) - bytes_of_recent_steps({});
+  return added <= 1 || static_cast<double>(added) * step_bytes(run.id()) <= left;
+}
+
+}  // namespace driftwell
