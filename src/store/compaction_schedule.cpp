@@ -117,10 +117,11 @@ std::optional<StepRange> CompactionSchedule::steps_that_renew_bases(const Retent
   return std::nullopt;
 }
 
-std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention,
-                                                DiskRoom room) const {
+std::vector<SliceInfo> CompactionSchedule::next(const Catalog& catalog, const Retention& retention, DiskRoom room,
+                                                const Version& from) const {
   const std::optional<StepRange> renewing = steps_that_renew_bases(retention);
-  for (const auto& [version, slices] : catalog.versions()) {
+  for (auto at = catalog.versions().lower_bound(from); at != catalog.versions().end(); ++at) {
+    const auto& [version, slices] = *at;
     const auto is_held = [&, run = version.run](Step step) { return retention.holds(run, step); };
     if (!is_held(version.step) || !retention.runs.at(version.run).physics) continue;
 

@@ -35,8 +35,9 @@ class CompactionSchedule {
  public:
   explicit CompactionSchedule(uint32_t compaction_steps) : compaction_steps_(compaction_steps) {}
 
-  // One large slice, or several small ones of one version, or none if no compaction is due.
-  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room) const;
+  // One large slice, or several small ones of one version, or none if no compaction is due from that version on.
+  std::vector<SliceInfo> next(const Catalog& catalog, const Retention& retention, DiskRoom room,
+                              const Version& from = {}) const;
   // As Store::kept_steps_renew_bases, for the run of `retention.committed`. They are compacted while still recent.
   std::optional<StepRange> steps_that_renew_bases(const Retention& retention) const;
 

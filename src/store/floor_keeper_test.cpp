@@ -66,7 +66,7 @@ TEST_F(FloorTest, AShortDiskGivesItUpEvenlyAndNoFurtherThanItMust) {
   }
   EXPECT_THAT(given_up, ElementsAre(5, 15, 25, 35, 10, 30, 20, 40, 7));
   EXPECT_THAT(left, ElementsAre(0, 33, 42));
-  EXPECT_FALSE(store.must_lower_floor());
+  EXPECT_FALSE(store.has_garbage_left());
 }
 
 TEST_F(FloorTest, ItKeepsNoMoreStepsThanTheRunAllows) {

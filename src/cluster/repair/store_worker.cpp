@@ -21,6 +21,8 @@ constexpr Duration kScrubEvery = 1s;
 constexpr uint64_t kScrubBytes = 4 << 20;
 // Small records cost a seek each, so the scrub works in pieces, between which other work has its turn.
 constexpr uint64_t kScrubPieceBytes = 128 << 10;
+// Looking for garbage takes a few microseconds for each stored version, so this keeps it to about 1% of a core.
+constexpr Duration kRestForEachVersion = 200us;
 // A disk that had no room for a step says so for this many suspicion timeouts, and twice as long if it happens again.
 constexpr int kFirstRefusal = 4;
 constexpr int kLongestRefusal = 64;
@@ -231,7 +233,7 @@ void StoreWorker::tick() {
     handlers_.failed(std::make_exception_ptr(DataError("a stored copy is damaged")));
   }
   end_needless_refusal();
-  has_garbage_ |= context_.store.must_lower_floor();
+  has_garbage_ |= context_.store.has_garbage_left();
   if (waiting_for_room_since_) write();
   copy_source_.tick();
   next_background_job();
@@ -240,9 +242,10 @@ void StoreWorker::tick() {
 void StoreWorker::next_background_job() {
   if (in_background_job_) return;
   const bool may_load_disk = !speed_.is_slow() || !is_writing_;
+  const bool may_collect = has_garbage_ && context_.now() >= next_garbage_;
   // Deleting gets at least every second turn. Nothing that is slow or plentiful can then let the disk fill, and the
   // garbage of a busy run cannot hold up the other work.
-  const bool is_garbages_turn = has_garbage_ && !collected_last_;
+  const bool is_garbages_turn = may_collect && !collected_last_;
   collected_last_ = false;
   if (is_garbages_turn) return collect_garbage();
   if (!copies_.empty() && may_load_disk) {
@@ -253,7 +256,7 @@ void StoreWorker::next_background_job() {
     orders_.pop_front();
   } else if (context_.now() >= next_scrub_ && may_load_disk) {
     scrub();
-  } else if (has_garbage_) {
+  } else if (may_collect) {
     collect_garbage();
   } else if (speed_.needs_test(context_.now()) &&
              context_.disk.space().used + kDiskTestBytes < context_.disk.space().usable()) {
@@ -271,6 +274,8 @@ void StoreWorker::collect_garbage() {
                    is_freeing_room_ = *more;
                    if (!*more) {
                      last_without_garbage_ = context_.now();
+                     const Duration rest = kRestForEachVersion * static_cast<int64_t>(context_.store.count_versions());
+                     if (rest > context_.options.timing.tick) next_garbage_ = context_.now() + rest;
                      used_without_garbage_ = context_.disk.space().used;
                    }
                    if (waiting_for_room_since_) write();

@@ -82,6 +82,7 @@ class StoreWorker {
   bool has_garbage_ = false;
   bool is_freeing_room_ = false;  // The last collection has left more to do.
   std::optional<Instant> waiting_for_room_since_;
+  Instant next_garbage_{};
   Instant last_without_garbage_{};
   uint64_t used_without_garbage_ = UINT64_MAX;  // At that time.
   bool collected_last_ = false;                 // The last background job was to collect garbage.
