@@ -143,7 +143,8 @@ def restoration(options: argparse.Namespace) -> dict[str, float]:
     with started(options, CORES, "--keep-every", "25") as pool:
         time.sleep(3 * options.seconds)
         alone = pool.step_s(2 * options.seconds)
-        losers = list(zip(pool.servers(), CORES))[-2:]
+        # The copies of a slice are in different labs.
+        losers = list({server["lab"]: (server, core) for server, core in zip(pool.servers(), CORES)}.values())[-2:]
         for server, _ in losers:
             os.kill(server["pid"], signal.SIGKILL)
         time.sleep(0.5)

@@ -73,7 +73,10 @@ void CommandRunner::take(const pb::Request& request, const net::Responder& respo
   if (pending_.add(request, responder) && lead_.is_running()) {
     const pb::Command& command = request.command();
     const bool is_researchers = command.has_pin() || command.has_unpin() || command.has_replay();
-    is_researchers&& lead_.replicator().is_appending() ? put_off_.push_back(request) : carry_out(request, false);
+    // Every append costs every server a sync, so the renewals that come during a step share one.
+    const bool waits_for_step = command.pin().can_wait() && lead_.coordinator() && !lead_.coordinator()->quiet();
+    const bool waits = is_researchers && (lead_.replicator().is_appending() || waits_for_step);
+    waits ? put_off_.push_back(request) : carry_out(request, false);
   }
   // The order stands in the configuration, so the request is kept only for as long as somebody waits for its answer.
   if (is_departure(request.command()))

@@ -73,6 +73,16 @@ WantedSteps InventoryLedger::choose(WantedSteps wanted) {
   return chosen;
 }
 
+void InventoryLedger::put_off_visited_steps(WantedSteps& asked, Instant now, Duration wait) {
+  std::erase_if(visited_short_since_, [&](const auto& entry) {
+    return !findings_.contains(entry.first) || !findings_.at(entry.first).is_short;
+  });
+  for (auto& [step, what] : asked) {
+    if (what.rank == Rank::served)
+      what.is_put_off = now - visited_short_since_.try_emplace(step, now).first->second < wait;
+  }
+}
+
 void InventoryLedger::record(const WantedSteps& asked, const RepairPlan& plan) {
   ++inventories_;
   for (const auto& entry : asked) {

@@ -32,6 +32,8 @@ class InventoryLedger {
   WantedSteps choose(WantedSteps wanted);
   // Fewer steps are chosen while inventories take longer than `allowed`.
   void note_duration(Duration taken, Duration allowed);
+  // Puts off the repair of each visited step until it has been short of copies for as long as `wait`.
+  void put_off_visited_steps(WantedSteps& asked, Instant now, Duration wait);
   void record(const WantedSteps& asked, const RepairPlan& plan);
   // What all members have said about those of the asked steps that cannot be read.
   void record(const WantedSteps& asked, const LossSurvey& survey);
@@ -64,6 +66,7 @@ class InventoryLedger {
 
   std::map<ServerId, Circumstances> servers_;
   std::map<RunStep, Finding> findings_;
+  std::map<RunStep, Instant> visited_short_since_;
   uint64_t inventories_ = 0;
   uint64_t sweep_began_ = 0;
   int halvings_ = 0;

@@ -57,6 +57,24 @@ class InventoryLedgerTest : public testing::Test {
   std::vector<std::string> silent;
 };
 
+TEST_F(InventoryLedgerTest, AVisitedStepIsRepairedOnlyOnceItHasBeenShortForAWhile) {
+  const RunStep visited{1, {5}}, kept{1, {10}};
+  wanted = {{visited, {.rank = Rank::served}}, {kept, {.rank = Rank::kept}}};
+  const auto is_put_off = [&](Instant now, bool is_short) {
+    WantedSteps asked = ledger.choose(wanted);
+    ledger.put_off_visited_steps(asked, now, 100s);
+    EXPECT_FALSE(asked.at(kept).is_put_off);
+    RepairPlan plan;
+    if (is_short) plan.short_of_copies = {visited, kept};
+    ledger.record(asked, plan);
+    return asked.at(visited).is_put_off;
+  };
+  is_put_off(0s, false);
+  EXPECT_TRUE(is_put_off(500s, true));
+  EXPECT_TRUE(is_put_off(590s, true));
+  EXPECT_FALSE(is_put_off(610s, true));
+}
+
 TEST_F(InventoryLedgerTest, SmallInventoriesRepairEveryStepThoughEachHasAnEpochOfItsOwn) {
   sweep();
   for (const auto& entry : wanted) with_one_copy.insert(entry.first);

@@ -203,7 +203,7 @@ class RepairPlanner {
     if (target == 0 && lacks_a_lab) target = choose_target(slice, source, spread, true);
     if (target == 0 && too_few) target = choose_target(slice, source, spread, false);
     const RunStep step{slice.info.version.run, slice.info.version.step};
-    const bool is_copied = target != 0 && may_copy;
+    const bool is_copied = target != 0 && may_copy && !wanted.is_put_off;
     if (is_copied) {
       order_fetch(urgency, slice, sources, target);
       plan_.being_copied.insert(step);

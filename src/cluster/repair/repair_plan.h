@@ -26,6 +26,7 @@ struct WantedStep {
   bool is_promised = false;       // Its last copy is given up only on the operator's word.
   bool is_awaited = false;        // A client, a branch, a replay or a new checkpoint waits to hear of its copies.
   std::vector<RunStep> branches;  // These runs need a copy of it under these numbers: as a first step, or a lost one.
+  bool is_put_off = false;        // No copy is made yet, since the absent holders will probably return first.
 };
 
 struct InventoryEntry {

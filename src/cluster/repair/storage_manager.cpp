@@ -263,6 +263,10 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
                      {std::make_move_iterator(holdings.begin()), std::make_move_iterator(holdings.end())}};
   }
   const std::set<ServerId> present = ids_of(inventory);
+  if (leaving_.empty() && std::cmp_less(present.size(), parts_.replicator.config().members_size())) {
+    parts_.ledger.put_off_visited_steps(wanted, parts_.context.now(),
+                                        kWaitsBeforeRestoring * parts_.context.options.timing.wait_for_holders);
+  }
   const auto plan = std::make_shared<RepairPlan>();
   const auto asked = std::make_shared<const WantedSteps>(std::move(wanted));
   parts_.context.attempt(

@@ -235,7 +235,10 @@ void Commands::pin_in_background(const StepKey& step, const std::string& user) {
   const std::lock_guard lock(mutex_);
   if (!being_pinned_.insert(step).second) return;
   clock_.after({}, [this, step, user] {
-    sender_(pin_command(step, brief_term(*watch_.view(), user), user, true), [this, step](const pb::Reply&) {
+    pb::Command command = pin_command(step, brief_term(*watch_.view(), user), user, true);
+    command.mutable_pin()->set_can_wait(available_for(step) > kPromised + kPinEarlyBy &&
+                                        is_held_as(*watch_.view(), pb::Hold::PIN, step));
+    sender_(command, [this, step](const pb::Reply&) {
       const std::lock_guard held(mutex_);
       being_pinned_.erase(step);
     });
