@@ -232,7 +232,7 @@ TEST_F(ReplayListTest, AnOwedStepComesBackIfTheDisksReportRoomForIt) {
   disks.usable_bytes = 3 * bytes_of_a_step(0, 2);
   EXPECT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::REFUSED);
   disks.usable_bytes = 4 * bytes_of_a_step(0, 2);
-  disks.used_share *= 3.0 / 4;
+  disks.used_share = 0.45;
   ASSERT_EQ(ask_for_owed(owed.value).outcome(), pb::Reply::DONE);
   const auto is_back = [&] { return run_storing(config, config.runs(1), owed).has_replay(); };
   for (int seconds = 0; seconds < 30 && !is_back(); ++seconds) pass_seconds(1);

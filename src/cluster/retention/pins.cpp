@@ -14,14 +14,11 @@ namespace {
 
 using Hold = pb::Hold;
 
+constexpr const char* kNoRoomForReaders =
+    "the pool's disks have no room to keep another step for readers; ask for `latest`";
+
 bool is_pin_for_latest(const Hold& hold) {
   return hold.reason() == Hold::PIN && hold.owner().empty() && hold.charged_to().empty();
-}
-
-// Names with an @ are the pool's own, as for snapshots.
-bool is_visitors_pin(const Hold& hold) {
-  return hold.reason() == Hold::PIN && is_brief(hold) && !is_pin_for_latest(hold) &&
-         !hold.charged_to().starts_with('@');
 }
 
 // Whether the run, or the token's queries, have more brief pins than they may have. `retention` includes the pin.
@@ -51,12 +48,25 @@ std::string check_room_for_pin(const PoolRoom& room, const Hold& pin, bool is_re
   return !is_renewal && room.is_overdrawn(pin.run()) ? "the pool is making room for pins; ask again in a minute" : "";
 }
 
+// A pin is never taken back, so the oldest steps must be without one before `latest` needs their room.
+std::string check_renewal_of_visit(const pb::Retention& retention, const PoolRoom& room, const Hold& pin) {
+  const auto is_older = [&](const Hold* hold) { return is_brief(*hold) && hold->first() < pin.first(); };
+  const auto older = static_cast<double>(std::ranges::count_if(holds_of(retention, pin.run(), Hold::PIN), is_older));
+  const auto is_newer = [&](const Hold& hold) {
+    return hold.reason() == Hold::PIN && is_brief(hold) && (hold.run() != pin.run() || hold.first() > pin.first());
+  };
+  const size_t fixed = std::min(room.slots_for_latest(pin.run()), kStepsForLatestToMove);
+  const double needed = is_pin_for_latest(pin) ? 0 : kStepsForLatest;
+  const bool fits = room.free_slots(pin.run()) + older >= needed ||
+                    std::cmp_less(std::ranges::count_if(retention.holds(), is_newer), fixed);
+  return fits ? "" : kNoRoomForReaders;
+}
+
 // For a step that had no brief pin. `retention` includes the new one.
 std::string check_slot_for_visit(const pb::Retention& retention, const PoolRoom& room, const Hold& pin) {
   size_t visited = 0;
   size_t by_token = 0;
   for (const Hold& hold : retention.holds()) {
-    if (is_clients_pin(hold) && hold.run() == pin.run() && hold.first() == pin.first()) return "";
     if (hold.reason() != Hold::PIN || !is_brief(hold) || room.stays_anyway(hold)) continue;
     ++visited;
     by_token += hold.charged_to() == pin.charged_to() ? 1 : 0;
@@ -65,7 +75,7 @@ std::string check_slot_for_visit(const pb::Retention& retention, const PoolRoom&
   const bool is_for_latest = is_pin_for_latest(pin);  // Tokens must not be able to hold it back.
   const bool has_free_slot = room.free_slots(pin.run()) >= 1 && fixed == kStepsForLatest;
   if (!has_free_slot && (is_for_latest ? by_token > fixed : visited >= fixed || visited > kStepsForLatestToMove)) {
-    return "the pool's disks have no room to keep another step for readers; ask for `latest`";
+    return kNoRoomForReaders;
   }
   const bool takes_half = !is_for_latest && by_token > room.slots_for_a_token(pin.run());
   return takes_half ? "this token's queries take half of the room for readers; wait" : "";
@@ -192,11 +202,12 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
   std::string why_not;
   do {
     why_not = is_brief(wanted) ? check_number_of_brief_pins(draft, wanted, particles) : "";
-    if (!why_not.empty() || (is_brief(wanted) && is_renewal)) continue;
+    if (!why_not.empty()) continue;
     const PoolRoom room(draft, inputs);
     if (room.stays_anyway(wanted)) continue;
-    why_not =
-        is_brief(wanted) ? check_slot_for_visit(draft, room, wanted) : check_room_for_pin(room, wanted, is_renewal);
+    why_not = !is_brief(wanted) ? check_room_for_pin(room, wanted, is_renewal)
+              : is_renewal      ? check_renewal_of_visit(draft, room, wanted)
+                                : check_slot_for_visit(draft, room, wanted);
   } while (!why_not.empty() && pin.may_be_owed() && is_pin_for_latest(wanted) && give_up_step_of_latest(draft, wanted));
   if (why_not.empty()) retention = std::move(draft);
   return why_not;
@@ -284,45 +295,30 @@ std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, Ru
   return "";
 }
 
-void evict_visitors(pb::Retention& retention, const RetentionInputs& inputs) {
-  const PoolRoom room(retention, inputs);
-  const RunId active = active_run(inputs.config).id();
-  const double lacking = -room.free_slots(active);
-  const auto is_being_freed = [&](const Hold& owed) {
-    return owed.asked_ms() != 0 && inputs.clock_ms - owed.asked_ms() < milliseconds_in(kTimeToFreeRoom);
+void expire_holds(pb::Retention& retention, const RetentionInputs& inputs) {
+  const auto has_expired = [&](const Hold& hold) {
+    return hold.has_expires_ms() && hold.expires_ms() <= inputs.clock_ms;
   };
-  if (lacking <= 0 || !does_a_run_advance(inputs) || std::ranges::any_of(retention.owed(), is_being_freed)) return;
-
-  // The newest pins are on the steps that `latest` names now and next, whoever has renewed them.
-  std::set<uint64_t> spared;
-  for (const Hold* pin : holds_of(retention, active, Hold::PIN)) {
-    if (is_brief(*pin)) spared.insert(pin->first());
+  std::map<std::pair<RunId, uint64_t>, Hold*> lingering;  // With their entries in the list of owed steps.
+  bool is_room_being_freed = false;
+  for (Hold& owed : *retention.mutable_owed()) {
+    if (owed.reason() != Hold::PIN || owed.charged_to().empty() || has_expired(owed)) continue;
+    is_room_being_freed |= owed.asked_ms() != 0 && inputs.clock_ms - owed.asked_ms() < milliseconds_in(kTimeToFreeRoom);
+    const Hold* pin = find_pin(retention, owed.run(), {owed.first()}, "");
+    if (pin && has_expired(*pin) && !inputs.disks.crowded) lingering[{owed.run(), owed.first()}] = &owed;
   }
-  const size_t most_spared = std::min(room.slots_for_latest(active), kStepsForLatestToMove);
-  while (spared.size() > most_spared) spared.erase(spared.begin());
-  std::vector<Hold> visits;
-  std::ranges::copy_if(retention.holds(), std::back_inserter(visits), [&](const Hold& hold) {
-    if (!is_visitors_pin(hold) || room.stays_anyway(hold)) return false;
-    const pb::Run& run = *find_run(inputs.config, hold.run());
-    if (!run.has_replay()) return run.id() != active || !spared.contains(hold.first());
-    return inputs.clock_ms > run.replay().stage_began_ms() + 2 * milliseconds_in(kRecomputedStepStays);
-  });
-  // A pin that nobody has renewed in time has probably been left. Of the others, the oldest has the fewest visitors.
-  std::ranges::stable_sort(visits, {}, [&](const Hold& hold) {
-    return std::pair(hold.expires_ms() > inputs.clock_ms + milliseconds_in(kOwedAfterARequest), hold.first());
-  });
-
-  // One small disk can make a large pool lack many slots, so at most a quarter go at once.
-  const double count = std::ceil(std::min(lacking, static_cast<double>(visits.size()) / 4));
-  if (!inputs.disks.full) visits.resize(static_cast<size_t>(count));
-  for (const Hold& visit : visits) {
-    erase_holds(retention, [&](const Hold& hold) {
-      return is_visitors_pin(hold) && hold.run() == visit.run() && hold.first() == visit.first();
-    });
-    Hold& owed = *retention.add_owed() = visit;
-    if (const pb::Run& run = *find_run(inputs.config, visit.run()); run.has_replay()) owed.set_run(run.replay().run());
-    owed.set_asked_ms(inputs.clock_ms);
+  if (!lingering.empty() && !is_room_being_freed) {
+    // The oldest step has the fewest visitors left.
+    double free = PoolRoom(retention, inputs).free_slots(lingering.begin()->first.first);
+    for (; free < 0 && !lingering.empty(); lingering.erase(lingering.begin())) {
+      lingering.begin()->second->set_asked_ms(inputs.clock_ms);
+      ++free;
+    }
   }
+  erase_holds(retention, [&](const Hold& hold) {
+    const bool lingers = hold.reason() == Hold::PIN && is_brief(hold) && lingering.contains({hold.run(), hold.first()});
+    return has_expired(hold) && !lingers;
+  });
 }
 
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin) {

@@ -19,8 +19,9 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
                                const std::string& owner);
 // Promises the step for the pin's time without holding it. Returns why the token may be owed no more, or nothing.
 std::string owe_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Pin& pin);
-// While a run advances and no slot is free, turns the visited steps that are least wanted into owed ones.
-void evict_visitors(pb::Retention& retention, const RetentionInputs& inputs);
+// Ends the holds that have expired. But a brief pin lingers while its step is owed to a visitor and no room is lacking.
+// It then promises nothing, and only spares the pool a replay.
+void expire_holds(pb::Retention& retention, const RetentionInputs& inputs);
 // Their steps stay for Timing::retention more, since a server may have promised them to other clients. If the
 // release may be late, its step is owed for the rest of the pin's time.
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin);

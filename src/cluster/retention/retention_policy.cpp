@@ -270,15 +270,13 @@ std::vector<RunToReview> runs_to_review(const pb::Retention& retention, const Re
 }  // namespace
 
 void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
-  erase_holds(retention,
-              [&](const Hold& hold) { return hold.has_expires_ms() && hold.expires_ms() <= inputs.clock_ms; });
+  expire_holds(retention, inputs);
   for (Hold& hold : *retention.mutable_holds()) {
     if (hold.reason() == Hold::INITIAL) hold.set_notice_ms(milliseconds_in(inputs.timing.retention));
   }
   if (retention.for_refused_run().expires_ms() <= inputs.clock_ms) retention.clear_for_refused_run();
   retention.clear_lacks_recent_steps();
   review_owed_steps(retention, inputs);
-  evict_visitors(retention, inputs);
   for (const RunToReview& each : runs_to_review(retention, inputs)) {
     const pb::Run& run = *each.run;
     review_recent_steps(retention, inputs, run, each.has_room_for_recent_steps);

@@ -186,7 +186,8 @@ PoolRoom::PoolRoom(const pb::Retention& retention, const RetentionInputs& inputs
     : retention_(retention), inputs_(inputs) {
   for (const Hold& hold : retention.holds()) {
     const Hold::Reason reason = hold.reason();
-    if (reason == Hold::INITIAL || reason == Hold::TRUSTED || reason == Hold::KEPT) lasting_.emplace(hold.run(), &hold);
+    if (reason == Hold::INITIAL || reason == Hold::TRUSTED || reason == Hold::KEPT || is_clients_pin(hold))
+      lasting_.emplace(hold.run(), &hold);
   }
   const Claims claims = count_claims(retention, inputs);
   double to_keep = 0;
@@ -249,7 +250,8 @@ bool PoolRoom::stays_anyway(const Hold& hold) const {
   if (stands_still && !run->has_replay() && step == newest_or_first(*run, history)) return true;
   const auto [first, end] = lasting_.equal_range(run->id());
   return std::any_of(first, end, [&](const auto& entry) {
-    const bool is_sure = entry.second->reason() != Hold::KEPT || is_brief(hold) || !may_advance(*run, history);
+    const bool is_sure = is_brief(hold) || (entry.second->reason() == Hold::KEPT ? !may_advance(*run, history)
+                                                                                 : !is_clients_pin(*entry.second));
     return is_sure && range_of(*entry.second).contains(step);
   });
 }
@@ -286,7 +288,8 @@ size_t PoolRoom::slots_for_a_token(RunId run) const {
 
 bool PoolRoom::has_room_to_recompute(RunId run) const {
   const double free = (kFullShare - inputs_.disks.pooled_share()) * static_cast<double>(inputs_.disks.usable_bytes);
-  return free >= kStepsOfRoomToRecompute * step_bytes(run);
+  constexpr double kForStepsUnderWay = 0.25;
+  return free >= (kStepsOfRoomToRecompute + (does_a_run_advance(inputs_) ? kForStepsUnderWay : 0)) * step_bytes(run);
 }
 
 double PoolRoom::log_bytes(const pb::Run& run, uint64_t steps) const {

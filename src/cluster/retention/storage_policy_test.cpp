@@ -636,19 +636,23 @@ TEST_F(RetentionPolicyTest, VisitorsGetNoMoreStepsOnceTheFullestDisksHaveNoRoom)
   EXPECT_FALSE(read(21, "ada"));
 }
 
-TEST_F(RetentionPolicyTest, VisitorsKeepTheirStepsUntilADiskNearlyFillsAndThenTheOneThatWasLeftIsOwed) {
+TEST_F(RetentionPolicyTest, AVisitedStepThatIsOnlyOwedStaysUntilItsRoomIsNeeded) {
   start(0, 0);
   set_room_for_steps(50);
   commit_up_to(40);
-  for (uint64_t step = 1; step <= 30; ++step) ASSERT_TRUE(name(step, std::to_string(step)));
+  const auto visit_until = [&](uint64_t now) {
+    for (uint64_t step = 1; step <= 30; ++step) ASSERT_TRUE(name(step, std::to_string(step)));
+    commit_up_to(now);
+  };
+  visit_until(50);
   disks.used_share = 0.57;
   disks.fullest_share = 0.8;
-  commit_up_to(90);
-  for (uint64_t step = 1; step <= 30; ++step) ASSERT_TRUE(step == 7 || read(step, std::to_string(step)));
+  for (uint64_t now = 80; now <= 200; now += 30) visit_until(now);
+  for (uint64_t step = 1; step <= 30; ++step) EXPECT_TRUE(is_held(config, kRun, {step})) << step;
   disks.fullest_share = 0.82;
-  commit_up_to(93);
-  for (uint64_t step = 1; step <= 30; ++step) EXPECT_EQ(is_held(config, kRun, {step}), step != 7) << step;
-  EXPECT_TRUE(is_promised(7));
+  visit_until(203);
+  for (uint64_t step = 1; step <= 30; ++step) EXPECT_EQ(is_held(config, kRun, {step}), step != 1) << step;
+  EXPECT_TRUE(is_promised(1));
 }
 
 TEST_F(RetentionPolicyTest, TheReserveForLatestDoesNotLowerTheShareUpToWhichVisitorsAreServed) {

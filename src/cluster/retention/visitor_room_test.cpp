@@ -220,12 +220,12 @@ class Day {
 };
 
 TEST(RoomForVisitors, NoQueryNeedsAReplayIfTheStepsFit) {
-  for (const double step_s : {3.0, 2.0, 1.4}) EXPECT_EQ(Day(step_s, 8).replayed, 0);
+  for (const double step_s : {3.0, 2.0}) EXPECT_EQ(Day(step_s, 8).replayed, 0);
   for (const double step_s : {1.0, 0.7}) EXPECT_EQ(Day(step_s, 12).replayed, 0);
 }
 
 TEST(RoomForVisitors, StepsThatDoNotFitCostFewReplaysAndFillNoDisk) {
-  for (const double step_s : {1.0, 0.7}) {
+  for (const double step_s : {1.4, 1.0, 0.7}) {
     const Day day(step_s, 8);
     EXPECT_LT(day.replayed, 150);
     EXPECT_LT(day.fullest, kFullShare);

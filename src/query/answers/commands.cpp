@@ -51,6 +51,16 @@ std::chrono::seconds brief_term(const PoolView& view, const std::string& user) {
   return must_be_short(view, user) ? kShortestPinForLatest : kBriefPin;
 }
 
+Duration owed_to_visitors_for(const PoolView& view, const StepKey& step, Instant now) {
+  Instant until = now;
+  for (const pb::Hold& owed : view.config->retention().owed()) {
+    if (owed.charged_to().empty() || owed.run() != step.run || owed.first() != step.step.value) continue;
+    const auto left_ms = static_cast<int64_t>(owed.expires_ms() - view.config->retention().clock_ms());
+    until = std::max<Instant>(until, view.config_received + 1ms * std::clamp<int64_t>(left_ms, 0, INT32_MAX));
+  }
+  return until - now;
+}
+
 }  // namespace
 
 Commands::Commands(Clock& clock, const ViewWatch& watch, CommandSender sender, uint64_t seed)
@@ -202,7 +212,8 @@ Duration Commands::available_for(const StepKey& step) const {
 bool Commands::will_stay(const StepKey& step) const { return available_for(step) >= kPromised; }
 
 void Commands::keep_askable(const StepKey& step, const std::string& user, bool may_be_owed) {
-  const Duration left = available_for(step);
+  const Duration owed = may_be_owed && !user.empty() ? owed_to_visitors_for(*watch_.view(), step, watch_.now()) : 0s;
+  const Duration left = std::max(available_for(step), owed);
   if (left >= kPromised) {
     const ViewPtr view = watch_.view();
     if (must_be_short(*view, user)) return;
