@@ -45,13 +45,14 @@ HWY_INLINE void rescale(Terms& terms, float ratio) {
 // Sums over sources of a weight times each product of kDegree components of the direction.
 template <int kDegree>
 struct Products {
+  static constexpr int kParts = 1;  // See Harmonics.
   static constexpr int kCount = first_term(kDegree + 1) - first_term(kDegree);
   std::array<Floats, kCount> sums;
 
   HWY_INLINE Products() { sums.fill(all(0)); }
   HWY_INLINE Floats operator[](const Powers& powers) const { return sums[term_of(powers) - first_term(kDegree)]; }
 
-  HWY_INLINE void add(Floats weight, const Floats3& u) {
+  HWY_INLINE void add(Floats weight, const Floats3& u, int /*part*/ = 0) {
     DW_UNROLL for (int i = 0; i < kCount; ++i) {
       // Two halves, which the compiler shares between the sums.
       const Powers& powers = kPowers[first_term(kDegree) + i];
@@ -92,6 +93,66 @@ struct Products {
   }
 };
 
+// Sums over sources of a weight times the derivatives of 1/r of the third or fourth degree, at unit directions.
+// Laplace's equation gives those with two or more indices z from the others, so this takes fewer products than
+// `Products` does.
+template <int kDegree>
+struct Harmonics {
+  static constexpr int kParts = kDegree == 4 && kWidth < kLanes ? 2 : 1;  // Each has a loop, and fits in the registers.
+
+  // Those without z by the power of y, and then likewise with one z. The fourth degree also sums the weights.
+  std::array<Floats, kDegree == 3 ? 7 : 10> sums;
+
+  HWY_INLINE Harmonics() { sums.fill(all(0)); }
+
+  HWY_INLINE void add(Floats weight, const Floats3& u, int part) {
+    const Floats xx = u[0] * u[0], yy = u[1] * u[1], xy = u[0] * u[1], z = weight * u[2];
+    const auto add_term = [&](int k, Floats a, Floats b) DW_STAGE { sums[k] = fma(a, b, sums[k]); };
+    if constexpr (kDegree == 3) {
+      const Floats x = weight * u[0], y = weight * u[1], xx1 = xx - all(1.F / 5), yy1 = yy - all(1.F / 5);
+      add_term(0, x, xx - all(3.F / 5));
+      add_term(1, y, xx1);
+      add_term(2, x, yy1);
+      add_term(3, y, yy - all(3.F / 5));
+      add_term(4, z, xx1);
+      add_term(5, z, xy);
+      add_term(6, z, yy1);
+    } else {
+      const Floats xx1 = xx - all(1.F / 7), yy1 = yy - all(1.F / 7), xx3 = xx - all(3.F / 7), yy3 = yy - all(3.F / 7);
+      if (part == 0) {
+        add_term(0, weight * xx1, xx - all(5.F / 7));
+        add_term(1, weight * xy, xx3);
+        add_term(2, weight * xx1, yy1);
+        add_term(3, weight * xy, yy3);
+        add_term(4, weight * yy1, yy - all(5.F / 7));
+      }
+      if (part < kParts - 1) return;
+      add_term(5, z * u[0], xx3);
+      add_term(6, z * u[1], xx1);
+      add_term(7, z * u[0], yy1);
+      add_term(8, z * u[1], yy3);
+      sums[9] += weight;
+    }
+  }
+
+  HWY_INLINE void add_to(Terms& terms, float factor) const {
+    constexpr float kConstants[] = {-4.F / 245, 0, 2.F / 245, 0, -4.F / 245};  // What the products above lack.
+    Terms own;
+    constexpr int kBegin = first_term(kDegree), kEnd = first_term(kDegree + 1);
+    DW_UNROLL for (int k = kBegin; k < kEnd; ++k) {
+      const int y = kPowers[k][1], z = kPowers[k][2];
+      if (z < 2) {
+        own[k] = sums[z * (kDegree + 1) + y];
+        if (kDegree == 4 && z == 0 && y % 2 == 0) own[k] = fma(sums[9], kConstants[y], own[k]);
+      } else {
+        const Powers rest = raised(kPowers[k], 2, -2);
+        own[k] = hn::Neg(own[term_of(raised(rest, 0, 2))] + own[term_of(raised(rest, 1, 2))]);
+      }
+      terms[k] = fma(own[k], kNewton[kDegree] * factor, terms[k]);
+    }
+  }
+};
+
 // One vector of a packet's lanes, as M2L sees it.
 struct Receivers {
   int first_lane;
@@ -103,6 +164,8 @@ struct Receivers {
 
 // M2L outside the softening. Monopoles reach all terms, and quadrupoles those up to the second degree. Sources come in
 // batches, each passed over a few times, since the sums do not all fit in registers at once.
+// The lean form has a quarter fewer multiplications, and a narrower range: see Rules::has_lean_multipoles.
+template <bool kIsLean>
 class NewtonianM2L {
  public:
   HWY_INLINE NewtonianM2L(const Rules& rules, const Receivers& receivers, const Sources& sources)
@@ -114,45 +177,64 @@ class NewtonianM2L {
     for (size_t first = 0; first < list.size(); first += kBatch) {
       const auto batch = list.subspan(first, std::min(kBatch, list.size() - first));
       aim(batch);
-      add_low_degrees(batch);
-      add_high_degree(batch.size(), third_);
-      add_high_degree(batch.size(), fourth_);
+      kIsLean ? add_lean_low_degrees(batch) : add_low_degrees(batch);
+      add_high_degree<3>(batch.size(), third_);
+      add_high_degree<4>(batch.size(), fourth_);
+    }
+    if (kIsLean) {
+      DW_UNROLL for (int k = 1; k < kLowTerms; ++k) low_[k] *= all(k < 4 ? 2 : -10);
     }
     const Floats mean_diagonal = (low_[4] + low_[7] + low_[9]) * all(1.F / 3);
     terms[0] = fma(low_[0], 1 / receivers_.scale, terms[0]);
-    DW_UNROLL for (int k = 1; k < first_term(3); ++k) {
+    DW_UNROLL for (int k = 1; k < kLowTerms; ++k) {
       const bool diagonal = k == 4 || k == 7 || k == 9;
       terms[k] += diagonal ? (low_[k] - mean_diagonal) * all(2) : low_[k];
     }
-    third_.add_to<0>(terms, kNewton[3]);
-    third_.trace(kNewton[2]).add_to<1>(terms);
-    fourth_.add_to<0>(terms, kNewton[4]);
-    fourth_.trace(kNewton[3]).add_to<1>(terms);
-    fourth_.trace(1).trace(kNewton[2]).add_to<2>(terms);
+    if constexpr (kIsLean) {
+      third_.add_to(terms, receivers_.scale * receivers_.scale);
+      fourth_.add_to(terms, receivers_.scale * receivers_.scale);
+    } else {
+      third_.template add_to<0>(terms, kNewton[3]);
+      third_.trace(kNewton[2]).template add_to<1>(terms);
+      fourth_.template add_to<0>(terms, kNewton[4]);
+      fourth_.trace(kNewton[3]).template add_to<1>(terms);
+      fourth_.trace(1).trace(kNewton[2]).template add_to<2>(terms);
+    }
   }
 
  private:
   static constexpr size_t kBatch = 32;
+  static constexpr int kLowTerms = first_term(3);
+
+  template <int kDegree>
+  using HighDegree = std::conditional_t<kIsLean, Harmonics<kDegree>, Products<kDegree>>;
 
   struct Ray {
     Floats3 direction;
     Floats inverse_distance;  // 0 in lanes that do not take this source.
     Floats weights[2];        // For the third and fourth degrees.
+    Floats square;
   };
 
   HWY_NOINLINE void aim(std::span<const int32_t> batch) {
     const Floats3 offset = receivers_.offset;
-    const Losses lost = receivers_.lost;
+    const Losses lost = kIsLean ? Losses() : receivers_.lost;
     const int first_lane = receivers_.first_lane;
-    const bool precise = rules_.precise;
-    Ray* ray = rays_.data();
-    for (const int32_t i : batch) {
-      __builtin_prefetch(&sources_.cell[i]->quadrupole);
-      const Floats3 d = sources_.from_centre_of_mass(i, offset, lost);
-      const Floats w = hn::IfThenElseZero(mask_of(sources_.far[i] >> first_lane), inverse_root(dot(d, d), precise));
-      ray->direction = scaled(d, w);
-      ray++->inverse_distance = w;
-    }
+    const bool precise = !kIsLean && rules_.precise;
+    const Sources sources = sources_;
+    const auto measure = [&](int k) DW_STAGE {
+      __builtin_prefetch(&sources.cell[batch[k]]->quadrupole);
+      const Floats3 d = sources.from_centre_of_mass(batch[k], offset, lost);
+      return std::pair(d, dot(d, d));
+    };
+    const auto normalize = [&](int k, const std::pair<Floats3, Floats>& apart) DW_STAGE {
+      const Mask takes = mask_of(sources.far[batch[k]] >> first_lane);
+      const Floats w = hn::IfThenElseZero(takes, inverse_root(apart.second, precise));
+      DW_UNROLL for (int axis = 0; axis < 3; ++axis) rays_[k].direction[axis] = apart.first[axis] * w;
+      rays_[k].inverse_distance = w;
+      if (kIsLean) rays_[k].square = apart.second;
+    };
+    for_each_in_two_stages(0, static_cast<int>(batch.size()), measure, normalize);
   }
 
   // With v = Q u / d^2 and s = u.v, in units of m / d^(n + 1):
@@ -191,20 +273,59 @@ class NewtonianM2L {
     low_ = sums;
   }
 
+  // The same with v and s times d^2. The first degree is summed over 2, the second over -10, and the higher ones over
+  // the square of the scale.
+  HWY_NOINLINE void add_lean_low_degrees(std::span<const int32_t> batch) {
+    decltype(low_) sums;
+    copy_vectors(low_, sums);
+    const Floats scale = all(receivers_.scale);
+    Ray* ray = rays_.data();
+    for (const int32_t i : batch) {
+      const Cell& cell = *sources_.cell[i];
+      const Floats3 u = ray->direction, v = quadrupole_times(cell, u);
+      const Floats w = ray->inverse_distance, s = dot(u, v);
+      const Floats m0 = w * all(cell.mass), m1 = m0 * w * w, m2 = m1 * w, m3 = m2 * (w * scale);
+      const Floats along = fma(s, -2.5F, ray->square * all(-0.5F)), bend = fma(along, 0.3F, hn::Neg(s));
+      ray->weights[0] = m2;
+      ray++->weights[1] = m3;
+
+      sums[0] += fma(m1, s, m0);
+      Floats3 t;
+      DW_UNROLL for (int a = 0; a < 3; ++a) {
+        sums[1 + a] = fma(m2, fma(along, u[a], v[a]), sums[1 + a]);
+        t[a] = fma(bend, u[a], v[a]) * m3;
+      }
+      const Floats plain = m3 * all(-0.1F);
+      DW_UNROLL for (int a = 0; a < 3; ++a) {
+        DW_UNROLL for (int b = a; b < 3; ++b) {
+          const int k = term_of(raised(raised({}, a, 1), b, 1));
+          const float q = cell.quadrupole[k - first_term(2)];
+          sums[k] +=
+              a == b ? fma(t[a], u[a], plain * all(q)) : fma(t[a], u[b], fma(t[b], u[a], (plain + plain) * all(q)));
+        }
+      }
+    }
+    copy_vectors(sums, low_);
+  }
+
   template <int kDegree>
-  HWY_NOINLINE void add_high_degree(size_t count, Products<kDegree>& total) {
-    Products<kDegree> sums = total;
-    for (size_t i = 0; i < count; ++i) sums.add(rays_[i].weights[kDegree - 3], rays_[i].direction);
-    total = sums;
+  HWY_NOINLINE void add_high_degree(size_t count, HighDegree<kDegree>& total) {
+    HighDegree<kDegree> sums;
+    copy_vectors(total.sums, sums.sums);
+    constexpr int kParts = HighDegree<kDegree>::kParts;
+    DW_UNROLL for (int part = 0; part < kParts; ++part) {
+      for (size_t i = 0; i < count; ++i) sums.add(rays_[i].weights[kDegree - 3], rays_[i].direction, part);
+    }
+    copy_vectors(sums.sums, total.sums);
   }
 
   const Rules& rules_;
   const Receivers& receivers_;
   const Sources& sources_;
   std::array<Ray, kBatch> rays_;
-  std::array<Floats, first_term(3)> low_;
-  Products<3> third_;
-  Products<4> fourth_;
+  std::array<Floats, kLowTerms> low_;
+  HighDegree<3> third_;
+  HighDegree<4> fourth_;
 };
 
 // At the centre of a narrow spline, G_3 and G_4 overflow just where the direction that multiplies them is zero. Their
