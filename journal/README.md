@@ -193,6 +193,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A barred server that was removed came back unbarred](bug-removal-lifts-a-bar.md)
 - [A branch did not notice that it had lost a snapshot](bug-branch-inherits-the-start-of-a-period.md)
 - [A branch of a deleted branch at the same step was never restored](bug-branch-of-a-deleted-branch-stayed-lost.md)
+- [No branch or replay began while the only server of the second machine was leaving](bug-branch-waits-for-a-leaving-server.md)
 - [A branch that waited for its turn kept `revoke` from comparing histories](bug-revoke-and-a-waiting-branch.md)
 - [A branch that waited for its turn refused steps that it shares with its parent](bug-waiting-branch-refuses-its-past.md)
 - [A branch waited a minute for a restoration of twenty steps](bug-branch-waits-behind-other-restorations.md)

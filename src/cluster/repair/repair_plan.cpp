@@ -78,6 +78,7 @@ class RepairPlanner {
     if (safest) {
       for (const auto& [id, slice] : *safest) complete &= review(slice, wanted, true);
       plan_.copies[step] = copies_of(*safest);
+      if (is_on_two_machines(*safest)) plan_.on_two_machines.insert(step);
       if (!plan_.being_copied.contains(step) && !being_checked_.contains(step)) plan_.settled.insert(step);
       for (const RunStep& branch : wanted.branches) order_branch(*safest, branch);
     } else {
@@ -131,6 +132,21 @@ class RepairPlanner {
     size_t copies = available_.machines.size();
     for (const auto& entry : version) copies = std::min(copies, spread_of(entry.second.holders).machines.size());
     return copies;
+  }
+
+  // As for a run's new steps, a leaving server stands in while those that stay share one machine.
+  bool takes_new_steps(ServerId server) const {
+    return !inventory_.at(server).leaving || available_.machines.size() < 2;
+  }
+
+  bool is_on_two_machines(const HeldSlices& version) const {
+    return std::ranges::all_of(version, [&](const auto& entry) {
+      std::set<std::string_view> machines;
+      for (const ServerId holder : entry.second.holders) {
+        if (takes_new_steps(holder)) machines.insert(inventory_.at(holder).machine);
+      }
+      return machines.size() >= 2;
+    });
   }
 
   pb::RepairOrders::Order& add_order(std::pair<size_t, Rank> urgency, ServerId server, const SliceInfo& info) {
@@ -274,7 +290,7 @@ class RepairPlanner {
     for (const auto& [id, slice] : source) {
       const auto made = versions_.find(version_of_copy(slice.info.version, branch.first, branch.second));
       for (const ServerId holder : slice.holders) {
-        if (inventory_.at(holder).leaving) continue;
+        if (!takes_new_steps(holder)) continue;
         if (made != versions_.end() && made->second.holders.contains({id, holder})) continue;
         pb::RepairOrders::Order& order = add_order({1, Rank::recovery}, holder, slice.info);
         order.set_branch_run(branch.first);

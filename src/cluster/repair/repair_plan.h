@@ -50,6 +50,8 @@ struct RepairPlan {
   std::set<RunStep> disputed;    // They are unreadable, and some server's word about them must be false.
   // For each whole step, on how many staying machines its scarcest slice is.
   std::map<RunStep, size_t> copies;
+  // A run may start from these. They are on two machines, of which one may be leaving if the pool has no other.
+  std::set<RunStep> on_two_machines;
   std::set<RunStep> complete;         // They have all the copies that this pool can give them.
   std::set<RunStep> settled;          // They are whole, and no copy or check is left that a disk has room for.
   std::set<RunStep> short_of_copies;  // Some slice is on too few staying machines, or on none.

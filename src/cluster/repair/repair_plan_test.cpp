@@ -36,6 +36,17 @@ class RepairPlanTest : public testing::Test {
   Inventory inventory;
 };
 
+TEST_F(RepairPlanTest, ALeavingServerCopiesForABranchOnlyIfTheOthersShareOneMachine) {
+  store(10, 0, {1, 2});
+  inventory[1].leaving = true;
+  const std::map<RunStep, WantedStep> wanted{{{kRun, {10}}, {.count = 1, .branches = {{kRun + 1, {10}}}}}};
+  EXPECT_FALSE(plan_repairs(wanted, inventory).orders.contains(1));
+  EXPECT_THAT(plan_repairs(wanted, inventory).on_two_machines, testing::IsEmpty());
+  inventory[3].machine = inventory[4].machine = inventory[2].machine;
+  EXPECT_TRUE(plan_repairs(wanted, inventory).orders.contains(1));
+  EXPECT_THAT(plan_repairs(wanted, inventory).on_two_machines, testing::SizeIs(1));
+}
+
 TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
   store(10, 0, {1, 3});
   store(20, 0, {1});

@@ -343,8 +343,7 @@ void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPl
     if (hold.reason() == Hold::CHECKPOINT) return !hold.complete() && plan.unreadable.contains({hold.run(), step});
     const pb::Run* branch = find_run(parts_.replicator.config(), hold.branch());
     if (hold.reason() != Hold::BRANCH || !branch) return false;
-    const auto copies = plan.copies.find({branch->id(), {branch->first_step()}});
-    return copies != plan.copies.end() && copies->second >= 2;
+    return plan.on_two_machines.contains({branch->id(), {branch->first_step()}});
   });
   parts_.replicator.set_retention(std::move(retention));
 }
