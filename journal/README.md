@@ -13,6 +13,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md): a reserve, a window that shrinks, and kept steps that thin out evenly.
+- [Slots and leases in place of a forecast](slots-and-leases.md): fixed room for promises, and the measured rest for visitors.
 - [Ranks on disk](ranks-on-disk.md): readers get only the room that the run will not need, and a pin is confirmed by its copies.
 - [Slow disks](slow-disks.md): each server measures its own, the plan gives it less, and commits do not wait for its sync.
 - [Choosing a run](choosing-a-run.md): names for people, IDs for programs, and what a command means without either.

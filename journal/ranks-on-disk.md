@@ -1,5 +1,7 @@
 # Ranks on disk
 
+The forecast that this entry describes has been replaced by [slots and leases](slots-and-leases.md).
+
 Readers get only the room that the run and its kept steps will not need while a promise lasts. Nothing that was promised is taken back.
 
 ## The problem
