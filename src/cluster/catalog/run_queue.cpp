@@ -172,7 +172,8 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
   add_claims(
       replays, blocked, [](const pb::Run& run) { return !is_restoring(run) && !is_for_recheck(run); }, claims);
   add_claims(replays, blocked, is_for_recheck, claims);
-  std::ranges::stable_partition(claims, [](const Claim& claim) { return claim.run->submitter().empty(); });
+  std::stable_partition(claims.begin(), claims.end(),
+                        [](const Claim& claim) { return claim.run->submitter().empty(); });
   if (replays_go_first)
     std::stable_partition(claims.begin(), claims.end(), [](const Claim& claim) { return claim.run->hidden(); });
 
