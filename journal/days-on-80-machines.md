@@ -65,3 +65,8 @@ and `--sorted-steps memory` and `none` have not run there. Both rebuild more tha
 
 Sorted steps that leave the memory now go to disposable files, a step sends fewer packets, and a server keeps one account of its memory. On one machine a packet costs almost nothing, and 80 disks of 8 GiB do not fit.
 So: **does the day still collapse when the disks fill, what does a calm step cost now, and does a run start without false epochs?** The last answer decides whether a day on 600 machines is worth its price.
+
+## The fourth question
+
+The third day lost its second half to one giant slice, to repeated large messages, and to new leaders that moved nearly all particles. Neither the simulator nor a local day had shown these.
+**Are they gone, does a pool without the forecast of disk space keep its visitors' steps, and does the early exchange of cells gain?** A day on 600 machines costs ten times as much, so we ask 80 first.
