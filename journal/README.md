@@ -13,6 +13,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md): a reserve, a window that shrinks, and kept steps that thin out evenly.
+- [Slots and leases in place of a forecast](slots-and-leases.md): fixed room for promises, and the measured rest for visitors.
 - [Ranks on disk](ranks-on-disk.md): readers get only the room that the run will not need, and a pin is confirmed by its copies.
 - [Slow disks](slow-disks.md): each server measures its own, the plan gives it less, and commits do not wait for its sync.
 - [Choosing a run](choosing-a-run.md): names for people, IDs for programs, and what a command means without either.
@@ -196,6 +197,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A barred server that was removed came back unbarred](bug-removal-lifts-a-bar.md)
 - [A branch did not notice that it had lost a snapshot](bug-branch-inherits-the-start-of-a-period.md)
 - [A branch of a deleted branch at the same step was never restored](bug-branch-of-a-deleted-branch-stayed-lost.md)
+- [No branch or replay began while the only server of the second machine was leaving](bug-branch-waits-for-a-leaving-server.md)
 - [A branch that waited for its turn kept `revoke` from comparing histories](bug-revoke-and-a-waiting-branch.md)
 - [A branch that waited for its turn refused steps that it shares with its parent](bug-waiting-branch-refuses-its-past.md)
 - [A branch waited a minute for a restoration of twenty steps](bug-branch-waits-behind-other-restorations.md)

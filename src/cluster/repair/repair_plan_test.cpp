@@ -36,6 +36,17 @@ class RepairPlanTest : public testing::Test {
   Inventory inventory;
 };
 
+TEST_F(RepairPlanTest, ALeavingServerCopiesForABranchOnlyIfTheOthersShareOneMachine) {
+  store(10, 0, {1, 2});
+  inventory[1].leaving = true;
+  const std::map<RunStep, WantedStep> wanted{{{kRun, {10}}, {.count = 1, .branches = {{kRun + 1, {10}}}}}};
+  EXPECT_FALSE(plan_repairs(wanted, inventory).orders.contains(1));
+  EXPECT_THAT(plan_repairs(wanted, inventory).on_two_machines, testing::IsEmpty());
+  inventory[3].machine = inventory[4].machine = inventory[2].machine;
+  EXPECT_TRUE(plan_repairs(wanted, inventory).orders.contains(1));
+  EXPECT_THAT(plan_repairs(wanted, inventory).on_two_machines, testing::SizeIs(1));
+}
+
 TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
   store(10, 0, {1, 3});
   store(20, 0, {1});
@@ -91,7 +102,7 @@ TEST_F(RepairPlanTest, AFullDiskDropsAVisitedStepOnlyOnceARoomyOneHasItsCopy) {
     wanted[{kRun, {step}}] = visited;
   }
   inventory[1].holdings[2].set_has_base(0, false);  // Step 30 is rebuilt from step 20, and newer ones may be from 40.
-  inventory[1].used_share = inventory[3].used_share = inventory[4].used_share = kSheddingShare + 0.01;
+  inventory[1].used_share = inventory[3].used_share = inventory[4].used_share = kReadersShare + 0.01;
   EXPECT_THAT(plan_repairs(wanted, inventory).orders, testing::IsEmpty());
 
   inventory[4].used_share = 0.3;
@@ -109,9 +120,9 @@ TEST_F(RepairPlanTest, AFullDiskDropsAVisitedStepOnlyOnceARoomyOneHasItsCopy) {
 TEST_F(RepairPlanTest, AVisitedStepIsRepairedOnARoomyDiskIfThereIsOne) {
   store(10, 0, {1});
   const std::map<RunStep, WantedStep> wanted{{{kRun, {10}}, {.count = 1, .rank = Rank::served}}};
-  inventory[2].used_share = inventory[3].used_share = kTightShare;
+  inventory[2].used_share = inventory[3].used_share = kTightShare + 0.01;
   EXPECT_THAT(plan_repairs(wanted, inventory).orders, ElementsAre(testing::Key(4)));
-  inventory[4].used_share = kTightShare;
+  inventory[4].used_share = kTightShare + 0.01;
   EXPECT_THAT(plan_repairs(wanted, inventory).orders, ElementsAre(testing::Key(2)));
 }
 
