@@ -23,6 +23,8 @@ bool is_stored_or_being_replayed(const pb::ClusterConfig& config, RunId run, uin
   return is_held(config, run, {step}) || std::ranges::any_of(config.runs(), brings_it_back);
 }
 
+bool may_be_default(const RunRecord& run) { return run.job.run.submitter().empty(); }
+
 }  // namespace
 
 AnswerReferee::AnswerReferee(World& world, Referee& referee)
@@ -54,6 +56,7 @@ void AnswerReferee::check(const Host& host, const Question& question, const Http
   if (response.headers.contains(kRunIdHeader)) {
     RunRecord* named = runs_.find(std::stoull(response.headers.at(kRunIdHeader), nullptr, 16));
     require(named && (!run || named == run), "{} answers about another run than it was asked about", host.name());
+    require(run || may_be_default(*named), "{} takes a submitter's run for the default", host.name());
     run = named;
   }
   require(status == 404 || (run && (status == 200 || status == 410)), "{} answers a sound request with {}: {}",
@@ -94,7 +97,9 @@ void AnswerReferee::check_success(const Host& host, const Question& question, Ru
 void AnswerReferee::check_not_found(const Host& host, const Question& question, RunRecord* run) {
   if (!run) {
     for (const auto& [id, end] : question.shown_ends) {
-      require(!runs_.is_wanted(*runs_.find(id)), "{} gives a 404 as if the pool had no run", host.name());
+      const RunRecord& shown = *runs_.find(id);
+      require(!runs_.is_wanted(shown) || !may_be_default(shown), "{} gives a 404 as if the pool had no run",
+              host.name());
     }
     return;
   }
