@@ -96,7 +96,7 @@ class Run(Step):
                     status = self._get("status", current=1)  # The operator may have resumed it since.
                 run, newest = status["run"], status["step"]
                 if run is None:
-                    raise NotFound("the pool has no run yet")
+                    raise NotFound("the pool has no run yet that is its default")
                 goal = run["last_step"] if step is None else step
                 if goal is None:
                     raise BadRequest("this run has no last step, so name the step to wait for")
@@ -136,7 +136,7 @@ class Run(Step):
             self.status()
         page = self._get("history", **{"from": max(first, 1)}, points=points)
         if page["run"] is None:
-            raise NotFound("the pool has no run yet")
+            raise NotFound("the pool has no run yet that is its default")
         units = Units(**page["run"]["units"])
         commits = [commit for commit in page["commits"] if "energy" in commit]
         values = {name: np.array([commit[key] for commit in commits]) for name, key in HISTORY.items()}

@@ -425,7 +425,7 @@ HttpResponse answer_unpin(const PoolAccess& pool, const HttpRequest& request) {
   const PoolView before = pool.view();
   pool.commands.require_current();
   const PoolView view = pool.view();
-  if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
+  if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet that is its default");
   if (!request.is_awaited()) throw ClientGone();
 
   const bool names_run = request.captures.contains("run");

@@ -96,7 +96,7 @@ void Series::check_quota(const pb::SeriesDefinition& series) const {
 
 HttpResponse Series::answer_order(const PoolAccess& pool, const HttpRequest& request) {
   const PoolView view = pool.view();
-  if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet");
+  if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet that is its default");
   const pb::SeriesDefinition series = read_definition(view, request);
   const SeriesId id = id_of(series);
   if (!orders_.find(id).definition) check_quota(series);
