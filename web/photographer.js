@@ -5,7 +5,7 @@ import {DOPPLER, HAZE, LIGHT, colourIn, colourVelocities, decode, smooth} from '
 const HALO = 1;
 const MAX_PIXELS = 1400;  // Along a side. Every pixel costs the pool something.
 const HAZE_PIXEL = 4;      // In pixels of the light.
-const VELOCITY_PIXEL = 8;
+const VELOCITY_PIXELS = [4, 8, 16], MAX_VELOCITY_CELLS = 40000;  // The finest of these that gives no more cells.
 const MARGIN = 1.3;        // Around the API's own framing, as room for tidal tails.
 const WHITE_SHARE = 0.6;   // Of the peak density.
 const WHITE_EASING = 0.35; // How far the exposure follows the peak from one step to the next.
@@ -77,8 +77,9 @@ export class Photographer {
   }
 
   async #mapVelocities(step, {axis, types}, centre, width, pixels) {
+    const pixel = VELOCITY_PIXELS.find((size) => pixels[0] * pixels[1] / size ** 2 <= MAX_VELOCITY_CELLS);
     const answer = await this.#api.json(`steps/${step}/projection`, {
-      axis: axis === 'y' ? [0, -1, 0] : axis, centre, width, pixels: pixels.map((side) => side / VELOCITY_PIXEL),
+      axis: axis === 'y' ? [0, -1, 0] : axis, centre, width, pixels: pixels.map((side) => side / pixel),
       types: lightOf(types), mean: 'vlos', format: 'json', exact: false,
     }, PICTURE_TIMEOUT_MS);
     return {...await colourVelocities(answer), look: DOPPLER, sample: answer.sample};
