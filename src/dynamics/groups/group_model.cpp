@@ -17,8 +17,8 @@ constexpr size_t kMembersPerCore = 20;
 constexpr size_t kFewestForCentre = 20;
 constexpr size_t kFewestForVelocity = 100;
 constexpr size_t kFewestInABin = 6;
-constexpr int kMaxRounds = 16;
-constexpr double kSettledWithin = 0.003;
+constexpr int kMaxRounds = 10;
+constexpr double kSettledWithin = 0.006;
 
 using Keyed = std::pair<double, uint32_t>;
 

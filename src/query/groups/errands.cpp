@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kSampleToFit = 12'000;
+constexpr double kSampleToFit = 12'000;
 constexpr uint64_t kSampleToMeasure = 60'000;
 constexpr size_t kTracers = 48;
 constexpr int kMaxUnbindingRounds = 100;
@@ -98,16 +98,40 @@ bool stands_out(StepReader& reader, const GroupModel& model, std::span<const Gro
   return counts.front() >= std::max(kContrastWithOrbit * on_orbit, kContrastWithSide * counts.back());
 }
 
+// A model is fitted many times, so this takes one full scan where `draw_weighted_sample` may take seven.
+Particles draw_rough_sample(StepReader& reader, pb::Selection selection) {
+  pb::Selection in_memory = selection;
+  thin(in_memory, kFixedSampleShare);
+  pb::Binning counting;
+  counting.set_count(true);
+  const auto total = static_cast<double>(reader.commit().tally().count());
+  const double count =
+      total <= kSampleToFit ? total : static_cast<double>(reader.bin(in_memory, counting).words[0]) / kFixedSampleShare;
+  double share = 1;
+  while (share * count > kSampleToFit) share /= 2;  // So the next fit is likely to get the same particles.
+  thin(selection, share);
+  Particles sample = std::move(reader.pick_each({&selection, 1}).front());
+  // The few heaviest may be black holes, which stand for no others.
+  constexpr size_t kLoners = 3;
+  std::array<double, kLoners + 1> heaviest{};
+  std::ranges::partial_sort_copy(sample.mass, heaviest, std::greater());
+  for (double& mass : sample.mass) mass = std::max(mass, std::min(mass, heaviest.back()) / share);
+  return sample;
+}
+
 pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contenders) {
   GroupModel& model = contenders.front().model;
   std::vector<GroupModel> rivals;
   for (const Contender& rival : std::span(contenders).subspan(1)) rivals.push_back(rival.model);
   const pb::Selection around = surroundings_of(model);
-  const Particles sample = draw_weighted_sample(reader, around, count_types(reader, around), kSampleToFit).particles;
+  const Particles sample = draw_rough_sample(reader, around);
   std::optional<GroupModel> fitted;
   reader.compute(kItemsToFit * sample.size(),
                  [&] { fitted = fit_group(reader.physics().G, bodies_of(reader.physics(), sample), model, rivals); });
-  if (!fitted || !stands_out(reader, *fitted, rivals)) return {};
+  if (!fitted) return {};
+  // The test takes several scans, so it is made only for a seed and for what may be the last fit.
+  const bool is_tested = model.densities.empty() || !is_growing(model, *fitted);
+  if (is_tested && !stands_out(reader, *fitted, rivals)) return {};
 
   model = *fitted;
   std::vector<uint64_t> shuffled = claimed_by(reader, contenders, reader.step(), sample).id;

@@ -17,6 +17,11 @@ pb::GroupModel to_wire(const Contender& contender);
 // Throws DataError.
 GroupModel from_wire(const pb::GroupModel& message);
 
+// Whether a fit has added so much that the model must be fitted again.
+inline bool is_growing(const GroupModel& before, const GroupModel& after) {
+  return after.mass > 1.1 * before.mass || after.reach > 1.5 * before.reach;
+}
+
 // All the particles at which the model has a density.
 pb::Selection surroundings_of(const GroupModel& model);
 

@@ -19,7 +19,10 @@ constexpr double kSampledInABox = 32;
 constexpr double kOverlap = 0.05;    // Boxes overlap by about two particles, so that a small clump lies mostly in one.
 constexpr size_t kMaxGroups = 5000;  // Each is compared with each, and a host's errand carries all of its satellites.
 constexpr int kMaxRounds = 12;
-constexpr double kSettledMass = 0.02, kSettledReach = 1.5;
+constexpr double kSettledMass = 0.03;
+constexpr int kMaxFitsWithoutGrowth = 3;  // A few particles may go to and fro for ever.
+// The seeds in samples of up to this size are the hosts, which grow before the others.
+constexpr double kSampleOfHosts = kThinning * kMostInASeed;
 
 // Divides the box so that each of its parts has as many of the points.
 void divide(Box box, std::span<Vector> points, size_t parts, std::vector<Box>& boxes) {
@@ -90,7 +93,10 @@ class Field {
 
   void grow() {
     for (int round = 0; round < kMaxRounds && !std::ranges::all_of(growths_, &Growth::has_settled); ++round) fit_once();
-    for (Growth& growth : growths_) growth.has_settled = true;
+    for (Growth& growth : growths_) {
+      growth.has_settled = true;
+      growth.fits_without_growth = 0;
+    }
   }
 
   std::vector<FoundModel> harvest() const {
@@ -104,6 +110,7 @@ class Field {
     GroupModel model;
     bool has_settled = false;
     std::vector<uint64_t> tracers;
+    int fits_without_growth = 0;
   };
 
   static bool is_taken(std::span<const Growth> growths, const GroupModel& model) {
@@ -140,9 +147,11 @@ class Field {
       } else {
         const GroupModel model = from_wire(found.models(0));
         changes.emplace_back(model, std::abs(model.mass - (growth.model.densities.empty() ? 0 : growth.model.mass)));
+        const bool grows = is_growing(growth.model, model);
         fitted.push_back({model,
-                          model.reach < kSettledReach * growth.model.reach,
-                          {found.tracers().begin(), found.tracers().end()}});
+                          !grows,
+                          {found.tracers().begin(), found.tracers().end()},
+                          growth.fits_without_growth + (grows ? 0 : 1)});
       }
     }
     std::ranges::stable_sort(fitted, std::greater(), [](const Growth& growth) { return growth.model.mass; });
@@ -156,8 +165,9 @@ class Field {
     // A change matters to a rival if it is large for both.
     for (const auto& [changed, mass] : changes) {
       for (Growth& growth : growths_) {
-        if (mass > kSettledMass * std::max(changed.mass, growth.model.mass) && changed.overlaps(growth.model))
-          growth.has_settled = false;
+        const bool matters =
+            mass > kSettledMass * std::max(changed.mass, growth.model.mass) && changed.overlaps(growth.model);
+        if (matters && growth.fits_without_growth < kMaxFitsWithoutGrowth) growth.has_settled = false;
       }
     }
   }
@@ -172,10 +182,13 @@ std::vector<FoundModel> find_models(StepReader& reader) {
   const std::vector<Errand> search = plan_search(reader);
   spdlog::debug("A catalogue searches {} boxes", search.size());
   const std::vector<pb::GroupFindings> seeds = GroupErrands::run(reader, search);
+  const auto is_for_hosts = [&](size_t index) {
+    return search[index].share() * static_cast<double>(reader.commit().tally().count()) <= kSampleOfHosts;
+  };
   Field field(reader);
   for (size_t index = 0; index < search.size(); ++index) {
     for (const pb::GroupModel& seed : seeds[index].models()) field.sow(from_wire(seed));
-    if (index + 1 == search.size() || search[index + 1].share() != search[index].share()) field.grow();
+    if (index + 1 == search.size() || is_for_hosts(index) != is_for_hosts(index + 1)) field.grow();
   }
   return field.harvest();
 }
