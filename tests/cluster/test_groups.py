@@ -91,6 +91,14 @@ def test_satellites_of_a_hundred_particles_in_a_host_of_several_boxes(serve):
     assert len(run.particles(cut={"energy": (None, 0)}, fields="ids").ids) == run.sums(cut={"energy": (None, 0)}).count
 
 
+def test_sampled_groups_of_unequal_particles_have_the_right_counts(serve):
+    rng = np.random.default_rng(5)
+    light = blob(rng, 30_000, 1, 0.5, (40, 0, 0))
+    light.velocity += (0, 300, 0)
+    groups = serve(blob(rng, 70_000, 100, 10) + light).groups(min_count=100)
+    assert groups.sampled[0] and groups.counts == pytest.approx([70_000, 30_000], rel=0.03)
+
+
 @pytest.mark.parametrize("ic, count", [("plummer:n=2", 0), ("plummer:n=120", 1), ("collapse:n=20000", 1),
                                        ("galaxy:n=30000,black_hole_mass=0.01", 1), ("merger:n=30000", 2)])
 def test_smooth_systems_have_no_satellites(start_pool, ic, count):

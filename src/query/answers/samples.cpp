@@ -126,6 +126,7 @@ WeightedSample draw_weighted_sample(StepReader& reader, pb::Selection selection,
   sample.particles = draw_types(reader, selection, shares);
   if (favour_heavy_if_misjudged(selection, types, sample.particles))
     sample.particles = draw_types(reader, selection, shares);
+  sample.own_masses = sample.particles.mass;
   give_masses(sample.particles, selection, shares, types.masses());
   return sample;
 }

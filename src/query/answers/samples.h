@@ -29,6 +29,7 @@ Particles draw_sample(StepReader& reader, pb::Selection selection, uint64_t coun
 
 struct WeightedSample {
   Particles particles;  // Sorted by ID. Their masses are scaled so that each type has its mass in the selection.
+  std::vector<double> own_masses;  // Before that.
   double selected_mass = 0;
   bool is_whole = false;  // It has all the selected particles.
 };

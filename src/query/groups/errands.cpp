@@ -284,7 +284,11 @@ Measurement measure_group(StepReader& reader, std::span<const Contender> contend
     const uint8_t type = members.type[i];
     measured.mass += members.mass[i];
     findings.set_type_masses(type, findings.type_masses(type) + members.mass[i]);
-    findings.set_count(findings.count() + static_cast<double>(types.count(type)) / sampled[type]);
+    const double own_mass =
+        sample.own_masses[std::ranges::lower_bound(sample.particles.id, members.id[i]) - sample.particles.id.begin()];
+    const double stands_for =
+        own_mass > 0 ? members.mass[i] / own_mass : static_cast<double>(types.count(type)) / sampled[type];
+    findings.set_count(findings.count() + stands_for);
   }
   measured.half_mass_radius = half_mass_radius(reader.physics().grid, members, measured.centre, measured.mass);
   *findings.add_models() = to_wire(measured);
