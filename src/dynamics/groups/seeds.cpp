@@ -1,7 +1,5 @@
 #include "dynamics/groups/seeds.h"
 
-#include <utility>
-
 #include "base/give_way.h"
 
 namespace driftwell {
@@ -15,7 +13,6 @@ constexpr size_t kCompanions = 8;
 // The binding of the companions is G M / (r u^2). It is about 0.3 in a system of 100 bodies, 0.07 in a quarter of one,
 // and falls as N^(-2/3) in a larger one.
 constexpr double kLeastBinding = 0.04;
-constexpr size_t kFewestInASeed = 36;  // A cold disc has hundreds of smaller bound patches.
 constexpr double kSpeedsInAWindow = 2.5;
 // A piece of an even, cold medium is bound too. It has half of its mass within 0.79 of its radius, or 0.71 in a sheet.
 constexpr double kWidestHalfMass = 0.6;
@@ -104,7 +101,6 @@ class SeedSearch {
     double room = INFINITY;
     for (int axis = 0; axis < 3; ++axis) room = std::min({room, place[axis] - low_[axis], high_[axis] - place[axis]});
     bool lies_across = false;
-    size_t bound_before = 0;
     for (size_t count = kNeighbours; count <= kMostInASeed; count *= 2) {
       std::vector<uint32_t> members = window_about(probe, count);
       const double radius = count < bodies_.size() ? std::sqrt(nearest_.back().first) : INFINITY;
@@ -115,11 +111,6 @@ class SeedSearch {
       }
       std::optional<GroupModel> seed = unbind_roughly(G_, bodies_, members, place);
       if (!seed) continue;
-      if (members.size() < kFewestInASeed && !lies_across) {
-        for (const uint32_t i : members) is_tried_[i] = true;
-        if (members.size() <= std::exchange(bound_before, members.size())) break;
-        continue;
-      }
       const bool is_concentrated = seed->half_mass_radius <= kWidestHalfMass * radius;
       if (is_concentrated || count == kNeighbours) {
         for (const uint32_t i : members) is_tried_[i] = true;
