@@ -24,6 +24,7 @@ from .errors import BadRequest, DriftwellError, Unavailable, error_for, warn_of_
 CONNECT_TIMEOUT_S = 3
 # The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
 FIRST_SILENCE_S = 15
+CATALOGUE_SILENCE_S = 240  # To hang up would throw the work away.
 SIGN_OF_LIFE_S = 3
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
 SERVERS_BEFORE_A_PAUSE = 3
@@ -205,6 +206,8 @@ class Servers:
         query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + (0 if once else self.patience_s)
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
+        if path.endswith("/groups") or query.keys() & {"group", "debris", "not_group"}:
+            silence_s = CATALOGUE_SILENCE_S
         last_refusal = None  # It may say what the pool waits for, which is worth more than a dead server's silence.
         hung = set()
         while True:

@@ -56,8 +56,8 @@ Probe probe_at(double G, std::span<const Body> bodies, uint32_t body, std::span<
 
 class SeedSearch {
  public:
-  SeedSearch(double G, std::span<const Body> bodies, const Vector& low, const Vector& high)
-      : G_(G), bodies_(bodies), low_(low), high_(high), tree_(positions_of(bodies)), is_tried_(bodies.size()) {}
+  SeedSearch(double G, std::span<const Body> bodies)
+      : G_(G), bodies_(bodies), tree_(positions_of(bodies)), is_tried_(bodies.size()) {}
 
   std::vector<GroupModel> run() {
     std::vector<Probe> probes;
@@ -98,14 +98,10 @@ class SeedSearch {
   // Unbinds ever more of the probe's neighbours. The fewest that suffice are least likely to take in another system.
   std::optional<GroupModel> seed_at(const Probe& probe) {
     const Vector& place = bodies_[probe.body].position;
-    double room = INFINITY;
-    for (int axis = 0; axis < 3; ++axis) room = std::min({room, place[axis] - low_[axis], high_[axis] - place[axis]});
-    bool lies_across = false;
     for (size_t count = kNeighbours; count <= kMostInASeed; count *= 2) {
       std::vector<uint32_t> members = window_about(probe, count);
       const double radius = count < bodies_.size() ? std::sqrt(nearest_.back().first) : INFINITY;
       if (count == kNeighbours) {
-        lies_across = radius > room;
         for (const uint32_t i : std::span(members).first(std::min(members.size(), kFewestInAGroup)))
           is_tried_[i] = true;
       }
@@ -116,18 +112,12 @@ class SeedSearch {
         for (const uint32_t i : members) is_tried_[i] = true;
       }
       if (is_concentrated) return seed;
-      lies_across = false;
     }
-    if (!lies_across) return std::nullopt;
-    constexpr double kPiecesAcrossSides = 4;
-    std::vector<uint32_t> members = window_about(probe, kNeighbours);
-    return unbind_roughly(kPiecesAcrossSides * G_, bodies_, members, place);
+    return std::nullopt;
   }
 
   const double G_;
   const std::span<const Body> bodies_;
-  const Vector low_;
-  const Vector high_;
   const PointTree tree_;
   std::vector<bool> is_tried_;
   std::vector<Found> nearest_;
@@ -135,9 +125,9 @@ class SeedSearch {
 
 }  // namespace
 
-std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies, const Vector& low, const Vector& high) {
+std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies) {
   std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
-  return G > 0 ? SeedSearch(G, bodies, low, high).run() : std::vector<GroupModel>();
+  return G > 0 ? SeedSearch(G, bodies).run() : std::vector<GroupModel>();
 }
 
 }  // namespace driftwell

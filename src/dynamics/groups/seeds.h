@@ -10,8 +10,7 @@ namespace driftwell {
 // A system of up to this many bodies has a seed, whatever its profile. So has one with an eighth of them.
 constexpr size_t kMostInASeed = 1024;
 
-// `bodies` are all those in the box, whose sides may be infinite. What lies across a side cannot be judged here, so it
-// is a seed if it might be one. A system may have several seeds. The result has the same bits on every machine.
-std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies, const Vector& low, const Vector& high);
+// A system may have several seeds. The result has the same bits on every machine.
+std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies);
 
 }  // namespace driftwell

@@ -47,8 +47,7 @@ pb::GroupFindings search_box(StepReader& reader, const pb::GroupErrand& errand) 
     for (const Bytes& part : std::exchange(packed, {})) particles.append(unpack(part));
     std::vector<Body> bodies = bodies_of(reader.physics(), sorted_by_id(std::exchange(particles, {})));
     for (Body& body : bodies) body.mass /= errand.share();
-    const Vector low{errand.box(0), errand.box(1), errand.box(2)}, high{errand.box(3), errand.box(4), errand.box(5)};
-    for (const GroupModel& seed : find_seeds(reader.physics().G, std::move(bodies), low, high))
+    for (const GroupModel& seed : find_seeds(reader.physics().G, std::move(bodies)))
       *findings.add_models() = to_wire(seed);
   });
   return findings;

@@ -18,7 +18,7 @@ constexpr double kMaxBoxes = 20'000;
 constexpr double kSampledInABox = 32;
 constexpr double kOverlap = 0.05;    // Boxes overlap by about two particles, so that a small clump lies mostly in one.
 constexpr size_t kMaxGroups = 5000;  // Each is compared with each, and a host's errand carries all of its satellites.
-constexpr int kMaxRounds = 12;
+constexpr int kMaxRounds = 16;
 constexpr double kSettledMass = 0.03;
 constexpr int kMaxFitsWithoutGrowth = 3;  // A few particles may go to and fro for ever.
 // The seeds in samples of up to this size are the hosts, which grow before the others.
@@ -128,30 +128,72 @@ class Field {
     return errand;
   }
 
+  struct Fit {
+    Growth before;
+    std::optional<Growth> after;  // Empty if it has dissolved.
+    bool is_undone = false;
+
+    bool is_first() const { return before.model.densities.empty(); }
+    bool is_collapse() const { return !is_first() && (!after || after->model.mass < before.model.mass / 2); }
+    double potential() const { return (is_first() && after ? *after : before).model.potentials.front(); }
+  };
+
+  // Models are fitted at the same time, so two can both take the same particles, or both leave them to the other. The
+  // one with the deeper potential then has its way, and the other is fitted again.
+  static void undo_clashes(std::vector<Fit>& fits) {
+    constexpr double kComparableMass = 0.1;
+    std::ranges::stable_sort(fits, {}, &Fit::potential);
+    for (auto deeper = fits.begin(); deeper != fits.end(); ++deeper) {
+      for (auto other = deeper + 1; other != fits.end() && !deeper->is_undone; ++other) {
+        if (deeper->is_collapse() && other->is_collapse()) {
+          const GroupModel &own = deeper->before.model, &rival = other->before.model;
+          deeper->is_undone = rival.mass > kComparableMass * own.mass && own.may_hold({rival.centre, rival.velocity});
+        } else if (deeper->is_first() && deeper->after && other->is_first() && other->after) {
+          const GroupModel &own = deeper->after->model, &rival = other->after->model;
+          other->is_undone |= rival.mass > kComparableMass * own.mass && own.may_hold({rival.centre, rival.velocity});
+        }
+      }
+    }
+  }
+
   void fit_once() {
     std::vector<Errand> errands;
+    std::vector<Fit> fits;
+    std::vector<Growth> fitted;
     for (const Growth& growth : growths_) {
-      if (!growth.has_settled) errands.push_back(errand_for(growth));
+      if (growth.has_settled) {
+        fitted.push_back(growth);
+      } else {
+        errands.push_back(errand_for(growth));
+        fits.push_back({growth});
+      }
     }
     spdlog::debug("A catalogue fits {} of its {} models", errands.size(), growths_.size());
     const std::vector<pb::GroupFindings> findings = GroupErrands::run(reader_, std::move(errands));
+    for (size_t index = 0; index < fits.size(); ++index) {
+      const pb::GroupFindings& found = findings[index];
+      if (found.models().empty()) continue;
+      const Growth& before = fits[index].before;
+      const GroupModel model = from_wire(found.models(0));
+      const bool grows = is_growing(before.model, model);
+      fits[index].after = Growth{model,
+                                 !grows,
+                                 {found.tracers().begin(), found.tracers().end()},
+                                 before.fits_without_growth + (grows ? 0 : 1)};
+    }
+    undo_clashes(fits);
 
-    std::vector<Growth> fitted;
+    growths_.clear();
     std::vector<std::pair<GroupModel, double>> changes;  // Each with the mass that it has gained or lost.
-    auto next = findings.begin();
-    for (Growth& growth : std::exchange(growths_, {})) {
-      if (growth.has_settled) {
-        fitted.push_back(std::move(growth));
-      } else if (const pb::GroupFindings& found = *next++; found.models().empty()) {
-        if (!growth.model.densities.empty()) changes.emplace_back(growth.model, growth.model.mass);
+    for (const Fit& fit : fits) {
+      const double mass_before = fit.is_first() ? 0 : fit.before.model.mass;
+      if (fit.is_undone) {
+        fitted.push_back(fit.before);
+      } else if (fit.after) {
+        changes.emplace_back(fit.after->model, std::abs(fit.after->model.mass - mass_before));
+        fitted.push_back(*fit.after);
       } else {
-        const GroupModel model = from_wire(found.models(0));
-        changes.emplace_back(model, std::abs(model.mass - (growth.model.densities.empty() ? 0 : growth.model.mass)));
-        const bool grows = is_growing(growth.model, model);
-        fitted.push_back({model,
-                          !grows,
-                          {found.tracers().begin(), found.tracers().end()},
-                          growth.fits_without_growth + (grows ? 0 : 1)});
+        changes.emplace_back(fit.before.model, mass_before);
       }
     }
     std::ranges::stable_sort(fitted, std::greater(), [](const Growth& growth) { return growth.model.mass; });
