@@ -2,6 +2,8 @@
 
 Two aims pull against each other. Researchers should cost the run little, and no query should wait for one slow server.
 
+[A later entry](what-researchers-cost.md) takes back the indexing ahead, and most of the help from backups that have only a log.
+
 ## The problem
 
 On local days with 24 servers, the 99th percentile of small queries rose from about 2 s at eb82e7a to between 3.6 and 12 s once [backups answered from their logs](answering-from-the-log.md).

@@ -2,6 +2,8 @@
 
 A sorted step is a cache in memory, which spills to the disk only while visitors need more steps than it holds. Otherwise a visited step is just the log that both holders have anyway.
 
+[A later entry](what-researchers-cost.md) replaces the rule for writing, and the option `--sorted-steps`.
+
 ## The problem
 
 On 80 machines with disks of 8 GiB, the working day of eb82e7a wrote 21 bytes a particle-step, where its logs take about 7. Every step that became `latest` was written as a sorted base of 33 bytes a particle.
