@@ -88,7 +88,8 @@ Up to a million particles are also summed into one set of cells now, which saves
 ## Following IDs
 
 In the last day above, a list cost a backup about 10 ms for each slice whose owner was away, and a rebuild 130 ms. A visited step gets about 40 lists, so some backups' lookups queued for seconds.
-A slice is now sorted in idle time once ten particles have been followed to its step. This has a test in virtual time, but has not been timed.
+Commit 98ddf5df sorts a slice in idle time once ten particles have been followed to its step. We reverted it, so this cost remains. We had not timed it, and it failed `EitherHolderFollowsIdsThroughItsLogAndNeverThroughDamage`.
+The answers were right, but the holder then served them from its memory, and so did not notice the damage to its log as that test demands.
 
 ## Large cutouts
 

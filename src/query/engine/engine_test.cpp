@@ -277,20 +277,6 @@ TEST(QueryEngine, EitherHolderFollowsIdsThroughItsLogAndNeverThroughDamage) {
   EXPECT_GT(pool.hosts[1].store.losses(), 0U);
 }
 
-TEST(QueryEngine, ASliceIsSortedOnceFollowingItsIdsHasCostAsMuch) {
-  TestEngines pool(3, 180'000, {.memory_bytes = 2 << 20});  // Enough for a log, but a sorted slice must be written.
-  pool.step();
-  pool.show(0, 3);
-  pb::QueryTask task = pick_task();
-  task.mutable_selection()->add_ids(pool.sample.particles(1).id[7]);
-  for (uint64_t lists = 1; lists <= query_params::kFollowedWorthARebuild + 1; ++lists) {
-    EXPECT_EQ(unpack(pool.scan(0, 1, task).value().picked(0).particles()).get(0), pool.sample.particles(1).get(7));
-    pool.run(100ms);
-    EXPECT_EQ(pool.hosts[1].store.may_have_sorted(1, pool.sample.version()),
-              lists >= query_params::kFollowedWorthARebuild);
-  }
-}
-
 TEST(QueryEngine, AReaderInPassingGetsTheSameAnswersInAnyOrderOfStepsAndSortsNothing) {
   TestEngines pool(3, 60'000), sorting(3, 60'000);
   for (TestEngines* each : {&pool, &sorting}) {

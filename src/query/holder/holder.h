@@ -31,7 +31,6 @@ class Holder {
     std::string user;
     bool is_metered = true;
     bool is_published = false;
-    bool is_unasked = false;
     uint64_t salt = 0;  // Of the fixed sample.
   };
   using SliceCallback = std::function<void(std::shared_ptr<ServedSlice>)>;
@@ -42,8 +41,6 @@ class Holder {
 
   // Indexes the slice once, however many jobs need it. `done` gets null if that fails.
   void build(const SliceKey& key, const ParsedTask& task, const std::shared_ptr<Job>& job, SliceCallback done);
-  // The same for a slice that later queries will probably need.
-  void build_unasked(const SliceKey& key, const ParsedTask& task);
   // A query now waits for a slice that is being built, and needs it in that class.
   void hurry(const SliceKey& key, WorkClass work_class);
   void hurry_copy(const SliceKey& key, WorkClass work_class);

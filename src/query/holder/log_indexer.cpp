@@ -35,13 +35,6 @@ void LogIndexer::index(Request request) {
   if (shared.work != 0) scheduler_.promote(shared.work, awaited_as);
 }
 
-bool LogIndexer::count_followed(const SliceKey& key, uint64_t particles) {
-  const std::optional<SliceKey> base = particles > 0 ? base_of(key) : std::nullopt;
-  if (!base) return false;
-  const uint64_t total = cache_.count_followed(*base, key.version.step, particles);
-  return total / kFollowedWorthARebuild > (total - particles) / kFollowedWorthARebuild;
-}
-
 void LogIndexer::forget(const SliceKey& key) {
   if (const std::optional<SliceKey> base = base_of(key)) cache_.erase_log(*base);
 }

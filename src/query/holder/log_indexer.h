@@ -28,8 +28,6 @@ class LogIndexer {
   std::shared_ptr<IndexedLog> find(const SliceKey& key) const;
   // `done` may run before this returns.
   void index(Request request);
-  // Counts particles that have been followed to that step. Returns true each time that they have cost another rebuild.
-  bool count_followed(const SliceKey& key, uint64_t particles);
   // The log that reaches that step could not be followed.
   void forget(const SliceKey& key);
 

@@ -52,8 +52,6 @@ class SliceCache {
   // The same for logs. A log's key is that of its base.
   std::shared_ptr<IndexedLog> find_log(const SliceKey& base) const;
   void put_log(const SliceKey& base, std::shared_ptr<IndexedLog> log);
-  // Counts particles that have been followed through that log to the step, and returns how many that makes.
-  uint64_t count_followed(const SliceKey& base, Step step, uint64_t particles);
   void erase_log(const SliceKey& base) { logs_.erase(base); }
 
   // A reader that goes through the steps in turn, as a series does, rolls one unsorted copy of each slice forward. That
@@ -80,7 +78,6 @@ class SliceCache {
   struct LogEntry {
     std::shared_ptr<IndexedLog> log;
     Instant used{};
-    std::map<Step, uint64_t> followed;
   };
 
   bool is_empty() const { return entries_.empty() && logs_.empty() && cursors_.empty(); }
