@@ -216,7 +216,7 @@ BUGS = {
     ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [
-        ("query/answers/commands.cpp", "  const Duration left = available_for(step);", "  const Duration left = 1h;"),
+        ("query/answers/commands.cpp", "  const Duration left = std::max(available_for(step), owed);", "  const Duration left = 1h;"),
     ],
     "cached-answer-of-another-step": [("query/service.cpp", "  key.put(reader.step());", "")],
 }
