@@ -24,21 +24,14 @@ bool has_new_holder(const Plan& before, const Plan& after) {
 
 }  // namespace
 
-pb::Message opening_message(const pb::ClusterConfig& config, const pb::Run* run, const Version& start,
-                            pb::StepPlan step_plan) {
-  step_plan.set_step(start.step.value);
-  pb::StepPlan::Start& wire = *step_plan.mutable_start();
-  if (run) *wire.mutable_run() = *run;
-  if (const pb::Run* replayed = find_run(config, wire.run().replay().run())) *wire.mutable_replayed_run() = *replayed;
-  *wire.mutable_version() = to_wire(start);
-  pb::Message message;
-  *message.mutable_step_plan() = std::move(step_plan);
-  return message;
-}
-
-void list_forecasters(const Participants& participants, const Plan& plan, pb::StepPlan::Start& start) {
+void describe_epoch(const Participants& participants, const BlockedReason& blocked, const Plan& plan,
+                    pb::StepPlan& step_plan) {
+  pb::StepPlan::Start& start = *step_plan.mutable_start();
+  start.set_waiting(blocked.why);
+  start.mutable_waiting_for()->Add(blocked.servers.begin(), blocked.servers.end());
   const auto is_start = [&](const pb::Version& version) { return from_wire(version) == from_wire(start.version()); };
   for (const auto& [id, node_status] : participants) {
+    *step_plan.add_contacts() = contact_of(node_status);
     if (plan.parents.contains(id) && std::ranges::any_of(node_status.forecasts(), is_start)) start.add_forecasters(id);
   }
 }
@@ -56,7 +49,7 @@ StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, st
       observed_(start.step),
       checked_(start.step),
       last_progress_(parts_.context.now()) {
-  plans_[start.step] = latest_.plan;
+  plans_[start.step] = parts_.last_plan = latest_.plan;
   proceed();
 }
 
@@ -165,7 +158,7 @@ void StepCoordinator::announce(Planned planned) {
     planned.workloads = std::move(latest_.workloads);
   }
   latest_ = std::move(planned);
-  plans_[planned_] = latest_.plan;
+  plans_[planned_] = parts_.last_plan = latest_.plan;
   proceed();
 }
 
@@ -223,6 +216,9 @@ void StepCoordinator::check_stored() {
     if (!verify(step, stored_.extract(step).mapped(), stored.commits)) return;
     for (const pb::Commit& commit : stored.commits) judge_accuracy(commit);
     stored.plan = std::move(plans_.extract(step).mapped());
+    // Every append costs all servers some time, which the active run would lose.
+    stored.may_wait =
+        is_one_of_many(run()) && wants_steps(active_run(parts_.replicator.config()), parts_.metadata.history());
     checked_ = step + 1;
     last_progress_ = parts_.context.now();
     parts_.replicator.record(std::move(stored));
