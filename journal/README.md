@@ -13,6 +13,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md): a reserve, a window that shrinks, and kept steps that thin out evenly.
+- [Slots and leases in place of a forecast](slots-and-leases.md): fixed room for promises, and the measured rest for visitors.
 - [Ranks on disk](ranks-on-disk.md): readers get only the room that the run will not need, and a pin is confirmed by its copies.
 - [Slow disks](slow-disks.md): each server measures its own, the plan gives it less, and commits do not wait for its sync.
 - [Choosing a run](choosing-a-run.md): names for people, IDs for programs, and what a command means without either.
@@ -82,6 +83,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [When a server may be removed](removing-a-server.md): one rule in place of a remembered step number.
 - [A departure is part of the member's entry](committed-departures.md): the order is committed, and each leader makes its own findings.
 - [An absent server delays nothing](absent-servers.md): uploads avoid it, snapshots have a copy in another lab, and an export goes on elsewhere.
+- [Guests](guests.md): lent servers have no vote, are never the only holders, and leave nothing behind.
+- [A restart copies no old steps](restarts-copy-nothing.md): repair lets the first 20 s of a shortage pass.
 - [A server hands its snapshots over before it goes](handing-snapshots-over.md): files are copied to an heir, and no step is computed again.
 - [Copies of kept steps](copies-of-kept-steps.md): repair that went two steps at a time lost half of them.
 - [Reading and exporting](reading-and-exporting.md): input is read twice, and an export proves that it is unedited.
@@ -121,6 +124,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
 - [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
+- [What researchers cost a server](what-researchers-cost.md): why steps were made readable again and again, cache files, and faster sorts and scans.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
@@ -175,6 +179,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking departures and doubt](checking-departures-and-doubt.md): every run of an independent check of the pool without etcd, and the one mark that it found missing.
 - [Checking answers from logs, and physics version 10](checking-logs-and-version-10.md): the same check on the final code, and where `bound` and the forces missed.
 - [Checking hedges and runs side by side](checking-hedges-and-side-runs.md): the same check of hot slices, hedging, sorted steps, shares and copies of snapshots.
+- [A check of copies failed, although no copy was missing](a-copy-that-was-not-missing.md): what the record proves, and what it cannot show.
 
 ## Bugs
 
@@ -193,6 +198,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A barred server that was removed came back unbarred](bug-removal-lifts-a-bar.md)
 - [A branch did not notice that it had lost a snapshot](bug-branch-inherits-the-start-of-a-period.md)
 - [A branch of a deleted branch at the same step was never restored](bug-branch-of-a-deleted-branch-stayed-lost.md)
+- [No branch or replay began while the only server of the second machine was leaving](bug-branch-waits-for-a-leaving-server.md)
 - [A branch that waited for its turn kept `revoke` from comparing histories](bug-revoke-and-a-waiting-branch.md)
 - [A branch that waited for its turn refused steps that it shares with its parent](bug-waiting-branch-refuses-its-past.md)
 - [A branch waited a minute for a restoration of twenty steps](bug-branch-waits-behind-other-restorations.md)
@@ -376,6 +382,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [`frame` in Python could mix two steps](bug-frame-of-two-steps.md)
 - [Frequent restarts kept old steps on the disks](bug-restarts-keep-recent-steps.md)
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
+- [Large messages were sent several times](bug-large-messages-sent-again.md): a check overtook them on another route.
 - [Going on from a series of snapshots overwrote that series](bug-series-overwrote-snapshots.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](bug-gravity-rounded-away.md)
 - [Idle links were closed and dialled again at once](bug-idle-links-never-close.md)

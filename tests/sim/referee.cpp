@@ -14,6 +14,7 @@ constexpr double kShareInspected = 0.1;  // Of the steps in quiet times. Rebuild
 std::array<HostSet, 2> memberships(const pb::ClusterConfig& config) {
   std::array<HostSet, 2> sets;
   for (const pb::MemberEntry& member : config.members()) {
+    if (member.server().is_guest()) continue;
     if (member.state() != pb::MemberEntry::JOINING) sets[0].insert(server_id(member.server().name()));
     if (member.state() != pb::MemberEntry::LEAVING) sets[1].insert(server_id(member.server().name()));
   }
@@ -96,7 +97,7 @@ bool Referee::take_config(const PoolView& view, std::shared_ptr<const pb::Cluste
 void Referee::observe(Host& host, const PoolView& view) {
   const bool is_newest = take_config(view, config_);
   if (!view.caught_up) {
-    for (const auto& entry : view.histories) {
+    for (const auto& entry : static_cast<const Histories&>(view.histories)) {
       require(entry.second.empty(), "{} shows steps before it has caught up", host.name());
     }
     return;

@@ -11,6 +11,7 @@
 #include "cluster/catalog/config_check.h"
 #include "cluster/catalog/deletions.h"
 #include "cluster/catalog/former_members.h"
+#include "cluster/catalog/guests.h"
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/submitters.h"
@@ -39,12 +40,12 @@ bool has_come_back(const pb::ClusterConfig& config, const pb::Command& deletion)
 
 // Whether the participants share one machine, although the pool has another.
 bool lacks_second_machine(const pb::ClusterConfig& config, const Participants& participants) {
-  const std::string& machine = participants.begin()->second.server().machine();
-  const auto is_here = [&](const auto& entry) { return entry.second.server().machine() == machine; };
+  const std::set<std::string_view> here = permanent_machines(participants);
   const auto is_away = [&](const pb::MemberEntry& member) {
-    return !participants.contains(id_of(member.server())) && member.server().machine() != machine;
+    return has_vote(member) && !participants.contains(id_of(member.server())) &&
+           !here.contains(member.server().machine());
   };
-  return std::ranges::all_of(participants, is_here) && std::ranges::any_of(config.members(), is_away);
+  return here.size() < 2 && std::ranges::any_of(config.members(), is_away);
 }
 
 // A forced revocation enters the servers' configurations before any leader has carried it out.
@@ -73,7 +74,10 @@ void CommandRunner::take(const pb::Request& request, const net::Responder& respo
   if (pending_.add(request, responder) && lead_.is_running()) {
     const pb::Command& command = request.command();
     const bool is_researchers = command.has_pin() || command.has_unpin() || command.has_replay();
-    is_researchers&& lead_.replicator().is_appending() ? put_off_.push_back(request) : carry_out(request, false);
+    // Every append costs every server a sync, so the renewals that come during a step share one.
+    const bool waits_for_step = command.pin().can_wait() && lead_.coordinator() && !lead_.coordinator()->quiet();
+    const bool waits = is_researchers && (lead_.replicator().is_appending() || waits_for_step);
+    waits ? put_off_.push_back(request) : carry_out(request, false);
   }
   // The order stands in the configuration, so the request is kept only for as long as somebody waits for its answer.
   if (is_departure(request.command()))
@@ -133,7 +137,18 @@ void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_re
     });
   }
   if (is_departure(request.command())) return;  // `confirm` answers these.
-  lead_.replicator().when_committed([this, request, reply] { pending_.respond(request, reply); });
+  lead_.replicator().when_committed([this, request, reply]() mutable {
+    if (request.command().has_note()) describe_absence(reply);
+    pending_.respond(request, reply);
+  });
+}
+
+// A server drops out of the tree only when an epoch opens, or when it departs.
+void CommandRunner::describe_absence(pb::Reply& reply) const {
+  const auto is_absent = [&](ServerId id) { return !lead_.replicator().committed_plan()->parents.contains(id); };
+  if (names_of_members(lead_.config(), is_absent).empty()) return;
+  const Instant since = std::max(lead_.epoch()->opened, dismissals_.last_departure());
+  reply.set_others_absent_ms(milliseconds_in(context_.now() - since));
 }
 
 // Makes a submitter's order say whose run it adds. Returns why the order is refused, or nothing.
@@ -219,6 +234,10 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
       if (waits_for_replay(lead_.config(), command)) stop_waiting_for_replay(replicator.amend(), command);
       return accept();
     case pb::Command::kReplay:
+      if (const std::optional<pb::Reply> reply = wait_for_owed_step(retention, inputs, command)) {
+        replicator.set_retention(std::move(retention));
+        return *reply;
+      }
       return request_replay(replicator.amend(), inputs, command);
     case pb::Command::kRecheck:
       return command.recheck() ? begin_recheck(replicator.amend(), inputs, command.run())

@@ -73,6 +73,16 @@ WantedSteps InventoryLedger::choose(WantedSteps wanted) {
   return chosen;
 }
 
+void InventoryLedger::put_off_visited_steps(WantedSteps& asked, Instant now, Duration wait) {
+  std::erase_if(visited_short_since_, [&](const auto& entry) {
+    return !findings_.contains(entry.first) || !findings_.at(entry.first).is_short;
+  });
+  for (auto& [step, what] : asked) {
+    if (what.rank == Rank::served)
+      what.is_put_off = now - visited_short_since_.try_emplace(step, now).first->second < wait;
+  }
+}
+
 void InventoryLedger::record(const WantedSteps& asked, const RepairPlan& plan) {
   ++inventories_;
   for (const auto& entry : asked) {
@@ -132,6 +142,11 @@ uint64_t InventoryLedger::unchecked_steps() const {
 bool InventoryLedger::knows_all() const {
   return std::ranges::none_of(
       findings_, [](const auto& entry) { return entry.second.is_unchecked || entry.second.inventory == 0; });
+}
+
+void InventoryLedger::note_shortage(bool has_copies_to_make, Instant now) {
+  if (has_copies_to_make && !short_since_) short_since_ = now;
+  if (!has_copies_to_make && !is_sweeping()) short_since_.reset();
 }
 
 bool InventoryLedger::is_sweeping() const {

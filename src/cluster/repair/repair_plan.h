@@ -26,16 +26,18 @@ struct WantedStep {
   bool is_promised = false;       // Its last copy is given up only on the operator's word.
   bool is_awaited = false;        // A client, a branch, a replay or a new checkpoint waits to hear of its copies.
   std::vector<RunStep> branches;  // These runs need a copy of it under these numbers: as a first step, or a lost one.
+  bool is_put_off = false;        // No copy is made yet, since the absent holders will probably return first.
 };
 
 struct InventoryEntry {
   std::string lab;
   std::string machine;
-  bool leaving = false;  // Its copies do not count, but it can still send them.
+  bool leaving = false;  // Its copies do not count, but it can still send them. A guest is always leaving.
   double used_share = 0;
   bool has_room = true;
   bool is_slow = false;  // Its disk is used only if no other will do.
   std::vector<pb::Holding> holdings;
+  bool is_needed_only_as_last_holder = false;
 };
 using Inventory = std::map<ServerId, InventoryEntry>;
 
@@ -49,15 +51,21 @@ struct RepairPlan {
   std::set<RunStep> disputed;    // They are unreadable, and some server's word about them must be false.
   // For each whole step, on how many staying machines its scarcest slice is.
   std::map<RunStep, size_t> copies;
+  // A run may start from these. They are on two machines, of which one may be leaving if the pool has no other.
+  std::set<RunStep> on_two_machines;
   std::set<RunStep> complete;         // They have all the copies that this pool can give them.
   std::set<RunStep> settled;          // They are whole, and no copy or check is left that a disk has room for.
   std::set<RunStep> short_of_copies;  // Some slice is on too few staying machines, or on none.
   std::set<RunStep> being_copied;     // Some of the orders are for copies of them.
   // Leaving servers, with the steps of which they hold a slice that has too few copies elsewhere, or is being copied.
   std::set<std::pair<ServerId, RunStep>> still_needed;
+  bool puts_copies_off = false;
 };
 
-RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory);
+// `awaits_returns`: the missing holders may only be restarting. A slice then gets no further copy, unless no staying
+// server has it or something waits for its step.
+RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory,
+                        bool awaits_returns = false);
 
 // What a store has of the steps that these holds cover.
 void list_holdings(const Store& store, const google::protobuf::RepeatedPtrField<pb::Hold>& holds,

@@ -36,6 +36,17 @@ class RepairPlanTest : public testing::Test {
   Inventory inventory;
 };
 
+TEST_F(RepairPlanTest, ALeavingServerCopiesForABranchOnlyIfTheOthersShareOneMachine) {
+  store(10, 0, {1, 2});
+  inventory[1].leaving = true;
+  const std::map<RunStep, WantedStep> wanted{{{kRun, {10}}, {.count = 1, .branches = {{kRun + 1, {10}}}}}};
+  EXPECT_FALSE(plan_repairs(wanted, inventory).orders.contains(1));
+  EXPECT_THAT(plan_repairs(wanted, inventory).on_two_machines, testing::IsEmpty());
+  inventory[3].machine = inventory[4].machine = inventory[2].machine;
+  EXPECT_TRUE(plan_repairs(wanted, inventory).orders.contains(1));
+  EXPECT_THAT(plan_repairs(wanted, inventory).on_two_machines, testing::SizeIs(1));
+}
+
 TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
   store(10, 0, {1, 3});
   store(20, 0, {1});
@@ -44,6 +55,21 @@ TEST_F(RepairPlanTest, TheSliceWithTheFewestCopiesGoesFirst) {
   ASSERT_EQ(plan.orders.at(2).orders_size(), 2);
   EXPECT_EQ(plan.orders.at(2).orders(0).version().step(), 20);
   EXPECT_EQ(plan.lacking_bytes.size(), 2);
+}
+
+TEST_F(RepairPlanTest, ARestartCopiesOnlyLastCopiesAndStepsThatAreAwaited) {
+  store(10, 0, {1, 2});
+  store(20, 0, {1});
+  store(30, 0, {1, 2});
+  inventory[1].leaving = inventory[1].is_needed_only_as_last_holder = true;
+  const WantedStep kept{.count = 1};
+  const WantedStep pinned{.count = 1, .is_awaited = true};
+  const RepairPlan plan = plan_repairs({{{kRun, {10}}, kept}, {{kRun, {20}}, kept}, {{kRun, {30}}, pinned}}, inventory,
+                                       /*awaits_returns=*/true);
+  EXPECT_THAT(plan.being_copied, ElementsAre(RunStep{kRun, {20}}, RunStep{kRun, {30}}));
+  EXPECT_THAT(plan.still_needed, ElementsAre(std::pair(ServerId{1}, RunStep{kRun, {20}})));
+  EXPECT_TRUE(plan.puts_copies_off);
+  EXPECT_EQ(plan.lacking_bytes.size(), 3);
 }
 
 TEST_F(RepairPlanTest, ACheckpointIsNotCompleteWhileACopyIsUnchecked) {
@@ -76,7 +102,7 @@ TEST_F(RepairPlanTest, AFullDiskDropsAVisitedStepOnlyOnceARoomyOneHasItsCopy) {
     wanted[{kRun, {step}}] = visited;
   }
   inventory[1].holdings[2].set_has_base(0, false);  // Step 30 is rebuilt from step 20, and newer ones may be from 40.
-  inventory[1].used_share = inventory[3].used_share = inventory[4].used_share = kSheddingShare + 0.01;
+  inventory[1].used_share = inventory[3].used_share = inventory[4].used_share = kReadersShare + 0.01;
   EXPECT_THAT(plan_repairs(wanted, inventory).orders, testing::IsEmpty());
 
   inventory[4].used_share = 0.3;
@@ -94,9 +120,9 @@ TEST_F(RepairPlanTest, AFullDiskDropsAVisitedStepOnlyOnceARoomyOneHasItsCopy) {
 TEST_F(RepairPlanTest, AVisitedStepIsRepairedOnARoomyDiskIfThereIsOne) {
   store(10, 0, {1});
   const std::map<RunStep, WantedStep> wanted{{{kRun, {10}}, {.count = 1, .rank = Rank::served}}};
-  inventory[2].used_share = inventory[3].used_share = kTightShare;
+  inventory[2].used_share = inventory[3].used_share = kTightShare + 0.01;
   EXPECT_THAT(plan_repairs(wanted, inventory).orders, ElementsAre(testing::Key(4)));
-  inventory[4].used_share = kTightShare;
+  inventory[4].used_share = kTightShare + 0.01;
   EXPECT_THAT(plan_repairs(wanted, inventory).orders, ElementsAre(testing::Key(2)));
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/retention/disk_planner.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "cluster/retention/storage_params.h"
@@ -31,6 +32,14 @@ void DiskPlanner::take(const pb::DiskReport& report) {
   reports_[report.server()] = report;
   uint64_t& most = most_usable_bytes_[report.server()];
   most = std::max(most, report.usable_bytes());
+}
+
+void DiskPlanner::set_guests(std::set<ServerId> guests) {
+  for (const ServerId before : std::exchange(guests_, std::move(guests))) {
+    if (guests_.contains(before)) continue;
+    reports_.erase(before);
+    most_usable_bytes_.erase(before);
+  }
 }
 
 // Whether another program has taken most of the space that the server had.
@@ -122,7 +131,8 @@ double DiskPlanner::share_elsewhere(const std::map<ServerId, std::string>& machi
 uint64_t DiskPlanner::reachable_bytes(const std::set<ServerId>& servers, const CanDoWithout& can_do_without) const {
   std::vector<std::pair<uint64_t, ServerId>> sizes;
   for (const ServerId server : servers) {
-    if (const pb::DiskReport* report = report_of(server)) sizes.emplace_back(report->usable_bytes(), server);
+    const pb::DiskReport* report = report_of(server);
+    if (report && !guests_.contains(server)) sizes.emplace_back(report->usable_bytes(), server);
   }
   if (sizes.empty()) return outlook_.usable_bytes;
   std::ranges::sort(sizes);
@@ -163,6 +173,7 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
     return with_room.size() >= 2;
   };
   if (!have_two_machines_room()) was_full.clear();
+  std::ranges::copy_if(guests_, std::inserter(full_, full_.end()), is_full);
   std::vector<double> shares;
   std::vector<double> own_shares;
   size_t beyond_full = 0;
@@ -186,7 +197,8 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
     if (is_full(server)) full_.insert(server);
     tight += share > kTightShare || lacks_headroom(report_of(server)) ? 1 : 0;
   }
-  const bool is_pool_crowded = used_bytes > kCrowdedShare * usable_bytes;
+  const double mean_share = used_bytes / std::max(usable_bytes, 1.0);
+  const bool is_pool_crowded = mean_share > kCrowdedShare;
   usable_bytes = room_for_two_copies(usable_of_machine);
   // The disks of absent members, and those that have not been reported yet, are probably like the others.
   members_per_report_ =
@@ -199,7 +211,8 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
   constexpr size_t kServersForEachOddDisk = 32;
   std::ranges::sort(own_shares, std::greater());
   outlook_.fullest_share = own_shares.empty() ? 0 : own_shares[own_shares.size() / kServersForEachOddDisk];
-  outlook_.crowded = outlook_.used_share > kCrowdedShare;
+  outlook_.above_mean = outlook_.used_share - mean_share;
+  outlook_.crowded = outlook_.used_share > kCrowdedShare && is_pool_crowded;
   // A few disks that fill up do not cost the whole pool its recent steps. They hand over their work when they are full.
   outlook_.tight = are_many(tight);
 

@@ -21,7 +21,7 @@ struct DiskOutlook {
   uint64_t usable_bytes = 0;  // Of all members together.
   double used_share = 0;      // Many of them are at least this full.
   bool tight = false;         // Many of them are.
-  bool crowded = false;       // Many of them are.
+  bool crowded = false;       // Many of them are, and so is the pool as a whole.
   bool full = false;          // Many of them are, so the run waits.
   bool stuck = false;         // The run has waited in vain, so kept steps go if that helps.
   double fullest_share = 0;   // Of the fullest few, apart from full ones and those that other programs have filled.
@@ -31,8 +31,10 @@ struct DiskOutlook {
   // By how much the pool as a whole is less full than `used_share`. It is 0 unless the run can do without the servers
   // that are crowded, since it could not use that room otherwise.
   double share_elsewhere = 0;
-  Duration full_for{};  // How long the run has been waiting.
+  Duration full_for{};    // How long the run has been waiting.
+  double above_mean = 0;  // By how much `used_share` exceeds the share of all bytes that is used.
 
+  double mean_share() const { return used_share - above_mean; }
   double pooled_share() const { return used_share - share_elsewhere; }
 };
 
@@ -45,6 +47,8 @@ class DiskPlanner {
   explicit DiskPlanner(Duration notice) : notice_(notice) {}
 
   void take(const pb::DiskReport& report);
+  // Their disks count for nothing in the outlook, but each can be full. They are not among the `machines` below.
+  void set_guests(std::set<ServerId> guests);
   // Decides anew, for the servers that take part now. `machines` maps each to the machine that it runs on.
   void review(const std::map<ServerId, std::string>& machines, size_t members, Instant now,
               const CanDoWithout& can_do_without = {});
@@ -80,6 +84,7 @@ class DiskPlanner {
   std::map<ServerId, pb::DiskReport> reports_;
   std::map<ServerId, uint64_t> most_usable_bytes_;
   std::set<ServerId> full_;
+  std::set<ServerId> guests_;
   double members_per_report_ = 1;
   double median_bytes_per_s_ = 0;
   std::optional<Instant> many_full_since_;

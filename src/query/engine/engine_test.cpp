@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "env/cache_files.h"
 #include "query/engine/test_engines.h"
 #include "query/holder/binner.h"
 #include "query/params.h"
@@ -297,7 +298,6 @@ TEST(QueryEngine, AReaderInPassingGetsTheSameAnswersInAnyOrderOfStepsAndSortsNot
     return std::pair(total.encode(), particles);
   };
   for (const uint64_t step : {0, 1, 3, 4, 2, 5}) EXPECT_EQ(answers(pool, step, true), answers(sorting, step, false));
-  pool.run(query_params::kCursorIsInUseFor);
   EXPECT_EQ(answers(pool, 0, true), answers(sorting, 0, false));
   const SliceKey first{pool.hosts[1].store.versions(SampleRun::kRun).front(), 1};
   EXPECT_EQ(ServedSlice::open(pool.hosts[1].store, first), nullptr);
@@ -433,6 +433,24 @@ class VisitedPool : public TestEngines {
 TEST(SortedSteps, AreWrittenOnlyWhenTheyMustLeaveTheMemory) {
   EXPECT_THAT(VisitedPool(100 << 20).written(), testing::MatchesRegex("-{5,8}"));
   EXPECT_THAT(VisitedPool(3 << 20).written(), testing::MatchesRegex("w{3,6}-{2,3}"));
+}
+
+TEST(SortedSteps, ACacheFileThatIsGoneTornOrSpoiltChangesNoAnswerAndIsNoLoss) {
+  VisitedPool pool(0);
+  MemoryDisk& disk = pool.hosts[1].disk;
+  size_t harmed = 0;
+  for (const std::string& name : disk.list()) {
+    if (!is_cache_file(name)) continue;
+    Bytes bytes = disk.read(name, 0, disk.size(name).value());
+    bytes[bytes.size() / 2] ^= 1;
+    const ByteView left = ByteView(bytes).substr(0, harmed % 3 == 1 ? bytes.size() / 3 : bytes.size());
+    disk.remove(name);
+    if (harmed++ % 3 > 0) disk.create(name)->append({&left, 1});
+  }
+  ASSERT_GE(harmed, 6U);
+  pool.cut_off({2});  // The backup.
+  for (const auto& [step, answer] : pool.answers) EXPECT_EQ(sums(pool, 0, step), answer) << step;
+  EXPECT_EQ(pool.hosts[1].store.losses(), 0U);
 }
 
 TEST(Latest, CountsTheTimeInWhichTheRunStoodStill) {
