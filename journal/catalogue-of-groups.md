@@ -41,6 +41,20 @@ By its energy, a patch of a cold disc is self-bound. The first version listed 17
 A tidal radius would drop real satellites at pericentre too, so we did not try it. Instead a group must have four times as many particles in its core as lie at five other places on a circle about its host, and 1.5 times as many as lie beside it.
 Patches of up to about 40 particles still pass, which is why `min_count` is 50 by default.
 
+## Fitting many models at once
+
+The first version took 33 core-seconds for 500,000 particles and 15 satellites, nearly all in the scans of its fits. Each fit drew a sample by type, with up to seven scans, and each thinning had up to twelve rounds of its own.
+One rough sample for each fit, and two stages in all, made that 19.
+
+It also showed a flaw: 5 of the 289 satellites were lost, and in one case the host. Three seeds had each taken the whole host in their first fit. In the next, each found it explained by the others, and all collapsed.
+Now the model with the deeper potential has its way in such a clash, and the other is fitted again.
+
+| Tried against the 400 seeds of that run, which are mostly in its disc | Result |
+|---|---|
+| A seed needs 36 particles (742d14f1) | 6% fewer seeds, and 12 satellites lost. Reverted |
+| A seed needs few neighbours that move with it | 18% fewer seeds, and no less CPU time. Dropped |
+| No lenient seeds at the sides of boxes, which now overlap | 9% fewer, and nothing lost. Kept |
+
 ## Names
 
 A merger tree needs every step in order, and must be stored. Then an ID would depend on which steps somebody had asked for. Here it depends on two steps: the one that is asked for, and a reference step.

@@ -94,7 +94,9 @@ bool stands_out(StepReader& reader, const GroupModel& model, std::span<const Gro
   for (const Sums& sums : reader.bin_each(places, std::vector(places.size(), counting)))
     counts.push_back(static_cast<double>(sums.words[0]));
   const double on_orbit = std::accumulate(counts.begin() + 1, counts.end() - 1, 0.0) / (kPlacesOnOrbit - 1);
-  return counts.front() >= std::max(kContrastWithOrbit * on_orbit, kContrastWithSide * counts.back());
+  // Of a disc's hundreds of patches, some are rich by chance.
+  const double sure_count = std::max(counts.front() - 2 * std::sqrt(counts.front()), 0.0);
+  return sure_count >= kContrastWithOrbit * on_orbit && counts.front() >= kContrastWithSide * counts.back();
 }
 
 // A model is fitted many times, so this takes one full scan where `draw_weighted_sample` may take seven.
