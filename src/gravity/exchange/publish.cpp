@@ -6,7 +6,7 @@ namespace {
 // See journal/top-of-the-tree.md for these.
 constexpr uint64_t kSummariesPerServer = 32;
 constexpr float kRadiiOfOpeners = 4;  // A cell is opened by lanes of servers up to about this far away.
-constexpr size_t kMaxOpeners = 16;
+constexpr size_t kMaxOpeners = 4;
 constexpr size_t kMaxLandmarks = 256;
 constexpr size_t kHarmlessPeers = 64;  // In a pool no larger, finer nodes are not worth their bytes.
 
