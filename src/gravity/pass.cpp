@@ -34,6 +34,7 @@ Pass::Pass(const Rules& rules, Domain domain, Brief brief, Workspace& workspace)
     : Pass(rules, std::move(domain), std::vector<RangeForecast>(), workspace) {
   count_ = brief.count;
   brief_ = std::move(brief);
+  workspace.refined_buckets.clear();  // They were of another range.
 }
 
 bool Pass::build_early() {
@@ -259,7 +260,13 @@ Bytes Pass::targets() const {
   DW_CHECK(finished());
   if (!work_queue_) return {};
   const uint64_t region_size = domain_.size() / kTargetsForPruning;
-  return encode_targets(describe_targets(rules_, *top_, work_queue_->own_branch_nodes(), region_size));
+  std::vector<Target> targets = describe_targets(rules_, *top_, work_queue_->own_branch_nodes(), region_size);
+  // Where most buckets have such a leaf, a few must stand for all.
+  const size_t most = targets.size() + kTargetsForPruning;
+  for (const auto& [name, leaf] : workspace_.refined_buckets) {
+    if (targets.size() < most) targets.push_back(leaf);
+  }
+  return encode_targets(targets);
 }
 
 // Buckets that follow each other, since they share most of their sources.

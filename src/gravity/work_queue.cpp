@@ -21,12 +21,12 @@ WorkQueue::WorkQueue(const Rules& rules, const TopTree& top, std::vector<uint32_
       is_aside_(own_branch_nodes_.size()),
       goes_first_(own_branch_nodes_.size()),
       costs_(own_branch_nodes_.size()) {
-  const std::set<Prefix> refined = std::exchange(workspace.refined_buckets, {});
+  const std::map<Prefix, Target> refined = std::exchange(workspace.refined_buckets, {});
   for (uint32_t bucket = 0; bucket < goes_first_.size(); ++bucket) {
     const Prefix& name = name_of(bucket);
     const auto next = refined.lower_bound(name);
-    goes_first_[bucket] =
-        (next != refined.end() && name.contains(*next)) || (next != refined.begin() && std::prev(next)->contains(name));
+    goes_first_[bucket] = (next != refined.end() && name.contains(next->first)) ||
+                          (next != refined.begin() && std::prev(next)->first.contains(name));
   }
   add(root_job(top.cell(TopTree::kRoot)));
 }
@@ -110,11 +110,15 @@ JobResult WorkQueue::run(const Task& task) const {
 void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
   if (!task.job.target->is_upper) costs_[task.bucket] += result.cost;
   doubtful_.insert(doubtful_.end(), result.doubtful.begin(), result.doubtful.end());
+  for (const Refinement& refinement : result.refinements) {
+    const Target target = describe_leaf(*refinement.leaf, refinement.tolerance);
+    Target& finest = workspace_.refined_buckets.try_emplace(name_of(task.bucket), target).first->second;
+    if (target.tolerance < finest.tolerance) finest = target;
+  }
   for (Job& job : result.spawned) add(std::move(job));
   for (StalledJob& stalled : result.stalled) {
     // A first miss is a near miss. Each further one shows the prediction to be more wrong.
     const auto stalls = stalled.is_refining ? 1 : task.stalls + 1;
-    if (stalled.is_refining) workspace_.refined_buckets.insert(name_of(task.bucket));
     for (const Cell* cell : stalled.missing) remote.want(*cell, 2 * stalls);
     stalled_.push_back({std::move(stalled.job), task.bucket, stalls, std::move(stalled.missing)});
   }

@@ -1,6 +1,6 @@
 // The jobs of one server's walk. Those above the buckets go first, since they show what is missing. Those that waited
-// for remote cells come next, since they may need more, and then those that did so in the last pass. The rest of the
-// domain fills the time in between.
+// for remote cells come next, since they may need more, and then the buckets in which a leaf last walked alone.
+// The rest of the domain fills the time in between.
 #pragma once
 
 #include <numeric>

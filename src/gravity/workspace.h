@@ -3,8 +3,8 @@
 
 #include <tbb/enumerable_thread_specific.h>
 
+#include <map>
 #include <memory>
-#include <set>
 
 #include "gravity/exchange/cell_selector.h"
 #include "gravity/tree/kd_tree.h"
@@ -52,7 +52,7 @@ struct Workspace {
   // Hints for the next pass's early requests. Nothing below the branch nodes of that tree may be read.
   std::shared_ptr<const TopTree> last_top;
   std::vector<Target> last_lanes;
-  std::set<Prefix> refined_buckets;  // Those of the last pass in which a leaf's own walk had to wait for cells.
+  std::map<Prefix, Target> refined_buckets;  // Each with its leaf that walked the whole tree most finely.
   tbb::enumerable_thread_specific<PerThread> threads{[this] { return PerThread(&arenas[current]); }};
 };
 

@@ -154,6 +154,12 @@ std::vector<Target> describe_buckets(const Rules& rules, const TopTree& field, s
   return targets;
 }
 
+Target describe_leaf(const Cell& leaf, float tolerance) {
+  const float r = leaf.radius;
+  return {Target::Kind::bucket, leaf.centre, r, QuantizedBox::around({-r, -r, -r}, {r, r, r}, r),
+          kToleranceMargin * tolerance};
+}
+
 CellSelector::CellSelector(const Rules& rules, std::span<const Target> targets)
     : rules_(rules), blocks_((targets.size() + kLanes - 1) / kLanes), stack_(blocks_.size()) {
   if (!targets.empty()) origin_ = targets[targets.size() / 2].centre;

@@ -38,6 +38,9 @@ std::vector<Target> describe_targets(const Rules& rules, const TopTree& tree, st
 // Describes the walk for new buckets, in the field of a tree that may be a little older.
 std::vector<Target> describe_buckets(const Rules& rules, const TopTree& field, std::span<const Summary> buckets);
 
+// Describes a leaf's own walk of the whole tree, as it is likely to be in the next pass.
+Target describe_leaf(const Cell& leaf, float tolerance);
+
 // How many of these branch nodes, in rising order, a node holds.
 size_t branch_nodes_within(const TopTree::Node& node, std::span<const uint32_t> branch_nodes);
 

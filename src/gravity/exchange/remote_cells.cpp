@@ -109,6 +109,7 @@ void RemoteCells::ask_early(const Domain& domain, std::span<const Summary> bucke
   const TopTree& top = *workspace_.last_top;
   std::vector<Target> targets = describe_buckets(rules_, top, buckets);
   targets.insert(targets.end(), workspace_.last_lanes.begin(), workspace_.last_lanes.end());
+  for (const auto& [name, leaf] : workspace_.refined_buckets) targets.push_back(leaf);
   const auto present_owners = [&](uint32_t index) {
     const Prefix& name = top.node(index).name;
     const size_t first = domain.cuts().range_of(name.first), end = domain.cuts().range_of(name.last()) + 1;
@@ -136,6 +137,7 @@ void RemoteCells::foresee(std::shared_ptr<const TopTree> top, std::span<const ui
     if (target.kind == Target::Kind::lane) workspace_.last_lanes.push_back(target);
     target.tolerance *= share_of_tolerance;
   }
+  for (const auto& [name, leaf] : workspace_.refined_buckets) targets.push_back(leaf);
   const auto want_if_lacking = [&](uint32_t index) {
     const Cell& cell = top_->cell(index);
     if (cell.is_stub()) want(cell, 1);

@@ -266,6 +266,7 @@ class Walker {
         if (walk_alone(rules, target, tolerance, forces, errors, cost)) break;
       }
       if (!missing_.empty() || tolerance >= reached) break;
+      result_.refinements.push_back({&target, tolerance});
       const bool only_pairs = sources_.far_list.size + sources_.near_list.size == 0;
       const bool is_mild = rules.heeds_weakest_field && pulls <= kMildCancellation * typical_field(target, forces);
       const bool has_settled =

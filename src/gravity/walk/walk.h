@@ -30,12 +30,19 @@ struct Job {
 struct StalledJob {
   Job job;
   std::vector<const Cell*> missing;
-  bool is_refining = false;  // A leaf's own walk of the whole tree wants them, which nothing tries to predict.
+  bool is_refining = false;  // A leaf's own walk of the whole tree wants them.
+};
+
+// A leaf has walked the whole tree alone, with this tolerance.
+struct Refinement {
+  const Cell* leaf;
+  float tolerance;
 };
 
 struct JobResult {
   std::vector<Job> spawned;  // A job above the buckets does one packet, and leaves a job for each lane.
   std::vector<StalledJob> stalled;
+  std::vector<Refinement> refinements;
   double cost = 0;                 // In about nanoseconds of one fast core, from counts.
   std::vector<uint32_t> doubtful;  // Slots: see ForcePass::doubtful_forces.
 };
