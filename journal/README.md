@@ -70,7 +70,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
-- [Building before the migrants](building-before-the-migrants.md): the slowest server's neighbours no longer add their trees to the step.
+- [Building before the migrants](building-before-the-migrants.md): trees are built, and cells exchanged, while the slowest server is awaited.
 - [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
 - [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.

@@ -17,3 +17,19 @@ The latecomers are merged into the sorted particles, and a bucket with the same 
 since a slice still takes its arrivals in a fixed order. So neither a force nor a record depends on who was last.
 
 **The cost.** The buckets that gain a particle are built twice, in time that would otherwise be idle or go to queries. Their first copies keep their memory until the tree is freed.
+
+**Measured.** On 80 one-core machines without researchers, we switched it on and off from step to step. Over 86 steps of 2.10 s it gained 0.11 ± 0.05 s, and cost a server 0.044 s of CPU time.
+About a third of that cost was a loop that compared each slot with every place of insertion. A table has since replaced it.
+
+## Exchanging cells before the top
+
+The same logs showed that the last server of a step had waited 0.12 s for cells. We had believed that the interior of a domain fills that wait.
+A count in `force_bench` showed otherwise: the packets above the buckets need remote cells too, so hardly any bucket can begin until the first replies have come.
+Walking the buckets at the edge first, in three different orders, changed nothing.
+
+So a server now sends its first requests as soon as its own tree is built. It describes its new buckets in the field of the last step's top, and each peer answers from the nodes that it has just published.
+The true top then shows what is missing. This moves about half of a step's bytes, with their coding, into the wait for the slowest server. On 20 local servers it sent 2% more bytes of cells.
+
+**Nuclei.** A few leaves in each nucleus walk the whole tree alone. On the 80 machines, the busiest server sent 240 requests a step, and the mean one 41.
+The finest such leaf of each bucket now counts as a target in the next step, and its bucket is walked first. With moving particles on 70 servers, `force_bench` gave the busiest 100 to 150 messages.
+Before, it had 240 to 280 on 64 and 80 servers.

@@ -17,16 +17,36 @@ The kernel's word says nothing about the peer's process, but that is watched by 
 
 Each tick also asked the kernel three or four times for the state of each link. It now asks once, and only while bytes are on their way.
 
+## Measured
+
+On 80 such machines without researchers, we switched the first two rows on and off every four steps. **Over 86 steps of 2.10 s they gained 0.12 ± 0.05 s.**
+The mean server was busy for 0.041 ± 0.010 s less. So a small message costs about 0.6 ms, with both its ends and its acknowledgement.
+
+| What the mean server sent in a step | Messages before | After | kB |
+|---|---|---|---|
+| Requests for cells, replies and borders | 85 | 85 | 4,830 |
+| Records, and the messages that ask for them | About 15 | The same | 6,000 |
+| Migrants, of which 5 batches are empty | 18 | 18 | 600 |
+| Summaries | 17 | 17 | 270 |
+| Offers and the rest of hedged walks, which were on in half of the steps | 16 | 17 | 240 |
+| Forwarded for others | 31 | 30 | 100 |
+| Pings and their answers | 66 | 40 | |
+| Keep-alives | 37 | 1 | |
+
+Three quarters of the remaining pings are those by which neighbours in the relay tree watch each other. The send windows hardly ever cut a frame short, though we had suspected them.
+
 ## What was tried for the cells
 
 `force_bench --ic merger:n=80e6 --servers 80 --group-size 10` gave these means for a server. It sends 13,600 leaves of about 130 bytes, and 23,000 closed cells of about 45.
-Eight replies hold nine tenths of the bytes. We kept the first row, since each other one pays in bytes for what it saves in messages, or the reverse.
+Eight replies hold nine tenths of the bytes. At the prices above the fourth row is the cheapest, by under 1% of a step, so we took it. It was not timed.
 
 | | Messages | Cells, kB | Summaries received, kB |
 |---|---|---|---|
-| As it is | 79 | 3,250 | 173 |
+| As it was | 79 | 3,250 | 173 |
 | Summaries four times as fine | 65 | 3,200 | 256 |
 | Sixteen times as fine | 60 | 3,150 | 357 |
 | Finer ones where 4 servers are near, in place of 16 | 65 | 3,190 | 227 |
 | Requests with no margin on the tolerance | 89 | 3,070 | 169 |
 | With a margin of 0.35, in place of 0.6 | 127 | 3,550 | 157 |
+
+A tighter code for the cells would save about a seventh of their bytes, or under 1% of a step, by our estimate. We did not build it.

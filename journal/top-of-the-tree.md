@@ -42,7 +42,7 @@ Wide, thin cells in the outskirts draw crowds: every server of the dense cores o
 where many others are near, which it can tell from the cuts. The first try (commit 62c31e8) looked 2.7 radii around a node,
 from the opening angle. At 1,000 servers it took the most peers from 112 to 110, and we removed it. Then one of 260 real
 machines had 247 peers. The idea had been right and the distance too short, since the tolerance opens cells from farther
-than the angle does. It now looks 4 radii around, and splits a node with more than 16 servers there.
+than the angle does. It now looks 4 radii around, and splits a node with more than 16 servers there, which [later became 4](packets-of-a-step.md).
 
 | Servers | Particles each | Peers without it: mean, 99th percentile, most | With it | Down to a server | In and out of the root |
 |---|---|---|---|---|---|
