@@ -86,3 +86,4 @@ We did not raise the suspicion timeout itself, since elections count in it and i
 
 **Later,** servers with a tenth of a core stood still for 1.3 to 1.8 s while they answered queries. They owned no slices, so no step was waiting for them, and yet each ended an epoch. At 600 servers there are 30 of them.
 So we built a timeout for each peer after all. If steps are long, a link of which one end owns nothing gets up to two more timeouts.
+So does every link of a large pool that has no run yet, where one such server was suspected while it joined. Rests are short there too, since a second strike would keep one of 600 servers out for three minutes.

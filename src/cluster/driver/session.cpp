@@ -295,10 +295,11 @@ void Session::fail_in(uint32_t stint, const std::exception_ptr& failure) {
 }
 
 Duration Session::grace_for(ServerId peer) const {
-  if (!active_->worker()) return {};
-  const Layout& layout = *active_->layouts().rbegin()->second;
   const MetadataLog& metadata = parts_.metadata;
   const Duration timeout = parts_.context.suspicion_timeout;
+  if (is_forming(*metadata.config())) return health::kGraceWithoutSlices * timeout;
+  if (!active_->worker()) return {};
+  const Layout& layout = *active_->layouts().rbegin()->second;
   Duration grace{};
   if (!layout.is_worker || !std::ranges::binary_search(layout.workers, peer))
     grace = grace_without_slices(parts_.step_pace.usual().value_or(Duration{}), timeout);

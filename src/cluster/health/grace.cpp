@@ -8,6 +8,10 @@
 
 namespace driftwell {
 
+bool is_forming(const pb::ClusterConfig& config) {
+  return config.runs().empty() && static_cast<size_t>(config.members_size()) > net::kMaxSingleGroup;
+}
+
 Duration grace_at_the_start(uint64_t particles_per_server, uint64_t commits, Duration suspicion_timeout) {
   const double bytes = static_cast<double>(particles_per_server) * health::kFirstBytesPerParticle;
   const double flood_s = std::min(bytes / net::kMinBytesPerSecond, seconds(health::kLongestFirstSilence));

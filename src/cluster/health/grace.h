@@ -5,8 +5,13 @@
 #include <cstdint>
 
 #include "env/runtime.h"
+#include "proto/pool.pb.h"
 
 namespace driftwell {
+
+// Whether the pool is large, and has no run yet. Its servers' first handshakes can keep the slow ones busy for seconds,
+// and nothing waits for them.
+bool is_forming(const pb::ClusterConfig& config);
 
 // A run begins by sending every particle to its backup, and then moves many again as the servers' speeds become known.
 // That fills all links at once, and a new epoch would only begin it anew. The run has that many `commits` so far.

@@ -21,5 +21,15 @@ TEST(Grace, WithoutSlicesIsOnlyForLongSteps) {
   EXPECT_EQ(grace_without_slices(60s, 1500ms), 3s);
 }
 
+TEST(Grace, OnlyALargePoolWithoutARunIsForming) {
+  pb::ClusterConfig config;
+  for (int i = 0; i < 32; ++i) config.add_members();
+  EXPECT_FALSE(is_forming(config));
+  config.add_members();
+  EXPECT_TRUE(is_forming(config));
+  config.add_runs();
+  EXPECT_FALSE(is_forming(config));
+}
+
 }  // namespace
 }  // namespace driftwell

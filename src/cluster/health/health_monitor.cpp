@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/health/grace.h"
+
 namespace driftwell {
 namespace {
 
@@ -65,6 +67,7 @@ std::optional<Culprit> HealthMonitor::failing_lab(const Participants& present) c
 
 void HealthMonitor::begin_epoch(const pb::ClusterConfig& config, const Participants& present) {
   ledger_ = DelayLedger(context_.now());
+  is_forming_ = is_forming(config);
   places_.clear();
   for (const pb::MemberEntry& member : config.members()) add(member.server());
   for (const auto& [server, status] : present) {
@@ -214,7 +217,8 @@ std::string HealthMonitor::describe(const Party& party) const {
 void HealthMonitor::strike(const Party& party, std::set<ServerId> servers, Fault fault, const std::string& reason) {
   const ServerId first = *servers.begin();
   const uint64_t incarnation = party.is_lab() ? 0 : incarnations_[party.server];
-  eligibility_.strike({party, std::move(servers), incarnation, fault, reason}, places_.size(), context_.now());
+  eligibility_.strike({party, std::move(servers), incarnation, fault, reason}, is_forming_ ? 1 : places_.size(),
+                      context_.now());
   if (fault == Fault::links && !party.is_lab()) lately_stalled_[first] = context_.now();
   if (eligibility_.may_work(first)) return;
   spdlog::warn("{}, and is left out until its links are sound again", reason);

@@ -63,6 +63,7 @@ class HealthMonitor {
   std::map<ServerId, Instant> lately_stalled_;  // Servers that were blamed, and were alive.
   unsigned transfers_ = 0;  // How often the lead was handed on in quick succession before it came here.
   Instant keeps_lead_until_{};
+  bool is_forming_ = false;  // A new try then holds up nobody, so rests are short.
 };
 
 }  // namespace driftwell
