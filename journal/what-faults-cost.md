@@ -45,3 +45,4 @@ In the model, each of these changed the step by under 1%, or made it longer: fre
 A ceiling of 2.1 times the mean count cost 0.5%, and one of 1.9 cost 2.6%, where the disks allow 2.3. The model has free bytes, so a lower ceiling may yet win on real links.
 Throttled servers were busy for a tenth less than the others, but evening that out gained nothing in the rescaled times.
 A new leader that trusts a rougher balance gained 0.7% on days with several new leaders, but was slow to make a run's first move, so we left it out.
+It now trusts a plan that has many loans instead. That gained as much, and cut the moved particles from 0.17 to 0.05% a step.

@@ -157,6 +157,16 @@ TEST(Balancer, ANewLeaderCarriesOnWithTheLoansOfTheOld) {
   }
 }
 
+TEST(Balancer, ANewLeaderOfAVeryNoisyPoolGoesOnLending) {
+  ModelSettings settings = crowded_pool(1);
+  settings.jitter = 0.25;
+  PoolModel pool(settings);
+  run(pool, 60);
+  pool.recover(true);
+  run(pool, 2);
+  EXPECT_GT(run(pool, 1).promoted, 0);
+}
+
 TEST(Balancer, ASlowDiskBacksUpNothingAndTakesNothingOver) {
   for (const double share : {0.6, 10.0}) {
     PoolModel pool(crowded_pool(1));

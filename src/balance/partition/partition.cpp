@@ -54,7 +54,7 @@ void assign_homes(Draft& draft, const Partition& partition) {
   }
 }
 
-// Whether most servers would finish at about the same time, and no large move is under way. The slices that such a move
+// Whether the domains seem to fit the speeds, and no large move is under way. The slices that such a move
 // has not reached yet look like loans, but their homes do not back them up.
 bool is_settled(const Draft& draft) {
   const double ideal_s = draft.ideal_s();
@@ -65,7 +65,10 @@ bool is_settled(const Draft& draft) {
     return slice.lent && slice.home != kNobody && std::ranges::count(slice.backups, slice.home) == 0;
   };
   const ptrdiff_t owners = std::ranges::count_if(draft.workers, &Worker::may_own);
-  return 2 * std::ranges::count_if(draft.workers, is_on_time) > owners &&
+  // Many loans show that the last leader knew the speeds, and that they wander too much for one step to prove it wrong.
+  const bool has_many_loans =
+      2 * std::ranges::count_if(draft.slices, &DraftSlice::lent) > owners + 2 * ptrdiff_t{kSlicesPerServer};
+  return (has_many_loans || 2 * std::ranges::count_if(draft.workers, is_on_time) > owners) &&
          2 * std::ranges::count_if(draft.slices, is_stray) < owners;
 }
 
