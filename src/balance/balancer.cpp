@@ -90,7 +90,11 @@ struct Balancer::State {
     const bool is_put_off = is_opening && mode == BalanceMode::adaptive && put_off_moves(draft);
     deal_hot_bins(draft);
     const bool tidies = !is_opening && ++revisions % kTidySteps == 0;
-    moving = !transfer(draft, ids, tidies ? Tidying::on : Tidying::off) || is_put_off;
+    moving = !transfer(draft, ids, tidies ? Tidying::on : Tidying::off, partition.is_wary ? Haste::off : Haste::on) ||
+             is_put_off;
+    for (const DraftSlice& slice : draft.slices) {
+      if (slice.fresh && slice.lent) partition.loans[slice.id] = kYoungLoanSteps;
+    }
   }
 
   // The fourth stage.
@@ -119,6 +123,8 @@ struct Balancer::State {
     observed = false;
     is_opening = true;
     split_due = true;
+    partition.large_moves_put_off = 0;
+    if (partition.is_wary) partition.horizon_steps = kMinHorizonSteps;
     new_backups.clear();
     estimate(draft, opening.plan);
     for (DraftSlice& slice : draft.slices) {

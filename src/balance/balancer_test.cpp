@@ -7,6 +7,7 @@
 
 #include "balance/params.h"
 #include "balance/partition/partition.h"
+#include "balance/transfer/slicing.h"
 #include "support/pool_model.h"
 
 namespace driftwell::balance {
@@ -165,6 +166,39 @@ TEST(Balancer, ANewLeaderOfAVeryNoisyPoolGoesOnLending) {
   pool.recover(true);
   run(pool, 2);
   EXPECT_GT(run(pool, 1).promoted, 0);
+}
+
+TEST(Balancer, ATurbulentPoolMakesNoLargeMoveWhileLeadersComeAndGo) {
+  ModelSettings settings = crowded_pool(2);
+  settings.jitter = 0.25;
+  PoolModel pool(settings);
+  run(pool, 40);
+  for (size_t leader = 0; leader < 4; ++leader) {
+    pool.servers()[leader].present = false;
+    pool.servers()[leader + 1].speed *= 0.3;
+    pool.recover(true);
+    for (int step = 0; step < 7; ++step) EXPECT_LT(pool.step().moved, kLargeMove) << leader << " then " << step;
+  }
+}
+
+TEST(Balancer, ALentSliceThatHasGrownHugeIsSplitAtOnce) {
+  WorkerSet worker_set{.leader = 1};
+  Plan plan;
+  std::vector<Bin> bins;
+  PoolModel pool({.servers = 4, .labs = 4});
+  for (const ServerId id : {1, 2, 3, 4}) worker_set.servers.push_back({id, std::to_string(id), std::to_string(id)});
+  for (const SlicePlan& slice : pool.plan().slices) {
+    if (bins.empty() || bins.size() >= 8)
+      plan.slices.push_back({slice.id, slice.from, static_cast<ServerId>(1 + bins.size() / 8)});
+    bins.push_back({slice.from, 2.5e5, 5e7});
+  }
+  Draft draft(worker_set, std::vector<SpeedEstimate>(4), 8e6);
+  draft.load(plan, bins);
+  draft.slices.front().lent = true;
+  SliceIds ids;
+  reslice(draft, ids, Tidying::off);
+  EXPECT_LT(draft.slices[0].count, 2e6);
+  EXPECT_TRUE(draft.slices[1].fresh && draft.slices[1].lent);
 }
 
 TEST(Balancer, ASlowDiskBacksUpNothingAndTakesNothingOver) {

@@ -208,11 +208,14 @@ double Draft::ideal_s() const {
   return work / speed;
 }
 
-double Draft::sharpness() const {
-  const auto servers = static_cast<double>(workers.size());
+double Draft::mean_noise() const {
   double noise = 0;
-  for (const Worker& worker : workers) noise += worker.noise / servers;
-  return std::sqrt(2 * std::log(servers + 1)) / std::max(noise, kMinNoise);
+  for (const Worker& worker : workers) noise += worker.noise / static_cast<double>(workers.size());
+  return noise;
+}
+
+double Draft::sharpness() const {
+  return std::sqrt(2 * std::log(static_cast<double>(workers.size()) + 1)) / std::max(mean_noise(), kMinNoise);
 }
 
 }  // namespace driftwell::balance

@@ -112,6 +112,7 @@ struct Draft {
   // A step waits for the unluckiest server, so every server that is nearly the latest counts. The usual estimate of the
   // largest of many noisy times is the mean of their p-th powers, to the power of 1/p. This is p.
   double sharpness() const;
+  double mean_noise() const;
 
   std::vector<Worker> workers;  // Lab by lab.
   std::vector<DraftBin> bins;

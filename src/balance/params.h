@@ -163,6 +163,11 @@ inline constexpr double kMinGain = 0.003;     // Of a step.
 inline constexpr double kDoubtWeight = 0.7;   // How much of the gain that errors in the speeds can feign is discounted.
 inline constexpr double kNegligibleS = 2e-3;  // Nothing is moved to save less time than this.
 inline constexpr double kMinNoise = 0.02;
+// A pool of so many servers, with this much noise, is turbulent. Real ones under queries have 0.15 to 0.25. There a
+// large move must be the best choice in so many plans of one epoch in a row (journal/what-faults-cost.md).
+inline constexpr size_t kFewestTurbulentServers = 32;
+inline constexpr double kTurbulentNoise = 0.12;
+inline constexpr int kPlansForALargeMove = 8;
 
 // A server with less than the first share of the work that it could do gets more, whether that pays at once or not.
 inline constexpr double kIdleShare = 0.7;
@@ -197,6 +202,8 @@ inline constexpr double kSliverSize = 0.4;
 inline constexpr double kMergedSize = 1.25;
 inline constexpr double kGrownSize = 1.5;
 inline constexpr double kSplitSize = 2.25;
+// Over a slice of the mean server. One that matter flows into is split at once from here on, even if it is lent.
+inline constexpr double kUnwieldySize = 3;
 inline constexpr int kTidySteps = 48;  // All servers split and merge in the same steps, so that the pool waits once.
 static_assert(kMergedSize < kGrownSize && kGrownSize < kSplitSize);
 

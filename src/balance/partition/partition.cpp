@@ -161,6 +161,8 @@ bool assign_bins(Draft& draft, Partition& partition, Freedom freedom) {
   }
   age_loans(draft, partition);
   if (!freedom.resize) return false;
+  partition.is_wary = partition.basis != Basis::guessed && draft.workers.size() >= kFewestTurbulentServers &&
+                      draft.mean_noise() > kTurbulentNoise;
   partition.basis = Basis::measured;
   return resize_domains(draft, partition);
 }

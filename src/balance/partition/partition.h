@@ -30,6 +30,8 @@ struct Partition {
   std::map<SliceId, int> loans;          // The slices that are lent, and for how many steps they have been.
   int horizon_steps = kMaxHorizonSteps;  // The time in which a move must be repaid.
   Basis basis = Basis::guessed;
+  bool is_wary = false;         // The domains are measured, and the pool is turbulent, so large moves seldom pay.
+  int large_moves_put_off = 0;  // In a row, in this epoch.
 };
 
 // What the stage may change, besides relieving the servers that may not own slices.

@@ -277,6 +277,12 @@ bool resize_domains(Draft& draft, Partition& partition) {
       if (Option option = resizer.within(tolerance); option.cost_s < best.cost_s) best = std::move(option);
     }
   }
+  double moved = 0;
+  for (size_t b = 0; b < draft.bins.size(); ++b)
+    moved += draft.bins[b].assignee == best.assignees[b] ? 0 : draft.bins[b].count;
+  const bool is_large = moved > kLargeMove * draft.mean_owned * static_cast<double>(draft.workers.size());
+  if (is_large && partition.is_wary && ++partition.large_moves_put_off < kPlansForALargeMove) return false;
+  partition.large_moves_put_off = 0;
   if (!best.ends_loans && best.bounds == bounds_of(partition.domains, draft)) return false;
 
   for (size_t i = 0; i < partition.domains.size(); ++i) {
@@ -287,14 +293,8 @@ bool resize_domains(Draft& draft, Partition& partition) {
       partition.loans.erase(slice.id);
   }
   for (DraftSlice& slice : draft.slices) slice.lent = partition.loans.contains(slice.id);
-  double moved = 0;
-  for (size_t b = 0; b < draft.bins.size(); ++b) {
-    if (draft.bins[b].assignee != best.assignees[b]) moved += draft.bins[b].count;
-    draft.assign(draft.bins[b], best.assignees[b]);
-  }
-  if (moved > kLargeMove * draft.mean_owned * static_cast<double>(draft.workers.size())) {
-    partition.horizon_steps = kMinHorizonSteps;
-  }
+  for (size_t b = 0; b < draft.bins.size(); ++b) draft.assign(draft.bins[b], best.assignees[b]);
+  if (is_large) partition.horizon_steps = kMinHorizonSteps;
   return true;
 }
 

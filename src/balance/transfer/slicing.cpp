@@ -90,7 +90,10 @@ class Slicer {
   // A fresh slice is divided evenly. An oversized one gives up one piece a step, since that piece has to move.
   void split_and_keep(DraftSlice slice) {
     const double size = slice.count / usual_count(slice.owner);
-    const bool oversized = !slice.fresh && size > kSplitSize && may_tidy(slice);
+    const bool is_unwieldy =
+        !slice.in_transit &&
+        slice.count > kUnwieldySize * std::max(draft_.mean_owned / kSlicesPerServer, kMinSliceCount);
+    const bool oversized = !slice.fresh && size > kSplitSize && (may_tidy(slice) || is_unwieldy);
     if (oversized) may_tidy_[slice.owner] = false;
     const double pieces = slice.fresh ? std::max(1.0, std::round(size)) : oversized ? 2 : 1;
     const double piece_count = oversized ? slice.count - slice.count / size : slice.count / pieces;
@@ -100,7 +103,7 @@ class Slicer {
     for (size_t c = slice.begin; c < end && made < pieces; count += draft_.bins[c++].count) {
       if (c == slice.begin || count + draft_.bins[c].count / 2 < made * piece_count) continue;
       slice.end = c;
-      keep(std::exchange(slice, {.begin = c, .end = end, .owner = slice.owner, .fresh = true}));
+      keep(std::exchange(slice, {.begin = c, .end = end, .owner = slice.owner, .lent = slice.lent, .fresh = true}));
       ++made;
     }
     keep(std::move(slice));

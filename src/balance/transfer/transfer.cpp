@@ -52,8 +52,8 @@ std::vector<Run> runs_to_move(const Draft& draft) {
 }
 
 // The share of every run that can move in this step. If all move alike, each server's load stays between what it was
-// and what it will be. A server that is late anyway may spend that much longer.
-double affordable_share(const Draft& draft, const std::vector<Run>& runs) {
+// and what it will be.
+double affordable_share(const Draft& draft, const std::vector<Run>& runs, Haste haste) {
   std::vector<double> moved(draft.workers.size());
   std::vector<double> leaving(draft.workers.size());
   std::vector<double> extra_work(draft.workers.size());  // What it would have to do if nothing moved.
@@ -68,7 +68,7 @@ double affordable_share(const Draft& draft, const std::vector<Run>& runs) {
   double budget_s = kMoveBudget * ideal_s + kNegligibleS;
   for (size_t i = 0; i < moved.size(); ++i) {
     const Worker& worker = draft.workers[i];
-    if (worker.may_own()) budget_s = std::max(budget_s, worker.finish_s(extra_work[i]) - ideal_s);
+    if (haste == Haste::on && worker.may_own()) budget_s = std::max(budget_s, worker.finish_s(extra_work[i]) - ideal_s);
   }
   double steps = 1;
   for (size_t i = 0; i < moved.size(); ++i) {
@@ -145,7 +145,7 @@ bool put_off_moves(Draft& draft) {
   return is_any;
 }
 
-bool transfer(Draft& draft, SliceIds& ids, Tidying tidying) {
+bool transfer(Draft& draft, SliceIds& ids, Tidying tidying, Haste haste) {
   promote_backups(draft);
   copy_lent_slices(draft);
   // If a promoted slice were dissolved in the same step, its old owner would have to send the particles.
@@ -153,7 +153,7 @@ bool transfer(Draft& draft, SliceIds& ids, Tidying tidying) {
     if (slice.in_transit && slice.lent) draft.assign(slice, slice.owner);
   }
   const std::vector<Run> runs = runs_to_move(draft);
-  const double share = affordable_share(draft, runs);
+  const double share = affordable_share(draft, runs, haste);
   if (share < 1) hold_back(draft, runs, share);
   keep_within_limits(draft, runs);
   reslice(draft, ids, share < 1 ? Tidying::off : tidying);

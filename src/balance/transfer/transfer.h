@@ -16,8 +16,11 @@ void promote_backups(Draft& draft);
 // whether there were any.
 bool put_off_moves(Draft& draft);
 
+// Whether the budget grows to as much as the latest server is late.
+enum class Haste { off, on };
+
 // Afterwards every bin is assigned to the owner of its slice, and new slices have no backups yet. Returns whether the
 // budget was enough for all cuts to move the whole way.
-bool transfer(Draft& draft, SliceIds& ids, Tidying tidying);
+bool transfer(Draft& draft, SliceIds& ids, Tidying tidying, Haste haste);
 
 }  // namespace driftwell::balance
