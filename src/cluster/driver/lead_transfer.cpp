@@ -32,7 +32,9 @@ void LeadTransfer::review_own_speed() {
     if (!lead_.in_epoch()) return;
     lead_.participants().at(context_.self).set_cpu_share(static_cast<float>(own_speed_.cpu_share()));
     if (yield_if_slow(lead_.participants(), lead_.number())) return lead_.retire();
-    if (!own_speed_.detector().has_slowed()) return;
+    // If leading itself takes the core, it would take the successor's too.
+    const bool has_cpu = context_.options.self.threads() <= 1 && own_speed_.cpu_share() >= kShareOfAStraggler;
+    if (has_cpu || !own_speed_.detector().has_slowed()) return;
     spdlog::warn("This server has turned very slow, and lets another lead");
     context_.event("slow leader stepped down");
     lead_.retire();
@@ -46,7 +48,9 @@ bool LeadTransfer::yield_if_slow(const Participants& participants, Epoch epoch) 
     return false;
   }
   // A new leader must learn all speeds anew, and often moves the cuts for that.
-  if (lead_.config().runs().empty() || !own_speed_.surely_lacks_a_core()) return false;
+  constexpr unsigned kProbesBeforeWork = 2, kProbesDuringWork = 8;
+  const unsigned probes = own_speed_.detector().force_speed() > 0 ? kProbesDuringWork : kProbesBeforeWork;
+  if (lead_.config().runs().empty() || !own_speed_.surely_lacks_a_core(probes)) return false;
   Participants fast = participants;
   std::erase_if(fast, [](const auto& entry) { return !has_whole_core(entry.second); });
   pb::Relief relief;

@@ -62,6 +62,14 @@ Evidence DelayLedger::evidence() const {
   return all;
 }
 
+Evidence DelayLedger::standing() const {
+  Evidence evidence;
+  for (const auto& [accuser, report] : reports_) {
+    for (const ServerId accused : report.accused) evidence[{accuser, accused}] = 1;
+  }
+  return evidence;
+}
+
 std::optional<Culprit> DelayLedger::worth_relieving(const ServerPlaces& places, ServerId leader,
                                                     Duration suspicion_timeout) const {
   const double limit_s = health::kDelayWorthARecovery * seconds(std::max(suspicion_timeout, usual_step_));

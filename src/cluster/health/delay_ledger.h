@@ -25,6 +25,8 @@ class DelayLedger {
 
   // The weights are in seconds.
   Evidence evidence() const;
+  // Only the accusations that stand at this moment, each with the same weight.
+  Evidence standing() const;
   // The party that is worth a recovery, if there is one.
   std::optional<Culprit> worth_relieving(const ServerPlaces& places, ServerId leader, Duration suspicion_timeout) const;
 

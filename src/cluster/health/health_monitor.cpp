@@ -68,6 +68,7 @@ std::optional<Culprit> HealthMonitor::failing_lab(const Participants& present) c
 void HealthMonitor::begin_epoch(const pb::ClusterConfig& config, const Participants& present) {
   ledger_ = DelayLedger(context_.now());
   is_forming_ = is_forming(config);
+  has_fault_elsewhere_ = false;
   places_.clear();
   for (const pb::MemberEntry& member : config.members()) add(member.server());
   for (const auto& [server, status] : present) {
@@ -93,6 +94,14 @@ void HealthMonitor::take_join_request(const pb::NodeStatus& status, const std::f
   eligibility_.asks_to_return(server, stalled, now, context_.suspicion_timeout);
 }
 
+// One server's silence is held against its lab only while others of that lab stall too. Earlier delays are not enough.
+std::optional<Culprit> HealthMonitor::explain(Accusation silence) const {
+  std::optional<Culprit> culprit = blame(ledger_.evidence(), places_, context_.self, silence);
+  if (!culprit || !culprit->party.is_lab() || is_own_lab(culprit->party)) return culprit;
+  std::optional<Culprit> at_present = blame(ledger_.standing(), places_, context_.self, silence);
+  return at_present && at_present->party.server == silence.accused ? at_present : culprit;
+}
+
 std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, const pb::Delays& delays) {
   std::vector<ServerId> accused(delays.slow().begin(), delays.slow().end());
   // Failing links are reported as slow before they are as silent. A silence without that warning is a closed
@@ -107,8 +116,7 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
   Verdict verdict;
   for (const pb::Delays::Silent& silent : delays.silent()) {
     if (verdict.suspected.contains(from) || verdict.suspected.contains(silent.server())) continue;
-    std::optional<Culprit> culprit =
-        widen(blame(ledger_.evidence(), places_, context_.self, {{from, silent.server()}}));
+    std::optional<Culprit> culprit = widen(explain({from, silent.server()}));
     if (!culprit) continue;
     // A process that exits says nothing about its lab, whatever small delays the lab's other servers have had.
     if (exited.contains(silent.server()) && silent.server() != context_.self &&
@@ -117,6 +125,8 @@ std::optional<HealthMonitor::Verdict> HealthMonitor::take_report(ServerId from, 
     }
     verdict.why = fmt::format("{} hears nothing from {}", places_[from].name, places_[silent.server()].name);
     if (is_own_lab(culprit->party)) continue;
+    const std::string& own_lab = context_.options.self.lab();
+    has_fault_elsewhere_ |= places_[from].lab != own_lab && places_[silent.server()].lab != own_lab;
     const std::set<ServerId> servers = servers_to_relieve(*culprit);
     verdict.suspected.insert(servers.begin(), servers.end());
     // A dead server is found by those who watch it. If it took longer, the server was alive, and a link has failed.
@@ -157,6 +167,7 @@ std::set<ServerId> HealthMonitor::servers_of_stalling_lab() const {
 }
 
 std::optional<pb::Relief> HealthMonitor::own_lab_at_fault() const {
+  if (has_fault_elsewhere_) return {};
   const std::optional<Culprit> culprit = blame(ledger_.evidence(), places_, context_.self);
   if (!culprit || !is_own_lab(culprit->party) || !is_clearly_at_fault(*culprit, places_)) return {};
   // This is asked whenever an epoch ends, and a few short delays are not worth a change of leader.

@@ -43,6 +43,7 @@ class HealthMonitor {
   std::set<ServerId> servers_of_stalling_lab() const;
 
  private:
+  std::optional<Culprit> explain(Accusation silence) const;
   std::optional<Culprit> widen(std::optional<Culprit> culprit) const;
   std::optional<Culprit> failing_lab(const Participants& present) const;
   std::optional<pb::Relief> relief_of_own_lab(const Culprit& culprit) const;
@@ -63,7 +64,8 @@ class HealthMonitor {
   std::map<ServerId, Instant> lately_stalled_;  // Servers that were blamed, and were alive.
   unsigned transfers_ = 0;  // How often the lead was handed on in quick succession before it came here.
   Instant keeps_lead_until_{};
-  bool is_forming_ = false;  // A new try then holds up nobody, so rests are short.
+  bool has_fault_elsewhere_ = false;  // This epoch has had a silence of which neither end is in the leader's lab.
+  bool is_forming_ = false;           // A new try then holds up nobody, so rests are short.
 };
 
 }  // namespace driftwell

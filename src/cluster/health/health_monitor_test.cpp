@@ -69,6 +69,23 @@ class HealthMonitorTest : public testing::Test {
     return false;
   }
 
+  // Servers of other labs wait for all of this lab in a late step. Later a server loses its power.
+  std::optional<HealthMonitor::Verdict> loses_power_after_delays(int lab, ServerId lost) {
+    pb::Delays delays, slow, silent;
+    for (int machine = 0; machine < kLabSize; ++machine) delays.add_slow(id(lab, machine));
+    for (int tick = 0; tick < 40; ++tick) {
+      pool.run(50ms);
+      monitor.tick(/*steps_are_late=*/true, [](const auto&) { return false; });
+      for (const ServerId reporter : {id(4, 1), id(5, 1)})
+        monitor.take_report(reporter, tick < 20 ? delays : pb::Delays());
+    }
+    slow.add_slow(lost);
+    monitor.take_report(id(2, 0), slow);
+    silent.add_silent()->set_server(lost);
+    silent.mutable_silent(0)->set_watched(true);
+    return monitor.take_report(id(2, 0), silent);
+  }
+
   net::TestPool pool{{1}};
   TestExecutor executor{pool};
   MemoryDisk disk;
@@ -113,6 +130,17 @@ TEST_F(HealthMonitorTest, AServerThatExitsDoesNotTakeItsLabWithIt) {
   ASSERT_TRUE(verdict);
   EXPECT_EQ(verdict->suspected, std::set{id(3, 0)});
   EXPECT_EQ(monitor.eligibility().left_out(), 0);
+}
+
+TEST_F(HealthMonitorTest, ASilentServerDoesNotTakeItsLabWithItForEarlierDelays) {
+  const auto verdict = loses_power_after_delays(3, id(3, 0));
+  ASSERT_TRUE(verdict);
+  EXPECT_EQ(verdict->suspected, std::set{id(3, 0)});
+}
+
+TEST_F(HealthMonitorTest, AFaultElsewhereCostsABusyLeaderNotItsLead) {
+  ASSERT_TRUE(loses_power_after_delays(0, id(3, 0)));
+  EXPECT_FALSE(monitor.own_lab_at_fault());
 }
 
 TEST_F(HealthMonitorTest, DelaysRelieveAServerOnlyUpToAThirdOfThePool) {
