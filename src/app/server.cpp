@@ -41,6 +41,7 @@ using std::chrono::system_clock;
 
 constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
 constexpr Duration kLongestHandover = 2min;
+constexpr Duration kLongestHandoverOfAGuest = 18s;  // Slurm kills a job 30 s after SIGTERM.
 constexpr Duration kLeaderless = 5s;         // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kClocksAgreeWithin = 3s;  // Members give their dates in whole seconds, and some time ago.
 constexpr Duration kPassOnRecordsWithin = 20s;
@@ -75,6 +76,7 @@ pb::Server describe(const ServerConfig& config, const Identity& identity) {
   if (config.memory_bytes == 0) self.set_machine_memory_bytes(memory_for_particles(physical_memory_bytes()));
   self.set_disk_bytes(config.disk_bytes);
   self.set_software(config.software);
+  self.set_is_guest(config.is_guest);
   return self;
 }
 
@@ -181,10 +183,14 @@ class Server {
                       .scratch_folder = scratch_folder(config_.dir),
                       .snapshot_folder = config_.snapshot_dir,
                       .digests_folder = digests_folder(config_.dir),
+                      .series_folder = series_folder(config_.dir),
                       .disk_quota = &quota_,
                       .seed = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>()};
     query.copy_slice = [this](auto&&... arguments) { node_->copy_slice(arguments...); };
     query.signed_alerts = [this] { return credentials_.access().alerts(); };
+    query.is_revoked_token = [this](const std::string& name) {
+      return credentials_.access().is_revoked(pb::AccessRecord::TOKEN, name);
+    };
     // The run may fill most of an owner's limit, but seldom most of a machine. If it does, the account allows less.
     query.memory_bytes = config_.memory_bytes > 0
                              ? config_.memory_bytes / kQueryShareOfLimit
@@ -227,6 +233,7 @@ class Server {
       return is_signed_by_server(signer.credential(), text, signature);
     };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
+    node.on_appended_config = [this](const pb::ClusterConfig& config) { credentials_.access().add_notes(config); };
     node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
     node.on_plan = std::bind_front(&OwnerLog::add, &owner_log_);
     node.on_event = [this](const char* event) { metrics_.count_event(event); };
@@ -304,6 +311,7 @@ class Server {
                             .open_links = network_.open_links(),
                             .bytes_written = disk_.bytes_written(),
                             .bytes_stored = store_.bytes_stored(),
+                            .bytes_cached = disk_.cached_bytes(),
                             .copies_lost = store_.losses(),
                             .disk_limit_bytes = config_.disk_bytes,
                             .signed_alerts = credentials_.access().alerts().size(),
@@ -336,7 +344,8 @@ class Server {
   void begin_leaving() {
     if (std::exchange(leaving_, true)) exit(EXIT_SUCCESS, "told again to stop");
     spdlog::info("handing this server's work over");
-    loop_.after(kLongestHandover, [this] { exit(EXIT_SUCCESS, "the handover took too long"); });
+    loop_.after(config_.is_guest ? kLongestHandoverOfAGuest : kLongestHandover,
+                [this] { exit(EXIT_SUCCESS, "the handover took too long"); });
     ask_to_leave();
   }
 
@@ -392,6 +401,18 @@ std::string describe_reserved_host(const std::string& host) {
       "another lab uses {}, so HTTPS clients will refuse this server there: ask for an invitation with --hosts", host);
 }
 
+void check_fitness_as_guest(const ServerConfig& config) {
+  if (!config.is_guest) return;
+  if (is_in_memory(config.dir)) {
+    throw InputError("{} is in memory, and a step needs two copies on real disks: choose another --dir",
+                     config.dir.string());
+  }
+  const pb::Invitation invitation = config.invitation_in_force();
+  if (std::ranges::count(invitation.seeds(), config.name, &Seed::name) > 0) {
+    throw InputError("{} is one of the pool's seeds, so it cannot be a guest", config.name);
+  }
+}
+
 std::vector<std::string> ServerConfig::hosts() const {
   std::set<std::string> found = {address.host};
   const size_t start = url.find("//") + 2;
@@ -421,6 +442,7 @@ uint64_t ServerConfig::pool() const try {
 void serve(const ServerConfig& config) {
   tune_process(config.threads);
   refuse_foreign_folder(config.dir, config.pool());
+  check_fitness_as_guest(config);
   // On an old CPU they take seconds, for which a server that had links would be silent.
   run_serially([] { known_answers(); });
   const bool has_just_founded = config.found && found(config);

@@ -10,12 +10,12 @@
 // A round that follows a right forecast is complete. Otherwise all workers learn from it where every particle is, and
 // their second round cannot fail. So a wrong forecast costs time, and never changes a result.
 //
-// With hole substeps, a drift needs all black holes. Each worker follows them from step to step. If some worker is new,
-// a round that only tells where they are comes first: census --> forward --> await_top --> drift.
+// With hole substeps, `drift` and `kick` each begin with the rounds that find the black holes' paths (hole_rounds.h).
 #pragma once
 
 #include <optional>
 
+#include "run/hole_rounds.h"
 #include "run/job.h"
 #include "run/migrant_exchange.h"
 #include "run/summary_exchange.h"
@@ -25,12 +25,11 @@ namespace driftwell {
 class StepTask {
  public:
   enum class Stage {
-    census,     // Publishes its black holes.
     drift,      // Drifts half a step, and sends the particles that have left its slices.
     migrate,    // Waits for the migrants of the servers near it, and takes them in.
     build,      // Builds its part of the tree, and sends the summaries to its group.
     forward,    // Waits for its group's summaries, and passes them on to the other groups.
-    await_top,  // Waits for the summaries of the other groups.
+    await_top,  // Waits for the summaries of the other groups. In both, it exchanges cells with those that wait too.
     walk,       // Computes the forces, fetching cells from other workers and serving its own.
     kick,       // Kicks, drifts the second half, and makes the records.
     done,
@@ -46,6 +45,7 @@ class StepTask {
   std::optional<Job> build_early();
 
   Stage stage() const { return stage_; }
+  bool awaits_summaries() const { return stage_ == Stage::forward || stage_ == Stage::await_top; }
   // The phase to charge while it has no job.
   const char* awaited() const;
   double cost_so_far() const { return cost_; }
@@ -63,7 +63,8 @@ class StepTask {
 
  private:
   bool needs_census() const;
-  Job take_census();
+  std::optional<Job> find_paths_and_drift();
+  std::optional<Job> find_paths_and_kick();
   Job drift();
   void send_migrants(Departures departures, std::optional<Forecast> forecast);
   std::optional<Job> await_forecast();
@@ -72,6 +73,7 @@ class StepTask {
   void publish(std::optional<TreeSummary> tree);
   std::optional<Job> forward();
   std::optional<Job> await_top();
+  std::optional<Job> exchange_cells_early();
   std::optional<Job> walk();
   Job kick();
 
@@ -85,15 +87,15 @@ class StepTask {
   Round round_;
   std::optional<Round> finished_round_;
   bool is_repeat_ = false;
-  std::optional<Bytes> own_black_holes_;      // During a census.
-  std::optional<std::vector<Bytes>> census_;  // Its result, until the drift has it.
-  std::optional<Departures> unsent_;          // Until the forecast has come.
+  std::optional<HoleRounds> hole_rounds_;
+  std::optional<Departures> unsent_;  // Until the forecast has come.
   std::optional<Forecast> forecast_;
   std::optional<MigrantExchange> migrants_;
   std::optional<SummaryExchange> summaries_;
-  std::vector<uint64_t> counts_;  // Of the particles in each owned slice.
-  std::optional<TopOfTree> top_;  // Until the force pass has it.
-  bool pass_has_work_ = false;    // It can go on without a further message.
+  std::vector<uint64_t> counts_;     // Of the particles in each owned slice.
+  std::optional<TopOfTree> top_;     // Until the force pass has it.
+  bool pass_has_work_ = false;       // It can go on without a further message.
+  bool has_published_tree_ = false;  // In this round.
   bool is_planted_ = false;
   enum class EarlyBuild { not_begun, under_way, done } early_build_ = EarlyBuild::not_begun;
   double pass_cost_ = 0;

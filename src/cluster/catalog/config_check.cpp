@@ -13,6 +13,7 @@
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/catalog/submitters.h"
+#include "cluster/consensus/quorum.h"
 #include "cluster/consensus/revocations.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
@@ -501,7 +502,7 @@ class Rules {
   // A member that is joining or leaving counts in only one of the two majorities, so that is as good as removing it.
   static bool goes_on(const pb::MemberEntry& old, const pb::MemberEntry& member) {
     return member.server().name() == old.server().name() && member.server().lab() == old.server().lab() &&
-           (member.state() == pb::MemberEntry::ENROLLED || member.state() == old.state());
+           has_vote(member) && (member.state() == pb::MemberEntry::ENROLLED || member.state() == old.state());
   }
 
   bool may_go(const pb::MemberEntry& old, const Config& next, const AccessRecords& records) const {
@@ -513,7 +514,7 @@ class Rules {
       const pb::AccessRecord* old_record = find_in(old_records_, key);
       return record && (record->revoked() || !old_record || record->serial() > old_record->serial());
     };
-    return old.state() == pb::MemberEntry::LEAVING || (removal && is_new_removal(name, *removal)) ||
+    return !has_vote(old) || old.state() == pb::MemberEntry::LEAVING || (removal && is_new_removal(name, *removal)) ||
            std::ranges::any_of(record_keys_of(old.server()), revokes_it);
   }
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/catalog/replays.h"
 #include "cluster/catalog/view.h"
+#include "cluster/consensus/quorum.h"
 #include "cluster/retention/disk_budget.h"
 #include "cluster/retention/storage_params.h"
 
@@ -49,6 +51,9 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   const History& history = history_of(inputs.histories, run.id());
   const Step newest = newest_or_first(run, history);
 
+  if (run.replay().has_first_frame()) {
+    return window.set_first(std::min(newest, step_in_replay(run, {run.replay().first_frame()})).value);
+  }
   if (run.has_replay()) return window.set_first(newest.value);  // No client can ask for its earlier steps.
   const bool had_notice = window.notice_ms() > 0;
   if (had_notice && (is_active ? !has_room : window.first() < newest.value)) {
@@ -181,7 +186,7 @@ void drop_kept_steps_for_room(pb::Retention& retention, const RetentionInputs& i
 Hold::Allowance next_allowance(Hold::Allowance last, uint64_t steps_that_fit, uint64_t kept,
                                const RetentionInputs& inputs) {
   const bool fits = kept <= steps_that_fit;
-  const bool have_left_for_good = std::cmp_less(inputs.config.members_size(), last.servers());
+  const bool have_left_for_good = count_voting(inputs.config) < last.servers();
   if (inputs.disks.servers < last.servers() && !(fits && have_left_for_good)) {
     if (fits) {
       last.clear_fewer_since_ms();
