@@ -46,3 +46,17 @@ A ceiling of 2.1 times the mean count cost 0.5%, and one of 1.9 cost 2.6%, where
 Throttled servers were busy for a tenth less than the others, but evening that out gained nothing in the rescaled times.
 A new leader that trusts a rougher balance gained 0.7% on days with several new leaders, but was slow to make a run's first move, so we left it out.
 It now trusts a plan that has many loans instead. That gained as much, and cut the moved particles from 0.17 to 0.05% a step.
+
+## The next day
+
+A day of 871c7251 on 80 machines had all of the above but the new limit on disks and the new leader's trust. It had no epoch without a fault at its start, and the largest server peaked at 3.2 GB, against 3.7.
+Hops fell from 0.73 to 0.10 ideal steps, together with a tree that is begun earlier. But its second half had gaps of 32, 22, 18 and 16 s.
+
+| What we found | What we changed |
+|---|---|
+| One server sent a record of 105 MB at every opening. Matter had flowed into one slice, apparently, until it had three million particles. Slices were split only every 48 steps, and never while lent | A slice of over three times the mean size sheds a piece in every step, and the pieces of a loan stay lent |
+| Three moves of 90 to 170 million migrations cost about 90 s. One took a single step of 22 s, since one very late server raises everyone's budget | A pool of 32 or more whose noise is over 0.12 is *turbulent*. There a large move must be the best choice in eight plans in a row, its budget is fixed, and each new epoch shortens the time in which it must pay |
+| Leading took a third of a core late in the day. Three leaders stepped down for being slow, and two of their successors made those moves | A working leader steps down only with under a third of a core, or after eight low probes in a row |
+| Twice, a fault in another lab had the busy leader's own lab left out. Once, a power loss took the server's lab with it | A silence elsewhere is never the occasion to blame the leader's lab. One server's silence is held against its lab only while others there stall too |
+
+These four changes have unit tests, but no gain of theirs has been measured. We first suspected the repair copies and cold loads, but the longest load of those openings took 2 s.
