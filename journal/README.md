@@ -13,6 +13,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md): a reserve, a window that shrinks, and kept steps that thin out evenly.
+- [Slots and leases in place of a forecast](slots-and-leases.md): fixed room for promises, and the measured rest for visitors.
 - [Ranks on disk](ranks-on-disk.md): readers get only the room that the run will not need, and a pin is confirmed by its copies.
 - [Slow disks](slow-disks.md): each server measures its own, the plan gives it less, and commits do not wait for its sync.
 - [Choosing a run](choosing-a-run.md): names for people, IDs for programs, and what a command means without either.
@@ -123,6 +124,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
 - [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
+- [What researchers cost a server](what-researchers-cost.md): why steps were made readable again and again, cache files, and faster sorts and scans.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
@@ -196,6 +198,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A barred server that was removed came back unbarred](bug-removal-lifts-a-bar.md)
 - [A branch did not notice that it had lost a snapshot](bug-branch-inherits-the-start-of-a-period.md)
 - [A branch of a deleted branch at the same step was never restored](bug-branch-of-a-deleted-branch-stayed-lost.md)
+- [No branch or replay began while the only server of the second machine was leaving](bug-branch-waits-for-a-leaving-server.md)
 - [A branch that waited for its turn kept `revoke` from comparing histories](bug-revoke-and-a-waiting-branch.md)
 - [A branch that waited for its turn refused steps that it shares with its parent](bug-waiting-branch-refuses-its-past.md)
 - [A branch waited a minute for a restoration of twenty steps](bug-branch-waits-behind-other-restorations.md)

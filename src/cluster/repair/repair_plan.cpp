@@ -79,6 +79,7 @@ class RepairPlanner {
     if (safest) {
       for (const auto& [id, slice] : *safest) complete &= review(slice, wanted, true);
       plan_.copies[step] = copies_of(*safest);
+      if (is_on_two_machines(*safest)) plan_.on_two_machines.insert(step);
       if (!plan_.being_copied.contains(step) && !being_checked_.contains(step)) plan_.settled.insert(step);
       for (const RunStep& branch : wanted.branches) order_branch(*safest, branch);
     } else {
@@ -132,6 +133,21 @@ class RepairPlanner {
     size_t copies = available_.machines.size();
     for (const auto& entry : version) copies = std::min(copies, spread_of(entry.second.holders).machines.size());
     return copies;
+  }
+
+  // As for a run's new steps, a leaving server stands in while those that stay share one machine.
+  bool takes_new_steps(ServerId server) const {
+    return !inventory_.at(server).leaving || available_.machines.size() < 2;
+  }
+
+  bool is_on_two_machines(const HeldSlices& version) const {
+    return std::ranges::all_of(version, [&](const auto& entry) {
+      std::set<std::string_view> machines;
+      for (const ServerId holder : entry.second.holders) {
+        if (takes_new_steps(holder)) machines.insert(inventory_.at(holder).machine);
+      }
+      return machines.size() >= 2;
+    });
   }
 
   pb::RepairOrders::Order& add_order(std::pair<size_t, Rank> urgency, ServerId server, const SliceInfo& info) {
@@ -200,13 +216,13 @@ class RepairPlanner {
     const ServerId source = sources.front();
     const bool lacks_a_lab = spread.labs.size() < labs;
     const bool is_served = wanted.rank == Rank::served;
-    ServerId target = lacks_a_lab && is_served ? choose_target(slice, source, spread, true, kRoomyShare) : 0;
+    ServerId target = lacks_a_lab && is_served ? choose_target(slice, source, spread, true, kTightShare) : 0;
     if (target == 0 && lacks_a_lab) target = choose_target(slice, source, spread, true);
     if (target == 0 && too_few) target = choose_target(slice, source, spread, false);
     const RunStep step{slice.info.version.run, slice.info.version.step};
     const bool has_a_copy = !spread.machines.empty();
     const bool can_wait = awaits_returns_ && has_a_copy && !wanted.is_awaited;
-    const bool is_copied = target != 0 && may_copy && !can_wait;
+    const bool is_copied = target != 0 && may_copy && !can_wait && !wanted.is_put_off;
     plan_.puts_copies_off |= target != 0 && may_copy && can_wait;
     if (is_copied) {
       order_fetch(urgency, slice, sources, target);
@@ -231,7 +247,7 @@ class RepairPlanner {
       if (inventory_.at(fullest).used_share > kTightShare && rest.machines.size() >= wanted.copies &&
           rest.labs.size() >= labs) {
         add_order({}, fullest, slice.info).set_drop(true);
-      } else if (is_served && may_copy && inventory_.at(fullest).used_share > kSheddingShare &&
+      } else if (is_served && may_copy && inventory_.at(fullest).used_share > kReadersShare &&
                  could_drop(slice.info, fullest)) {
         movable_[fullest].push_back(slice);
       }
@@ -254,7 +270,7 @@ class RepairPlanner {
     for (auto slice = slices.rbegin(); slice != slices.rend() && moves < kMovesOfAnInventory; ++slice) {
       const std::vector<ServerId> sources = sources_of(*slice);
       const ServerId target =
-          choose_target(*slice, sources.front(), spread_of(slice->holders, from), true, kRoomyShare);
+          choose_target(*slice, sources.front(), spread_of(slice->holders, from), true, kTightShare);
       if (target == 0 || inventory_.at(target).is_slow) continue;
       order_fetch({SIZE_MAX, Rank::served}, *slice, sources, target);
       ++moves;
@@ -279,7 +295,7 @@ class RepairPlanner {
     for (const auto& [id, slice] : source) {
       const auto made = versions_.find(version_of_copy(slice.info.version, branch.first, branch.second));
       for (const ServerId holder : slice.holders) {
-        if (inventory_.at(holder).leaving) continue;
+        if (!takes_new_steps(holder)) continue;
         if (made != versions_.end() && made->second.holders.contains({id, holder})) continue;
         pb::RepairOrders::Order& order = add_order({1, Rank::recovery}, holder, slice.info);
         order.set_branch_run(branch.first);
