@@ -63,7 +63,7 @@ class Churn:
         self.labs.servers[name].start(group=self.machines[name].group_id)
 
     def exchange(self, kind, path, body=None):
-        name = random.choice(self.names)
+        name = random.choice(list(self.labs.servers))  # A guest may not have been started yet.
         line = {"kind": kind, "server": name, "path": path, "sent": time.time(), "status": 0}
         with contextlib.suppress(OSError, http.client.HTTPException):
             answer = ask(self.labs.servers[name].url + path, self.labs.token, body, 25 if kind == "pin" else 5)
