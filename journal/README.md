@@ -286,6 +286,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A resume on fewer servers deleted the only copies of old digests](bug-digests-lost-with-surplus-folders.md)
 - [A resumed `cp -al` copy overwrote the original's receipts of snapshots](bug-linked-copy-spoiled-receipts.md)
 - [A returning server waited for commits that were not coming](bug-piece-awaited-in-vain.md)
+- [A server with an old configuration kept the pool from electing a leader](bug-stale-relay-drops-answers.md)
 - [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revocation dropped kept steps of an earlier schedule](bug-revocation-drops-kept-steps.md)
 - [A revocation ended confirmed pins in a pool that had very many](bug-too-many-pins.md)

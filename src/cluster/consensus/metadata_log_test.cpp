@@ -3,10 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "cluster/consensus/disputes.h"
+#include "cluster/consensus/polls.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/consensus/test_environment.h"
 #include "env/memory_disk.h"
 #include "net/test_pool.h"
+#include "store/wire.h"
 
 namespace driftwell {
 namespace {
@@ -70,6 +72,49 @@ TEST(MetadataLog, ThatHasForgottenItsHistoriesLendsItsEpochToNoOtherHistory) {
   log.save([] {});
   pool.run(3s);
   EXPECT_EQ(digest_after_poll(MetadataLog(context, rules, {})), kShownDigest) << "after a restart";
+}
+
+// Only the second revision of the configuration lets the run take steps.
+struct RulesOfAnExtendedRun final : NoRules {
+  std::string doubt_about(const KnownHistory&, const Config& accepted, const Config*, const Commits& commits,
+                          Signatures&) const override {
+    return accepted.revision() < 2 && !commits.empty() ? "a step lies beyond the last step" : "";
+  }
+};
+
+TEST(MetadataLog, ThatIsBehindAPollsOriginLosesNoAnswersOfThatPoll) {
+  net::TestPool pool{{2}};
+  SlowExecutor executor{pool};
+  NoSignatures signatures;
+  const RulesOfAnExtendedRun rules;
+  MemoryDisk disk, old_disk;
+  Store store{disk, {}}, old_store{old_disk, {}};
+  const auto extended = std::make_shared<pb::ClusterConfig>();
+  extended->set_revision(2);
+  MetadataLog::write_state(disk, {Epoch{}, extended});
+  Context context{{pool, executor, pool[1], disk, store, signatures}, {}};
+  Context old_context{{pool, executor, pool[2], old_disk, old_store, signatures}, {}};
+  MetadataLog log(context, rules, {}), old_log(old_context, rules, {});
+  const auto answer = [](const auto&, const auto&, const Polls::Reply& reply) {
+    pb::Answers answers = answer_with(6, kShownDigest);
+    answers.add_servers();
+    reply(answers);
+  };
+  Polls origin(context, log, answer), relay(old_context, old_log, answer);
+
+  pb::Poll::Question question;
+  question.set_config_revision(2);
+  int answered = 0;
+  // The stale server merges both answers, as it does when it relays the origin's question.
+  pool[2]
+      .tree
+      .run(pb::METHOD_POLL, question.SerializeAsString(), {{1, {}}, {2, {}}}, {.call = {.timeout = 2s}},
+           [&](const net::TreeResult& result) {
+             answered = result.answer ? parse<pb::Answers>(*result.answer).servers_size() : 0;
+           })
+      .detach();
+  pool.run(3s);
+  EXPECT_EQ(answered, 2);
 }
 
 struct RulesThatNoteTheAge final : NoRules {

@@ -43,14 +43,16 @@ bool have_all_missed_the_trust(const pb::Answers& answers, const pb::ClusterConf
 
 // A malformed part is dropped, as if its servers had not answered. A forged configuration goes before the parts are
 // merged, or it would hide the true ones.
-pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts) {
+pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts, bool is_behind) {
   pb::Answers merged;
   for (const SharedBytes& part : parts) {
     try {
       if (!part) continue;
       pb::Answers answers = read_answers(*part);
       if (answers.has_config()) drop_forged_config(answers);
-      std::string doubt = metadata_.doubt_about(&answers.config(), answers.commits());
+      // No answer brings the origin's own configuration, which may allow these commits. The origin checks them.
+      std::string doubt =
+          is_behind && !answers.has_config() ? "" : metadata_.doubt_about(&answers.config(), answers.commits());
       // Commits that the operator has given up may lie beyond all that the pool has been allowed since.
       if (!doubt.empty() && have_all_missed_the_trust(answers, *metadata_.config())) {
         answers.clear_commits();
@@ -88,8 +90,12 @@ void Polls::drop_forged_config(pb::Answers& answers) {
 
 Polls::Polls(Context& context, MetadataLog& metadata, Responder responder)
     : context_(context), metadata_(metadata), responder_(std::move(responder)) {
-  const auto merge = [this](const net::TreeTask&, const std::vector<SharedBytes>& parts, const net::Responder& merged) {
-    merged.respond(share(merge_all(parts).SerializeAsString()));
+  const auto merge = [this](const net::TreeTask& task, const std::vector<SharedBytes>& parts,
+                            const net::Responder& merged) {
+    const auto question = parse<pb::Poll::Question>(*task.question);
+    const bool is_behind =
+        config_version(*metadata_.config()) < ConfigVersion(question.config_epoch(), question.config_revision());
+    merged.respond(share(merge_all(parts, is_behind).SerializeAsString()));
   };
   context_.net.tree.serve(pb::METHOD_POLL, {std::bind_front(&Polls::answer, this), merge});
 }

@@ -53,7 +53,8 @@ class Polls {
   };
 
   void answer(const net::TreeTask& task, const net::Responder& responder);
-  pb::Answers merge_all(const std::vector<SharedBytes>& parts);
+  // `is_behind` says that the poll's origin has a newer configuration than this server.
+  pb::Answers merge_all(const std::vector<SharedBytes>& parts, bool is_behind = false);
   void drop_forged_config(pb::Answers& answers);
 
   Context& context_;
