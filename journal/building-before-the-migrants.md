@@ -19,7 +19,7 @@ since a slice still takes its arrivals in a fixed order. So neither a force nor 
 **The cost.** The buckets that gain a particle are built twice, in time that would otherwise be idle or go to queries. Their first copies keep their memory until the tree is freed.
 
 **Measured.** On 80 one-core machines without researchers, we switched it on and off from step to step. Over 86 steps of 2.10 s it gained 0.11 ± 0.05 s, and cost a server 0.044 s of CPU time.
-About a third of that cost was a loop that compared each slot with every place of insertion. A table has since replaced it.
+About a third of that cost was a loop that compared each slot with every place of insertion. With a table in its place, a second such trial of 94 steps gained 0.16 ± 0.04 s of 2.16 s, and cost 0.022 s.
 
 ## Exchanging cells before the top
 
@@ -29,6 +29,9 @@ Walking the buckets at the edge first, in three different orders, changed nothin
 
 So a server now sends its first requests as soon as its own tree is built. It describes its new buckets in the field of the last step's top, and each peer answers from the nodes that it has just published.
 The true top then shows what is missing. This moves about half of a step's bytes, with their coding, into the wait for the slowest server. On 20 local servers it sent 2% more bytes of cells.
+
+In that second trial it shortened the time after the top by 0.125 s, but delayed the top by 0.056 s. **The net gain was 0.07 ± 0.06 s,** which is likely but not sure.
+The mean server's walk lost 0.19 s of work. Its wait for cells grew by 0.06 s, where we had expected it to vanish. We take that to be the wait for the last servers' replies, which a server's own answering used to hide.
 
 **Nuclei.** A few leaves in each nucleus walk the whole tree alone. On the 80 machines, the busiest server sent 240 requests a step, and the mean one 41.
 The finest such leaf of each bucket now counts as a target in the next step, and its bucket is walked first. With moving particles on 70 servers, `force_bench` gave the busiest 100 to 150 messages.

@@ -3,7 +3,7 @@
 **The problem.** Every server waits for the slowest in every step. On the working day of 80 one-core machines, that cost 1.71 ideal steps of 7.2 ([the parts of the day](parts-of-the-day.md)).
 The slowest server was the same as in the step before only one time in seven, so no balancer can remove this loss.
 
-**What we built** is in [the guide](../docs/protocol.md#hedged-walks). It rests on [hot slices](hot-slices.md). A prototype had made steps 27 to 30% shorter on six local servers, of which one ran at 0.4 of its speed.
+**What we built** is in [the guide](../docs/protocol.md#hedged-walks). It rests on [hot slices](hot-slices.md). A *guest*, in this entry, is the helper's copy of a slice, and not a lent server. A prototype had made steps 27 to 30% shorter on six local servers, of which one ran at 0.4 of its speed.
 
 ## Choices
 
@@ -61,7 +61,7 @@ A megabyte costs those machines about 12 ms. The same split of the day, in which
 and a half-speed server that took a fast server's large slice often ended last. Hedging's time was also missing from `slowest_busy_s`, so that day's parts show it as hops.
 
 So an owner must now be late by three quarters of a step, a helper takes on at most 0.4 of that lateness, and it gives its guest up if it slows. A guest's assumed cost rose by a fifth.
-**Switched on and off on 80 real machines, these rules changed a calm step of 2.10 s by −0.02 ± 0.05 s.** They cost the mean server 0.06 s and 0.7 MB. We keep them for the days with bursts of queries,
+**Switched on and off on 80 real machines, these rules changed a calm step of 2.10 s by −0.02 ± 0.05 s, and by −0.03 ± 0.04 s in a second trial.** They cost the mean server 0.06 s and 0.7 MB. We keep them for the days with bursts of queries,
 on which they have been timed only in virtual time. That was once for each cell, and with a newer balancer than above. That model had favoured the first rules too, so it is too hopeful.
 
 | 40 servers | Without hedging, s | With it, s | Requests, and slices delivered |

@@ -19,10 +19,10 @@ Each tick also asked the kernel three or four times for the state of each link. 
 
 ## Measured
 
-On 80 such machines without researchers, we switched the first two rows on and off every four steps. **Over 86 steps of 2.10 s they gained 0.12 ± 0.05 s.**
-The mean server was busy for 0.041 ± 0.010 s less. So a small message costs about 0.6 ms, with both its ends and its acknowledgement.
+On 80 such machines without researchers, we switched the first two rows on and off every four steps. **They gained 0.12 ± 0.05 s of a step of 2.10 s in one trial, and 0.03 ± 0.04 s in a second,** each of about 90 steps.
+The mean server was busy for 0.041 and 0.027 s less, each ± 0.010. So a small message costs about 0.5 ms, with both its ends and its acknowledgement.
 
-| What the mean server sent in a step | Messages before | After | kB |
+| What the mean server sent in a step of the first trial | Messages before | After | kB |
 |---|---|---|---|
 | Requests for cells, replies and borders | 85 | 85 | 4,830 |
 | Records, and the messages that ask for them | About 15 | The same | 6,000 |
