@@ -58,7 +58,7 @@ void print_spread(const SimulatedPass& pass) {
 }
 
 // One slice of each server. `recall` lets a finished pass delegate.
-void print_guests(const Physics& physics, const Decomposition& decomposition, const SimulatedPass& pass) {
+void print_hedged_walks(const Physics& physics, const Decomposition& decomposition, const SimulatedPass& pass) {
   Gravity gravity(physics);
   double rounds = 0, brief_bytes = 0, owners_bytes = 0, others_bytes = 0;
   for (ServerId owner = 1; owner <= pass.servers().size(); ++owner) {
@@ -67,23 +67,26 @@ void print_guests(const Physics& physics, const Decomposition& decomposition, co
     server.pass->recall(i);
     const Bytes brief = server.pass->delegate(i, owner);
     brief_bytes += static_cast<double>(brief.size());
-    const auto guest = gravity.begin_guest(decomposition, {server.ranges[i], &pass.part(server.ranges[i])}, brief);
-    for (std::vector<ForcePass::CellMessage> requests; !guest->finished();) {
-      const ForcePass::Output output = guest->advance();
+    const auto hedged_walk =
+        gravity.begin_hedged_walk(decomposition, {server.ranges[i], &pass.part(server.ranges[i])}, brief);
+    for (std::vector<ForcePass::CellMessage> requests; !hedged_walk->finished();) {
+      const ForcePass::Output output = hedged_walk->advance();
       requests.insert(requests.end(), output.cell_messages.begin(), output.cell_messages.end());
-      if (output.more || guest->finished()) continue;
+      if (output.more || hedged_walk->finished()) continue;
       rounds += 1;
       for (const auto& [to, request] : std::exchange(requests, {})) {
-        Bytes reply = pass.servers()[to - 1].pass->answer_guest(owner, request);
+        Bytes reply = pass.servers()[to - 1].pass->answer_hedged_walk(owner, request);
         (to == owner ? owners_bytes : others_bytes) += static_cast<double>(reply.size());
-        guest->receive_cell_message(to, std::move(reply));
+        hedged_walk->receive_cell_message(to, std::move(reply));
       }
     }
   }
-  const auto guests = static_cast<double>(pass.servers().size());
+  const auto hedged_walks = static_cast<double>(pass.servers().size());
   fmt::print(
-      "A guest: {:.2f} rounds; {:.0f} kB in its brief, {:.0f} kB of cells from its owner, {:.0f} kB from others\n",
-      rounds / guests, brief_bytes / guests / 1e3, owners_bytes / guests / 1e3, others_bytes / guests / 1e3);
+      "A hedged walk: {:.2f} rounds; {:.0f} kB in its brief, {:.0f} kB of cells from its owner, {:.0f} kB from "
+      "others\n",
+      rounds / hedged_walks, brief_bytes / hedged_walks / 1e3, owners_bytes / hedged_walks / 1e3,
+      others_bytes / hedged_walks / 1e3);
 }
 
 }  // namespace
@@ -108,6 +111,6 @@ int main(int argc, char** argv) {
     pass.run({});
     fmt::print("With a weight of {}, ", weight);
     print_spread(pass);
-    if (weight == weights.front()) print_guests(initial.physics, decomposition, pass);
+    if (weight == weights.front()) print_hedged_walks(initial.physics, decomposition, pass);
   }
 }

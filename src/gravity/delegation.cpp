@@ -37,7 +37,7 @@ std::vector<Summary> Brief::branch_nodes(const Rules& rules, std::span<const Sum
   };
   if (end_branch_node > all.size() || first_branch_node + own.size() != end_branch_node ||
       !std::equal(own.begin(), own.end(), all.begin() + first_branch_node, is_alike)) {
-    throw DataError("a guest has built other buckets than their owner");
+    throw DataError("a hedged walk has built other buckets than their owner");
   }
   for (size_t i = 0; i < own.size(); ++i) all[first_branch_node + i].cell = own[i].cell;
   return all;
@@ -108,7 +108,7 @@ void Delegations::add_edge(size_t i, const Buckets::Bucket& bucket, BorderMessag
     edges.ghosts.push_back({from.id[place.index], from.type[place.index], from.mass[place.index], place.position()});
   }
   for (const Particle& ghost : bucket.ghosts) edges.ghosts.push_back(ghost);
-  // Even with no ghosts, the guest cannot know that its key runs form one bucket.
+  // Even with no ghosts, the hedged walk cannot know that its key runs form one bucket.
   edges.claims.push_back({bucket.own.name, bucket.summary->count});
   edges.ghost_runs.push_back({bucket.own.name, edges.ghosts.size() - before});
 }
@@ -140,12 +140,12 @@ void Delegations::settle(size_t i, ByteView costs) {
   Range& range = ranges_.at(i);
   DW_CHECK(range.is_delegated);
   ByteReader in(costs);
-  std::vector<double> guests_costs(range.end - range.first);
-  for (double& cost : guests_costs) {
+  std::vector<double> hedged_walks_costs(range.end - range.first);
+  for (double& cost : hedged_walks_costs) {
     cost = in.get<double>();
-    if (!(cost >= 0 && cost < kMaxBucketCost)) throw DataError("a guest has sent a cost that cannot be");
+    if (!(cost >= 0 && cost < kMaxBucketCost)) throw DataError("a hedged walk has sent a cost that cannot be");
   }
-  range.guests_costs = std::move(guests_costs);
+  range.hedged_walks_costs = std::move(hedged_walks_costs);
   queue_.set_aside(spared_buckets(i));
   std::erase(awaited_, i);
 }
@@ -153,11 +153,11 @@ void Delegations::settle(size_t i, ByteView costs) {
 void Delegations::recall(size_t i) {
   queue_.take_up(spared_buckets(i));
   ranges_[i].is_delegated = false;
-  ranges_[i].guests_costs.clear();
+  ranges_[i].hedged_walks_costs.clear();
   std::erase(awaited_, i);
 }
 
-void Delegations::race_last_guest() {
+void Delegations::race_last_hedged_walk() {
   for (; !queue_.has_work() && !awaited_.empty(); awaited_.pop_back()) queue_.take_up(spared_buckets(awaited_.back()));
 }
 
@@ -171,7 +171,7 @@ std::vector<uint32_t> Delegations::witnesses(size_t i) const {
 
 std::vector<double> Delegations::bucket_costs() const {
   std::vector<double> costs(queue_.bucket_costs().begin(), queue_.bucket_costs().end());
-  for (const Range& range : ranges_) std::ranges::copy(range.guests_costs, costs.begin() + range.first);
+  for (const Range& range : ranges_) std::ranges::copy(range.hedged_walks_costs, costs.begin() + range.first);
   return costs;
 }
 

@@ -1,4 +1,4 @@
-// The owner's side of hedged walks within one pass: which of its buckets wait while guests walk them on other servers.
+// The owner's side of hedged walks within one pass: which of its buckets wait while other servers walk them.
 #pragma once
 
 #include <span>
@@ -9,10 +9,10 @@
 
 namespace driftwell::fmm {
 
-// What a guest needs besides the particles of its range.
+// What a hedged walk needs besides the particles of its range.
 struct Brief {
   uint64_t count = 0;  // Of the whole world.
-  // The branch nodes in which the range has particles. The guest builds those itself.
+  // The branch nodes in which the range has particles. The hedged walk builds those itself.
   uint32_t first_branch_node = 0;
   uint32_t end_branch_node = 0;
   BorderMessage edges;  // It claims each bucket that reaches beyond the range, and has their other particles.
@@ -21,7 +21,7 @@ struct Brief {
   Bytes encode() const;
   static Brief decode(ByteView bytes);  // Throws DataError.
 
-  // Those of the whole tree, given the guest's own. Throws DataError unless these are just like the owner's.
+  // Those of the whole tree, given the hedged walk's own. Throws DataError unless these are just like the owner's.
   std::vector<Summary> branch_nodes(const Rules& rules, std::span<const Summary> own) const;
 };
 
@@ -36,8 +36,9 @@ class Delegations {
   void recall(size_t i);
   std::vector<uint32_t> witnesses(size_t i) const;
 
-  // The queue has nothing else to do, so it begins the range whose guest was asked last, if one is still unsettled.
-  void race_last_guest();
+  // The queue has nothing else to do, so it begins the range whose hedged walk was asked last, if one is still
+  // unsettled.
+  void race_last_hedged_walk();
   // Whoever has walked them.
   std::vector<double> bucket_costs() const;
 
@@ -45,9 +46,9 @@ class Delegations {
   struct Range {
     uint32_t first = 0;  // The buckets in which it has particles.
     uint32_t end = 0;
-    uint32_t witness = 0;  // The owner walks this bucket in any case, and the guest does not know which it is.
+    uint32_t witness = 0;  // The owner walks this bucket in any case, and the hedged walk does not know which it is.
     bool is_delegated = false;
-    std::vector<double> guests_costs;  // Once it is settled.
+    std::vector<double> hedged_walks_costs;  // Once it is settled.
   };
 
   bool is_edge(size_t i, uint32_t bucket) const;

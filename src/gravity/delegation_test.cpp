@@ -1,4 +1,4 @@
-// A guest gives the forces that the owner of its range would, and the owner can do without it.
+// A hedged walk gives the forces that the owner of its range would, and the owner can do without it.
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -17,7 +17,7 @@ class Owners {
         parts_(decomposition.owners.size()),
         expected_(parts_.size()),
         places_(parts_.size()),
-        guests_gravity_(physics) {
+        hedged_walks_gravity_(physics) {
     const std::vector<Force> forces = compute_forces(physics, particles);
     for (const Cuts::Stray& stray : decomposition.cuts.strays(particles, parts_.size())) {
       parts_[stray.range].push_back(particles.get(stray.index));
@@ -54,14 +54,15 @@ class Owners {
     }
   }
 
-  std::unique_ptr<ForcePass> walk_as_guest(size_t range, const Particles& particles, ByteView brief) {
-    std::unique_ptr<ForcePass> guest = guests_gravity_.begin_guest(*decomposition_, {range, &particles}, brief);
-    while (!guest->finished()) {
-      for (const auto& request : guest->advance().cell_messages) {
-        guest->receive_cell_message(request.to, passes_.at(request.to)->answer_guest(range, request.bytes));
+  std::unique_ptr<ForcePass> walk_as_hedged_walk(size_t range, const Particles& particles, ByteView brief) {
+    std::unique_ptr<ForcePass> hedged_walk =
+        hedged_walks_gravity_.begin_hedged_walk(*decomposition_, {range, &particles}, brief);
+    while (!hedged_walk->finished()) {
+      for (const auto& request : hedged_walk->advance().cell_messages) {
+        hedged_walk->receive_cell_message(request.to, passes_.at(request.to)->answer_hedged_walk(range, request.bytes));
       }
     }
-    return guest;
+    return hedged_walk;
   }
 
   ForcePass& pass(size_t range) { return *passes_.at(decomposition_->owners[range]); }
@@ -74,7 +75,7 @@ class Owners {
   std::vector<Particles> parts_;
   std::vector<std::vector<Force>> expected_;
   std::vector<size_t> places_;  // Of each range among those of its owner.
-  Gravity guests_gravity_;
+  Gravity hedged_walks_gravity_;
   std::deque<Gravity> gravities_;
   std::map<ServerId, std::unique_ptr<ForcePass>> passes_;
 };
@@ -88,10 +89,10 @@ void expect_same_bits(const Physics& physics, const Particles& particles, size_t
     if (owners.part(range).empty()) continue;
     delegated.push_back(range);
     const Bytes brief = owners.pass(range).delegate(owners.place(range), seed + range);
-    const auto guest = owners.walk_as_guest(range, owners.part(range), brief);
-    ASSERT_TRUE(same_bits(guest->forces(0), owners.expected(range))) << range;
-    EXPECT_TRUE(audit(physics, guest->audit_sample(0.1, seed)));
-    if (range % 3 < 2) owners.pass(range).settle(owners.place(range), guest->guests_costs());
+    const auto hedged_walk = owners.walk_as_hedged_walk(range, owners.part(range), brief);
+    ASSERT_TRUE(same_bits(hedged_walk->forces(0), owners.expected(range))) << range;
+    EXPECT_TRUE(audit(physics, hedged_walk->audit_sample(0.1, seed)));
+    if (range % 3 < 2) owners.pass(range).settle(owners.place(range), hedged_walk->hedged_walks_costs());
     if (range % 3 == 1) owners.pass(range).recall(owners.place(range));
   }
   owners.advance_until(ForcePass::Stage::finished);
@@ -110,14 +111,14 @@ void expect_same_bits(const Physics& physics, const Particles& particles, size_t
   }
 }
 
-TEST(Guest, GivesTheSameBitsForAnyCuts) {
+TEST(HedgedWalk, GivesTheSameBitsForAnyCuts) {
   expect_same_bits(menagerie_physics(), menagerie(100, 1), 30, 4, 1);
   expect_same_bits(menagerie_physics(), menagerie(9000, 2), 20, 3, 2);
   expect_same_bits(menagerie_physics(), menagerie(60'000, 3), 40, 9, 3);
   expect_same_bits(menagerie_physics(), menagerie(200'000, 4), 6, 2, 4);
 }
 
-TEST(Guest, GivesTheSameBitsInEveryPhysicsVersionAndWherePullsCancel) {
+TEST(HedgedWalk, GivesTheSameBitsInEveryPhysicsVersionAndWherePullsCancel) {
   const Particles particles = World(8).shell(15'000, 1, 2000).halo(500, 1e-6, 50).particles;
   for (uint32_t version = kOldestPhysicsVersion; version <= kPhysicsVersion; ++version) {
     SCOPED_TRACE(version);
@@ -128,11 +129,12 @@ TEST(Guest, GivesTheSameBitsInEveryPhysicsVersionAndWherePullsCancel) {
   }
 }
 
-TEST(Guest, SparesTheOwnerItsRangeAndLeavesItsCostsTrue) {
+TEST(HedgedWalk, SparesTheOwnerItsRangeAndLeavesItsCostsTrue) {
   const Particles particles = World(5).halo(150'000, 1, 300).particles;
   const Decomposition whole{Cuts({Key{}}), {1}};
   Owners alone(plain_physics(), particles, whole), helped(plain_physics(), particles, whole);
-  helped.pass(0).settle(0, helped.walk_as_guest(0, helped.part(0), helped.pass(0).delegate(0, 7))->guests_costs());
+  helped.pass(0).settle(
+      0, helped.walk_as_hedged_walk(0, helped.part(0), helped.pass(0).delegate(0, 7))->hedged_walks_costs());
   for (Owners* owners : {&alone, &helped}) owners->advance_until(ForcePass::Stage::finished);
   EXPECT_LT(helped.pass(0).cost_so_far(), alone.pass(0).cost_so_far() / 20);
   EXPECT_DOUBLE_EQ(helped.pass(0).profile(0, 1)[0].cost, alone.pass(0).profile(0, 1)[0].cost);
@@ -142,14 +144,14 @@ TEST(Guest, SparesTheOwnerItsRangeAndLeavesItsCostsTrue) {
   EXPECT_TRUE(same_bits(helped.pass(0).forces(0), helped.expected(0)));
 }
 
-TEST(Guest, RefusesToWalkOtherParticlesThanTheOwners) {
+TEST(HedgedWalk, RefusesToWalkOtherParticlesThanTheOwners) {
   const Particles particles = World(6).halo(20'000, 1, 300).particles;
   Owners owners(plain_physics(), particles, {Cuts({Key{}}), {1}});
   const Bytes brief = owners.pass(0).delegate(0, 1);
   Particles heavier = owners.part(0);
   heavier.mass[0] *= 2;
-  EXPECT_THROW(owners.walk_as_guest(0, heavier, brief), DataError);
-  EXPECT_THROW(owners.walk_as_guest(0, owners.part(0), brief.substr(0, brief.size() / 2)), DataError);
+  EXPECT_THROW(owners.walk_as_hedged_walk(0, heavier, brief), DataError);
+  EXPECT_THROW(owners.walk_as_hedged_walk(0, owners.part(0), brief.substr(0, brief.size() / 2)), DataError);
 }
 
 }  // namespace

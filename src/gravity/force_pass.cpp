@@ -110,11 +110,12 @@ std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const D
                                      std::move(forecasts), memory_->workspace);
 }
 
-std::unique_ptr<ForcePass> Gravity::begin_guest(const Decomposition& decomposition, OwnedRange range, ByteView brief) {
-  const auto with_guest = std::make_shared<Decomposition>(decomposition);
-  with_guest->owners.at(range.range) = fmm::kGuest;
-  if (memory_->hooks) memory_->hooks->on_begin(*with_guest);
-  return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(fmm::kGuest, with_guest, {range}),
+std::unique_ptr<ForcePass> Gravity::begin_hedged_walk(const Decomposition& decomposition, OwnedRange range,
+                                                      ByteView brief) {
+  const auto with_hedged_walk = std::make_shared<Decomposition>(decomposition);
+  with_hedged_walk->owners.at(range.range) = fmm::kHedgedWalk;
+  if (memory_->hooks) memory_->hooks->on_begin(*with_hedged_walk);
+  return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(fmm::kHedgedWalk, with_hedged_walk, {range}),
                                      fmm::Brief::decode(brief), memory_->workspace);
 }
 

@@ -138,7 +138,7 @@ class ForcePass {
   // `share` of it on average, for `audit` on another server. Empty when the draw picks nothing.
   virtual Bytes audit_sample(double share, uint64_t seed) const = 0;
 
-  // ---- Hedged walks. A *guest* is a pass on another server over one of this server's ranges. ----
+  // ---- A *hedged walk* is a pass on another server over one of this server's ranges. ----
 
   struct RangeProgress {
     double count = 0;
@@ -151,19 +151,21 @@ class ForcePass {
   // What has been done here so far.
   virtual Progress progress() const = 0;
 
-  // While walking: leaves the i-th OwnedRange for last, and returns the brief for `Gravity::begin_guest`. That is empty
-  // if the range has no particles, or is delegated already. `seed` chooses the witnesses.
+  // While walking: leaves the i-th OwnedRange for last, and returns the brief for `Gravity::begin_hedged_walk`. That is
+  // empty if the range has no particles, or is delegated already. `seed` chooses the witnesses.
   virtual Bytes delegate(size_t i, uint64_t seed) = 0;
-  // While walking: the guest has finished, with these `guests_costs`. The range's `forces` here will mean nothing.
+  // While walking: the hedged walk has finished, with these `hedged_walks_costs`. The range's `forces` here will mean
+  // nothing.
   virtual void settle(size_t i, ByteView costs) = 0;
   // Undoes both. A pass that has finished in its last `advance` walks on.
   virtual void recall(size_t i) = 0;
   // Once finished, for a settled range: some forces that were computed here all the same.
   virtual std::vector<Witness> witnesses(size_t i) const = 0;
-  // While walking and afterwards: answers a cell message from a guest of any server. Each guest has its own number.
-  virtual Bytes answer_guest(uint64_t guest, ByteView request) = 0;
-  // Of a guest that has finished.
-  virtual Bytes guests_costs() const = 0;
+  // While walking and afterwards: answers a cell message from a hedged walk of any server. Each hedged walk has its own
+  // number.
+  virtual Bytes answer_hedged_walk(uint64_t hedged_walk, ByteView request) = 0;
+  // Of a hedged walk that has finished.
+  virtual Bytes hedged_walks_costs() const = 0;
 };
 
 // Takes a pass to its end on a server that owns the whole curve, with `count` particles.
@@ -184,8 +186,8 @@ class Gravity {
   std::unique_ptr<ForcePass> begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
                                    std::vector<OwnedRange> owned, std::vector<RangeForecast> forecasts);
   // A pass over a range that its owner has delegated, which gives the forces that the owner would get. It needs no
-  // borders and no `receive_top`, and its cell messages are for `ForcePass::answer_guest`. Throws DataError.
-  std::unique_ptr<ForcePass> begin_guest(const Decomposition& decomposition, OwnedRange range, ByteView brief);
+  // borders and no `receive_top`, and its cell messages are for `ForcePass::answer_hedged_walk`. Throws DataError.
+  std::unique_ptr<ForcePass> begin_hedged_walk(const Decomposition& decomposition, OwnedRange range, ByteView brief);
 
  private:
   struct Memory;

@@ -18,8 +18,8 @@ constexpr size_t kParticlesWalkedInTurn = 45'000;
 constexpr size_t kBytesCodedInTurn = 500'000;
 constexpr size_t kLongerTurnsAlone = 32;     // With no cell messages to answer.
 constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe a server to other groups.
-// A guest has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
-constexpr float kToleranceOfAGuest = 0.4F;
+// A hedged walk has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
+constexpr float kToleranceOfAHedgedWalk = 0.4F;
 
 }  // namespace
 
@@ -188,7 +188,7 @@ ForcePass::Output Pass::plant_top_tree() {
   }
   top_ = std::make_shared<TopTree>(branch_nodes);
   if (top_->count() != count_) throw DataError("the tree holds {} particles in place of {}", top_->count(), count_);
-  remote_->foresee(top_, own_branch_nodes, brief_ ? kToleranceOfAGuest : 1);
+  remote_->foresee(top_, own_branch_nodes, brief_ ? kToleranceOfAHedgedWalk : 1);
   // The staged particles are all in leaves by now.
   static_assert(sizeof(Force) == sizeof(Staged));
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());
@@ -213,7 +213,7 @@ ForcePass::Output Pass::walk() {
   if (!a_peer_is_waiting) work_queue_->work(turn(kParticlesWalkedInTurn), *remote_);
   remote_->send_requests(output.cell_messages);
   for (const CellMessage& sent : output.cell_messages) message_bytes_ += sent.bytes.size();
-  delegations_->race_last_guest();
+  delegations_->race_last_hedged_walk();
   output.more = work_queue_->has_work();
   if (work_queue_->finished()) finish();
   return output;
@@ -311,9 +311,9 @@ std::vector<Witness> Pass::witnesses(size_t i) const {
   return witnesses;
 }
 
-Bytes Pass::answer_guest(uint64_t guest, ByteView request) {
-  if (!remote_) throw DataError("a guest has asked a server that has no tree");
-  return remote_->answer_guest(guest, request);
+Bytes Pass::answer_hedged_walk(uint64_t hedged_walk, ByteView request) {
+  if (!remote_) throw DataError("a hedged walk has asked a server that has no tree");
+  return remote_->answer_hedged_walk(hedged_walk, request);
 }
 
 }  // namespace driftwell::fmm

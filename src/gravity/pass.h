@@ -16,7 +16,7 @@ namespace driftwell::fmm {
 class Pass : public ForcePass {
  public:
   Pass(const Rules& rules, Domain domain, std::vector<RangeForecast> forecasts, Workspace& workspace);
-  // A guest.
+  // A hedged walk.
   Pass(const Rules& rules, Domain domain, Brief brief, Workspace& workspace);
 
   bool build_early() override;
@@ -40,8 +40,8 @@ class Pass : public ForcePass {
   void settle(size_t i, ByteView costs) override;
   void recall(size_t i) override;
   std::vector<Witness> witnesses(size_t i) const override;
-  Bytes answer_guest(uint64_t guest, ByteView request) override;
-  Bytes guests_costs() const override { return encode_costs(work_queue_->bucket_costs()); }
+  Bytes answer_hedged_walk(uint64_t hedged_walk, ByteView request) override;
+  Bytes hedged_walks_costs() const override { return encode_costs(work_queue_->bucket_costs()); }
 
  private:
   Output sort();
@@ -61,7 +61,7 @@ class Pass : public ForcePass {
   const Workspace::Lease lease_;
 
   Stage stage_ = Stage::sorting;
-  std::optional<Brief> brief_;  // Of a guest.
+  std::optional<Brief> brief_;  // Of a hedged walk.
   std::vector<Bytes> foreign_summaries_;
   uint64_t count_ = 0;  // Of all servers' particles.
   std::vector<RemoteCells::Received> borders_;

@@ -11,8 +11,8 @@
 
 namespace driftwell::fmm {
 
-// In the decomposition of a guest's pass, this owns the guest's range. No server has this ID.
-constexpr ServerId kGuest = 0;
+// In the decomposition of a hedged walk's pass, this owns the hedged walk's range. No server has this ID.
+constexpr ServerId kHedgedWalk = 0;
 
 // Each pass calls these in this order. A server without particles leaves out the two in the middle.
 class PassHooks {

@@ -32,13 +32,13 @@ constexpr double kShareWalkedBeforeOffers = 0.3;
 // An owner is late if it would end after most of its backups by this share of their step.
 constexpr double kLateness = 0.75;
 // A helper may become later than most by this share of what its owner is. So it is not the last itself if it slows a
-// little. It gives its guest up if it would pass that limit by this share of its step.
+// little. It gives its hedged walk up if it would pass that limit by this share of its step.
 constexpr double kShareOfLatenessPassedOn = 0.4;
 constexpr double kLatenessOfAHelper = 0.25;
 // The request with its result, and one or two rounds of requests for cells.
-constexpr double kRoundTripsOfAGuest = 2.5;
+constexpr double kRoundTripsOfAHedgedWalk = 2.5;
 // Those requests also wait for the jobs of the servers that answer them, for about this share of a step.
-constexpr double kShareOfStepThatGuestsWait = 0.1;
+constexpr double kShareOfStepThatHedgedWalksWait = 0.1;
 
 constexpr uint64_t kPassesBetweenPings = 8;
 // A ping can wait behind other messages, so a round trip is believed to grow by at most this factor at a time.

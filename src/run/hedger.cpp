@@ -121,7 +121,8 @@ std::optional<Delegation> Hedger::choose_by_pace() {
       const double slice_s = outlook.pace_s * slice.left();
       const double price_s = outlook.pace_s * kCostOfDelegating * slice.count;
       const double cost = slice.cost + kCostOfHosting * slice.count;
-      const double waits_s = kRoundTripsOfAGuest * terms.round_trip_s() + kShareOfStepThatGuestsWait * terms.step_s();
+      const double waits_s =
+          kRoundTripsOfAHedgedWalk * terms.round_trip_s() + kShareOfStepThatHedgedWalksWait * terms.step_s();
       const double due_s = walk_s - price_s - waits_s;
       const double helpers_end_s = std::max(end_s(offer), 0.0) + terms.pace_s() * cost;
       const bool is_worthwhile = slice_s > std::max(2 * price_s, terms.round_trip_s()) && terms.pace_s() * cost < due_s;

@@ -11,7 +11,7 @@ void Helper::begin(SharedAssignment assignment, Round round) {
   offered_ = Offered::nothing;
   waiting_.clear();
   taken_in_.clear();
-  guest_.reset();
+  hedged_walk_.reset();
   if (is_worth_offering()) ping();
 }
 
@@ -53,7 +53,8 @@ void Helper::offer() {
   offered_ = due;
   const Outlook outlook = context_.gauge.outlook();
   for (const auto& [owner, slices] : hot_slices_by_owner()) {
-    if (!round_trips_s_.contains(owner) || round_trips_s_.at(owner) * kRoundTripsOfAGuest > outlook.step_s) continue;
+    if (!round_trips_s_.contains(owner) || round_trips_s_.at(owner) * kRoundTripsOfAHedgedWalk > outlook.step_s)
+      continue;
     pb::StepMessage message = round_.message();
     pb::WalkOffer& offer = *message.mutable_hedge()->mutable_offer();
     offer.mutable_slices()->Add(slices.begin(), slices.end());
@@ -77,9 +78,9 @@ void Helper::take_requests() {
   for (HedgeInbox::Letter& letter : std::exchange(context_.inboxes[round_].hedge.requests, {})) {
     if (letter.message.has_walk_ended()) {
       std::erase_if(waiting_, [&](const Request& request) { return request.owner == letter.from; });
-      if (guest_ && guest_->owner == letter.from) {
+      if (hedged_walk_ && hedged_walk_->owner == letter.from) {
         context_.host.event("owner was quicker than its helper");
-        guest_.reset();
+        hedged_walk_.reset();
       }
       continue;
     }
@@ -101,17 +102,19 @@ void Helper::take_requests() {
 void Helper::decline_what_would_be_late() {
   const Outlook outlook = context_.gauge.outlook();
   const Instant now = clock_.now();
-  double queued_s = guest_ ? std::max(outlook.pace_s * guest_->terms->cost() - seconds(now - guest_began_), 0.0) : 0;
-  if (guest_ && seconds(now - guest_->came) + queued_s + outlook.end_s >
-                    guest_->terms->latest_end_s() + kLatenessOfAHelper * outlook.step_s) {
-    answer(*std::exchange(guest_, std::nullopt));
+  double queued_s =
+      hedged_walk_ ? std::max(outlook.pace_s * hedged_walk_->terms->cost() - seconds(now - hedged_walk_began_), 0.0)
+                   : 0;
+  if (hedged_walk_ && seconds(now - hedged_walk_->came) + queued_s + outlook.end_s >
+                          hedged_walk_->terms->latest_end_s() + kLatenessOfAHelper * outlook.step_s) {
+    answer(*std::exchange(hedged_walk_, std::nullopt));
     queued_s = 0;
   }
   for (const Request& request : std::exchange(waiting_, {})) {
-    const double guest_s = outlook.pace_s * request.terms->cost();
-    const double done_s = seconds(now - request.came) + queued_s + guest_s;
+    const double hedged_walk_s = outlook.pace_s * request.terms->cost();
+    const double done_s = seconds(now - request.came) + queued_s + hedged_walk_s;
     if (done_s < request.terms->due_s() && done_s + outlook.end_s < request.terms->latest_end_s()) {
-      queued_s += guest_s;
+      queued_s += hedged_walk_s;
       waiting_.push_back(request);
     } else {
       answer(request);
@@ -123,63 +126,64 @@ std::optional<Job> Helper::next_job() {
   if (!assignment_) return std::nullopt;
   take_requests();
   decline_what_would_be_late();
-  if (guest_) return advance_guest();
-  if (std::optional<Job> job = begin_guest()) return job;
+  if (hedged_walk_) return advance_hedged_walk();
+  if (std::optional<Job> job = begin_hedged_walk()) return job;
   if (waiting_.empty()) offer();
-  if (!std::exchange(domain_has_guest_, false)) return std::nullopt;
-  return Job{kHedgePhase, [&domain = context_.domain] { domain.end_guest(); }, [] {}};
+  if (!std::exchange(domain_has_hedged_walk_, false)) return std::nullopt;
+  return Job{kHedgePhase, [&domain = context_.domain] { domain.end_hedged_walk(); }, [] {}};
 }
 
 // A late owner sends the record of the step before only when it begins to walk, so that may still be on its way.
-std::optional<Job> Helper::begin_guest() {
+std::optional<Job> Helper::begin_hedged_walk() {
   const auto next = std::ranges::find_if(waiting_, [&](const Request& request) {
     return context_.domain.hot_slices().has_come(request.terms->slice(), assignment_->previous_version);
   });
   if (next == waiting_.end()) return std::nullopt;
-  context_.host.event("guest taken in");
-  guest_ = *next;
-  taken_in_.insert(guest_->terms->slice());
+  context_.host.event("hedged walk taken in");
+  hedged_walk_ = *next;
+  taken_in_.insert(hedged_walk_->terms->slice());
   waiting_.erase(next);
-  guest_began_ = clock_.now();
-  domain_has_guest_ = true;
+  hedged_walk_began_ = clock_.now();
+  domain_has_hedged_walk_ = true;
   offered_ = Offered::nothing;
   return make_job(
       kHedgePhase,
-      [&domain = context_.domain, assignment = assignment_, terms = guest_->terms] {
-        return domain.begin_guest(*assignment, *terms);
+      [&domain = context_.domain, assignment = assignment_, terms = hedged_walk_->terms] {
+        return domain.begin_hedged_walk(*assignment, *terms);
       },
-      [this](GuestTurn turn) { take(std::move(turn)); });
+      [this](HedgedWalkTurn turn) { take(std::move(turn)); });
 }
 
-std::optional<Job> Helper::advance_guest() {
+std::optional<Job> Helper::advance_hedged_walk() {
   CellMessages replies;
   for (HedgeInbox::Letter& letter : std::exchange(context_.inboxes[round_].hedge.cell_replies, {})) {
-    pb::GuestCells& reply = *letter.message.mutable_cell_reply();
-    if (reply.slice() == guest_->terms->slice()) replies.emplace_back(letter.from, std::move(*reply.mutable_cells()));
+    pb::HedgedWalkCells& reply = *letter.message.mutable_cell_reply();
+    if (reply.slice() == hedged_walk_->terms->slice())
+      replies.emplace_back(letter.from, std::move(*reply.mutable_cells()));
   }
-  if (!guest_has_work_ && replies.empty()) return std::nullopt;
+  if (!hedged_walk_has_work_ && replies.empty()) return std::nullopt;
   return make_job(
       kHedgePhase,
       [&domain = context_.domain, replies = std::move(replies),
-       audit = Guest::Audit{audit_share_, random_()}]() mutable {
-        return domain.advance_guest(std::move(replies), audit);
+       audit = HedgedWalk::Audit{audit_share_, random_()}]() mutable {
+        return domain.advance_hedged_walk(std::move(replies), audit);
       },
-      [this](GuestTurn turn) { take(std::move(turn)); });
+      [this](HedgedWalkTurn turn) { take(std::move(turn)); });
 }
 
-void Helper::take(GuestTurn turn) {
-  DW_CHECK(guest_);
+void Helper::take(HedgedWalkTurn turn) {
+  DW_CHECK(hedged_walk_);
   for (ForcePass::CellMessage& cells : turn.output.cell_messages) {
     pb::Hedge hedge;
-    hedge.mutable_cell_request()->set_slice(guest_->terms->slice());
+    hedge.mutable_cell_request()->set_slice(hedged_walk_->terms->slice());
     hedge.mutable_cell_request()->set_cells(std::move(cells.bytes));
     context_.send(cells.to, round_, std::move(hedge));
   }
-  guest_has_work_ = turn.output.more;
+  hedged_walk_has_work_ = turn.output.more;
   if (!turn.result) return;
-  if (turn.has_failed) context_.host.event("guest failed");
-  domain_has_guest_ = false;
-  answer(*std::exchange(guest_, std::nullopt), std::move(*turn.result));
+  if (turn.has_failed) context_.host.event("hedged walk failed");
+  domain_has_hedged_walk_ = false;
+  answer(*std::exchange(hedged_walk_, std::nullopt), std::move(*turn.result));
   // The sample goes out in this server's name, so a wrong one is not held against the owner.
   const std::optional<ServerId> auditor = assignment_->layout->auditor(random_());
   if (auditor && !turn.audit_sample.empty()) {

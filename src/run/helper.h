@@ -1,7 +1,7 @@
 // Hedged walks, on the backup's side. Once a worker knows its pace in a step, it offers to walk its hot slices for
-// their owners (hedger.h). If one asks, it takes a copy of the slice through the step as a *guest*, which builds its
-// own tree and fetches cells as any worker does. Then it sends the kicks back. It has one guest at a time, and declines
-// a slice that it could not deliver in time, or that would make it late itself.
+// their owners (hedger.h). If one asks, it takes a copy of the slice through the step as a *hedged walk*, which builds
+// its own tree and fetches cells as any worker does. Then it sends the kicks back. It has one hedged walk at a time,
+// and declines a slice that it could not deliver in time, or that would make it late itself.
 #pragma once
 
 #include <map>
@@ -43,9 +43,9 @@ class Helper {
   void take_requests();
   void decline_what_would_be_late();
   void answer(const Request& request, pb::WalkResult result = {});
-  std::optional<Job> begin_guest();
-  std::optional<Job> advance_guest();
-  void take(GuestTurn turn);
+  std::optional<Job> begin_hedged_walk();
+  std::optional<Job> advance_hedged_walk();
+  void take(HedgedWalkTurn turn);
 
   RunContext& context_;
   const Clock& clock_;
@@ -59,12 +59,13 @@ class Helper {
   Round round_;
   Offered offered_ = Offered::nothing;
   std::vector<Request> waiting_;  // The latest owner's is first.
-  std::optional<Request> guest_;
-  // In this round. None is taken in twice, since the cells for a guest that was given up may still be on their way.
+  std::optional<Request> hedged_walk_;
+  // In this round. None is taken in twice, since the cells for a hedged walk that was given up may still be on their
+  // way.
   std::set<SliceId> taken_in_;
-  Instant guest_began_;
-  bool guest_has_work_ = false;
-  bool domain_has_guest_ = false;  // Also one that nobody waits for any more.
+  Instant hedged_walk_began_;
+  bool hedged_walk_has_work_ = false;
+  bool domain_has_hedged_walk_ = false;  // Also one that nobody waits for any more.
 };
 
 }  // namespace driftwell

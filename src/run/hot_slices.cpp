@@ -200,7 +200,7 @@ std::optional<SliceState> HotSlices::get(const Physics& physics, SliceId slice, 
   Entry& entry = entries_[slice];
   const std::optional<std::vector<SliceRecord>> route = entry.route_to(version);
   std::vector<SliceInfo> held = store_.slices(version);
-  if (use == Use::guest && route && !route->empty()) held.push_back(route->back().info);
+  if (use == Use::hedged_walk && route && !route->empty()) held.push_back(route->back().info);
   const auto info = std::ranges::find(held, slice, &SliceInfo::slice);
   if (info == held.end() || !route) return std::nullopt;
 

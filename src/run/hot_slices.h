@@ -51,8 +51,8 @@ class HotSlices {
 
   enum class Use {
     take,
-    copy,   // The hot slice stays at its committed step.
-    guest,  // The same, but the store need not hold the version yet, since nothing will be stored on top of it.
+    copy,         // The hot slice stays at its committed step.
+    hedged_walk,  // The same, but the store need not hold the version yet, since nothing will be stored on top of it.
   };
   // The slice in that version, which may be later than the committed one. Nothing if it must come from the disk.
   std::optional<SliceState> get(const Physics& physics, SliceId slice, const Version& version, Use use);

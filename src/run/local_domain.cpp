@@ -56,7 +56,7 @@ Particles generate_blocks(const Model& model, const Grid& grid, const std::vecto
 }  // namespace
 
 void LocalDomain::clear() {
-  free_guests_memory();
+  free_hedged_walks_memory();
   pass_.reset();
   slices_.clear();
   prepared_.clear();
@@ -67,7 +67,7 @@ void LocalDomain::clear() {
 void LocalDomain::adopt_run(const pb::Run& run) {
   pass_.reset();
   finished_pass_.reset();
-  guest_.reset();
+  hedged_walk_.reset();
   takeovers_ = {};
   prepared_.clear();
   staying_.clear();
@@ -76,7 +76,7 @@ void LocalDomain::adopt_run(const pb::Run& run) {
     slices_.clear();
     hot_.clear();
     most_owned_ = 0;
-    free_guests_memory();
+    free_hedged_walks_memory();
     targets_.clear();
     physics_ = physics;
     gravity_ = std::make_unique<Gravity>(physics_);
@@ -170,7 +170,7 @@ uint64_t LocalDomain::owned_count() const {
   return count;
 }
 
-// Guests and hot slices make way for the owned particles. The arrivals are not yet in `slices_`.
+// Hedged walks and hot slices make way for the owned particles. The arrivals are not yet in `slices_`.
 void LocalDomain::fit_hot_slices(uint64_t arrivals) {
   const uint64_t owned = owned_count() + arrivals;
   most_owned_ = std::max(most_owned_, owned);
@@ -180,13 +180,13 @@ void LocalDomain::fit_hot_slices(uint64_t arrivals) {
   };
   used_bytes_ = bytes_with(static_cast<double>(arrivals));
   owned_bytes_ = std::max(used_bytes_, bytes_with(kShareOfArrivalsReserved * static_cast<double>(owned)));
-  if (memory_bytes_ != 0 && owned_bytes_ + guests_bytes_ > memory_bytes_) free_guests_memory();
+  if (memory_bytes_ != 0 && owned_bytes_ + hedged_walks_bytes_ > memory_bytes_) free_hedged_walks_memory();
   leave_the_rest_to_hot_slices();
 }
 
 void LocalDomain::leave_the_rest_to_hot_slices() {
-  claim_.set(used_bytes_ + guests_bytes_);
-  const uint64_t needed = owned_bytes_ + guests_bytes_;
+  claim_.set(used_bytes_ + hedged_walks_bytes_);
+  const uint64_t needed = owned_bytes_ + hedged_walks_bytes_;
   hot_.set_room(memory_bytes_ == 0 ? UINT64_MAX : memory_bytes_ - std::min(memory_bytes_, needed));
 }
 
@@ -200,7 +200,7 @@ void LocalDomain::free_passes() {
   if (std::exchange(most_owned_, 0) == 0) return;
   DW_CHECK(!pass_);
   finished_pass_.reset();
-  free_guests_memory();
+  free_hedged_walks_memory();
   gravity_ = std::make_unique<Gravity>(physics_);
   fit_hot_slices();
 }
@@ -446,66 +446,66 @@ DelegatedSlices& LocalDomain::delegated() {
   return delegated_;
 }
 
-void LocalDomain::answer_guests(Tree tree, std::vector<HedgeInbox::Letter>& letters) {
+void LocalDomain::answer_hedged_walks(Tree tree, std::vector<HedgeInbox::Letter>& letters) {
   ForcePass* pass = (tree == Tree::present ? pass_ : finished_pass_).get();
   DW_CHECK(pass != nullptr);
   for (HedgeInbox::Letter& letter : letters) {
-    pb::GuestCells cells = std::move(*letter.message.mutable_cell_request());
+    pb::HedgedWalkCells cells = std::move(*letter.message.mutable_cell_request());
     try {
-      cells.set_cells(pass->answer_guest(uint64_t{letter.from} << 32 | cells.slice(), cells.cells()));
+      cells.set_cells(pass->answer_hedged_walk(uint64_t{letter.from} << 32 | cells.slice(), cells.cells()));
       *letter.message.mutable_cell_reply() = std::move(cells);
     } catch (const DataError& error) {
-      spdlog::debug("A guest on server {:08x} gets no answer: {}", letter.from, error.what());
+      spdlog::debug("A hedged walk on server {:08x} gets no answer: {}", letter.from, error.what());
     }
   }
   std::erase_if(letters, [](const HedgeInbox::Letter& letter) { return !letter.message.has_cell_reply(); });
 }
 
-void LocalDomain::free_guests_memory() {
-  guest_.reset();
-  guests_gravity_.reset();
-  guests_bytes_ = 0;
+void LocalDomain::free_hedged_walks_memory() {
+  hedged_walk_.reset();
+  hedged_walks_gravity_.reset();
+  hedged_walks_bytes_ = 0;
 }
 
-GuestTurn LocalDomain::begin_guest(const Assignment& assignment, const pb::WalkRequest& request) {
-  guest_.reset();
+HedgedWalkTurn LocalDomain::begin_hedged_walk(const Assignment& assignment, const pb::WalkRequest& request) {
+  hedged_walk_.reset();
   const double arrivals = static_cast<double>(request.arrivals().size()) / kMinPackedBytes;
   const double count = static_cast<double>(std::min<uint64_t>(request.count(), UINT32_MAX));
   const auto bytes =
       static_cast<uint64_t>(count * balance::kMemoryBytesOwned + arrivals * balance::kMemoryBytesArrived);
-  // A hot slice is worth more than a guest, since it also shortens a recovery.
+  // A hot slice is worth more than a hedged walk, since it also shortens a recovery.
   const bool fits = memory_bytes_ == 0 || owned_bytes_ + hot_.bytes() + bytes <= memory_bytes_;
   if (!fits || physics_.has_hole_substeps()) return {.result = pb::WalkResult()};
-  guests_bytes_ = std::max(guests_bytes_, bytes);
+  hedged_walks_bytes_ = std::max(hedged_walks_bytes_, bytes);
   leave_the_rest_to_hot_slices();
   std::optional<SliceState> slice =
-      hot_.get(physics_, request.slice(), assignment.previous_version, HotSlices::Use::guest);
+      hot_.get(physics_, request.slice(), assignment.previous_version, HotSlices::Use::hedged_walk);
   if (!slice) return {.result = pb::WalkResult()};
 
-  if (!guests_gravity_) guests_gravity_ = std::make_unique<Gravity>(physics_);
+  if (!hedged_walks_gravity_) hedged_walks_gravity_ = std::make_unique<Gravity>(physics_);
   const Layout& layout = *assignment.layout;
   const size_t range = layout.find(request.slice()) - layout.plan->slices.data();
   try {
-    guest_.emplace(physics_, *guests_gravity_, *layout.decomposition, range, std::move(*slice), request);
+    hedged_walk_.emplace(physics_, *hedged_walks_gravity_, *layout.decomposition, range, std::move(*slice), request);
   } catch (const Error& error) {
-    return give_up_guest(error);
+    return give_up_hedged_walk(error);
   }
   return {{.more = true}};
 }
 
-GuestTurn LocalDomain::advance_guest(CellMessages replies, const Guest::Audit& audit) try {
-  if (!guest_) return {.result = pb::WalkResult()};  // Its memory was needed.
-  GuestTurn turn = guest_->advance(std::move(replies), audit);
-  if (turn.result) guest_.reset();
+HedgedWalkTurn LocalDomain::advance_hedged_walk(CellMessages replies, const HedgedWalk::Audit& audit) try {
+  if (!hedged_walk_) return {.result = pb::WalkResult()};  // Its memory was needed.
+  HedgedWalkTurn turn = hedged_walk_->advance(std::move(replies), audit);
+  if (turn.result) hedged_walk_.reset();
   return turn;
 } catch (const Error& error) {
-  return give_up_guest(error);
+  return give_up_hedged_walk(error);
 }
 
 // If the step itself is at fault, the slice's owner will find that out.
-GuestTurn LocalDomain::give_up_guest(const Error& error) {
+HedgedWalkTurn LocalDomain::give_up_hedged_walk(const Error& error) {
   spdlog::warn("A slice could not be walked for its owner: {}", error.what());
-  guest_.reset();
+  hedged_walk_.reset();
   return {.result = pb::WalkResult(), .has_failed = true};
 }
 

@@ -12,7 +12,7 @@
 #include "dynamics/leapfrog.h"
 #include "run/assignment.h"
 #include "run/delegated_slices.h"
-#include "run/guest.h"
+#include "run/hedged_walk.h"
 #include "run/hot_slices.h"
 #include "run/inbox.h"
 
@@ -114,13 +114,13 @@ class LocalDomain {
 
   // Hedged walks. Only while the pass is walking:
   DelegatedSlices& delegated();
-  // Turns guests' requests for cells into their replies, and drops those that make no sense.
+  // Turns hedged walks' requests for cells into their replies, and drops those that make no sense.
   enum class Tree { present, finished };
-  void answer_guests(Tree tree, std::vector<HedgeInbox::Letter>& letters);
-  // There is one guest at a time. These may be called between any two other calls, and do not throw.
-  GuestTurn begin_guest(const Assignment& assignment, const pb::WalkRequest& request);
-  GuestTurn advance_guest(CellMessages replies, const Guest::Audit& audit);
-  void end_guest() { guest_.reset(); }
+  void answer_hedged_walks(Tree tree, std::vector<HedgeInbox::Letter>& letters);
+  // There is one hedged walk at a time. These may be called between any two other calls, and do not throw.
+  HedgedWalkTurn begin_hedged_walk(const Assignment& assignment, const pb::WalkRequest& request);
+  HedgedWalkTurn advance_hedged_walk(CellMessages replies, const HedgedWalk::Audit& audit);
+  void end_hedged_walk() { hedged_walk_.reset(); }
 
   // These use the pass of the last `finish`. A sample can be drawn only until the next pass is first advanced.
   std::vector<ForcePass::CellMessage> answer_from_finished_pass(CellMessages messages);
@@ -162,11 +162,11 @@ class LocalDomain {
   bool rewind(SliceId slice, const Version& version);
   void load(SliceId slice, const Version& version, HotSlices::Use use);
   void keep_backed_up_slices_hot(const Layout& layout, Step step);
-  void free_guests_memory();
+  void free_hedged_walks_memory();
   uint64_t owned_count() const;
   void fit_hot_slices(uint64_t arrivals = 0);
   void leave_the_rest_to_hot_slices();
-  GuestTurn give_up_guest(const Error& error);
+  HedgedWalkTurn give_up_hedged_walk(const Error& error);
   void generate(const Assignment& assignment);
   void take_ownership(const Assignment& assignment, Step committed);
   Departures address(std::map<Route, Particles> migrants, const Assignment& assignment);
@@ -198,9 +198,9 @@ class LocalDomain {
   bool is_pass_early_ = false;  // It awaits more.
   std::unique_ptr<ForcePass> finished_pass_;
   DelegatedSlices delegated_;
-  uint64_t guests_bytes_ = 0;  // `guests_gravity_` keeps the memory of its largest guest.
-  std::unique_ptr<Gravity> guests_gravity_;
-  std::optional<Guest> guest_;
+  uint64_t hedged_walks_bytes_ = 0;  // `hedged_walks_gravity_` keeps the memory of its largest hedged walk.
+  std::unique_ptr<Gravity> hedged_walks_gravity_;
+  std::optional<HedgedWalk> hedged_walk_;
   Bytes targets_;  // Of the last pass that was finished in this run, in whichever epoch.
 };
 

@@ -38,7 +38,7 @@ struct RunContext {
     host.send(to, std::move(message));
   }
   void send(ServerId to, pb::StepMessage message) { send({&to, 1}, std::move(message)); }
-  // A guest may need cells from the server on which it runs.
+  // A hedged walk may need cells from the server on which it runs.
   void send(ServerId to, Round round, pb::Hedge hedge) {
     if (to == self) return inboxes[round].hedge.add({self, std::move(hedge)});
     pb::StepMessage message = round.message();

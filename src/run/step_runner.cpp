@@ -270,7 +270,7 @@ std::optional<Job> StepRunner::next_job() {
 void StepRunner::follow_walk() {
   const std::optional<Round> round = task_ ? task_->planted_round() : std::nullopt;
   if (!round || task_->substep() > 0 || context_.physics.substeps >= kSubstepsStoredWhole) return;
-  if (context_.physics.has_hole_substeps()) return;  // A guest does not follow the black holes.
+  if (context_.physics.has_hole_substeps()) return;  // A hedged walk does not follow the black holes.
   if (std::exchange(hedged_round_, round) != round) {
     hedger_.begin(assignments_.at(step_), *round);
     helper_.begin(assignments_.at(step_), *round);
@@ -280,10 +280,10 @@ void StepRunner::follow_walk() {
 
 std::optional<Job> StepRunner::hedge() {
   if (finished_pass_) {
-    if (std::optional<Job> job = answer_guests(LocalDomain::Tree::finished, finished_pass_->round)) return job;
+    if (std::optional<Job> job = answer_hedged_walks(LocalDomain::Tree::finished, finished_pass_->round)) return job;
   }
   if (const std::optional<Round> round = task_ ? task_->planted_round() : std::nullopt) {
-    if (std::optional<Job> job = answer_guests(LocalDomain::Tree::present, *round)) return job;
+    if (std::optional<Job> job = answer_hedged_walks(LocalDomain::Tree::present, *round)) return job;
   }
   if (std::optional<Job> job = hedger_.next_job()) {
     task_->wake_pass();
@@ -293,13 +293,13 @@ std::optional<Job> StepRunner::hedge() {
   return is_awaited ? std::nullopt : helper_.next_job();
 }
 
-std::optional<Job> StepRunner::answer_guests(LocalDomain::Tree tree, Round round) {
+std::optional<Job> StepRunner::answer_hedged_walks(LocalDomain::Tree tree, Round round) {
   std::vector<HedgeInbox::Letter>& requests = context_.inboxes[round].hedge.cell_requests;
   if (requests.empty()) return std::nullopt;
   return make_job(
       kHedgePhase,
       [&domain = context_.domain, tree, letters = std::exchange(requests, {})]() mutable {
-        domain.answer_guests(tree, letters);
+        domain.answer_hedged_walks(tree, letters);
         return std::move(letters);
       },
       [this, round](std::vector<HedgeInbox::Letter> replies) {

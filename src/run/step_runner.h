@@ -2,7 +2,7 @@
 // time on Queue::compute, and reports each step to the leader. Of the jobs that are ready, it takes the first of these:
 //
 //   1. Answers from the last force pass to workers that are still in it. They are late, so everyone waits for them.
-//   2. Hedged walks: answering guests, asking for help, and walking a slice for an owner that is later than this
+//   2. Hedged walks: answering helpers, asking for help, and walking a slice for an owner that is later than this
 //   server.
 //   3. The next job of the current step.
 //   4. Drawing a sample of the last force pass for an audit.
@@ -92,7 +92,7 @@ class StepRunner {
   void run(Job job);
   std::optional<Job> next_job();
   std::optional<Job> answer_late_peers();
-  std::optional<Job> answer_guests(LocalDomain::Tree tree, Round round);
+  std::optional<Job> answer_hedged_walks(LocalDomain::Tree tree, Round round);
   std::optional<Job> hedge();
   std::optional<Job> advance_step();
   std::optional<Job> begin_step();

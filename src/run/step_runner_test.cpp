@@ -465,7 +465,7 @@ TEST(HedgedWalks, ChangeNoRecordAndNoEnergyInAnyKindOfRun) {
     const SmallPool plain(particles, plans_to_hedge(particles), {.physics = kinds[i]});
     SmallPool hedged(particles, plans_to_hedge(particles), {.seed = i, .physics = kinds[i], .hedges_at_random = true});
     EXPECT_GT(hedged.events["helper's kicks used"], 0);
-    EXPECT_EQ(hedged.events["helper's kicks refuted"] + hedged.events["guest failed"], 0);
+    EXPECT_EQ(hedged.events["helper's kicks refuted"] + hedged.events["hedged walk failed"], 0);
     EXPECT_EQ(hedged.tallies, plain.tallies);
     EXPECT_TRUE(hedged.records == plain.records);
     EXPECT_TRUE(hedged.diagnostics == plain.diagnostics);

@@ -13,9 +13,9 @@ def total(pool, count):
     return sum(line.get("costs", {}).get(count, 0) for line in pool.lines)
 
 
-def restart_with_wrong_guests(server):
+def restart_with_wrong_hedged_walks(server):
     server.kill()
-    server.start(executable=FAULTY_BINARY, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "guests"})
+    server.start(executable=FAULTY_BINARY, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "hedged_walks"})
 
 
 def test_backups_walk_the_slices_of_a_slow_server(start_pool, reference):
@@ -32,7 +32,7 @@ def test_backups_walk_the_slices_of_a_slow_server(start_pool, reference):
 def test_an_owner_refuses_wrong_kicks_and_outlasts_its_helpers(start_pool, reference):
     pool = start_pool("--ic", SMALL, "--servers", 4, "--balance", "scrambled", "--audit-share", 0)
     pool.wait_for_step(3)
-    restart_with_wrong_guests(pool.servers[2])
+    restart_with_wrong_hedged_walks(pool.servers[2])
     logs = list(pool.dir.glob("logs/*.log"))
     wait_until(lambda: any("one of the two computes wrongly" in log.read_text() for log in logs), "an owner to notice")
     for end in (signal.SIGSTOP, signal.SIGKILL):
@@ -43,10 +43,10 @@ def test_an_owner_refuses_wrong_kicks_and_outlasts_its_helpers(start_pool, refer
     assert pool.digests == reference(SMALL, pool.step)
 
 
-def test_an_audit_of_a_guest_bars_the_helper_and_not_the_owner(start_pool, reference):
+def test_an_audit_of_a_hedged_walk_bars_the_helper_and_not_the_owner(start_pool, reference):
     pool = start_pool("--ic", SMALL, "--servers", 4, "--balance", "scrambled", "--audit-share", 1)
     pool.wait_for_step(3)
-    restart_with_wrong_guests(pool.servers[2])
+    restart_with_wrong_hedged_walks(pool.servers[2])
 
     def barred():
         servers = (pool.status(pool.servers[0]) or {}).get("servers", [])

@@ -227,7 +227,7 @@ void Faults::waylay_helpers() {
   waylays_helpers_ = true;
   world_.on_event = [this, before = world_.on_event](Host& host, std::string_view event) {
     before(host, event);
-    if (event != "guest taken in" || !chance_.happens(0.5)) return;
+    if (event != "hedged walk taken in" || !chance_.happens(0.5)) return;
     later(chance_.between(0ms, 3 * world_.scenario.job_time), [this, &host] { strike_helper(host); });
   };
 }

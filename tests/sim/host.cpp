@@ -1,5 +1,5 @@
 #include "tests/sim/host.h"
-#include "tests/sim/wrong_guests.h"
+#include "tests/sim/wrong_hedged_walks.h"
 
 namespace driftwell::sim {
 namespace {
@@ -23,7 +23,7 @@ World::World(uint64_t seed, const Options& options)
   if (seed / 8 % 2 == 0) query_options.memory_bytes = 0;
   // An audit would bar the helpers, and so the whole pool.
   const auto is_audited = [](const Job& job) { return job.run.audit_share() > 0; };
-  guests_compute_wrongly() =
+  hedged_walks_compute_wrongly() =
       seed % 5 == 0 && !is_audited(scenario.job) && std::ranges::none_of(scenario.later_jobs, is_audited);
   if (scenario.slowest_first_contact) fabric.contacts.emplace(timeline, *scenario.slowest_first_contact);
   for (const pb::Server& server : scenario.servers) hosts.emplace_back(*this, server);

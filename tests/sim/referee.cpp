@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "store/wire.h"
-#include "tests/sim/wrong_guests.h"
+#include "tests/sim/wrong_hedged_walks.h"
 
 namespace driftwell::sim {
 namespace {
@@ -50,8 +50,8 @@ Referee::Referee(World& world, const Options& options)
   world_.on_event = [this](Host& host, std::string_view event) {
     require(ever_damaged_ || (event != "epoch stuck" && event != "bad packet"),
             "{} reports '{}' with no damage to blame", host.name(), event);
-    require(!promises_apply() ||
-                (event != "guest failed" && (event != "helper's kicks refuted" || guests_compute_wrongly())),
+    require(!promises_apply() || (event != "hedged walk failed" &&
+                                  (event != "helper's kicks refuted" || hedged_walks_compute_wrongly())),
             "{} reports '{}' although all compute rightly", host.name(), event);
     require(event != "configuration refused" || !promises_apply(), "{} refuses an honest configuration", host.name());
   };

@@ -2,7 +2,7 @@
 //
 //   DRIFTWELL_FLIP_FORCE_BITS=1          flips a bit in one force of every 16, as broken hardware might.
 //   DRIFTWELL_FLIP_FORCE_BITS=one-force  flips a bit in only one force of each pass.
-//   DRIFTWELL_FLIP_FORCE_BITS=guests     flips a bit in every force, but only in the slices of other servers.
+//   DRIFTWELL_FLIP_FORCE_BITS=hedged_walks flips a bit in every force, but only in the slices of other servers.
 //   DRIFTWELL_SKEW_FORCES=FACTOR         multiplies every force by FACTOR, as a hostile member might.
 //   DRIFTWELL_EXPENSIVE_REGION="FACTOR [SHARE [PASSES]]"
 //       makes force work FACTOR times more expensive in a stretch of the curve, and changes no result. The stretch
@@ -34,15 +34,15 @@ class PassFaults final : public PassHooks {
     const std::string flips = from_environment("DRIFTWELL_FLIP_FORCE_BITS");
     if (flips == "1") flip_every_ = kLanes;
     if (flips == "one-force") flip_every_ = SIZE_MAX;
-    flips_guests_ = flips == "guests";
+    flips_hedged_walks_ = flips == "hedged_walks";
     if (const std::string skew = from_environment("DRIFTWELL_SKEW_FORCES"); !skew.empty()) skew_ = std::stof(skew);
     std::istringstream(from_environment("DRIFTWELL_EXPENSIVE_REGION")) >> factor_ >> given_share_ >> passes_;
   }
 
   void on_begin(const Decomposition& decomposition) override {
     std::set servers(decomposition.owners.begin(), decomposition.owners.end());
-    const bool is_guest = servers.erase(kGuest) > 0;
-    if (flips_guests_) flip_every_ = is_guest ? 1 : 0;
+    const bool is_hedged_walk = servers.erase(kHedgedWalk) > 0;
+    if (flips_hedged_walks_) flip_every_ = is_hedged_walk ? 1 : 0;
     share_ = given_share_ > 0 ? given_share_ : 1 / static_cast<double>(servers.size());
     const double turns = kRegionStart + share_ * static_cast<double>(passes_++) / kPassesToMoveByWidth;
     start_ = turns - std::floor(turns);
@@ -84,7 +84,7 @@ class PassFaults final : public PassHooks {
 
  private:
   size_t flip_every_ = 0;
-  bool flips_guests_ = false;
+  bool flips_hedged_walks_ = false;
   float skew_ = 1;
   double factor_ = 1;
   double given_share_ = 0;

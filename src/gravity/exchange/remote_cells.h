@@ -44,7 +44,9 @@ class RemoteCells {
   // Answers requests, and fills in the cells that replies bring. Until `foresee`, requests must be early ones.
   void receive(std::span<const Received> cell_messages, std::vector<CellMessage>& out);
   void send_requests(std::vector<CellMessage>& out);
-  Bytes answer_guest(uint64_t guest, ByteView request) { return answer(guests_[guest], request); }
+  Bytes answer_hedged_walk(uint64_t hedged_walk, ByteView request) {
+    return answer(hedged_walks_[hedged_walk], request);
+  }
 
  private:
   struct Request {
@@ -74,7 +76,7 @@ class RemoteCells {
   std::shared_ptr<const TopTree> top_;  // Null until `foresee`.
   Workspace& workspace_;
   std::map<ServerId, Peer> peers_;
-  std::map<uint64_t, Peer> guests_;
+  std::map<uint64_t, Peer> hedged_walks_;
   std::unordered_set<const Cell*> asked_;
   tbb::concurrent_vector<Prefix> names_;
 };

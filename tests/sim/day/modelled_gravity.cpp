@@ -12,14 +12,14 @@ namespace {
 // CPU time for each particle. Together they make the bare step of 0.36 s for two million.
 constexpr double kDriftS = 10e-9, kTreeS = 40e-9, kForcesS = 110e-9, kKickS = 20e-9;
 constexpr double kLongestTurnS = 0.012;
-constexpr double kShareWithoutCells = 0.6;     // Of the forces, which can be computed before any peer has answered.
-constexpr size_t kParticlesPerRequest = 8;     // That gives a server of 256 particles about 25 peers.
-constexpr uint32_t kCellBytes = 180'000;       // In one answer. It includes the usual migrants.
-constexpr uint32_t kSummaryBytes = 12'000;     // Of one server.
-constexpr double kCopyS = 35e-9;               // To copy a hot slice, and take it to the step of a guest.
-constexpr uint32_t kBriefBytes = 300'000;      // With the arrivals.
-constexpr uint32_t kFollowUpBytes = 5000;      // A guest has no other work to hide its second round of requests.
-constexpr uint32_t kGuestCellBytes = 400'000;  // In one answer. A guest has about four peers here.
+constexpr double kShareWithoutCells = 0.6;  // Of the forces, which can be computed before any peer has answered.
+constexpr size_t kParticlesPerRequest = 8;  // That gives a server of 256 particles about 25 peers.
+constexpr uint32_t kCellBytes = 180'000;    // In one answer. It includes the usual migrants.
+constexpr uint32_t kSummaryBytes = 12'000;  // Of one server.
+constexpr double kCopyS = 35e-9;            // To copy a hot slice, and take it to the step of a hedged walk.
+constexpr uint32_t kBriefBytes = 300'000;   // With the arrivals.
+constexpr uint32_t kFollowUpBytes = 5000;   // A hedged walk has no other work to hide its second round of requests.
+constexpr uint32_t kHedgedWalkCellBytes = 400'000;  // In one answer. A hedged walk has about four peers here.
 constexpr uint32_t kPruning = 20;
 constexpr double kSummaryByteS = 10e-9;  // To encode or decode, which is an estimate.
 
@@ -67,8 +67,8 @@ class ModelledPass final : public ForcePass {
       if (range + 1 < owners.size()) neighbours_.insert(owners[range + 1]);
     }
     neighbours_.erase(self);
-    if (is_guest()) neighbours_.clear();
-    spend((kDriftS + (is_guest() ? kCopyS : 0)) * count_);
+    if (is_hedged_walk()) neighbours_.clear();
+    spend((kDriftS + (is_hedged_walk() ? kCopyS : 0)) * count_);
   }
 
   void receive_cell_message(ServerId from, Bytes bytes) override {
@@ -99,15 +99,15 @@ class ModelledPass final : public ForcePass {
       output.more = true;
     } else if (stage_ == Stage::building && borders_ >= neighbours_.size()) {
       spend(kTreeS * count_ / 2);
-      stage_ = is_guest() ? Stage::planting : Stage::awaiting_top;
-      output.more = is_guest();
+      stage_ = is_hedged_walk() ? Stage::planting : Stage::awaiting_top;
+      output.more = is_hedged_walk();
     } else if (stage_ == Stage::planting) {
       for (const ServerId to : peers()) output.cell_messages.push_back({to, encode(Kind::request, 0)});
       awaited_ = peers().size();
       stage_ = Stage::walking;
       output.more = true;
     } else if (stage_ == Stage::walking) {
-      if (is_guest() && awaited_ == 0 && !std::exchange(has_followed_up_, true)) {
+      if (is_hedged_walk() && awaited_ == 0 && !std::exchange(has_followed_up_, true)) {
         for (const ServerId to : peers()) output.cell_messages.push_back({to, encode(Kind::follow_up, 0)});
         awaited_ = peers().size();
       }
@@ -138,7 +138,7 @@ class ModelledPass final : public ForcePass {
 
   std::span<const Force> forces(size_t i) const override {
     spend(kKickS * ranges_[i].count);
-    if (i + 1 == ranges_.size() && !is_guest()) modelled_world().on_kick(self_);
+    if (i + 1 == ranges_.size() && !is_hedged_walk()) modelled_world().on_kick(self_);
     return std::span(zeros_).first(owned_[i].particles->size());
   }
 
@@ -170,11 +170,13 @@ class ModelledPass final : public ForcePass {
   void settle(size_t i, ByteView) override { ranges_[i].turn = kNever; }
   void recall(size_t i) override { ranges_[i].turn = 0; }
   std::vector<Witness> witnesses(size_t) const override { return {}; }
-  Bytes answer_guest(uint64_t, ByteView request) override {
-    return encode(Kind::cells, kind_of(request) == Kind::request ? kGuestCellBytes : kFollowUpBytes);
+  Bytes answer_hedged_walk(uint64_t, ByteView request) override {
+    return encode(Kind::cells, kind_of(request) == Kind::request ? kHedgedWalkCellBytes : kFollowUpBytes);
   }
   // They stand in for the size of the kicks.
-  Bytes guests_costs() const override { return encode(Kind::cells, static_cast<uint32_t>(kChangeBytes * count_)); }
+  Bytes hedged_walks_costs() const override {
+    return encode(Kind::cells, static_cast<uint32_t>(kChangeBytes * count_));
+  }
 
  private:
   static constexpr size_t kNever = SIZE_MAX;
@@ -184,7 +186,7 @@ class ModelledPass final : public ForcePass {
     size_t turn = 0;  // Counts delegations. Those with 0 are walked first, and then the highest.
   };
 
-  bool is_guest() const { return self_ == 0; }
+  bool is_hedged_walk() const { return self_ == 0; }
 
   std::set<ServerId> peers() const {
     const Cuts& cuts = decomposition_->cuts;
@@ -279,7 +281,7 @@ std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const D
   return std::make_unique<sim::ModelledPass>(self, std::move(decomposition), std::move(owned));
 }
 
-std::unique_ptr<ForcePass> Gravity::begin_guest(const Decomposition& decomposition, OwnedRange range, ByteView) {
+std::unique_ptr<ForcePass> Gravity::begin_hedged_walk(const Decomposition& decomposition, OwnedRange range, ByteView) {
   return begin(0, std::make_shared<const Decomposition>(decomposition), {range}, {});
 }
 

@@ -1,25 +1,25 @@
-#include "run/guest.h"
+#include "run/hedged_walk.h"
 
 #include <utility>
 
 namespace driftwell {
 
-Guest::Guest(const Physics& physics, Gravity& gravity, const Decomposition& decomposition, size_t range,
-             SliceState slice, const pb::WalkRequest& request)
+HedgedWalk::HedgedWalk(const Physics& physics, Gravity& gravity, const Decomposition& decomposition, size_t range,
+                       SliceState slice, const pb::WalkRequest& request)
     : stepper_(physics, std::move(slice.particles), std::move(slice.last_kicks)) {
   Particles arrivals = unpack(request.arrivals());
   if (!decomposition.cuts.strays(arrivals, range).empty()) throw DataError("arrivals lie outside their slice");
   stepper_.depart(decomposition.cuts, range);
   stepper_.arrive(std::move(arrivals));
   if (stepper_.particles().size() != request.count() || request.count() == 0) {
-    throw DataError("a guest has other particles than their owner");
+    throw DataError("a hedged walk has other particles than their owner");
   }
-  pass_ = gravity.begin_guest(decomposition, {range, &stepper_.particles()}, request.brief());
+  pass_ = gravity.begin_hedged_walk(decomposition, {range, &stepper_.particles()}, request.brief());
 }
 
-GuestTurn Guest::advance(CellMessages replies, const Audit& audit) {
+HedgedWalkTurn HedgedWalk::advance(CellMessages replies, const Audit& audit) {
   for (auto& [from, bytes] : replies) pass_->receive_cell_message(from, std::move(bytes));
-  GuestTurn turn{pass_->advance()};
+  HedgedWalkTurn turn{pass_->advance()};
   if (!pass_->finished()) return turn;
   turn.output.cell_messages.clear();
   turn.audit_sample = pass_->audit_sample(audit.share, audit.seed);
@@ -28,7 +28,7 @@ GuestTurn Guest::advance(CellMessages replies, const Audit& audit) {
   pb::WalkResult& result = turn.result.emplace();
   result.set_kicks(*finished.change);
   result.set_diagnostics(finished.diagnostics.encode());
-  result.set_costs(pass_->guests_costs());
+  result.set_costs(pass_->hedged_walks_costs());
   return turn;
 }
 

@@ -4,6 +4,6 @@
 namespace driftwell::sim {
 
 // It holds for the whole process.
-bool& guests_compute_wrongly();
+bool& hedged_walks_compute_wrongly();
 
 }  // namespace driftwell::sim

@@ -10,14 +10,14 @@
 
 namespace driftwell {
 
-struct GuestTurn {
+struct HedgedWalkTurn {
   ForcePass::Output output;
-  std::optional<pb::WalkResult> result;  // In the last turn. It has no kicks if the guest was given up.
+  std::optional<pb::WalkResult> result;  // In the last turn. It has no kicks if the hedged walk was given up.
   Bytes audit_sample;
   bool has_failed = false;
 };
 
-class Guest {
+class HedgedWalk {
  public:
   struct Audit {
     double share = 0;
@@ -25,11 +25,11 @@ class Guest {
   };
 
   // `slice` is at the step before. Both methods throw Error.
-  Guest(const Physics& physics, Gravity& gravity, const Decomposition& decomposition, size_t range, SliceState slice,
-        const pb::WalkRequest& request);
-  Guest(const Guest&) = delete;
+  HedgedWalk(const Physics& physics, Gravity& gravity, const Decomposition& decomposition, size_t range,
+             SliceState slice, const pb::WalkRequest& request);
+  HedgedWalk(const HedgedWalk&) = delete;
 
-  GuestTurn advance(CellMessages replies, const Audit& audit);
+  HedgedWalkTurn advance(CellMessages replies, const Audit& audit);
 
  private:
   SliceStepper stepper_;
