@@ -98,6 +98,16 @@ def test_limits_on_disk_and_a_revoked_key(runs):
     assert runs.get(None, "status")["alerts"] == []
 
 
+def test_a_replaced_run_counts_while_it_can_be_brought_back(runs):
+    ada = Submitter(runs, "ada", "--disk", "1MB")
+    large = "submit", "--ic", SMALL, "--keep-every", 1, "--steps", 20
+    ada(*large, "--name", "first")
+    runs.wait_for("first")
+    ada("submit", "--ic", "plummer:n=10", "--name", "tiny", "--steps", 1, "--replace", "--run", "first")
+    wait_until(lambda: "first" not in runs.listed(), "the replacement")
+    assert "limit of 1.0 MB" in ada.refusal(*large, "--name", "second")
+
+
 def test_cores_are_limited_and_counted(runs):
     ada, bob = Submitter(runs, "ada", "--cores", 0.02), Submitter(runs, "bob")
     began = time.monotonic()

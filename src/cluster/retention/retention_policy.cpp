@@ -251,13 +251,14 @@ struct RunToReview {
   bool has_room_for_notice;
 };
 
-// Leaves out the runs that have come to rest, of which a pool may have thousands.
+// Leaves out the runs that have come to rest or wait to begin, of which a pool may have thousands.
 std::vector<RunToReview> runs_to_review(const pb::Retention& retention, const RetentionInputs& inputs) {
   std::set<RunId> unsettled;
   for (const Hold& hold : retention.holds()) {
     if (hold.reason() != Hold::RECENT && hold.reason() != Hold::KEPT) continue;
-    const bool is_on_newest = hold.has_last() && hold.first() == hold.last() &&
-                              Step{hold.last() + 1} == history_of(inputs.histories, hold.run()).end();
+    const History& history = history_of(inputs.histories, hold.run());
+    const uint64_t newest = history.empty() ? 0 : history.newest().step();
+    const bool is_on_newest = hold.has_last() && hold.first() == newest && hold.last() == newest;
     if (hold.notice_ms() == 0 || hold.has_expires_ms() || (hold.reason() == Hold::RECENT && !is_on_newest)) {
       unsettled.insert(hold.run());
     }
