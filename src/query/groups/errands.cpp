@@ -15,7 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr uint64_t kSampleToFit = 12'000;
+constexpr double kSampleToFit = 12'000;
 constexpr uint64_t kSampleToMeasure = 60'000;
 constexpr size_t kTracers = 48;
 constexpr int kMaxUnbindingRounds = 100;
@@ -47,8 +47,7 @@ pb::GroupFindings search_box(StepReader& reader, const pb::GroupErrand& errand) 
     for (const Bytes& part : std::exchange(packed, {})) particles.append(unpack(part));
     std::vector<Body> bodies = bodies_of(reader.physics(), sorted_by_id(std::exchange(particles, {})));
     for (Body& body : bodies) body.mass /= errand.share();
-    const Vector low{errand.box(0), errand.box(1), errand.box(2)}, high{errand.box(3), errand.box(4), errand.box(5)};
-    for (const GroupModel& seed : find_seeds(reader.physics().G, std::move(bodies), low, high))
+    for (const GroupModel& seed : find_seeds(reader.physics().G, std::move(bodies)))
       *findings.add_models() = to_wire(seed);
   });
   return findings;
@@ -95,7 +94,30 @@ bool stands_out(StepReader& reader, const GroupModel& model, std::span<const Gro
   for (const Sums& sums : reader.bin_each(places, std::vector(places.size(), counting)))
     counts.push_back(static_cast<double>(sums.words[0]));
   const double on_orbit = std::accumulate(counts.begin() + 1, counts.end() - 1, 0.0) / (kPlacesOnOrbit - 1);
-  return counts.front() >= std::max(kContrastWithOrbit * on_orbit, kContrastWithSide * counts.back());
+  // Of a disc's hundreds of patches, some are rich by chance.
+  const double sure_count = std::max(counts.front() - 2 * std::sqrt(counts.front()), 0.0);
+  return sure_count >= kContrastWithOrbit * on_orbit && counts.front() >= kContrastWithSide * counts.back();
+}
+
+// A model is fitted many times, so this takes one full scan where `draw_weighted_sample` may take seven.
+Particles draw_rough_sample(StepReader& reader, pb::Selection selection) {
+  pb::Selection in_memory = selection;
+  thin(in_memory, kFixedSampleShare);
+  pb::Binning counting;
+  counting.set_count(true);
+  const auto total = static_cast<double>(reader.commit().tally().count());
+  const double count =
+      total <= kSampleToFit ? total : static_cast<double>(reader.bin(in_memory, counting).words[0]) / kFixedSampleShare;
+  double share = 1;
+  while (share * count > kSampleToFit) share /= 2;  // So the next fit is likely to get the same particles.
+  thin(selection, share);
+  Particles sample = std::move(reader.pick_each({&selection, 1}).front());
+  // The few heaviest may be black holes, which stand for no others.
+  constexpr size_t kLoners = 3;
+  std::array<double, kLoners + 1> heaviest{};
+  std::ranges::partial_sort_copy(sample.mass, heaviest, std::greater());
+  for (double& mass : sample.mass) mass = std::max(mass, std::min(mass, heaviest.back()) / share);
+  return sample;
 }
 
 pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contenders) {
@@ -103,11 +125,14 @@ pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contender
   std::vector<GroupModel> rivals;
   for (const Contender& rival : std::span(contenders).subspan(1)) rivals.push_back(rival.model);
   const pb::Selection around = surroundings_of(model);
-  const Particles sample = draw_weighted_sample(reader, around, count_types(reader, around), kSampleToFit).particles;
+  const Particles sample = draw_rough_sample(reader, around);
   std::optional<GroupModel> fitted;
   reader.compute(kItemsToFit * sample.size(),
                  [&] { fitted = fit_group(reader.physics().G, bodies_of(reader.physics(), sample), model, rivals); });
-  if (!fitted || !stands_out(reader, *fitted, rivals)) return {};
+  if (!fitted) return {};
+  // The test takes several scans, so it is made only for a seed and for what may be the last fit.
+  const bool is_tested = model.densities.empty() || !is_growing(model, *fitted);
+  if (is_tested && !stands_out(reader, *fitted, rivals)) return {};
 
   model = *fitted;
   std::vector<uint64_t> shuffled = claimed_by(reader, contenders, reader.step(), sample).id;
@@ -260,7 +285,11 @@ Measurement measure_group(StepReader& reader, std::span<const Contender> contend
     const uint8_t type = members.type[i];
     measured.mass += members.mass[i];
     findings.set_type_masses(type, findings.type_masses(type) + members.mass[i]);
-    findings.set_count(findings.count() + static_cast<double>(types.count(type)) / sampled[type]);
+    const double own_mass =
+        sample.own_masses[std::ranges::lower_bound(sample.particles.id, members.id[i]) - sample.particles.id.begin()];
+    const double stands_for =
+        own_mass > 0 ? members.mass[i] / own_mass : static_cast<double>(types.count(type)) / sampled[type];
+    findings.set_count(findings.count() + stands_for);
   }
   measured.half_mass_radius = half_mass_radius(reader.physics().grid, members, measured.centre, measured.mass);
   *findings.add_models() = to_wire(measured);
