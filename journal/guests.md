@@ -24,6 +24,11 @@ A guest that knew more than a cold start did is not taken for a forgotten member
 
 The alert about the majority is computed by each server from its plan, and is not committed. A committed one would send the whole configuration to every server at each fault.
 
+## A lab removes its own dead servers
+
+Every server checks that each removal is signed, so the lab's key became a third kind of signer, beside operators and submitters. It is good for nothing else, and only for a server that is not running, since an old invitation is easily left lying about.
+To demote the dead server to a guest, by a new enrolment, looked simpler. But once that entry had expired, a server that had been away would have found no proof of the change.
+
 ## What the simulator found
 
 Waves of ten guests ended the epoch almost every time, and had sound servers left out. That bug was older than guests: a newcomer could be made the relay of a server that had yet to hear of it, and so refused the very plan that would have introduced it.

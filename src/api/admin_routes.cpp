@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cluster/catalog/former_members.h"
+#include "platform/network/dial.h"
 #include "platform/proto_json.h"
 #include "query/answers/parameters.h"
 #include "query/watch.h"
@@ -52,6 +53,7 @@ pb::ClusterConfig part_for_submitters(const pb::ClusterConfig& whole) {
   pb::ClusterConfig part;
   *part.mutable_runs() = whole.runs();
   *part.mutable_deletions() = whole.deletions();
+  *part.mutable_removals() = whole.removals();
   if (const auto note = whole.notes().find(kUnconfirmedNote); note != whole.notes().end())
     part.mutable_notes()->insert(*note);
   for (const pb::MemberEntry& member : whole.members()) {
@@ -98,6 +100,18 @@ HttpResponse reset_history(Clock& clock, Node& node, QueryService& queries, cons
   }
   queries.forget_digests();
   return done("fetched");
+}
+
+HttpResponse dial_back(const HttpRequest& request) {
+  if (request.caller.role != Role::key_holder && !request.caller.name.starts_with(kLabSigner))
+    throw HttpError(403, "this needs a lab's invitation");
+  const Address address = Address::parse(request.body);
+  try {
+    TrialSocket(address).connect();
+  } catch (const Error& error) {
+    spdlog::debug("cannot call {} back: {}", request.caller.name, error.what());
+  }
+  return done("dialled");
 }
 
 SliceRecord decode_upload(ByteView body) try {
@@ -157,6 +171,7 @@ std::vector<Route> admin_routes(Clock& clock, Node& node, Store& store, QuerySer
        [&clock, &node](const HttpRequest& request) { return run_command(clock, node, request); }, kMaxCommandBytes},
       {"GET", kConfigPath, Role::submitter,
        [&clock, &node, &queries](const HttpRequest& request) { return show_config(clock, node, queries, request); }},
+      {"POST", kDialBackPath, Role::submitter, dial_back, kMaxCommandBytes},
       {"GET", kTrustOrderPath, Role::key_holder,
        [&node](const HttpRequest&) { return HttpResponse{.body = to_json(node.view()->config->disks_trusted())}; }},
       {"POST", kHistoryResetPath, Role::key_holder,

@@ -14,6 +14,9 @@ namespace driftwell {
 // GET the pb::Cluster configuration as JSON, with the keys of its notes but not their values. It is this server's last
 // known one, unless `?current=1` asks for all that has been committed.
 constexpr const char* kConfigPath = "/v1/admin/config";
+// POST: the server connects to the HOST:PORT in the body, for `doctor`. It sends nothing, and does not say what it
+// found.
+constexpr const char* kDialBackPath = "/v1/admin/dial-back";
 // GET the last `trust-disks` that this server knows of, as a pb::TrustOrder in JSON. It needs no leader, since the next
 // such order is given while there is none.
 constexpr const char* kTrustOrderPath = "/v1/admin/trust-order";

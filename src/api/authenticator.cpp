@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "api/admin_routes.h"
 #include "platform/trust/command_authorizer.h"
 #include "platform/trust/signed_request.h"
 #include "query/watch.h"
@@ -11,6 +12,12 @@ namespace {
 
 Authenticated refuse_out_of_touch(const Caller& caller, const PoolView& view) {
   return {.caller = caller, .refusal = std::make_exception_ptr(out_of_touch(view))};
+}
+
+// An invitation may have expired long ago, so it reads no particles.
+bool is_open_to_labs(const std::string& target) {
+  const std::string path = target.substr(0, target.find('?'));
+  return path == kCommandPath || path == kConfigPath || path == kDialBackPath || path == "/v1/status";
 }
 
 }  // namespace
@@ -73,7 +80,10 @@ Authenticated Authenticator::by_signature(const RequestHead& head) {
   }
   // A second operator's key can be revoked like a token. Its commands are checked by the leader.
   const bool needs_pool = request.signer != kPoolSigner && !head.target.starts_with(kCommandPath);
-  const Caller caller{request.signer, request.is_submitter ? Role::submitter : Role::key_holder, head.authorization};
+  const bool is_lab = !request.lab.empty();
+  if (is_lab && !is_open_to_labs(head.target)) throw HttpError(403, "this needs a token, and not a lab's invitation");
+  const Caller caller{request.signer, request.is_submitter || is_lab ? Role::submitter : Role::key_holder,
+                      head.authorization};
   if (needs_pool && !view->is_in_touch(clock_.now())) return refuse_out_of_touch(caller, *view);
   return {.caller = caller,
           .still_valid = [this, request,

@@ -220,7 +220,8 @@ class Server {
     };
     node.is_signed = [this](const pb::Command& command) {
       // The wall clock may have been set since the start.
-      return was_signed_since(credentials_.access(), command, system_clock::now() - (loop_.now() - started_));
+      return was_signed_since(credentials_.access(), command, system_clock::now() - (loop_.now() - started_),
+                              credentials_.identity().lab);
     };
     node.date = [] { return system_clock::to_time_t(system_clock::now()); };
     node.lacks_digests = [this] { return queries_.lacks_digests(); };

@@ -23,6 +23,7 @@ struct Options {
   std::string run;
   std::string server;
   std::string dir;
+  std::string invitation;
   std::optional<uint64_t> steps;
   bool force = false;
   bool all = false;
@@ -97,7 +98,9 @@ void resume(const Options& options) {
 }
 
 void send_away(const Options& options, bool for_good) {
-  RemotePool pool(options.pool);
+  if (options.pool.empty() && options.invitation.empty()) throw InputError("give --pool, or a lab's --invitation");
+  RemotePool pool = options.invitation.empty() ? RemotePool(options.pool)
+                                               : RemotePool(read_invitation(options.invitation), options.pool);
   pb::Command command;
   for_good ? command.set_remove(options.server) : command.set_drain(options.server);
   command.set_force(options.force);
@@ -199,7 +202,8 @@ void add_control_commands(CLI::App& app) {
   leaving.callback([options] { leave(*options); });
 
   CLI::App& removing = *app.add_subcommand("remove", "Have a server's data copied, and take it out of the membership");
-  add_pool_option(removing, options->pool)->required();
+  add_pool_option(removing, options->pool);
+  removing.add_option("--invitation", options->invitation, "With this file, a lab removes a stopped server of its own");
   removing.add_option("server", options->server, "Its name")->required();
   // Off by default, since it may give up the last copy of a step. Turn it on when the server's disk is gone for good:
   // the removal then ends without it. The gain was not measured. See journal/removing-a-server.md.

@@ -1,15 +1,16 @@
 // `driftwell doctor`: takes the flags of `server`, and says what would keep that server from working well.
-#include <netdb.h>
-#include <poll.h>
 #include <sys/timex.h>
 #include <unistd.h>
 
+#include "api/admin_routes.h"
 #include "app/server_folder.h"
+#include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
 #include "cli/scratch_folder.h"
 #include "cli/server_options.h"
 #include "gravity/simd.h"
 #include "platform/machine.h"
+#include "platform/network/dial.h"
 #include "platform/posix_disk.h"
 
 namespace driftwell {
@@ -18,7 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 using Stopwatch = std::chrono::steady_clock;
 
-constexpr int kConnectTimeoutMs = 3000;
+constexpr auto kTimeToDialBack = std::chrono::seconds(6);
 constexpr size_t kTrialBytes = 32 << 20;
 constexpr double kSlowDiskMBps = 30;  // A core's share of a step writes about this much.
 constexpr double kSlowSyncMs = 100;
@@ -33,48 +34,44 @@ double milliseconds_since(Stopwatch::time_point start) {
   return std::chrono::duration<double, std::milli>(Stopwatch::now() - start).count();
 }
 
-struct Endpoint {
-  explicit Endpoint(const Address& address) {
-    const addrinfo hints{.ai_socktype = SOCK_STREAM};
-    addrinfo* first = nullptr;
-    const int status = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &first);
-    if (status != 0) throw Error("{} does not resolve: {}", address.host, ::gai_strerror(status));
-    found.reset(first, ::freeaddrinfo);
-    socket = Descriptor(::socket(first->ai_family, SOCK_STREAM | SOCK_NONBLOCK, 0));
-  }
-
-  std::shared_ptr<addrinfo> found;
-  Descriptor socket;
-};
-
-void check_free(const Address& address) {
-  const Endpoint local(address);
-  const int on = 1;
-  ::setsockopt(local.socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  if (::bind(local.socket.get(), local.found->ai_addr, local.found->ai_addrlen) != 0) {
-    throw Error("cannot listen on {}: {}", address.text(), std::strerror(errno));
-  }
-}
-
 std::string check_reachable(const Address& address) {
-  const Endpoint remote(address);
+  const TrialSocket socket(address);
   const auto start = Stopwatch::now();
-  int error = ::connect(remote.socket.get(), remote.found->ai_addr, remote.found->ai_addrlen) == 0 ? 0 : errno;
-  if (error == EINPROGRESS) {
-    pollfd waiting{.fd = remote.socket.get(), .events = POLLOUT};
-    socklen_t size = sizeof error;
-    error = ETIMEDOUT;
-    if (::poll(&waiting, 1, kConnectTimeoutMs) == 1) ::getsockopt(waiting.fd, SOL_SOCKET, SO_ERROR, &error, &size);
+  try {
+    socket.connect();
+  } catch (const Error& error) {
+    throw Concern("{}", error.what());
   }
-  if (error != 0) throw Concern("{}: {}", address.text(), std::strerror(error));
   return fmt::format("{} answers in {:.1f} ms", address.text(), milliseconds_since(start));
 }
 
+std::string check_way_in(const ServerConfig& config, const std::vector<Seed>& seeds) {
+  if (folder_is_locked(config.dir)) return "not tried while the server runs";
+  const TrialSocket listener(config.bind);
+  listener.listen();
+  std::string trouble;
+  for (const Seed& seed : seeds) {
+    try {
+      const RemotePool pool(config.invitation_in_force(), PoolFolder::url_of(seed));
+      expect_success(pool.client().with_timeout(kTimeToDialBack).request("POST", kDialBackPath, config.address.text()));
+    } catch (const Error& error) {
+      trouble = error.what();
+      continue;
+    }
+    if (listener.has_caller()) return fmt::format("{} reaches this machine at {}", seed.name(), config.address.text());
+    throw Concern(
+        "{} cannot reach this machine at {}; check --address and the firewall. With outgoing connections alone, its "
+        "traffic takes detours",
+        seed.name(), config.address.text());
+  }
+  throw Concern("no seed could be asked to dial back: {}", trouble);
+}
+
 std::string check_ports(const ServerConfig& config) {
-  const Endpoint advertised(config.address);
+  const TrialSocket advertised(config.address);
   if (folder_is_locked(config.dir)) return "the server is running, and " + check_reachable(config.address);
-  check_free(config.bind);
-  for (const Address& address : config.http) check_free(address);
+  TrialSocket(config.bind).listen();
+  for (const Address& address : config.http) TrialSocket(address).listen();
   return fmt::format("free; let other labs reach {}, and users {}", config.address.text(), config.url);
 }
 
@@ -162,9 +159,16 @@ void examine(const ServerConfig& config) {
   const pb::Invitation invitation = config.invitation_in_force();
   std::vector<Seed> seeds = config.seeds;
   seeds.insert(seeds.end(), invitation.seeds().begin(), invitation.seeds().end());
+  std::vector<Seed> answering;
   for (const Seed& seed : seeds) {
-    if (seed.name() != config.name) report("seed", [&] { return check_reachable(Address::parse(seed.address())); });
+    if (seed.name() == config.name) continue;
+    report("seed", [&] {
+      std::string found = check_reachable(Address::parse(seed.address()));
+      answering.push_back(seed);
+      return found;
+    });
   }
+  if (fit && !answering.empty()) report("way in", [&] { return check_way_in(config, answering); });
   if (!fit) throw CLI::RuntimeError(EXIT_FAILURE);
 }
 

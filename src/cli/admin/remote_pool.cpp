@@ -1,8 +1,10 @@
 #include "cli/admin/remote_pool.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include <algorithm>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -116,6 +118,17 @@ RemotePool::RemotePool(const std::string& pool) : urls_{pool} {
     if (token_.empty()) throw InputError("set DRIFTWELL_TOKEN to a token for {}, or DRIFTWELL_KEY to a key", pool);
   }
   for (const std::string& url : urls_) given_.push_back(ServerUrl::parse(url));
+}
+
+RemotePool::RemotePool(const pb::Invitation& invitation, const std::string& url) : key_(key_of_lab(invitation)) {
+  for (const Seed& seed : invitation.seeds()) urls_.push_back(PoolFolder::url_of(seed));
+  if (is_url(url)) urls_ = {url};
+  if (urls_.empty()) throw InputError("the invitation names no seed, so give a server's URL as --pool");
+  for (const std::string& each : urls_) given_.push_back(ServerUrl::parse(each));
+  // Clients read the pool's certificate from a file. This one lasts as long as the process.
+  static const std::string kFile = fmt::format("/proc/self/fd/{}", ::memfd_create("pool.pem", MFD_CLOEXEC));
+  std::ofstream(kFile) << invitation.pool_certificate();
+  ::setenv("DRIFTWELL_CA", kFile.c_str(), 1);
 }
 
 const pb::OperatorKey& RemotePool::key() const {

@@ -33,6 +33,8 @@ class RemotePool {
   // `pool` is the operator's folder, or a URL. A URL needs either DRIFTWELL_KEY, which names that folder or a second
   // operator's key file, or DRIFTWELL_TOKEN. For HTTPS, DRIFTWELL_CA names the pool's certificate.
   explicit RemotePool(const std::string& pool);
+  // For a lab's administrator, who signs with the lab's invitation. Without a URL it asks the invitation's seeds.
+  RemotePool(const pb::Invitation& invitation, const std::string& url);
 
   // A client for a URL that a member has named. It needs a key. Throws InputError for a URL with plain HTTP, unless the
   // user's own way to the pool is also plain, and also on loopback or also off it.

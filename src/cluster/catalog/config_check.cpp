@@ -255,7 +255,7 @@ class Rules {
       }
     }
 
-    check_removals(next);
+    check_removals(next, records);
     for (const pb::MemberEntry& old : old_.members()) {
       const auto* found = find_in(members, server_id(old.server().name()));
       require((found && goes_on(old, **found)) || allows_unsigned_ || may_go(old, next, records),
@@ -293,6 +293,8 @@ class Rules {
   bool is_new_removal(const std::string& name, const Request& request) const {
     const Order order = read_order(request);
     require(order.command.has_remove() && order.command.remove() == name, "no operator has removed {:?}", name);
+    const pb::MemberEntry* member = order.lab.empty() ? nullptr : find_member(old_, server_id(name));
+    require(!member || !has_vote(*member) || member->server().lab() == order.lab, "another lab has removed {:?}", name);
     const Request* last = find_in(old_.removals(), name);
     return !last || order.serial > signatures_.read_order(*last).serial;
   }
@@ -488,9 +490,12 @@ class Rules {
     }
   }
 
-  void check_removals(const Config& next) const {
+  // A hostile lab can sign any number of removals, so they may be dropped once it has been revoked.
+  void check_removals(const Config& next, const AccessRecords& records) const {
     for (const auto& old : old_.removals()) {
-      require(next.removals().contains(old.first), "it forgets that {:?} was removed", old.first);
+      if (next.removals().contains(old.first)) continue;
+      require(records.contains({pb::AccessRecord::LAB, signatures_.read_order(old.second).lab}),
+              "it forgets that {:?} was removed", old.first);
     }
     for (const auto& [name, request] : next.removals()) {
       const Request* old = find_in(old_.removals(), name);

@@ -17,6 +17,7 @@ struct Order {
   pb::Command command;
   int64_t serial = 0;                      // See Command.serial.
   std::optional<pb::AccessRecord> signer;  // The record that gave a second operator its key. None for the pool's key.
+  std::string lab;                         // Set if a lab has signed it. It is then a removal.
 
   // Empty for an operator. `read_order` gives a submitter no order but those about runs.
   std::string submitter() const { return signer && signer->has_submitter() ? signer->name() : ""; }

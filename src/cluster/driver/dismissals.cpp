@@ -25,6 +25,9 @@ pb::Reply Dismissals::send_away(const pb::Command& order) {
     commit_departures();
     return accept();
   }
+  const bool is_new_removal = order.has_remove() && order.has_signed_request() && !departures_.is_removal(id);
+  if (is_new_removal && !context_.signatures.read_order(order.signed_request()).lab.empty())
+    return refuse(fmt::format("{} is running, and a lab can remove only a server that it has stopped", name));
   Participants staying = lead_.participants();
   for (const auto& entry : departures_.all()) staying.erase(entry.first);
   // Removals are carried out one after another, and the earlier ones make the pool smaller, and its majority too.

@@ -20,9 +20,10 @@ constexpr size_t kMinServers = 4;
 std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t count) {
   std::map<std::string, size_t> on_machine;
   std::set<std::string> labs;
-  std::map<std::tuple<size_t, bool, size_t>, ServerId> ranked;
+  std::map<std::tuple<bool, size_t, bool, size_t>, ServerId> ranked;
   for (size_t i = 0; i < servers.size(); ++i)
-    ranked[{on_machine[servers[i].machine]++, !labs.insert(servers[i].lab).second, i}] = servers[i].id;
+    ranked[{servers[i].is_guest, on_machine[servers[i].machine]++, !labs.insert(servers[i].lab).second, i}] =
+        servers[i].id;
   std::set<ServerId> best;
   for (auto next = ranked.begin(); best.size() < count; ++next) best.insert(next->second);
   return best;

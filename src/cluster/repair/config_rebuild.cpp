@@ -13,6 +13,7 @@
 #include "cluster/consensus/context.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
+#include "cluster/consensus/revocations.h"
 #include "cluster/repair/replay_requests.h"
 #include "cluster/retention/hold_restoration.h"
 #include "cluster/retention/storage_params.h"
@@ -37,7 +38,13 @@ Config signed_part(const Config& old, Signatures& signatures) {
   config.set_is_checked(old.is_checked());
   config.set_runs_submitted(old.runs_submitted());
   *config.mutable_deletions() = old.deletions();
-  *config.mutable_removals() = old.removals();
+  const AccessRecords records = records_in(old, signatures);
+  size_t by_revoked_labs = 0;
+  for (const auto& removal : old.removals()) {
+    constexpr size_t kMaxByRevokedLabs = 256;  // They may have signed them only to fill the configuration.
+    const bool is_doubtful = records.contains({pb::AccessRecord::LAB, signatures.read_order(removal.second).lab});
+    if (!is_doubtful || ++by_revoked_labs <= kMaxByRevokedLabs) config.mutable_removals()->insert(removal);
+  }
   if (old.has_disks_trusted()) *config.mutable_disks_trusted() = old.disks_trusted();
   if (old.has_reenrolment()) *config.mutable_reenrolment() = old.reenrolment();
   for (const auto& note : old.notes()) {

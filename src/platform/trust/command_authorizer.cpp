@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/catalog/former_members.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
@@ -56,6 +57,15 @@ void check_release_of_all_pins(const AccessList& access, const pb::Command& comm
   if (token && !token->revoked()) throw DataError("the token whose pins it would release is in force");
 }
 
+// A server that has been away may still list the name in its earlier lab, and would refuse the order.
+void check_removal_by_a_lab(const std::string& lab, const std::string& name, const pb::ClusterConfig& config) {
+  const pb::MemberEntry* member = find_member(config, server_id(name));
+  if (member && member->server().lab() != lab) throw DataError("{} is not a server of the lab {}", name, lab);
+  const auto former = find_former_member(config, name);
+  if (former && (former->had_other_labs() || former->lab() != lab))
+    throw DataError("another lab has had a server named {}, so only an operator can remove it", name);
+}
+
 VerifiedRequest check_signature(const AccessList& access, pb::Command command, std::optional<WallTime> now) {
   const pb::Command::SignedRequest original = command.signed_request();
   command.clear_signed_request();
@@ -96,15 +106,19 @@ pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Co
 
 void require_right_to(const pb::Command& command, const VerifiedRequest& request) {
   constexpr int64_t kLongestLeadSeconds = 3600;  // An operator must be able to give a later order.
-  if (!request.is_submitter) return;
-  if (!is_order_about_a_run(command) && !command.has_expect_run())
+  if (!request.is_submitter && request.lab.empty()) return;
+  if (!request.lab.empty() && (!command.has_remove() || command.force() || request.signed_at > UINT32_MAX))
+    throw DataError("a lab can only remove its own servers, and not by force");
+  if (request.is_submitter && !is_order_about_a_run(command) && !command.has_expect_run())
     throw DataError("a submitter's key can only submit runs, and change its own");
   if (std::max(command.serial(), command.gone().submitted_until()) > request.signed_at + kLongestLeadSeconds)
     throw DataError("the order's serial number is too far ahead of its date");
 }
 
-bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time) try {
-  return check_signature(access, command, std::nullopt).signed_at >= system_clock::to_time_t(time);
+bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time,
+                      const std::string& own_lab) try {
+  const VerifiedRequest request = check_signature(access, command, std::nullopt);
+  return request.signed_at >= system_clock::to_time_t(time) && (request.lab.empty() || request.lab == own_lab);
 } catch (const Error&) {
   return false;
 }
@@ -120,6 +134,7 @@ CommandVerdict authorize_command(const AccessList& access, ServerId leader, cons
   }
   if (median_date && !check_signature(access, command, std::nullopt).is_recent(now)) now = *median_date;
   const VerifiedRequest request = check_signature(access, command, now);
+  if (!request.lab.empty()) check_removal_by_a_lab(request.lab, command.remove(), config);
   check_release_of_all_pins(access, command);
   // Repeating a record changes nothing, so its signature need not take room in the configuration.
   CommandVerdict verdict = is_access_change(command) ? CommandVerdict{} : use_once(request, config, now);

@@ -6,6 +6,7 @@
 // replaces.
 // - The leader may write other notes for itself.
 // - A submitter may sign orders about runs. The leader's catalog then checks whose runs they are.
+// - A lab may sign the removal of its own servers.
 // - Everything else needs an operator's signed request. Each signature counts once, whoever leads.
 #pragma once
 
@@ -21,11 +22,12 @@ constexpr const char* kCommandPath = "/v1/admin/commands";
 pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Command& command,
                                         WallTime now = std::chrono::system_clock::now());
 
-// Throws DataError if the signer is a submitter, and the command is not one for submitters.
+// Throws DataError if the signer is a submitter or a lab, and the command is not one for them.
 void require_right_to(const pb::Command& command, const VerifiedRequest& request);
 
 // For NodeOptions.is_signed. The signature may be hours old, since handing over a server's data can take that long.
-bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time);
+bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time,
+                      const std::string& own_lab = "");
 
 // For NodeOptions.authorize. It logs who sent each command that an operator has signed, and each that it refuses. A
 // signature must be recent by `now`, or else by `median_date`, which is what most members say that the date is.

@@ -396,6 +396,31 @@ TEST_F(ConfigCheckTest, AMemberGoesOnlyByARemovalThatIsUsedOnce) {
   EXPECT_NE(check_removal(config_, "a", config_.removals().at("a"), signatures_), "");
 }
 
+TEST_F(ConfigCheckTest, ALabCanOnlyRemoveItsOwnServers) {
+  key_ = key_of_lab(south_);
+  EXPECT_EQ(check_change([&](Config& next) { remove(next, "x"); }), "");
+  EXPECT_THAT(check_change([&](Config& next) { remove(next, "a"); }), HasSubstr("another lab"));
+  EXPECT_THAT(check_change([&](Config& next) { set_state(next, pb::Run::STOPPED); }), HasSubstr("can only remove"));
+  EXPECT_THAT(check_change([&](Config& next) { submit(next, kSecond); }), HasSubstr("can only remove"));
+
+  remove(config_, "x");
+  EXPECT_THAT(check_change([](Config& next) { next.clear_removals(); }), HasSubstr("forgets"));
+  revoke(config_, pb::AccessRecord::LAB, south_.lab());
+  EXPECT_EQ(check_change([](Config& next) { next.clear_removals(); }), "");
+}
+
+TEST_F(ConfigCheckTest, ALeaderCanDropAGuestButCannotMakeOne) {
+  const auto demote = [](Config& next) { next.mutable_members(0)->mutable_server()->set_is_guest(true); };
+  EXPECT_THAT(check_change(demote), HasSubstr("has not signed"));
+  pb::Server guest = config_.members(0).server();
+  guest.set_is_guest(true);
+  const auto lend = [&](Config& next) { enrol(next, guest, sign_enrolment(north_, guest, 0)); };
+  EXPECT_THAT(check_change(lend), HasSubstr("no operator has removed"));
+  guest.set_name("job");
+  lend(config_);
+  EXPECT_EQ(check_change([](Config& next) { strike(next, "job"); }), "");
+}
+
 TEST_F(ConfigCheckTest, ARemovedMemberDoesNotComeBackAsLeaving) {
   pb::MemberEntry leaving = config_.members(0);
   leaving.set_state(pb::MemberEntry::LEAVING);

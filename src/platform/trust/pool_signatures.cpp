@@ -70,9 +70,9 @@ Order PoolSignatures::read_order(const pb::Command::SignedRequest& request) {
     if (!verified.covers(request.body())) throw DataError("an order is not the one that was signed");
     const auto command = from_json<pb::Command>(request.body());
     require_right_to(command, verified);
-    return Order{
-        command, std::max<int64_t>(verified.signed_at, command.serial()),
-        verified.signer == kPoolSigner ? std::nullopt : signers.find(pb::AccessRecord::TOKEN, verified.signer)};
+    return Order{command, std::max<int64_t>(verified.signed_at, command.serial()),
+                 verified.signer == kPoolSigner ? std::nullopt : signers.find(pb::AccessRecord::TOKEN, verified.signer),
+                 verified.lab};
   });
 }
 

@@ -23,6 +23,14 @@ std::optional<pb::AccessRecord> operator_record(const AccessList& access, const 
 
 }  // namespace
 
+pb::OperatorKey key_of_lab(const pb::Invitation& invitation) {
+  pb::OperatorKey key;
+  key.set_name(std::string(kLabSigner) + to_hex(invitation.lab_certificate()));
+  key.set_pool_certificate(invitation.pool_certificate());
+  key.set_key(invitation.lab_key());
+  return key;
+}
+
 std::string sign_request(const pb::OperatorKey& key, std::string_view method, std::string_view target, ByteView body,
                          WallTime now) {
   const auto nonce = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>();
@@ -41,6 +49,8 @@ bool VerifiedRequest::is_recent(WallTime now) const {
 
 bool VerifiedRequest::signer_is_valid(const AccessList& access) const {
   if (signer == kPoolSigner) return true;
+  if (!lab.empty())
+    return !access.is_revoked(pb::AccessRecord::LAB, lab) && !access.has_ended_invitation(lab, invited_us);
   const std::optional<pb::AccessRecord> record = operator_record(access, signer);
   return record && record->serial() == signer_serial;
 }
@@ -57,7 +67,14 @@ VerifiedRequest verify_request(const AccessList& access, std::string_view author
   if (!fields) throw DataError("the signature is malformed");
 
   Bytes public_key = access.pool_public_key();
-  if (request.signer != kPoolSigner) {
+  if (request.signer.starts_with(kLabSigner)) {
+    const LabIdentity lab = verify_lab_certificate(public_key, from_hex(request.signer.substr(kLabSigner.size())));
+    public_key = lab.public_key;
+    request.signer = std::string(kLabSigner) + lab.name;
+    request.lab = lab.name;
+    request.invited_us = lab.invited_us;
+    if (now && !request.signer_is_valid(access)) throw DataError("a revocation has ended this invitation");
+  } else if (request.signer != kPoolSigner) {
     const std::optional<pb::AccessRecord> record = operator_record(access, request.signer);
     if (!record) throw DataError("the key is not an operator's, or has been revoked");
     request.is_submitter = record->has_submitter();

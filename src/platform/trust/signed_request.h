@@ -12,6 +12,9 @@ namespace driftwell {
 
 // The signer's name when the key is the pool's own. No token can have this name.
 constexpr const char* kPoolSigner = "@pool";
+// A lab signs with the key in its invitation. In the header, this is followed by the lab's certificate in hexadecimal.
+constexpr std::string_view kLabSigner = "@lab:";
+pb::OperatorKey key_of_lab(const pb::Invitation& invitation);
 // A signature is accepted this long before and after its time, which must cover the error of both clocks.
 constexpr auto kSignatureLifetime = std::chrono::minutes(5);
 
@@ -26,6 +29,8 @@ struct VerifiedRequest {
   uint64_t signer_serial = 0;  // Of the record that gave the signer's key. It is 0 for the pool's own key.
   uint64_t nonce = 0;          // Random, and different for every signature.
   bool is_submitter = false;
+  std::string lab;          // Set only if a lab has signed.
+  uint64_t invited_us = 0;  // See LabIdentity.
   std::time_t signed_at = 0;
   WallTime expires;
   std::string body_hash;

@@ -1,0 +1,35 @@
+"""With its invitation, a lab's administrator removes the lab's dead servers and tries its firewall, and no more."""
+
+from support.program import driftwell, wait_until
+from support.stored_steps import pool_of
+
+
+def test_a_lab_removes_its_own_dead_servers_and_no_others(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        def remove(name, lab, *flags):
+            return driftwell("remove", name, "--invitation", tmp_path / f"{lab}.invitation", *flags, check=False)
+
+        def kill_d():
+            labs.servers["d"].kill()
+            wait_until(lambda: labs.states().get("d") == "down", "d to be missed")
+
+        assert "is running" in remove("d", "d").stderr
+        kill_d()
+        assert "not a server of the lab c" in remove("d", "c").stderr
+        assert "not by force" in remove("d", "d", "--force").stderr
+        for _ in range(2):
+            done = remove("d", "d")
+            assert done.returncode == 0, done.stderr
+            labs.wait_for_members(*"abc")
+            labs.servers["d"].start()
+            labs.wait_for_members(*"abcd")
+            kill_d()
+        labs.operate("revoke", "lab", "d")
+        assert "a revocation has ended this invitation" in remove("d", "d").stderr
+
+
+def test_doctor_has_a_seed_dial_back(tmp_path):
+    with pool_of(tmp_path, "a") as labs:
+        flags = labs.flags("b", labs.invite("b"))
+        assert "a reaches this machine" in driftwell("doctor", *flags).stdout
+        assert "a cannot reach this machine" in driftwell("doctor", *flags, "--bind", labs.host("elsewhere")).stdout
