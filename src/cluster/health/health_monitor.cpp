@@ -28,8 +28,9 @@ HealthMonitor::HealthMonitor(Context& context, const std::optional<pb::Relief>& 
          inherited->reason());
 }
 
+// A lab's guests fall silent together when their jobs end, which says nothing about the links of its other servers.
 void HealthMonitor::add(const pb::Server& server) {
-  places_[id_of(server)] = {server.name(), server.lab(), server.machine()};
+  places_[id_of(server)] = {server.name(), server.lab() + (server.is_guest() ? " (guests)" : ""), server.machine()};
 }
 
 void HealthMonitor::sight(const pb::NodeStatus& status) {

@@ -24,6 +24,7 @@ constexpr Duration kTidyEvery = 3s;
 std::vector<ServerId> ranking(const pb::ClusterConfig& config, SeriesId id) {
   std::map<uint64_t, const pb::Server*> by_hash;
   for (const pb::MemberEntry& member : config.members()) {
+    if (member.server().is_guest()) continue;
     if (member.barred().empty()) by_hash[checksum(series_id_text(id) + member.server().name())] = &member.server();
   }
   std::map<std::string, size_t> of_lab;
