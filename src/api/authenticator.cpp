@@ -63,7 +63,7 @@ VerifiedRequest Authenticator::verify(const RequestHead& head, WallTime now) con
 } catch (const DataError&) {
   const VerifiedRequest request = verify_request(access_, head.authorization, head.method, head.target, std::nullopt);
   const int64_t median_date = median_date_at_start_ + seconds_since_start();
-  if (!request.is_recent(std::chrono::system_clock::from_time_t(median_date))) throw;
+  if (request.is_recent(now) || !request.is_recent(std::chrono::system_clock::from_time_t(median_date))) throw;
   const int64_t lead_s = std::chrono::system_clock::to_time_t(now) - median_date;
   throw HttpError(
       503, "this server's clock is {} s {} the pool's, so it cannot check a signature; set it, or ask another server",
