@@ -74,7 +74,10 @@ void CommandRunner::take(const pb::Request& request, const net::Responder& respo
   if (pending_.add(request, responder) && lead_.is_running()) {
     const pb::Command& command = request.command();
     const bool is_researchers = command.has_pin() || command.has_unpin() || command.has_replay();
-    is_researchers&& lead_.replicator().is_appending() ? put_off_.push_back(request) : carry_out(request, false);
+    // Every append costs every server a sync, so the renewals that come during a step share one.
+    const bool waits_for_step = command.pin().can_wait() && lead_.coordinator() && !lead_.coordinator()->quiet();
+    const bool waits = is_researchers && (lead_.replicator().is_appending() || waits_for_step);
+    waits ? put_off_.push_back(request) : carry_out(request, false);
   }
   // The order stands in the configuration, so the request is kept only for as long as somebody waits for its answer.
   if (is_departure(request.command()))
@@ -231,6 +234,10 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
       if (waits_for_replay(lead_.config(), command)) stop_waiting_for_replay(replicator.amend(), command);
       return accept();
     case pb::Command::kReplay:
+      if (const std::optional<pb::Reply> reply = wait_for_owed_step(retention, inputs, command)) {
+        replicator.set_retention(std::move(retention));
+        return *reply;
+      }
       return request_replay(replicator.amend(), inputs, command);
     case pb::Command::kRecheck:
       return command.recheck() ? begin_recheck(replicator.amend(), inputs, command.run())

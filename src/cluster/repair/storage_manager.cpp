@@ -264,6 +264,10 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
     inventory[id].is_needed_only_as_last_holder = leaving_.contains(id) && leaving_.at(id).state.is_own_wish;
   }
   const std::set<ServerId> present = ids_of(inventory);
+  if (leaving_.empty() && std::cmp_less(present.size(), parts_.replicator.config().members_size())) {
+    parts_.ledger.put_off_visited_steps(wanted, parts_.context.now(),
+                                        kWaitsBeforeRestoring * parts_.context.options.timing.wait_for_holders);
+  }
   const auto plan = std::make_shared<RepairPlan>();
   const auto asked = std::make_shared<const WantedSteps>(std::move(wanted));
   parts_.context.attempt(
@@ -357,8 +361,7 @@ void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPl
     if (hold.reason() == Hold::CHECKPOINT) return !hold.complete() && plan.unreadable.contains({hold.run(), step});
     const pb::Run* branch = find_run(parts_.replicator.config(), hold.branch());
     if (hold.reason() != Hold::BRANCH || !branch) return false;
-    const auto copies = plan.copies.find({branch->id(), {branch->first_step()}});
-    return copies != plan.copies.end() && copies->second >= 2;
+    return plan.on_two_machines.contains({branch->id(), {branch->first_step()}});
   });
   parts_.replicator.set_retention(std::move(retention));
 }

@@ -227,7 +227,7 @@ TEST(RoomForVisitors, NoQueryNeedsAReplayIfTheStepsFit) {
 TEST(RoomForVisitors, StepsThatDoNotFitCostFewReplaysAndFillNoDisk) {
   for (const double step_s : {1.4, 1.0, 0.7}) {
     const Day day(step_s, 8);
-    EXPECT_LT(day.replayed, 300);
+    EXPECT_LT(day.replayed, 150);
     EXPECT_LT(day.fullest, kFullShare);
   }
 }
