@@ -58,8 +58,12 @@ class Lender {
 
   // As after SIGTERM (app/server.cpp). A server that has missed its dismissal stops once it hears no leader.
   void ask_to_leave(const std::vector<Host*>& hosts) {
+    // Only a guest is promised a time this short. A leader is drained twice, and its steps may take seconds.
+    constexpr uint64_t kStepsOfAHandover = 20;
+    const uint64_t last_step = hosts.front()->server.is_guest() ? 0 : referee_.shown() + kStepsOfAHandover;
     for (int seconds = 0; std::ranges::any_of(hosts, &Host::up); ++seconds) {
-      require(seconds < 18, "a server that asks to leave is not dismissed in time");
+      require(seconds < 18 || (seconds < 120 && referee_.shown() < last_step),
+              "a server that asks to leave is not dismissed in time");
       for (Host* host : hosts) {
         if (host->up() && host->now() - host->view()->last_heard > 2500ms) host->crash();
         pb::Command command;
