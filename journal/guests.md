@@ -33,3 +33,15 @@ To demote the dead server to a guest, by a new enrolment, looked simpler. But on
 
 Waves of ten guests ended the epoch almost every time, and had sound servers left out. That bug was older than guests: a newcomer could be made the relay of a server that had yet to hear of it, and so refused the very plan that would have introduced it.
 A newcomer now relays only for other newcomers. A server that looked for its leader also asked guests that had gone, and now asks only permanent members.
+
+## Measured
+
+These are single runs of `bench/lending.py`, on a quiet virtual machine with 32 AMD EPYC cores, at da515d23.
+
+| Trial | Result | Goal |
+|---|---|---|
+| `guests --particles 4e6`: eight guests join eight servers, each on one core | 171 steps a minute before. 194 in the first minute (1.13 times), and 246 in the second (1.44) | 1.7 times within a minute: **missed** |
+| `upload`: `submit` of 4 million particles to 12 servers, three times each | 2.50 s, and 2.43 s with one of four labs frozen (0.97 times) | At most 1.2 times |
+
+The cause of the miss is not known. In the balancer's model of that pool, guests give 1.74 to 1.86 times from the 20th step on, and permanent newcomers about the same. So the rule for backups is probably not to blame.
+The real pool was not timed with permanent newcomers, nor with 16 servers from the start. The second would show how much a step of 0.35 s can gain at all.
