@@ -18,8 +18,11 @@ constexpr double kMaxBoxes = 20'000;
 constexpr double kSampledInABox = 32;
 constexpr double kOverlap = 0.05;    // Boxes overlap by about two particles, so that a small clump lies mostly in one.
 constexpr size_t kMaxGroups = 5000;  // Each is compared with each, and a host's errand carries all of its satellites.
-constexpr int kMaxRounds = 12;
-constexpr double kSettledMass = 0.02, kSettledReach = 1.5;
+constexpr int kMaxRounds = 16;
+constexpr double kSettledMass = 0.03;
+constexpr int kMaxFitsWithoutGrowth = 3;  // A few particles may go to and fro for ever.
+// The seeds in samples of up to this size are the hosts, which grow before the others.
+constexpr double kSampleOfHosts = kThinning * kMostInASeed;
 
 // Divides the box so that each of its parts has as many of the points.
 void divide(Box box, std::span<Vector> points, size_t parts, std::vector<Box>& boxes) {
@@ -90,7 +93,10 @@ class Field {
 
   void grow() {
     for (int round = 0; round < kMaxRounds && !std::ranges::all_of(growths_, &Growth::has_settled); ++round) fit_once();
-    for (Growth& growth : growths_) growth.has_settled = true;
+    for (Growth& growth : growths_) {
+      growth.has_settled = true;
+      growth.fits_without_growth = 0;
+    }
   }
 
   std::vector<FoundModel> harvest() const {
@@ -104,6 +110,7 @@ class Field {
     GroupModel model;
     bool has_settled = false;
     std::vector<uint64_t> tracers;
+    int fits_without_growth = 0;
   };
 
   static bool is_taken(std::span<const Growth> growths, const GroupModel& model) {
@@ -121,28 +128,72 @@ class Field {
     return errand;
   }
 
+  struct Fit {
+    Growth before;
+    std::optional<Growth> after;  // Empty if it has dissolved.
+    bool is_undone = false;
+
+    bool is_first() const { return before.model.densities.empty(); }
+    bool is_collapse() const { return !is_first() && (!after || after->model.mass < before.model.mass / 2); }
+    double potential() const { return (is_first() && after ? *after : before).model.potentials.front(); }
+  };
+
+  // Models are fitted at the same time, so two can both take the same particles, or both leave them to the other. The
+  // one with the deeper potential then has its way, and the other is fitted again.
+  static void undo_clashes(std::vector<Fit>& fits) {
+    constexpr double kComparableMass = 0.1;
+    std::ranges::stable_sort(fits, {}, &Fit::potential);
+    for (auto deeper = fits.begin(); deeper != fits.end(); ++deeper) {
+      for (auto other = deeper + 1; other != fits.end() && !deeper->is_undone; ++other) {
+        if (deeper->is_collapse() && other->is_collapse()) {
+          const GroupModel &own = deeper->before.model, &rival = other->before.model;
+          deeper->is_undone = rival.mass > kComparableMass * own.mass && own.may_hold({rival.centre, rival.velocity});
+        } else if (deeper->is_first() && deeper->after && other->is_first() && other->after) {
+          const GroupModel &own = deeper->after->model, &rival = other->after->model;
+          other->is_undone |= rival.mass > kComparableMass * own.mass && own.may_hold({rival.centre, rival.velocity});
+        }
+      }
+    }
+  }
+
   void fit_once() {
     std::vector<Errand> errands;
+    std::vector<Fit> fits;
+    std::vector<Growth> fitted;
     for (const Growth& growth : growths_) {
-      if (!growth.has_settled) errands.push_back(errand_for(growth));
+      if (growth.has_settled) {
+        fitted.push_back(growth);
+      } else {
+        errands.push_back(errand_for(growth));
+        fits.push_back({growth});
+      }
     }
     spdlog::debug("A catalogue fits {} of its {} models", errands.size(), growths_.size());
     const std::vector<pb::GroupFindings> findings = GroupErrands::run(reader_, std::move(errands));
+    for (size_t index = 0; index < fits.size(); ++index) {
+      const pb::GroupFindings& found = findings[index];
+      if (found.models().empty()) continue;
+      const Growth& before = fits[index].before;
+      const GroupModel model = from_wire(found.models(0));
+      const bool grows = is_growing(before.model, model);
+      fits[index].after = Growth{model,
+                                 !grows,
+                                 {found.tracers().begin(), found.tracers().end()},
+                                 before.fits_without_growth + (grows ? 0 : 1)};
+    }
+    undo_clashes(fits);
 
-    std::vector<Growth> fitted;
+    growths_.clear();
     std::vector<std::pair<GroupModel, double>> changes;  // Each with the mass that it has gained or lost.
-    auto next = findings.begin();
-    for (Growth& growth : std::exchange(growths_, {})) {
-      if (growth.has_settled) {
-        fitted.push_back(std::move(growth));
-      } else if (const pb::GroupFindings& found = *next++; found.models().empty()) {
-        if (!growth.model.densities.empty()) changes.emplace_back(growth.model, growth.model.mass);
+    for (const Fit& fit : fits) {
+      const double mass_before = fit.is_first() ? 0 : fit.before.model.mass;
+      if (fit.is_undone) {
+        fitted.push_back(fit.before);
+      } else if (fit.after) {
+        changes.emplace_back(fit.after->model, std::abs(fit.after->model.mass - mass_before));
+        fitted.push_back(*fit.after);
       } else {
-        const GroupModel model = from_wire(found.models(0));
-        changes.emplace_back(model, std::abs(model.mass - (growth.model.densities.empty() ? 0 : growth.model.mass)));
-        fitted.push_back({model,
-                          model.reach < kSettledReach * growth.model.reach,
-                          {found.tracers().begin(), found.tracers().end()}});
+        changes.emplace_back(fit.before.model, mass_before);
       }
     }
     std::ranges::stable_sort(fitted, std::greater(), [](const Growth& growth) { return growth.model.mass; });
@@ -156,8 +207,9 @@ class Field {
     // A change matters to a rival if it is large for both.
     for (const auto& [changed, mass] : changes) {
       for (Growth& growth : growths_) {
-        if (mass > kSettledMass * std::max(changed.mass, growth.model.mass) && changed.overlaps(growth.model))
-          growth.has_settled = false;
+        const bool matters =
+            mass > kSettledMass * std::max(changed.mass, growth.model.mass) && changed.overlaps(growth.model);
+        if (matters && growth.fits_without_growth < kMaxFitsWithoutGrowth) growth.has_settled = false;
       }
     }
   }
@@ -172,10 +224,13 @@ std::vector<FoundModel> find_models(StepReader& reader) {
   const std::vector<Errand> search = plan_search(reader);
   spdlog::debug("A catalogue searches {} boxes", search.size());
   const std::vector<pb::GroupFindings> seeds = GroupErrands::run(reader, search);
+  const auto is_for_hosts = [&](size_t index) {
+    return search[index].share() * static_cast<double>(reader.commit().tally().count()) <= kSampleOfHosts;
+  };
   Field field(reader);
   for (size_t index = 0; index < search.size(); ++index) {
     for (const pb::GroupModel& seed : seeds[index].models()) field.sow(from_wire(seed));
-    if (index + 1 == search.size() || search[index + 1].share() != search[index].share()) field.grow();
+    if (index + 1 == search.size() || is_for_hosts(index) != is_for_hosts(index + 1)) field.grow();
   }
   return field.harvest();
 }
