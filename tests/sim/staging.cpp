@@ -543,8 +543,30 @@ class Stage : Actors {
     constexpr double kTightButNotCrowded = 0.65;
     for (int i = 0; i < 2; ++i) advance(run_, 20);
     faults.fill_all_disks_to(kTightButNotCrowded);
-    for (Host* host : followers(4)) host->crash();
+    for (Host* host : followers_that_leave_a_start(4)) host->crash();
     advance(run_, 2 * kStepsInFlight);
+  }
+
+  // No pool can go on without any whole step, and more servers than a first step has copies may take all of them.
+  std::vector<Host*> followers_that_leave_a_start(size_t count) {
+    std::vector<Host*> chosen;
+    HostSet ids;
+    for (Host* host : followers(world.hosts.size())) {
+      if (chosen.size() == count) break;
+      ids.insert(host->id);
+      Autopsy rest(world, ids);
+      bool has_a_start = !run_.job.run.model().empty();
+      for (uint64_t step = 0; !has_a_start && step < run_.end(); ++step) has_a_start = rest.copies(run_, step) > 0;
+      if (has_a_start) {
+        chosen.push_back(host);
+        continue;
+      }
+      require(ids.size() >= kCheckpointCopies, "the loss of {} servers would leave no step", ids.size());
+      world.timeline.count("stage", "(sim) the last holder of a start is spared");
+      ids.erase(host->id);
+    }
+    require(chosen.size() == count, "the situation cannot be staged");
+    return chosen;
   }
 
   // A drained server exits, and could then be removed without ever being asked for its digests.
