@@ -71,7 +71,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The cost of a step](cost-of-a-step.md): where the CPU goes besides gravity, and why owners send new bases.
 - [When to send records](when-to-send-records.md): a late server keeps them until it has to wait anyway.
 - [Hot slices and warm epochs](hot-slices.md): backups keep their slices in memory, and an epoch keeps the forecast.
-- [Building before the migrants](building-before-the-migrants.md): the slowest server's neighbours no longer add their trees to the step.
+- [Building before the migrants](building-before-the-migrants.md): trees are built, and cells exchanged, while the slowest server is awaited.
 - [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
 - [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
@@ -124,6 +124,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Scheduling queries](scheduling-queries.md): idle time is free, admission happens once, and TCP's windows were stuck.
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
 - [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
+- [What researchers cost a server](what-researchers-cost.md): why steps were made readable again and again, cache files, and faster sorts and scans.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
@@ -285,6 +286,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [A resume on fewer servers deleted the only copies of old digests](bug-digests-lost-with-surplus-folders.md)
 - [A resumed `cp -al` copy overwrote the original's receipts of snapshots](bug-linked-copy-spoiled-receipts.md)
 - [A returning server waited for commits that were not coming](bug-piece-awaited-in-vain.md)
+- [A server with an old configuration kept the pool from electing a leader](bug-stale-relay-drops-answers.md)
 - [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revocation dropped kept steps of an earlier schedule](bug-revocation-drops-kept-steps.md)
 - [A revocation ended confirmed pins in a pool that had very many](bug-too-many-pins.md)
