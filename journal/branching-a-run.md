@@ -25,3 +25,5 @@ It has not been timed on real machines.
 
 The way through a file remains for a change of physics that needs another grid, and for a step that is not all on two machines.
 A test checks that both ways give the digests of `evolve` on the export.
+
+A branch whose particles pass through the operator's machine took 22 s for 16 million particles over loopback, and did not end in ten minutes for 128 million.
