@@ -7,20 +7,18 @@ namespace driftwell::net {
 
 using Kind = pb::ChannelFrame;
 
-bool Channel::Peer::is_behind() const {
-  return std::ranges::any_of(streams, [](const Stream& stream) { return stream.is_behind(); });
-}
-
-std::optional<Instant> Channel::Peer::owing_since() const {
-  std::optional<Instant> oldest;
+void Channel::Peer::review_streams() {
+  is_behind = false;
+  owing_since.reset();
   for (const Stream& stream : streams) {
     if (stream.unacknowledged.empty()) continue;
-    oldest = std::min(oldest.value_or(Instant::max()), stream.unacknowledged.front().at);
+    is_behind |= stream.is_behind();
+    owing_since = std::min(owing_since.value_or(Instant::max()), stream.unacknowledged.front().at);
   }
-  return oldest;
 }
 
 Duration Channel::Peer::overdue(Instant now) const {
+  if (!is_behind) return {};
   Duration longest{};
   for (size_t lane = 0; lane < static_cast<size_t>(Lane::background); ++lane) {
     const std::deque<Sent>& waiting = streams[lane].unacknowledged;
@@ -59,7 +57,7 @@ void Channel::send(ServerId to, Lane lane, Message message) {
   Peer& peer = await(to);
   Stream& stream = peer.streams[static_cast<size_t>(lane)];
   const Passage passage = transmit(to, peer, lane, stream.sent(), message);
-  ++peer.unacknowledged_messages;
+  if (!peer.owing_since) peer.owing_since = clock_.now();
   peer.unacknowledged_bytes += message.body->size();
   const std::chrono::duration<double> transfer(static_cast<double>(message.body->size()) / kMinBytesPerSecond);
   stream.all_due = std::max(stream.all_due, clock_.now()) + std::chrono::duration_cast<Duration>(transfer);
@@ -102,16 +100,17 @@ void Channel::receive(const Arrival& arrival) {
 }
 
 void Channel::take_counts(Peer& peer, const pb::ChannelFrame& frame) {
+  if (!peer.owing_since) return;
   for (int lane = 0; lane < std::min(frame.received_size(), static_cast<int>(kLanes)); ++lane) {
     Stream& stream = peer.streams[lane];
     for (; stream.acknowledged < std::min(frame.received(lane), stream.sent()); ++stream.acknowledged) {
-      --peer.unacknowledged_messages;
       peer.unacknowledged_bytes -= stream.unacknowledged.front().message.body->size();
       stream.unacknowledged.pop_front();
       peer.silent_since = clock_.now();
     }
     if (stream.unacknowledged.empty()) stream.all_due = {};
   }
+  peer.review_streams();
 }
 
 void Channel::take_message(ServerId from, Stream& stream, uint64_t number, Message message) {
@@ -150,8 +149,8 @@ void Channel::watch(const std::set<ServerId>& peers) {
 // A stalled link shows in the transport, and a process that hangs is found by those who watch it.
 void Channel::ask_transport(ServerId server, Peer& peer) const {
   const Instant now = clock_.now();
-  const Instant oldest = peer.owing_since().value_or(now);
-  peer.is_delivered = peer.incarnation != 0 && !peer.watched && !peer.is_behind() && peer.forwarded < oldest &&
+  const Instant oldest = peer.owing_since.value_or(now);
+  peer.is_delivered = peer.incarnation != 0 && !peer.watched && !peer.is_behind && peer.forwarded < oldest &&
                       now - oldest < kMaxAckDelayIfDelivered && overlay_.has_delivered(server);
   if (!peer.is_delivered) return;
   peer.delivered_until = now - kLossNoticedWithin;
@@ -162,13 +161,13 @@ bool Channel::needs_ping(const Peer& peer) const {
   const Instant now = clock_.now();
   if (now - peer.pinged < kProbeEvery) return false;
   // Once pinged, a peer is pinged until it owes nothing from before, so that a loss is soon repaired.
-  if (peer.is_behind()) return true;
+  if (peer.is_behind) return true;
   if (peer.is_delivered) return peer.unacknowledged_bytes > kBulkyBytesIfDelivered;
   if (peer.unacknowledged_bytes > kBulkyBytes) return true;
   // A watched peer's own pings count as answers, so only one end of a link needs to ping.
   if (peer.watched && now - peer.answered >= kProbeEvery) return true;
   const bool acks_lazily = peer.incarnation != 0 && !peer.watched;
-  const Instant in_doubt_since = std::max(peer.owing_since().value_or(now), peer.delivered_until);
+  const Instant in_doubt_since = std::max(peer.owing_since.value_or(now), peer.delivered_until);
   return now - in_doubt_since >= (acks_lazily ? ack_delay_ : kProbeEvery);
 }
 
@@ -188,6 +187,7 @@ void Channel::ping(ServerId server, Peer& peer) {
       if (!std::exchange(sent.pinged, true)) sent.due = std::max(sent.due, peer.pinged);
     }
   }
+  peer.review_streams();
 }
 
 std::vector<Channel::Wait> Channel::tick() {

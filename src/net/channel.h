@@ -80,11 +80,9 @@ class Channel {
     bool is_behind() const { return acknowledged < sent_at_ping; }
   };
   struct Peer {
-    std::array<Stream, kLanes> streams;
     uint64_t incarnation = 0;  // 0 until it has been heard.
     bool watched = false;
     bool established = false;
-    size_t unacknowledged_messages = 0;
     size_t unacknowledged_bytes = 0;
     bool is_delivered = false;  // The transport's word is taken for those, as of the last tick.
     Instant delivered_until{};
@@ -95,11 +93,13 @@ class Channel {
     Instant excused_since{};
     Instant pinged{};
     Instant answered{};
+    // These two follow from the streams, which a tick then need not read.
+    bool is_behind = false;
+    std::optional<Instant> owing_since;  // When the oldest message that it has not acknowledged was sent.
+    std::array<Stream, kLanes> streams;
 
-    bool is_awaited() const { return watched || unacknowledged_messages > 0; }
-    bool is_behind() const;
-    // When the oldest message that it has not acknowledged was sent.
-    std::optional<Instant> owing_since() const;
+    void review_streams();
+    bool is_awaited() const { return watched || owing_since; }
     Duration overdue(Instant now) const;
   };
 

@@ -473,7 +473,7 @@ void Overlay::test_links() {
 void Overlay::tend_links() {
   const Instant now = clock_.now();
   if (now - bulk_peers_chosen_ >= kChooseBulkPeersEvery) choose_bulk_peers();
-  std::erase_if(links_, [&](const auto& entry) { return now - entry.second.used > kLinkKeptFor; });
+  absl::erase_if(links_, [&](const auto& entry) { return now - entry.second.used > kLinkKeptFor; });
 
   for (const ServerId server : neighbours_) keep_warm(server);
   for (const ServerId server : bulk_peers_) {

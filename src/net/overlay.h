@@ -7,6 +7,8 @@
 // silent, the overlay probes it on other routes, and takes the first that works as a detour. Callers see none of this.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <random>
@@ -195,7 +197,7 @@ class Overlay {
 
   Topology topology_;
   Instant groups_settled_{};
-  std::unordered_map<ServerId, Instant> active_since_;  // Empty while all members are active.
+  absl::flat_hash_map<ServerId, Instant> active_since_;  // Empty while all members are active.
   std::vector<ServerId> neighbours_;
   std::vector<ServerId> group_and_gateways_;
   std::vector<ServerId> bulk_peers_;
@@ -205,9 +207,9 @@ class Overlay {
   Instant links_due_{};
   Instant testing_until_{};
 
-  std::unordered_map<ServerId, Link> links_;
-  std::map<ServerId, LearnedRoute> detours_;                  // Found by this server's own probes.
-  std::unordered_map<ServerId, LearnedRoute> return_routes_;  // How each peer's last packet came.
+  absl::flat_hash_map<ServerId, Link> links_;
+  std::map<ServerId, LearnedRoute> detours_;                   // Found by this server's own probes.
+  absl::flat_hash_map<ServerId, LearnedRoute> return_routes_;  // How each peer's last packet came.
   Usage usage_;
   Lifetime lifetime_;
 };

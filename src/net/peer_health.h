@@ -6,9 +6,10 @@
 // overlay probes the peers that it lists as silent.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "base/ids.h"
@@ -74,7 +75,7 @@ class PeerHealth {
   const uint64_t first_stamp_;
   uint64_t last_stamp_ = first_stamp_;
   Instant last_tick_ = clock_.now();
-  std::unordered_map<ServerId, Peer> peers_;
+  absl::flat_hash_map<ServerId, Peer> peers_;
   std::map<ServerId, Wait> waits_;
   std::map<ServerId, Duration> expected_stalls_;
 };

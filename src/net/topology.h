@@ -5,9 +5,10 @@
 // and no server needs more links than about three times the square root of the pool's size. A small pool is one group.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <optional>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "base/ids.h"
@@ -47,8 +48,8 @@ class Topology {
 
  private:
   std::vector<Group> groups_;
-  std::unordered_map<ServerId, Position> positions_;
-  std::unordered_map<ServerId, size_t> labs_;
+  absl::flat_hash_map<ServerId, Position> positions_;
+  absl::flat_hash_map<ServerId, size_t> labs_;
 };
 
 }  // namespace driftwell::net

@@ -31,7 +31,7 @@ Instant Contacts::send(ServerId from, ServerId to, bool arrives) {
 std::map<ServerId, Contacts::Load> Contacts::take_loads() {
   std::map<ServerId, Load> loads;
   for (auto& [server, site] : sites_) {
-    std::erase_if(site.paths, [&](const auto& entry) { return timeline_.now() - entry.second.used > kLinkKeptFor; });
+    absl::erase_if(site.paths, [&](const auto& entry) { return timeline_.now() - entry.second.used > kLinkKeptFor; });
     loads[server] = {site.paths.size(), std::exchange(site.packets, 0)};
   }
   return loads;

@@ -1,6 +1,8 @@
 // Who has lately spoken to whom. As on a large network, first contact is slow, and a quiet path is forgotten.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <optional>
 #include <unordered_map>
@@ -31,7 +33,7 @@ class Contacts {
     Instant opens{};
   };
   struct Site {
-    std::unordered_map<ServerId, Path> paths;
+    absl::flat_hash_map<ServerId, Path> paths;
     size_t packets = 0;
   };
 

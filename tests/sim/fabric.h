@@ -1,10 +1,11 @@
 // The network between all simulated servers: it delays, reorders, repeats and loses packets, and can be cut.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <map>
 #include <set>
-#include <unordered_map>
 
 #include "env/network.h"
 #include "tests/sim/contacts.h"
@@ -52,7 +53,7 @@ class Fabric {
     Fabric& fabric_;
     ServerId self_;
     Runtime& runtime_;
-    std::unordered_map<ServerId, Peer> known_;
+    absl::flat_hash_map<ServerId, Peer> known_;
     std::array<std::function<void(ServerId, Packet)>, kLanes> handlers_;
     std::function<void(ServerId)> on_hangup_;
     uint64_t bytes_sent_ = 0;
@@ -106,8 +107,8 @@ class Fabric {
   Duration between_labs_;
   std::map<ServerId, Site> sites_;
   std::map<uint64_t, Cut> cuts_;
-  std::unordered_map<uint64_t, int> cuts_by_link_;
-  std::unordered_map<uint64_t, LossyLink> lossy_links_;
+  absl::flat_hash_map<uint64_t, int> cuts_by_link_;
+  absl::flat_hash_map<uint64_t, LossyLink> lossy_links_;
   uint64_t next_handle_ = 0;
 };
 
