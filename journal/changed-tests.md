@@ -463,3 +463,30 @@ An independent review read the changes to existing tests, referees and checkers 
 | 172f9cf3 | `ended-before-given-up-steps` waits for the run's last step, where it had waited for 15 s | Justified, and stricter about the result. The run must end exactly at its limit, where any step that it had reached would do. It has longer to get there, but 15 s were never promised |
 | 7b1610e4 | As an epoch opens, the balancer may lend 0.2% of the particles, where a test that was itself new had allowed none | Justified. A straggler must be relieved at once, which another test requires. Cuts and copies must still be zero. It should have been a commit of its own |
 | f499a92b, 2960a181 | The simulator strikes helpers more often, and one staged check outlives its stage | They accept nothing more |
+
+## Cache files, slots, guests and submitters
+
+The reviewer wrote none of these, except the last two. The verdicts are from reading unless they say otherwise.
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| db494d30 | The checker of disks applies the holes' stored recoils | As strict. It takes them from the record, as it does the kicks, and the result must still have the bits of `evolve` |
+| 0609f963 | The check of copies (P70) raises errors of its own copying, and fails by an assertion if a signal ends the export | As strict or stricter. Whatever failed before still fails, and only a file that vanishes is passed over. [Its journal entry is supported](checking-guests-series-and-submitters.md#the-record-of-seed-8218) |
+| 60868123, 92f41438 | A request that names no run may get a 404 when only submitters' runs are left | Justified, since those are never the default. The 404 still fails beside any run of the operator's, and an answer about a submitter's run now fails too |
+| e1234da6 | A permanent member that leaves gets 20 steps, within 120 s, where it had 18 s | Justified, though looser. Two minutes are promised (P22), and guests keep their 18 s |
+| 37d3de92 | `recomputing-on-tight-disks` spares a server whose crash would leave no whole step | Justified, since the pool must then wait (P18). Four still crash, and the test now fails if two losses would leave no step |
+| cab945cd | A simulated server that is leaving stops after 2.5 s without a leader | Looser. It copies what the real server does, so the test no longer shows that each dismissal arrives. It should have been a commit of its own |
+| e43f39fe | Each wave of guests stays for one or two steps with one check of the disks, where it had three of each | Looser, to save time in a test that was itself new. The number of guests is unchanged |
+| a2a0c3fc | The labs' accounts do not count as growth of the configuration | Justified. Their number now has a bound of its own |
+| 7a6802ea | The simulated network tells a sender whether its packets have arrived | Justified as a model of TCP. It learns of a loss at once, which a kernel does not, so only real processes test that delay. It should have been a commit of its own |
+| 4a66ec16 | The tests of `--sorted-steps` and of indexing ahead went | Justified, since both are gone. With them went a bound of 0.4 s for a backup whose threads for replays are stuck. The change to `disks.py` is only a name |
+| fbe27052, 2b62ecec | The tests of readers' room count held steps, and no longer ask the forecast | **Mostly justified.** The new bound is worked out in the test, and the model of a day allows half as many replays. But three assertions on `has_room_to_recompute` went although the function stays, and a thinned step may stay four steps longer, with no reason given. They should have been commits of their own |
+| cd383bf1 | Memory must fall to half of its peak after a side run, and no longer to half of its level after a change of run | **Looser.** A peak is higher, and the old case lost its test. It should have been added to the old one |
+| 9d445eee | The test of stripped satellites has two more seeds | No seed went, and each survivor has the same bound. Four survivors are now needed of eight, and not of six |
+| 08e03af0 | The test of `openapi.json` skips the parameters of a series | Justified, since they depend on its query. `test_series.py` tries an unknown one |
+| ef50fe70 | The list is full at 4,000 runs. A new test kills the second server in place of the first | As strict. The test asks its questions of the first |
+| 07ea20be | The page's state may lie above its buttons | Justified. An overlap still fails |
+| a690683a, 2079fed2, 7a5b02d6, a237ced6 | Both forms of recoil, submitters and series join the tests | Stricter. Old seeds now play out differently |
+| 7d9d2fed, 9a0cb0dc, 8b735686, 87e55781, c0d057e2, 2aa502d3, dba77de9, 1797261b, e992653d | Tests and planted bugs follow new names and signatures, or get new options | They accept nothing more |
+| 106d41a7 | The clients of `guests.py` ask only servers that have been started | As strict, says the author of `guests.py`. Servers that are down are still asked |
+| "Count a series among those who ask about a step" | A step need not have expired (P62) until 200 s after a client first got its row of a series | Awaits a second reader |
