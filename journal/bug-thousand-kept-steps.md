@@ -23,4 +23,6 @@ A second trial had no limit at all, on a machine with four to five busy threads 
 Half of the servers' CPU time went into the store's passes over all of its steps: one for the floor, one to delete, two to choose a slice to compact, and one over the files. Each server also grew by 2 kB for each kept step, which nothing counts against `--memory`.
 So without the limit a server would outgrow its memory, and the trial was undone. A fix must let the store look only at the steps whose holds or slices have changed, and must keep the catalog and the commits of old steps on disk. Neither has been written.
 
+The store [has since stopped](slots-and-leases.md#many-kept-steps) looking at all steps after each commit.
+
 The alert names the limit. `tests/known_issues/test_many_kept_steps.py` shows it, and is expected to fail.

@@ -49,3 +49,10 @@ With steps of 2 s or more on 8 GiB, or of 0.7 s on 12 GiB, no query needs a repl
 
 A store looked at all of its steps after every commit and before every compaction. It now rests for 200 microseconds for each stored version after a look, and one look serves many compactions.
 So its garbage lags by 2 s with 10,000 steps, and not at all with a few hundred.
+
+Four servers ran 1,000 particles and kept every second step. They made 74 steps a second at step 100, and 83 with 6,000 kept steps. That is one trial of ef95b72a on two shared cores, so it shows only that the pace no longer falls severalfold.
+An earlier trial gave 140 and 30, but it lost half of its cores meanwhile and shared the rest with other tests. The limit of 10,000 stays, since the commits of kept steps are still in memory and in every newcomer's first message.
+
+## A shown step after two servers of five are lost
+
+With room for 1.25 steps as the only condition, its replay began in one of two trials, did not finish within 20 s, and ended four epochs. So beside an advancing run, a replay needs 1.5 steps of reported room, and [that bug](bug-owed-step-never-comes-back.md) stays open.
