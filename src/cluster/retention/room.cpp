@@ -321,8 +321,10 @@ uint64_t PoolRoom::count_recent_steps(const pb::Run& run) const {
   return newest - std::clamp(inputs_.of(run).oldest_owed.value, first, newest);
 }
 
+// A fast run takes all of this at once, and may add all of its kept steps before these promises end.
 double PoolRoom::for_unasked_promises(RunId run) const {
-  return std::max(left_for_good_ - taken_by_pins() - kMinServedSteps * step_bytes(run), step_bytes(run));
+  const double margin = (kFullShare - kReadersShare) * static_cast<double>(inputs_.disks.usable_bytes);
+  return std::max(left_for_good_ - margin - taken_by_pins() - kMinServedSteps * step_bytes(run), step_bytes(run));
 }
 
 // Side runs share the room, so what the others hold counts too.

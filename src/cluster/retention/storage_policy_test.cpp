@@ -237,6 +237,23 @@ TEST_F(RetentionPolicyTest, AStepThatWasNamedIsNeverRefusedAndTakesNoRoomThatIsN
   EXPECT_FALSE(is_promised(12));
 }
 
+TEST_F(RetentionPolicyTest, TheFirstPromisesOfAFastRunAndItsKeptStepsCrowdNoDisk) {
+  timing.retention = 1000s;
+  start(40, 0);
+  set_room_for_steps(43);
+  for (uint64_t step = 0; step < 900; ++step) {
+    pb::Commit commit;
+    commit.set_step(step);
+    commit.set_interval_s(0.5);
+    commit.mutable_tally()->set_count(particles);
+    histories[kRun].add(commit);
+    RetentionInputs given = inputs();
+    given.oldest_owed = {};
+    review_holds(*config.mutable_retention(), given);
+  }
+  EXPECT_LE(steps_on_disk(), kReadersShare * 43 - kMinServedSteps);
+}
+
 TEST_F(RetentionPolicyTest, LatestKeepsItsPaceWithRoomForTwoSteps) {
   start(0, 0);
   set_room_for_steps(10);
