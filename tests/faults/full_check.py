@@ -390,6 +390,9 @@ def pins_expire(r):
     for line in r.of_main:
         if line["kind"] != "ended pin":
             last_use[line.get("step", asked_step(line))] = line["sent"]
+    # A series asks about a step until it has the row, which is at the latest when a client first gets that row.
+    for line in {(line["what"], line["step"]): line for line in reversed(r.kind("row"))}.values():
+        last_use[line["step"]] = max(last_use[line["step"]], line["got"])
     for line in r.kind("ended pin"):
         step = asked_step(line)
         if line["status"] in (200, 410) and last_use[step] < line["sent"] - 200 and step % r.settings.get("keep_every", 1):
