@@ -50,3 +50,15 @@ Eight replies hold nine tenths of the bytes. At the prices above the fourth row 
 | With a margin of 0.35, in place of 0.6 | 127 | 3,550 | 157 |
 
 A tighter code for the cells would save about a seventh of their bytes, or under 1% of a step, by our estimate. We did not build it.
+
+## The drills of 80 simulated servers
+
+These tests were at their limit of CPU time. We expected fewer packets to relieve them, but their steps are so short that they had few pings to lose. Their time goes to cache misses, spread over all layers.
+Each change was timed once, beside the program without it and with the same history. Those builds were less optimised than a release.
+
+| Change | CPU time |
+|---|---|
+| Small objects on huge pages (`tests/sim/allocator`) | 138 s in place of 210 for a whole drill. One drill still passed its limit on a crowded machine |
+| Flat hash tables in the overlay and the simulated network, and ticks that read no streams | 16.7 s in place of 21.4 for two of its faults |
+
+The C library's allocator on huge pages was no quicker than oneTBB's: 142 s against 146.
