@@ -15,6 +15,9 @@ Every query that then waited for a replay sent the leader a command each second,
 | `latest` | Up to eight fixed slots |
 | Visitors | What the disks report as free: up to 70% on average, and up to two steps below 85% on the fullest |
 
+At first the recent steps got all that the kept steps left of 85%. But a fast run takes both within its first 45 s, and `test_replayed_steps_get_only_the_room_for_pins` failed.
+They now get what is left of 70%. On four disks of 70 MB, that lowered the peak from 84% to 68%, in one trial each. The second trial had a slower build, and made 1,418 steps against 1,739.
+
 A brief pin is a lease, and is never taken back. Within eight slots of the limit, the oldest leases are no longer renewed, and their steps are only owed. An expired lease still keeps its step until the room is needed.
 
 A request for an owed step changes the list of runs only if a replay begins, and its promise is renewed at most every 5 s. Renewals of brief pins wait for the next commit, and share one append.
