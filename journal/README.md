@@ -98,6 +98,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Deleting etcd](deleting-etcd.md): it decided nothing, and no existing engine fits.
 - [Runs side by side](runs-side-by-side.md): replays and shared runs advance within the epoch, and nothing takes turns.
 - [Researchers' own runs](submitters.md): keys, limits, fair shares and suites.
+- [Thousands of runs](thousands-of-runs.md): appends carry only the blocks of runs that change.
 - [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.
 - [Six layers in `src/cluster`](layers-of-the-cluster.md): the build enforces their order, and the leader only joins its parts.
 - [Disposable etcd](disposable-etcd.md) (replaced): councils were thrown away, never repaired.

@@ -7,12 +7,12 @@ While lost steps were restored, the run [kept 7% of its pace](bug-run-crawls-dur
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Is the live run special? | Yes. It opens with the epoch, and its tree carries the appends | Making every run a side run would save code, but adds a poll and three appends to every recovery |
+| Is the live run special? | One `RunDriver` drives each run, but the live run opens with the epoch, and its tree carries the appends | Making every run a side run would save code, but adds a poll and three appends to every recovery |
 | How often may a run start in an epoch? | Any number of times, if it never goes back behind a step that it has planned | Only once. A short replay could then not pass a long one, and a paused run would keep its memory |
 | What do messages name? | The stint | The run. A late message of one stint would reach the next |
 | May a stint's servers change? | No. The stint ends, and the next winds its slices back in memory | Joining and leaving as in an epoch. A server that left and came back would lack plans |
 | How is a core shared? | A thread for each run, with a niceness from its share | One queue that prefers the live run. A tree takes 75 ms to build at 2M particles, and each of a step's seven hops would wait for such a job on some server |
-| Does a share mean some servers, or some of each? | Some of each, unless the run is small | Some servers. The live run would have to move its slices at every start and end, and the idle time would stay unused |
+| Does a share mean some servers, or some of each? | Servers of its own for a large, long run or a long queue. Otherwise some of each | Always servers of its own: the live run would move its slices for every short run. Never: see the table below |
 | Which replay goes first? | Of each kind the most urgent and the oldest, at once | The highest response ratio, as before. It changes its mind as time passes, and so needs a shortest turn |
 
 **Three traps.**
@@ -21,8 +21,20 @@ While lost steps were restored, the run [kept 7% of its pace](bug-run-crawls-dur
 - A copied step was named by its source's epoch. Two replays of one epoch could then have given one name to two different sets of slices, so the source's run now enters the name too.
 - A new thread inherits its parent's niceness, and cannot lower it. If a replay had been the first to need oneTBB's threads, they would have stayed slow for the live run. They are now started with the server.
 
-**Measured.** [The figures](../docs/performance.md#runs-side-by-side) come from two busy cores. A replay met its aims there. Two runs at half a share each missed theirs, with 1.7 times the step of a separate pool where 1.1 was wanted.
-The cause was not sought. Giving each run its own servers is the first thing to try. The measurement of a restoration saw no replay begin within its two minutes, and gave no figure.
+**Why two runs were slow.** On two busy cores, two runs at half a share each took 1.7 times the step of a separate pool, where 1.1 was wanted. These figures are from 24 servers on a quiet machine, once each.
+
+| Design | Compared with | Live run | Second run |
+|---|---|---|---|
+| Both runs on every server (ef50fe70) | Half a pool, alone on the machine | 1.35 | 1.56 |
+| Servers of their own | The same | 1.26 | 1.41 |
+| Servers of their own (6cda1b4d) | Half a pool, beside another | 1.06 | 1.08 |
+
+On shared cores, the balancer and the hedges took the other run's work for changes of speed. The fullest server had 805,000 particles against a mean of 500,000, and a step asked for 7.9 hedges instead of 1.1.
+The larger part was the benchmark's fault: the same step took 1.26 times the CPU time when all 24 cores were busy as when 12 were. It now loads the machine equally on both sides.
+The first design was not measured that way, and other changes lie between the rows, so the gain from reserved servers is only roughly known.
+
+**A suite.** On shared cores, 60 runs of 100,000 particles cost the live run 29% of its pace, since it waits for the busiest server. So a long queue gets servers of its own too (a236b5e4; c0d057e2 has the design before).
+[The figures](../docs/performance.md#runs-side-by-side) say what has been measured since. The measurement of a restoration saw no replay begin within its two minutes, and gave no figure.
 
 **What it costs.** A replay needs memory beside the run, where it used to take the run's. At first it simply waited if there was none. The simulator's seed 740169 showed what that means: in a pool that is over half full, no step ever comes back while the run advances.
 So one kind of turn remains, for that case alone. The leader suspends the active run for 15 s, and then leaves it alone for twice as long. Nothing about that is stored.
@@ -30,4 +42,4 @@ So one kind of turn remains, for that case alone. The leader suspends the active
 **Rechecks now begin by themselves,** five minutes after a failed audit, since one no longer costs the run a third of its time. At 4% of the cores and the idle time, a long stretch takes several times as long as it did in the run.
 
 **What is left.** A replay is still recorded as a hidden run with an ID and slices of its own, and not as a job outside the list of runs. A change of the active run still opens an epoch, which restarts the stints.
-A side run has no hot slices, and adopts no finished steps after a fault.
+A side run has no hot slices or hedges, and adopts no finished steps after a fault.

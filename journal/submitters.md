@@ -17,4 +17,6 @@
 
 Linux's lowest priority still has 4% of the main run's weight. So a party may advance only one run for every four servers, or three, or its many threads would exceed its share.
 
+**Ways around the limits,** now closed: a replaced run could be brought back but did not count against the disk, audits used cores that nobody was charged for, and long orders filled the configuration. The audits' share is now at most 0.1.
+
 **What is left.** The pool has ten places however large it is, because every commit of every run goes to all servers. A newest step's log can take several times the three steps that are counted for a run, until the disks need the room.
