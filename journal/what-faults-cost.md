@@ -59,4 +59,10 @@ Hops fell from 0.73 to 0.10 ideal steps, together with a tree that is begun earl
 | Leading took a third of a core late in the day. Three leaders stepped down for being slow, and two of their successors made those moves | A working leader steps down only with under a third of a core, or after eight low probes in a row |
 | Twice, a fault in another lab had the busy leader's own lab left out. Once, a power loss took the server's lab with it | A silence elsewhere is never the occasion to blame the leader's lab. One server's silence is held against its lab only while others there stall too |
 
-These four changes have unit tests, but no gain of theirs has been measured. We first suspected the repair copies and cold loads, but the longest load of those openings took 2 s.
+All but the third have unit tests. None has been timed by itself. We first suspected the repair copies and cold loads, but the longest load of those openings took 2 s.
+
+## What is left
+
+A third day had these changes and many others, with another seed and milder faults. It took 4.08 ideal steps, with no large move, no change of leader, and no epoch without a fault.
+Epochs and their first steps still cost 13% of it, and the slowest server of a calm step 38%. The longest gaps were 12.8 s, after a power loss whose first step kept one server busy for 6.7 s,
+and 10.6 s, in which a server with a seventh of a core computed for 10 s without ending the epoch. We have not found out why it did not.
