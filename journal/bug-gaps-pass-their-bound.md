@@ -14,6 +14,9 @@ One worker's fault should cost at most two steps and 2 s, and that of the leader
 
 On real machines a lab whose links failed one by one also passed the bound ([the measurements](../docs/guarantees.md#gaps-between-commits)). The simulator's fading labs met it in all eight seeds that were tried, so this case is open and has no test.
 
+**A hang at the start of a large run also passes the bound, and is open.** Sound servers fall silent for seconds while they generate their particles, which cost five epochs on 80 machines.
+So a silent server is now waited for up to 15 s at first, and that patience fades over 20 steps. The promise has not changed, and this breaks it. Servers that stay responsive while they generate would need no such patience.
+
 **The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step of its own still costs two minutes, since loading slices is one long job.
 
 **The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`.
