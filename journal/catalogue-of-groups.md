@@ -39,7 +39,7 @@ We had expected the present step to be enough. It is not, because a stripped sat
 
 By its energy, a patch of a cold disc is self-bound. The first version listed 17 of them, with up to 331 particles, in one disc. It also cut a cold uniform sphere into four.
 A tidal radius would drop real satellites at pericentre too, so we did not try it. Instead a group must have four times as many particles in its core as lie at five other places on a circle about its host, and 1.5 times as many as lie beside it.
-Patches of up to about 40 particles still pass, which is why `min_count` is 50 by default.
+Its own count is first lowered by twice its shot noise, since one patch in hundreds is rich by chance. Small patches still pass, which is why `min_count` is 50 by default.
 
 ## Fitting many models at once
 
@@ -54,6 +54,16 @@ Now the model with the deeper potential has its way in such a clash, and the oth
 | A seed needs 36 particles (742d14f1) | 6% fewer seeds, and 12 satellites lost. Reverted |
 | A seed needs few neighbours that move with it | 18% fewer seeds, and no less CPU time. Dropped |
 | No lenient seeds at the sides of boxes, which now overlap | 9% fewer, and nothing lost. Kept |
+
+## The result on new cases
+
+`bench/catalogue_accuracy.py 101 102 103 104 --n 40000` played no part in choosing the constants. Direct unbinding keeps 100 particles in 146 of its cases.
+The catalogue found all of them, and no ID changed. The median error of a mass was 0.5%, but **11 were over 5% off**, so the goal is not wholly met.
+
+- Seven were too heavy, by 5 to 103%. In six, the excess is particles of other galaxies, which the labelled reference cannot count.
+- Four were too light, by 9 to 21%. Each had lost over half of its mass.
+
+The 16 catalogues also listed nine groups of 53 to 143 particles that match no satellite's nucleus. We did not check which are clumps of debris, and which are patches of the disc.
 
 ## Names
 

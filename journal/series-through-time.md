@@ -21,3 +21,11 @@ An order's states are totally ordered, so a majority's files and comparisons bet
 Nobody assigns the work. If the leader did, all series would load one server, and stop with each election. A hash ranks the servers, and each asks those before it whether they are there.
 
 Live steps are read without pins. A pin for each step would be a change of the configuration for each step, and a token may have only 16 brief pins in a large run. A step that goes meanwhile only makes the scan fail, and is replayed.
+
+## What it costs
+
+[The guide](../docs/performance.md#series-and-catalogues) has the figures. A series marks its scans as passing, so a holder steps one unsorted copy of each slice forward through its log.
+At first there was only one such copy. Of two series, the one that was a step behind then had every step sorted, which took 32% as much CPU time as the steps, and cost two overloaded servers 30% of their pace.
+With several copies, the same profile shows no sorting. What a live series costs a server with no spare core has not been measured since.
+
+A large cutout is fetched in several scans, and only the first had its frame completed. So 800,000 particles with a cut on `pm_l` gave a 503, "the pieces of the answer do not add up". Selections by group needed the same step, and now all scans have it.
