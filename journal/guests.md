@@ -27,6 +27,7 @@ The alert about the majority is computed by each server from its plan, and is no
 ## A lab removes its own dead servers
 
 Every server checks that each removal is signed, so the lab's key became a third kind of signer, beside operators and submitters. It is good for nothing else, and only for a server that is not running, since an old invitation is easily left lying about.
+At first an expired invitation still signed. But it could then read the status, and have a server dial any address, long after it should be harmless. So it is refused, and a lab may need a new one.
 To demote the dead server to a guest, by a new enrolment, looked simpler. But once that entry had expired, a server that had been away would have found no proof of the change.
 
 ## What the simulator found

@@ -17,6 +17,8 @@ def test_a_lab_removes_its_own_dead_servers_and_no_others(tmp_path):
         kill_d()
         assert "not a server of the lab c" in remove("d", "c").stderr
         assert "not by force" in remove("d", "d", "--force").stderr
+        expired = labs.invite("late", "--expires", "0s")
+        assert "has expired" in driftwell("remove", "d", "--invitation", expired, check=False).stderr
         for _ in range(2):
             done = remove("d", "d")
             assert done.returncode == 0, done.stderr

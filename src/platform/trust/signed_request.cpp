@@ -74,6 +74,7 @@ VerifiedRequest verify_request(const AccessList& access, std::string_view author
     request.lab = lab.name;
     request.invited_us = lab.invited_us;
     if (now && !request.signer_is_valid(access)) throw DataError("a revocation has ended this invitation");
+    if (now && *now > lab.join_by) throw DataError("this invitation has expired; ask the operator for a new one");
   } else if (request.signer != kPoolSigner) {
     const std::optional<pb::AccessRecord> record = operator_record(access, request.signer);
     if (!record) throw DataError("the key is not an operator's, or has been revoked");
