@@ -21,6 +21,8 @@ We found these causes by reading the code beside the logs. They were mended in o
 
 The option `--sorted-steps` is gone; 293ba156 still has it. Its values `memory` and `none` never ran on real machines. Both rebuild more than its default did, and rebuilding was the loss.
 
+Each part of a cache file has a checksum, but only the file's name says which slice it is. A file that has been given another's whole contents is therefore trusted, unless its count of particles differs.
+
 ## On 80 machines
 
 These are single days with faults. The first two had seed 9512 and the same machines. The third had seed 9613, other machines, and other changes too, so only the threads of queries can be credited to this work.
@@ -49,6 +51,13 @@ The slow steps of eb82e7a left it fewer steps to sort.
 
 **Every one of those goals is missed.** Nearly all of the last day's failures came in two minutes with three to five servers down, when some visited steps had no reachable copy of a slice.
 The bytes cannot reach 10 in this design. The logs take 7, and a sorted step takes 26 every 13 s, which is three steps at that day's mean pace.
+
+A later day, of ef95b72a with some mends of the balancer and seed 9614, did not collapse. Making steps readable took 4.3% of a core, wide scans 2.7%, and the step 31%. It wrote 14.7 bytes, and left 1.0% of the queries unanswered.
+Its median step was 2.2 s before the day, and 2.9 s with researchers and faults. We have no day with researchers alone. These losses are now the largest:
+
+- Of the 103 failures, 72 began as a 503, nearly all while two or more servers were down or paused at once. Most of the others came beside a slow disk.
+- Slow wide pieces queued for 1.2 s and cost 9 ms. So the queries' share of a tenth sets their time, and not the speed of the scan.
+- From the seventh minute, with the disks nearly full, making steps readable rose from about 3.5% to 6%. Probably the oldest cache files had given way.
 
 The model in `visitor_room_test.cpp` counts only durable records. So its bytes leave the cache files out.
 
