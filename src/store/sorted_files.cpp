@@ -35,7 +35,7 @@ void SortedFiles::adopt(const Catalog& catalog) {
 void SortedFiles::write(const SliceInfo& info, ByteView bytes) {
   std::string name = file_name(info);
   try {
-    disk_.create(name)->append({&bytes, 1});
+    disk_.create(name)->append(std::array<ByteView, 2>{name, bytes});
   } catch (const DiskError&) {
     disk_.remove(name);
     throw;
@@ -47,8 +47,14 @@ void SortedFiles::write(const SliceInfo& info, ByteView bytes) {
 std::optional<Bytes> SortedFiles::read(const Key& key, uint64_t offset, size_t size) {
   const std::optional<std::string> name = name_of(key);
   if (!name) return std::nullopt;
-  std::optional<Bytes> bytes = read_unless_rotten(disk_, *name, offset, size);
-  if (bytes && !bytes->empty()) return bytes;
+  // The start has the checksums of all the rest, so only it needs to prove whose it is.
+  const std::string_view label = offset == 0 ? *name : std::string_view();
+  std::optional<Bytes> bytes =
+      read_unless_rotten(disk_, *name, name->size() + offset - label.size(), label.size() + size);
+  if (bytes && bytes->size() > label.size() && bytes->starts_with(label)) {
+    bytes->erase(0, label.size());
+    return bytes;
+  }
   remove(key);
   return std::nullopt;
 }

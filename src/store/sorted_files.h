@@ -1,5 +1,6 @@
 // Sorted slices (indexed_slice.h) in cache files, one for each. They only spare readers the work of sorting again.
 // They never count as copies, are not synced, and may vanish at any time. Readers check each part against its checksum.
+// Each begins with its own name, so one that has been given the contents of another is not believed.
 #pragma once
 
 #include <mutex>

@@ -10,9 +10,11 @@
 #include "env/memory_disk.h"
 #include "store/base_record.h"
 #include "store/catalog.h"
+#include "store/frame.h"
 #include "store/indexed_slice.h"
 #include "store/journal.h"
 #include "store/sample_run.h"
+#include "store/sorted_files.h"
 
 namespace driftwell {
 namespace {
@@ -565,6 +567,23 @@ TEST(Store, DamageIsFoundAndNeverServed) {
     ASSERT_EQ(store.slices(run.version()).size(), 3) << seed;
   }
   EXPECT_GT(losses, 200);
+}
+
+TEST_F(StoreTest, ACacheFileWithTheContentsOfAnotherIsNotRead) {
+  const std::vector<SliceInfo> slices = store.slices(run.version());
+  MemoryDisk caches;
+  SortedFiles files(caches);
+  files.write(slices[0], "first");
+  const std::string name = caches.list().front();
+  const Bytes contents = read_unless_rotten(caches, name, 0, 1000).value();
+  files.remove({run.version(), slices[0].slice});
+
+  const SortedFiles::Key key{run.version(), slices[1].slice};
+  files.write(slices[1], "other");
+  EXPECT_EQ(files.read(key, 0, 100), "other");
+  EXPECT_EQ(files.read(key, 1, 3), "the");
+  caches.create(caches.list().front())->append(std::array<ByteView, 1>{contents});
+  EXPECT_EQ(files.read(key, 0, 100), std::nullopt);
 }
 
 }  // namespace
