@@ -200,7 +200,10 @@ RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double s
   job.run.clear_initial();
   job.run.clear_last_step();
   job.run.set_submitter(submitter);
-  if (!submitter.empty()) job.run.set_last_step(UINT32_MAX);
+  if (!submitter.empty()) {  // The pool refuses a submitter's run that has no end, or is audited more.
+    job.run.set_last_step(UINT32_MAX);
+    job.run.set_audit_share(std::min(job.run.audit_share(), 0.1));
+  }
   return runs_.add(std::move(job));
 }
 
