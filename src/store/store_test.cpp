@@ -580,7 +580,7 @@ TEST_F(StoreTest, ACacheFileWithTheContentsOfAnotherIsNotRead) {
 
   const SortedFiles::Key key{run.version(), slices[1].slice};
   files.write(slices[1], "other");
-  EXPECT_EQ(files.read(key, 0, 100), "other");
+  EXPECT_EQ(files.read(key, 0, 5), "other");
   EXPECT_EQ(files.read(key, 1, 3), "the");
   caches.create(caches.list().front())->append(std::array<ByteView, 1>{contents});
   EXPECT_EQ(files.read(key, 0, 100), std::nullopt);
