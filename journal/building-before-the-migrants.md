@@ -36,3 +36,9 @@ The mean server's walk lost 0.19 s of work. Its wait for cells grew by 0.06 s, w
 **Nuclei.** A few leaves in each nucleus walk the whole tree alone. On the 80 machines, the busiest server sent 240 requests a step, and the mean one 41.
 The finest such leaf of each bucket now counts as a target in the next step, and its bucket is walked first. With moving particles on 70 servers, `force_bench` gave the busiest 100 to 150 messages.
 Before, it had 240 to 280 on 64 and 80 servers.
+
+## A small pool
+
+`bench/time_to_solution.py ... ordinary` ran three servers of two threads on a quiet machine, with the two builds in turn. The pool's time over `evolve`'s was 1.37, 1.71 and 1.61 at 8b44d3dd, which had only the first early tree.
+With all of the above, at 30f5a0b1, it was 1.46, 1.31 and 1.39, with the same digests. The ranges overlap, and the median misses our target of 1.35.
+In a profile of an earlier build, threads other than the step's had 14% of the CPU time, and a small pool has too little idle time to hide that.
