@@ -15,6 +15,9 @@ Every query that then waited for a replay sent the leader a command each second,
 | `latest` | Up to eight fixed slots |
 | Visitors | What the disks report as free: up to 70% on average, and up to two steps below 85% on the fullest |
 
+At first the recent steps got all that the kept steps left of 85%. But a fast run takes both within its first 45 s, and `test_replayed_steps_get_only_the_room_for_pins` failed.
+They now get what is left of 70%. On four disks of 70 MB, that lowered the peak from 84% to 68%, in one trial each. The second trial had a slower build, and made 1,418 steps against 1,739.
+
 A brief pin is a lease, and is never taken back. Within eight slots of the limit, the oldest leases are no longer renewed, and their steps are only owed. An expired lease still keeps its step until the room is needed.
 
 A request for an owed step changes the list of runs only if a replay begins, and its promise is renewed at most every 5 s. Renewals of brief pins wait for the next commit, and share one append.
@@ -49,3 +52,10 @@ With steps of 2 s or more on 8 GiB, or of 0.7 s on 12 GiB, no query needs a repl
 
 A store looked at all of its steps after every commit and before every compaction. It now rests for 200 microseconds for each stored version after a look, and one look serves many compactions.
 So its garbage lags by 2 s with 10,000 steps, and not at all with a few hundred.
+
+Four servers ran 1,000 particles and kept every second step. They made 74 steps a second at step 100, and 83 with 6,000 kept steps. That is one trial of ef95b72a on two shared cores, so it shows only that the pace no longer falls severalfold.
+An earlier trial gave 140 and 30, but it lost half of its cores meanwhile and shared the rest with other tests. The limit of 10,000 stays, since the commits of kept steps are still in memory and in every newcomer's first message.
+
+## A shown step after two servers of five are lost
+
+With room for 1.25 steps as the only condition, its replay began in one of two trials, did not finish within 20 s, and ended four epochs. So beside an advancing run, a replay needs 1.5 steps of reported room, and [that bug](bug-owed-step-never-comes-back.md) stays open.
