@@ -489,6 +489,6 @@ The reviewer wrote none of these, except the last two. The verdicts are from rea
 | a690683a, 2079fed2, 7a5b02d6, a237ced6 | Both forms of recoil, submitters and series join the tests | Stricter. Old seeds now play out differently |
 | 7d9d2fed, 007b587d, 9a0cb0dc, 8b735686, 87e55781, c0d057e2, 2aa502d3, dba77de9, 1797261b, e992653d | Tests and planted bugs follow new names and signatures, or get new options | They accept nothing more |
 | 2de3adac | The known digest of a large run of physics version 10 changed | Justified, since that version is not released. That of version 9 is unchanged |
-| In `tests/sim/operator.cpp` | A simulated submitter asks for an audit share of at most 0.1 | It accepts nothing more. The pool now refuses a larger one |
+| 88bcfde2 | A simulated submitter asks for an audit share of at most 0.1 | It accepts nothing more. The pool now refuses a larger one |
 | 106d41a7 | The clients of `guests.py` ask only servers that have been started | As strict, says the author of `guests.py`. Servers that are down are still asked |
 | 33685eb1 | A step need not have expired (P62) until 200 s after a client first got its row of a series | Justified, says the author of the replays, since a series' replay pins its step |

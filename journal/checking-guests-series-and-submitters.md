@@ -46,8 +46,8 @@ The checker now counts a series as asking until a client first gets the row. Wit
 
 **A client of `guests.py` could choose a guest that had never been started,** which ended the campaign with a `KeyError`.
 
-**A cache file does not say inside which slice it holds.** Only its name does. A file with another's contents passes its checksums, and the front server then refuses the answer because the count of particles is wrong. Two slices with equal counts would not be told apart by that test.
-No usual crash or bad sector has this effect, and without such exchanges no request was refused for it.
+**A cache file did not say inside which slice it holds.** One with the contents of another passed its checksums, and the front server refused the answer only because the count of particles was wrong.
+No usual crash or bad sector has this effect, and without such exchanges no request was refused for it. Since f5956ef2 each file begins with its name, but the trial was not repeated.
 
 ## The record of seed 8218
 
