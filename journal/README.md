@@ -535,3 +535,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [While any server was down, a lost file of a snapshot was not noticed](bug-silent-server-excused-a-lost-file.md)
 - [With many kept steps, the inventory stalled repair and the status was false](bug-inventory-of-many-steps.md)
 - [yt could not open a file with gas in other units than GADGET's](bug-yt-needs-a-density.md)
+- [The working day on 600 machines](the-day-on-600-machines.md)
+- [The test of forked workers failed once](forked-workers-failed-once.md)

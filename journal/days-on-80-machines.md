@@ -66,7 +66,23 @@ and `--sorted-steps memory` and `none` have not run there. Both rebuild more tha
 Sorted steps that leave the memory now go to disposable files, a step sends fewer packets, and a server keeps one account of its memory. On one machine a packet costs almost nothing, and 80 disks of 8 GiB do not fit.
 So: **does the day still collapse when the disks fill, what does a calm step cost now, and does a run start without false epochs?** The last answer decides whether a day on 600 machines is worth its price.
 
+871c7251 made 810 steps an hour (seed 9613), at 6.4 ideal steps. The start was clean, and no server ran out of memory. The first half ran at about 1,200 steps an hour, and the second at 450.
+
 ## The fourth question
 
 The third day lost its second half to one giant slice, to repeated large messages, and to new leaders that moved nearly all particles. Neither the simulator nor a local day had shown these.
 **Are they gone, does a pool without the forecast of disk space keep its visitors' steps, and does the early exchange of cells gain?** A day on 600 machines costs ten times as much, so we ask 80 first.
+
+They are gone. [Performance](../docs/performance.md#the-present-code) has the table: 2.5 times the steps of eb82e7a, in one pair. Against that release's best day, of 721 steps an hour on other machines, it would be 1.5.
+
+| Part of the mean step, in ideal steps | eb82e7a | The newer code |
+|---|---|---|
+| The mean server, with the ideal step | 2.11 | 1.97 |
+| The slowest server and hops | 2.27 | 1.40 |
+| Large moves of the cuts | 0.21 | 0 |
+| The first steps of epochs | 2.42 | 0.22 |
+| Between epochs, and epochs without a step | 3.55 | 0.31 |
+
+- **Most of the gain is again in the stalls.** The calm step went from 4.4 to 3.4 ideal steps, and is now five sixths of the day.
+- **One query in a hundred still fails.** 72 of the 103 began with a 503, nearly all while two or more servers were away. The delay in repairing visited steps may add to that.
+- Two machines were lost after eb82e7a's day had ended, so its bare step is that of the other 78.

@@ -6,3 +6,5 @@
 The simulator shows nothing large that grows with the pool. But it has no researchers at that size, and it missed most of what 80 real machines showed.
 A wide query calls every server, the leader keeps the inventory of all disks, and each step waits for the slowest of 600.
 So: **what does the day cost with 1.2 billion particles, and which part is then the largest?** No smaller pool answers that.
+
+**This day has not been run yet.**
