@@ -50,6 +50,8 @@ class Outcome:
     count: int = None
     size: int = 0
     error: str = None
+    first_url: str = None
+    asked_step: str = None
     latest_at: float = None  # If it was answered about `latest`: the Unix time of that try.
 
 
@@ -207,6 +209,8 @@ class Researcher:
 
     def _try_once(self, query, outcome, timeout_s, keeps_body):
         outcome.tries += 1
+        outcome.first_url = outcome.first_url or self._connection.url
+        outcome.asked_step = self._step
         tried_at = time.time()
         try:
             response = self._connection.send(self._target(query), query.body(), timeout_s)
@@ -336,7 +340,8 @@ class Load:
         with open(path, "w") as log:
             for each in sorted(self.outcomes, key=lambda outcome: outcome.started):
                 print(f"{each.started:.3f}", each.kind.replace(" ", "_"), each.status, each.step,
-                      f"{each.latency_s:.4f}", each.first_status, each.tries, each.count, each.size, sep="\t", file=log)
+                      f"{each.latency_s:.4f}", each.first_status, each.tries, each.count, each.size, each.first_url,
+                      each.asked_step, " ".join(str(each.error).split()), sep="\t", file=log)
 
 
 def percentile(ordered, percent):

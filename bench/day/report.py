@@ -6,7 +6,7 @@ import statistics
 import subprocess
 import threading
 
-from day import parts
+from day import parts, waits
 from day.logs import ServerLogs
 from day.plan import Plan
 from researchers import percentile, print_summary
@@ -41,6 +41,7 @@ class Report:
         self._plan = Plan.read(results[0].parent)
         self._commits = sorted(read_lines(results[0].with_name("commits.jsonl")), key=lambda commit: commit["step"])
         self._events = [event for path in folder.rglob("*.events") for event in read_lines(path)]
+        self._folder = folder
         self._logs = ServerLogs(folder)
         self._failures = []
 
@@ -63,6 +64,7 @@ class Report:
             print("The digests were not compared with another record.")
         self._check_answers()
         self._logs.print(self._plan, self._commits, self._result["start"])
+        waits.print_causes(self._folder, self._plan, self._result["start"])
         self._print_query_times()
         self._print_bytes()
         steps = self._print_pace()
