@@ -45,6 +45,13 @@ constexpr size_t kSideQueues = 16;
 constexpr size_t kQueues = static_cast<size_t>(Queue::side) + kSideQueues;
 inline Queue side_queue(size_t index) { return static_cast<Queue>(static_cast<size_t>(Queue::side) + index); }
 
+// What the work of a queue that gives way may take while the step computes.
+enum class Precedence {
+  none,   // It may stand still until the step next waits.
+  share,  // A client waits for it, so it gets the queries' share.
+  urgent  // Only its niceness holds it back.
+};
+
 // What a queue is doing. The two numbers mean something only by whether they change.
 struct QueueActivity {
   bool has_job = false;
@@ -68,9 +75,8 @@ class Executor {
   virtual void set_weight(Queue, double /*weight*/) {}
   // The CPU time that a side queue's jobs have used so far, with that of their helpers.
   virtual Duration core_time(Queue) const { return {}; }
-  // Says whether a client waits for the work of a queue that gives way to the step. If not, that work may stand still
-  // until the step next waits.
-  virtual void set_awaited(Queue, bool /*is_awaited*/) {}
+  // For a queue that gives way to the step. It holds for the job that is running, too.
+  virtual void set_precedence(Queue, Precedence) {}
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
   virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;

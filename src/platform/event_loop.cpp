@@ -28,8 +28,8 @@ namespace {
 // another program uses too. journal/priority-of-queries.md has the figures.
 constexpr int kComputeNiceness = 5;
 constexpr int kBackgroundNiceness = 15;
-// The gate holds these threads to their share. Niceness only bounds what they take between two of its checks.
-constexpr int kGatedNiceness = 10;
+// The gate holds these threads to their share. Urgent work, which it lets pass, gets two fifths of a busy core.
+constexpr int kGatedNiceness = 7;
 
 // Each level of niceness takes a fifth off a thread's weight. No computing may rank with the loop.
 int niceness_for(double weight) {

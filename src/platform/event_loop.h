@@ -72,8 +72,8 @@ class ThreadWorkers final : public Executor {
   QueueActivity activity(Queue queue) override;
   void set_weight(Queue queue, double weight) override { weights_[static_cast<size_t>(queue)].wanted = weight; }
   Duration core_time(Queue queue) const override { return Duration(core_us_[static_cast<size_t>(queue)].load()); }
-  void set_awaited(Queue queue, bool is_awaited) override {
-    waiters_[static_cast<size_t>(queue)].is_awaited = is_awaited;
+  void set_precedence(Queue queue, Precedence precedence) override {
+    waiters_[static_cast<size_t>(queue)].precedence = precedence;
   }
   void cpu_probe(Duration span, std::function<void(double)> done) override;
   Duration process_cpu_time() const override;

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "env/cache_files.h"
+#include "env/page_cache.h"
 
 namespace driftwell {
 namespace {
@@ -306,8 +307,11 @@ Bytes PosixDisk::read(const std::string& name, uint64_t offset, size_t size) {
   if (offset >= length) return {};
   size = std::min<uint64_t>(size, length - offset);
 
+  // A larger page could be cached while a direct append changes it.
+  const bool may_cache = CachedReads::are_allowed() && std::cmp_less_equal(::getpagesize(), kBlockBytes);
+  if (may_cache) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);  // Other slices' records follow.
   // Direct reads also make a scrub check the disk, and not the kernel's copy of it.
-  bool direct = ::fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
+  bool direct = !may_cache && ::fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
   char* const buffer = staging();
   Bytes bytes;
   bytes.reserve(size);

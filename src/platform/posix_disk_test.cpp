@@ -1,5 +1,6 @@
 #include "platform/posix_disk.h"
 
+#include "env/page_cache.h"
 #include "platform/test_bed.h"
 #include "store/journal.h"
 
@@ -23,6 +24,19 @@ TEST(PosixDisk, ReadsBackAnyRangeOfPaddedAppends) {
   EXPECT_EQ(disk.read("f", *disk.size("f") - 5, SIZE_MAX).size(), 5);
   EXPECT_EQ(disk.read("missing", 0, 10), "");
   EXPECT_EQ(disk.list(), std::vector<std::string>{"f"});
+}
+
+TEST(PosixDisk, CachedReadsSeeLaterAppendsAndReplacedFiles) {
+  const TestBed scratch;
+  PosixDisk disk(scratch.folder);
+  const CachedReads cached;
+  const auto file = disk.create("f");
+  for (const ByteView text : {"one", "two", "six"}) {
+    const uint64_t offset = append(*file, {text});
+    EXPECT_EQ(disk.read("f", 0, SIZE_MAX).substr(offset, 3), text);
+  }
+  append(*disk.create("f"), {"ten"});
+  EXPECT_EQ(disk.read("f", 0, 3), "ten");
 }
 
 TEST(PosixDisk, KeepsToItsLimitAcrossRestarts) {

@@ -75,12 +75,14 @@ void StepGate::pass(Waiter& waiter) {
   // The kernel often switches threads as a CPU clock is read. The loop needs the lock, so it must not be held then.
   Duration step_time = step_cpu();
   std::unique_lock lock(mutex_);
-  const bool was_awaited = waiter.is_awaited;
-  const bool has_competed = waiter.was_computing && rule_.competes(step_time);
+  const Precedence precedence = waiter.precedence;
+  const bool was_awaited = precedence != Precedence::none;
+  const bool has_competed = waiter.was_computing && rule_.competes(step_time) && precedence != Precedence::urgent;
   const Duration turn = rule_.next_turn(was_awaited, waiter.turn, has_competed ? used : Duration{}, step_time);
   if (was_awaited) waiter.turn = turn;
   const auto may_run = [&] {
-    const bool is_awaited = waiter.is_awaited;
+    if (waiter.precedence == Precedence::urgent) return true;
+    const bool is_awaited = waiter.precedence != Precedence::none;
     return rule_.may_run(is_awaited, is_awaited ? waiter.turn : turn, step_time, clock_.now());
   };
   while (!is_open_ && !may_run()) {

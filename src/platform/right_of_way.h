@@ -6,6 +6,7 @@
 //
 // - While the step waits for other servers, they all run freely.
 // - While it computes, one for which a client waits is held to a share of the CPU time that the step really gets.
+//   Its work may be urgent, though, and is then not held at all.
 // - The others wait for the step's next wait. If it has long left them no time, they take turns at one such share.
 #pragma once
 
@@ -56,7 +57,7 @@ class StepGate {
  public:
   // What the gate knows of one thread that gives way.
   struct Waiter {
-    std::atomic<bool> is_awaited = false;
+    std::atomic<Precedence> precedence = Precedence::none;
     Duration turn{};
     Instant checked{};
     Duration cpu_time{};         // At that check,

@@ -120,6 +120,59 @@ TEST_F(SchedulerTest, TheSlowestServerIndexesAPublishedStepBeforeTheNextOne) {
   }
 }
 
+class SteppingSchedulerTest : public SchedulerTest {
+ protected:
+  // Returns what a flood takes of the second of computing that follows such a wait.
+  double seconds_taken_after(Duration wait) {
+    executor.is_computing = false;
+    submit("ada", WorkClass::small, 0);
+    clock.run(wait);
+    executor.is_computing = true;
+    const double before = scheduler.usage().seconds_from_run;
+    const Instant end = clock.now() + 1s;
+    for (int piece = 0; piece < 1000; ++piece)
+      submit("ada", WorkClass::wide, 0.01, [=, this] { return clock.now() < end; });
+    clock.run(1100ms);
+    return scheduler.usage().seconds_from_run - before;
+  }
+};
+
+TEST_F(SteppingSchedulerTest, AnEarlyServerGivesHalfOfItsWaitAndALateOneOnlyItsShare) {
+  EXPECT_NEAR(seconds_taken_after(0ms), 0.12, 0.03);
+  EXPECT_NEAR(seconds_taken_after(600ms), 0.32, 0.05);
+  EXPECT_NEAR(seconds_taken_after(4s), 0.12 + query_params::kMaxSlackSeconds, 0.05);
+  EXPECT_NEAR(seconds_taken_after(0ms), 0.12, 0.03);
+}
+
+TEST_F(SteppingSchedulerTest, AWaitThatQueriesHaveUsedGivesNoSlack) {
+  executor.job_time = 10ms;
+  for (int piece = 0; piece < 100; ++piece) submit("mallory", WorkClass::bulk, 0.01);
+  EXPECT_NEAR(seconds_taken_after(1005ms), 0.12, 0.03);
+}
+
+TEST_F(SchedulerTest, ACrowdBorrowsForOverdueWorkAndTheShareHoldsInTheLongRun) {
+  executor.is_computing = true;
+  for (int user = 0; user < 200; ++user) submit(std::to_string(user), WorkClass::wide, 0.01);
+  clock.run(900ms);
+  EXPECT_LT(finished.size(), 15U);
+  clock.run(500ms);
+  EXPECT_EQ(finished.size(), 200U);
+  for (int user = 0; user < 500; ++user) submit(std::to_string(user), WorkClass::wide, 0.05);
+  clock.run(18600ms);
+  EXPECT_NEAR(scheduler.usage().seconds_from_run, 2 + query_params::kMaxDebtSeconds, 0.1);
+}
+
+TEST_F(SchedulerTest, IndexingThatHasBegunBecomesUrgentWhenASmallQueryWaitsForIt) {
+  executor.is_computing = true;
+  executor.job_time = 10s;
+  const auto id = scheduler.submit({.work_class = WorkClass::indexing, .is_awaited = false, .run = [] { return 0; }});
+  EXPECT_EQ(executor.precedence[Queue::indexing], Precedence::none);
+  scheduler.promote(id, WorkClass::indexing);
+  EXPECT_EQ(executor.precedence[Queue::indexing], Precedence::share);
+  scheduler.promote(id, WorkClass::preparing);
+  EXPECT_EQ(executor.precedence[Queue::indexing], Precedence::urgent);
+}
+
 TEST_F(SchedulerTest, OneUsersQueueDoesNotHoldUpAnother) {
   for (int piece = 0; piece < 100; ++piece) submit("mallory", WorkClass::wide, 0.01);
   submit("ada", WorkClass::wide, 0.01);

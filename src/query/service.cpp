@@ -70,7 +70,8 @@ struct QueryService::Parts {
   QueryEngineOptions engine_options(const QueryConfig& config) {
     return {.threads = config.threads,
             .cpu_share = config.cpu_share,
-            .memory_bytes = config.memory_bytes / kMemoryParts * (kMemoryParts - kAnswerParts - kAssemblyParts),
+            .memory_bytes = config.memory_bytes / kMemoryParts * (kMemoryParts - kAnswerParts - kAssemblyParts) +
+                            config.spare_memory_bytes,
             .small_run_particles_per_server = config.small_run_particles_per_server,
             .hold = [this](const StepKey& step) { commands.pin_in_background(step); },
             .copy_slice = config.copy_slice};

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "env/runtime.h"
 
@@ -22,12 +23,14 @@ class TestExecutor final : public Executor {
     });
   }
   bool is_busy(Queue queue) const override { return queue == Queue::compute && is_computing; }
+  void set_precedence(Queue queue, Precedence given) override { precedence[queue] = given; }
   void cpu_probe(Duration, std::function<void(double)>) override {}
   Duration process_cpu_time() const override { return std::chrono::duration_cast<Duration>(clock_.now() * speed); }
 
   Duration job_time = std::chrono::milliseconds(1);
   bool is_computing = false;
   double speed = 1;
+  std::map<Queue, Precedence> precedence;
 
  private:
   Clock& clock_;

@@ -121,6 +121,29 @@ TEST(Hedging, ASmallQueryDoesNotWaitBehindThePublisher) {
   EXPECT_LT(timed.took, 20ms);
 }
 
+TEST(Hedging, AQueryDoesNotWaitForOneOfTheStepsJobsForEachSlice) {
+  constexpr Duration kJob = 500ms;
+  TestEngines* running = nullptr;
+  const auto copy_between_jobs = [&](SliceId slice, const Version& version, const auto& done) {
+    const SliceCopy copy = [=] { return running->hosts[slice].store.load(running->sample.physics(), slice, version); };
+    running->after(kJob - running->now() % kJob, [=] { done(copy); });
+  };
+  TestEngines pool(3, kParticles, {.copy_slice = copy_between_jobs});
+  running = &pool;
+  StepMaps maps;
+  for (uint64_t step = 1; step <= 3; ++step) {
+    pool.step();
+    pool.show(0, 3);
+    maps.push_back(pool.locate(0, step).value().front());
+  }
+  int parts = 0;
+  const net::Handle scan = pool.hosts[0].engine.scan(
+      {maps, picking(), parts_touched(maps, {})},
+      [&](const auto& outcome) { parts = std::get<pb::PartialResult>(outcome).picked_size(); });
+  pool.run(kJob + 50ms);
+  EXPECT_EQ(parts, 9);
+}
+
 TEST(Hedging, ABackupReplaysALargeSliceForAStuckOwnerButNotForABusyOne) {
   TestEngines pool(3, 180'000);
   pool.step();

@@ -46,7 +46,7 @@ class Holder {
   void hurry_copy(const SliceKey& key, WorkClass work_class);
   bool may_be_in_memory(const SliceKey& key) const;
   bool is_sorted_soon(const SliceKey& key) const;
-  void copy_next_slice();
+  void copy_slices();
   // `ended` runs when the work is done or has been dropped.
   void index(const Build& build, SliceCopy copy, const Task& ended);
 
@@ -58,6 +58,7 @@ class Holder {
   SliceCache slices_;
   LogIndexer logs_;
   const SliceCopier copy_slice_;
+  const uint64_t max_copied_bytes_;
 
   struct Waiter {
     std::shared_ptr<Job> job;
@@ -69,9 +70,10 @@ class Holder {
     QueryScheduler::WorkId work = 0;      // Once the scheduler has it.
   };
   std::map<SliceKey, Building> building_;
-  // A copy from the step's memory is large, so only the first of these has one at any time.
+  // A copy from the step's memory is large, so these wait while others have theirs.
   std::deque<Build> to_copy_;
-  Instant copy_began_{};  // Of the first of those, or when it was last hurried.
+  std::map<SliceKey, uint64_t> copied_bytes_;
+  Instant copy_began_{};  // When a copy was last begun, hurried or done with.
   // Zeroed room for the cells of a reduction. Only wide work uses it, and that runs one piece at a time.
   const std::shared_ptr<std::vector<uint64_t>> cells_ = std::make_shared<std::vector<uint64_t>>();
   Lifetime lifetime_;

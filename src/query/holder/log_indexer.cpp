@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "env/page_cache.h"
 #include "query/params.h"
 
 namespace driftwell {
@@ -51,6 +52,7 @@ void LogIndexer::replay(const SliceKey& base) {
   };
   const auto run = [log, key = first.key, physics = first.physics, &store = store_]() -> uint64_t {
     try {
+      const CachedReads cached;
       if (!*log) *log = std::make_shared<IndexedLog>(store, physics, key.slice);
       (*log)->prepare(key.version);
     } catch (const std::exception& error) {
