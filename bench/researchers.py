@@ -52,6 +52,7 @@ class Outcome:
     error: str = None
     first_url: str = None
     asked_step: str = None
+    first_error: str = None
     latest_at: float = None  # If it was answered about `latest`: the Unix time of that try.
 
 
@@ -197,7 +198,7 @@ class Researcher:
                 if not promise_holds:
                     continue  # The researcher thought for too long, which is not the pool's fault.
             if outcome.first_status is None:
-                outcome.first_status = outcome.status
+                outcome.first_status, outcome.first_error = outcome.status, outcome.error
             if outcome.status in (200, 400, 413):
                 return headers, body
             pause_s = float(headers.get("Retry-After", 1 if outcome.status == 429 else 0.1))
@@ -341,7 +342,7 @@ class Load:
             for each in sorted(self.outcomes, key=lambda outcome: outcome.started):
                 print(f"{each.started:.3f}", each.kind.replace(" ", "_"), each.status, each.step,
                       f"{each.latency_s:.4f}", each.first_status, each.tries, each.count, each.size, each.first_url,
-                      each.asked_step, " ".join(str(each.error).split()), sep="\t", file=log)
+                      each.asked_step, " ".join(str(each.first_error).split()), sep="\t", file=log)
 
 
 def percentile(ordered, percent):

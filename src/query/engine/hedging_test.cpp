@@ -144,6 +144,32 @@ TEST(Hedging, AQueryDoesNotWaitForOneOfTheStepsJobsForEachSlice) {
   EXPECT_EQ(parts, 9);
 }
 
+// After a restart, an owner no longer knows that it computed its slices, so it is in the place of a backup.
+TEST(Hedging, AHolderDoesNotReplayWhatTheOtherHasReadyUnlessThatOneIsStuck) {
+  TestEngines pool(3, 180'000);
+  pool.step();
+  pool.show(0, 3);
+  const Tally whole = ask(pool, picking(), 1).found;
+  pb::StepMap map = *pool.locate(0, 1).value().front();
+  map.mutable_slices(1)->mutable_holders()->SwapElements(0, 1);
+  const StepMaps maps{std::make_shared<const pb::StepMap>(map)};
+  const auto found_within = [&](Duration time) {
+    Tally found;
+    const net::Handle scan =
+        pool.hosts[0].engine.scan({maps, picking(), parts_touched(maps, {})}, [&](const auto& outcome) {
+          for (const auto& part : std::get<pb::PartialResult>(outcome).picked())
+            found += tally(unpack(part.particles()));
+        });
+    pool.run(time);
+    return found;
+  };
+  occupy(pool.hosts[2], WorkClass::preparing);
+  EXPECT_EQ(found_within(50ms), whole);
+  pool.run(10s);
+  pool.hosts[1].executor.job_time = 1h;
+  EXPECT_EQ(found_within(300ms), whole);
+}
+
 TEST(Hedging, ABackupReplaysALargeSliceForAStuckOwnerButNotForABusyOne) {
   TestEngines pool(3, 180'000);
   pool.step();

@@ -1,5 +1,8 @@
 #include "query/engine/scan.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <list>
 #include <numeric>
 
@@ -27,6 +30,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
         done_(std::move(done)) {
     for (const StepMapPtr& map : maps_) *task_.add_versions() = map->version();
     if (!maps_.empty()) task_.mutable_selection()->set_sample_salt(maps_.front()->tally().identity());
+    unanswered_.reserve(missing_.size());
     for (const pb::Part& part : missing_) unanswered_.insert(key_of(part));
   }
 
@@ -87,21 +91,32 @@ class Scan : public std::enable_shared_from_this<Scan> {
     return found > 0 && found == task_.selection().ids_size() * maps_.size();
   }
 
-  // Less is better.
-  std::tuple<bool, bool, bool> doubt(ServerId server) const {
+  using Doubt = std::tuple<bool, bool, bool>;  // Less is better.
+  Doubt doubt(ServerId server) const {
     return {failed_.contains(server), net_.overlay.health().is_suspect(server), !is_working(*view_, server)};
   }
-  bool is_doubtful(ServerId server) const { return doubt(server) != std::tuple(false, false, false); }
+  bool is_doubtful(ServerId server) const { return doubt(server) != Doubt(); }
 
   void ask_holders() {
     ++rounds_;
     round_.heard.clear();
+    // A list of IDs has a part for each of the pool's thousands of slices, and this runs on the loop.
+    absl::flat_hash_map<ServerId, Doubt> doubts;
+    const auto doubt_of = [&](ServerId server) {
+      const auto [entry, is_new] = doubts.try_emplace(server);
+      return is_new ? entry->second = doubt(server) : entry->second;
+    };
     for (pb::Part& part : std::exchange(missing_, {})) {
-      std::vector<ServerId> holders(slice_of(part).holders().begin(), slice_of(part).holders().end());
-      std::stable_sort(holders.begin(), holders.end(), [&](ServerId a, ServerId b) { return doubt(a) < doubt(b); });
-      const bool has_other = holders.size() > 1 && !is_doubtful(holders[1]);
-      part.set_other_holder(has_other && !task_.has_publish() ? holders[1] : 0);
-      *round_.shares[holders[0]].add_parts() = std::move(part);
+      ServerId first = 0, other = 0;
+      for (const ServerId holder : slice_of(part).holders()) {
+        if (first == 0 || doubt_of(holder) < doubt_of(first)) {
+          first = holder;
+        } else if (other == 0 && doubt_of(holder) == Doubt() && !task_.has_publish()) {
+          other = holder;
+        }
+      }
+      part.set_other_holder(other);
+      *round_.shares[first].add_parts() = std::move(part);
     }
     ask(round_, [self = shared_from_this()](const net::TreeResult& result) { self->end_round(result); });
   }
@@ -160,7 +175,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
 
   void take_answer(Round& round, const Bytes& answer, std::span<const ServerId> servers) {
     uint64_t expected = 0;
-    std::set<PartKey> news;
+    absl::flat_hash_set<PartKey> news;
     for (const ServerId server : servers) {
       const auto share = round.shares.extract(server);
       if (!share) continue;
@@ -249,7 +264,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
   std::vector<pb::Part> missing_;
   Round round_;
   std::list<Round> hedges_;
-  std::set<PartKey> unanswered_;  // The parts that are not in the result.
+  absl::flat_hash_set<PartKey> unanswered_;  // The parts that are not in the result.
   pb::PartialResult result_;
   bool is_sound_ = true;  // Each answer has covered just the slices that its holders were asked about.
 
