@@ -10,7 +10,7 @@ it listed.
 
 **Fix.** `check_commits` refuses an append or an answer to a poll with a commit beyond the signed last step, or with a leap of more than 10,000 steps
 for each second since the server last heard from a leader. `/v1/record` skips what it does not list.
-A restarted server goes by [the date in its journal](bug-expired-invitation-enrols.md).
+A restarted server goes by [the date in its journal](bugs/expired-invitation-enrols.md).
 
 A run that has not reached its last step can still get false commits within those limits. A step that no honest server stores looks the same whether it was invented or its copies are lost. But a gap that thinning never leaves
 is proof. If a run has one and its newest step cannot be read, `revoke` replaces it with a branch of the same name and settings, from the newest step that can be read. Taking the commits back in place would need every cache of every server, and every absent server, to forget them. A new ID needs none of that.

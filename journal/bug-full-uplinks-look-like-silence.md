@@ -16,7 +16,7 @@
 2. A silence counts only beyond what the link's measured queueing delay explains.
 3. While over a third of the servers report busy links, nobody is relieved for delays, and the leader does not blame its own lab for them. Before, the links had to be full nearly all the time.
 
-The first part alone left one or two false alarms a minute. An earlier attempt, commit 0bdd97c, limited only the unsent bytes. It was undone because [a server with a low `--bandwidth`](bug-low-bandwidth-keeps-a-server-out.md) was thrown out again.
+The first part alone left one or two false alarms a minute. An earlier attempt, commit 0bdd97c, limited only the unsent bytes. It was undone because [a server with a low `--bandwidth`](bugs/low-bandwidth-keeps-a-server-out.md) was thrown out again.
 By a reading of the code, that server looked for held-back packets after a single frame to each peer, and a small frame did not use up its allowance.
 
 **What is left.** False alarms are now rare, but have not ended. The test passed 18 runs by itself and one run of the full tests. In the next, one epoch ended because the leader heard nothing from a sound server. On crowded cores it fails about once in twenty runs.

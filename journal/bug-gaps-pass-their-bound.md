@@ -2,7 +2,7 @@
 
 **Found by.** An independent review of 951aeee.
 
-**This bug is open in part.** It loses nothing, and changes no result. [A blocked thread or disk](bug-blocked-server-costs-seven-seconds.md) has its own entry.
+**This bug is open in part.** It loses nothing, and changes no result. [A blocked thread or disk](bugs/blocked-server-costs-seven-seconds.md) has its own entry.
 
 One worker's fault should cost at most two steps and 2 s, and that of the leader or a lab two steps and 5 s.
 

@@ -4,7 +4,7 @@
 half of its particles were massless. A binary file that was given its full size first and filled later did the same.
 
 **Cause.** HDF5 allocates a whole block at the first write to it, and keeps no record of which values were written.
-[The reader's check](bug-missing-values-read-as-zeros.md) sees only blocks that are absent.
+[The reader's check](bugs/missing-values-read-as-zeros.md) sees only blocks that are absent.
 
 **The choice.** A half-written file equals, byte for byte, a valid one whose massless tracers come last. We once concluded that
 no fix was possible. But a wrong refusal costs one flag, and a wrong acceptance costs a run. So such a file needs `--accept-zero-rows`.

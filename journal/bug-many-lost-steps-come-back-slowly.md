@@ -7,8 +7,8 @@
 **The cause.** What remains is the amount of work. The run has made 1,000 to 1,500 steps by then, and each lost step must be computed from its neighbour, 16 steps away. That is 900 to 1,200 steps, at the pool's pace of about 11 a second
 on four cores. Faster cores do not help, since the run has then made more steps. So the restoration needs nearly all of the 120 s for itself, while the campaign's other runs and its clients' replays also want the pool.
 
-**What was tried.** Every waste that we found is mended: [stretches were computed several times](bug-overlapping-restorations.md), [a read step waited behind others](bug-read-step-waits-behind-others.md),
-[short replays starved a long one](bug-long-restoration-starves.md), and [a waiting run had no priority](bug-awaited-restoration-has-no-turn.md). Each row below is one run of `operations.py all --substeps 3 --seed 306`, on a shared machine.
+**What was tried.** Every waste that we found is mended: [stretches were computed several times](bugs/overlapping-restorations.md), [a read step waited behind others](bugs/read-step-waits-behind-others.md),
+[short replays starved a long one](bugs/long-restoration-starves.md), and [a waiting run had no priority](bugs/awaited-restoration-has-no-turn.md). Each row below is one run of `operations.py all --substeps 3 --seed 306`, on a shared machine.
 
 | Turns of the restoring replays | The run's time for each second of theirs | Further clients | Result |
 |---|---|---|---|
@@ -29,7 +29,7 @@ No long stretch was computed twice, and a replay made about as many steps a seco
 Letting several short replays share one turn would save about 6 s. That was not built, as it would use up the margin of the bound on gaps without making the campaign safe.
 The campaign with `--disk 100MB` and seed 213 can miss the same limit. By its log, readers' owed steps take about half of the turns there, and a slow link shortens each.
 
-Long turns were not kept, because they [break the bound on gaps](bug-long-turns-of-restoring-replays.md). The campaign's `--balance scrambled` slows every step on purpose, and replays inherit it. We did not try exempting them, as that would only ease the test.
+Long turns were not kept, because they [break the bound on gaps](bugs/long-turns-of-restoring-replays.md). The campaign's `--balance scrambled` slows every step on purpose, and replays inherit it. We did not try exempting them, as that would only ease the test.
 A real fix lets several replays compute side by side, on different servers. That is a change of the protocol, and it has not been begun.
 
 **The test.** `tests/known_issues/test_many_lost_steps.py`, which is expected to fail. It is long, and so runs only on request.

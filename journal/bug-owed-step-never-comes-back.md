@@ -1,6 +1,6 @@
 # Some requests never got an owed step
 
-**Found by.** An independent tester of [owed steps](bug-shown-step-is-gone.md).
+**Found by.** An independent tester of [owed steps](bugs/shown-step-is-gone.md).
 
 **How it showed.** Beside a large run, a step that a status had just shown answered 503 for as long as the run advanced. `submit --branch` refused an owed step. A track through two of them got a 429.
 The force check gave 410 if the next step was owed, and 400 if its own step had been recomputed. A pin got a 410 if the step left the disks just as it was asked for.
@@ -43,6 +43,6 @@ The answer is then a 503 that says so, until the run is paused or servers are ad
 
 ## A run that is no longer accepted
 
-The script of [another bug](bug-pins-stall-the-next-run.md) submits an endless run of 600,000 particles to four disks of 100 MB. Release 0.2.0 accepted it, and `submit` now refuses it. That run cannot keep every promise.
+The script of [another bug](bugs/pins-stall-the-next-run.md) submits an endless run of 600,000 particles to four disks of 100 MB. Release 0.2.0 accepted it, and `submit` now refuses it. That run cannot keep every promise.
 The disks have 267 MB for steps, which is 85% of 4 × 83 MB less 16 MB for metadata. At the least, a copy of a step takes 34 bytes a particle, or 20.4 MB. The first step has two copies. While a checkpoint is replaced, the old one and the new one have three each.
 The newest step with its shortest log takes as much as three, and a shown step that is being recomputed takes two, and two more while its start is copied. Those 13 to 15 copies are 265 to 306 MB, and the script's other run needs 5 MB without any pin.

@@ -8,7 +8,7 @@ By the guide, a token that is owed 512 steps at once gets a 429 for the next. Th
 
 **The cause.** The disks have no room for the recent steps, so the step is [owed](../docs/storage.md#owed-steps), and the pool recomputes it from the nearest stored one. The run has moved on meanwhile, and keeps two thirds of the pool's time.
 
-**What was tried.** Owed steps are themselves the fix for [a shown step that was gone for good](bug-shown-step-is-gone.md). That entry has the two ways to keep the promise in full.
+**What was tried.** Owed steps are themselves the fix for [a shown step that was gone for good](bugs/shown-step-is-gone.md). That entry has the two ways to keep the promise in full.
 A status could show only steps that stay, and would then lag by up to 45 s. Or the run could slow down for its readers, which another promise forbids. Neither was built.
 
 **The test.** `tests/known_issues/test_owed_steps_come_late.py`, which is expected to fail.

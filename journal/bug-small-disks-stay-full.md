@@ -1,6 +1,6 @@
 # Kept steps fill small disks for good (open)
 
-**Found by.** An independent tester of [the fix for unequal disks](bug-room-stated-for-unequal-disks.md). Version 0.3.0 has both faults too.
+**Found by.** An independent tester of [the fix for unequal disks](bugs/room-stated-for-unequal-disks.md). Version 0.3.0 has both faults too.
 
 **How it shows.** Three disks had 20 MB and two had 2 GB. Once the small ones were full, the crash of one large server stopped the run for 90 s at a time, and each such wait cost kept steps.
 In another pool the only server of the second lab had the small disk. Once it was full, every new step lay in the first lab alone, and `short_of_copies` did not say so. With `--copies 3`, steps had two copies, which it did say.

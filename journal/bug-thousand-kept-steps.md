@@ -6,7 +6,7 @@
 
 **How it showed.** `driftwell run --steps 1300 --keep-every 1` with 100 particles kept only 1,000 steps, with 64 GB free, and said nothing. A pool of 600 servers kept only 333.
 
-**The cause.** Two caps were meant to bound the inventory, which [is now paged](bug-inventory-of-many-steps.md). Other code had come to rely on them: the leader listed all kept steps at every commit, and a hold was taken to cover 8,192 steps at most.
+**The cause.** Two caps were meant to bound the inventory, which [is now paged](bugs/inventory-of-many-steps.md). Other code had come to rely on them: the leader listed all kept steps at every commit, and a hold was taken to cover 8,192 steps at most.
 
 **The fix.** Both caps are gone, and the leader counts the kept steps without listing them. `driftwell run` prints the pool's alerts, so thinning is no longer silent.
 

@@ -59,7 +59,7 @@ crowded machine because a disk was found slow. The test is about full disks, so 
 
 ## With physics version 6
 
-[The entry on the velocity grid](bug-gravity-rounded-away.md) has the background.
+[The entry on the velocity grid](bugs/gravity-rounded-away.md) has the background.
 
 | Test | What it came to accept | Reason |
 |---|---|---|
@@ -71,7 +71,7 @@ crowded machine because a disk was found slow. The test is about full disks, so 
 An independent review found the changes to the two unit tests and to the test of leaving the grid justified. It found that `test_awkward_input[outliers]`
 **is weaker than it was, and that its old assertion was right.** That assertion passed only because `--forces` hid the rounding, and the promise is really broken
 for this input. So the old assertion is back, unchanged but for allowing a refusal, in a test that was expected to fail until
-[the bug was fixed](bug-far-outliers-get-no-kick.md). The weaker test stays, as it checks everything but that rounding.
+[the bug was fixed](bugs/far-outliers-get-no-kick.md). The weaker test stays, as it checks everything but that rounding.
 
 Version 6 now refuses the workload `outliers` as a new input, and `test_far_outliers_are_refused_in_a_new_input_and_go_on_in_a_run` requires that.
 So the workload names version 5, which accepts it. No assertion or limit changed. `test_awkward_input[outliers]` still checks the forces of version 6, which
@@ -83,10 +83,10 @@ and no longer for going back or for a restart, although a run whose particles es
 ## A server that failed an audit
 
 `test_at_most_a_fifth_of_the_pool_is_barred_and_one_command_lifts_every_bar_and_alert` required 200 more steps while a server that had failed an audit was neither barred nor
-pardoned. That was [the bug](bug-known-wrong-forces-go-on.md). It now requires that the run waits until the pardon, and the 200 steps after it.
+pardoned. That was [the bug](bugs/known-wrong-forces-go-on.md). It now requires that the run waits until the pardon, and the 200 steps after it.
 ## The memory that a particle takes
 
-[The figure rose from 200 to 260 bytes](bug-run-exceeds-memory.md), and a server keeps some memory for itself. Three tests give their servers room for a certain number of particles, and their inputs follow the new figure.
+[The figure rose from 200 to 260 bytes](bugs/run-exceeds-memory.md), and a server keeps some memory for itself. Three tests give their servers room for a certain number of particles, and their inputs follow the new figure.
 No limit on a result has changed.
 
 - `Balancer.RespectsLimitsOnMemoryAndDisk` still gives one server room for 500,000 particles.
@@ -182,14 +182,14 @@ An independent review found that **it no longer checks the pace,** only that the
 | `test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room` | A step must be answered for 30 s after it was last named, and not for ever. The test ends after its 60 s | A request may now wait 20 s for a replay, so on a busy machine the client can leave another step alone for longer than the promise lasts |
 | `ReplayListTest.OwedStepsComeBackOneAfterAnotherWhereThereIsNoRoomForMore` | Two replays may compute at once, of four steps that are asked for | A short replay is meant to pass a long one. With turns of a second, a step that waits recedes until its replay is long |
 | `Latest.TakesNoRoomThatTheRunNeeds` | It is deleted, with the field `spare_served_steps` that it and three assertions of `RetentionPolicyTest` used | It required the standstill that 69db9eb brought. `LatestKeepsItsPaceWithRoomForTwoSteps` requires that `latest` moves on within its room |
-| `DiskPlannerTest.OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps` | One tight disk must not end the recent steps, and three must | It required [a bug](bug-one-disk-ends-the-recent-steps.md) |
+| `DiskPlannerTest.OneDiskThatTheRunFillsEndsTheWindowOfRecentSteps` | One tight disk must not end the recent steps, and three must | It required [a bug](bugs/one-disk-ends-the-recent-steps.md) |
 
 An independent review found the last two justified, since each required a bug. **The first is weaker than it was while it was expected to fail,** as it now waits out a 503. What it no longer
 requires, an answer within the 30 s, is still a known issue, with a test of its own.
 
 ## Memory while a server leaves
 
-The test of [that bug](bug-memory-while-a-server-leaves.md) has become a part of `test_memory_after_a_departure.py`, with the same limit of 5,000 particles a server. Its run now has `--balance fixed`.
+The test of [that bug](bugs/memory-while-a-server-leaves.md) has become a part of `test_memory_after_a_departure.py`, with the same limit of 5,000 particles a server. Its run now has `--balance fixed`.
 The adaptive balancer fills a fast server nearly to its limit, and the count then drifts up to 3% beyond it, from the first step on and with no departure. That is within the estimate of memory, and is not what the test is about.
 An independent review found this justified: the limit and the departure are the same, and the test now also requires that the run waits.
 
@@ -201,13 +201,13 @@ An independent review found these three justified.
 |---|---|---|
 | The fixture of `HealthMonitorTest` | Its servers report that they have caught up | Stalls from before that are no longer held against a lab. A new test covers that case |
 | `test_slow_link.py`, which is expected to fail | The link has 20 Mbit/s in place of 10 | The case with 10 is fixed, and is now an ordinary test |
-| The reviewers' script for [a second founding](bug-note-of-another-founding.md) | It gives the second pool `trust-disks`, and lets the true pool wait for its absent member | Otherwise the case cannot be staged under the rule about old disks. It now also requires that the true pool goes on after the cure, and it still fails on 951aeee |
+| The reviewers' script for [a second founding](bugs/note-of-another-founding.md) | It gives the second pool `trust-disks`, and lets the true pool wait for its absent member | Otherwise the case cannot be staged under the rule about old disks. It now also requires that the true pool goes on after the cure, and it still fails on 951aeee |
 
 ## Two scripts that empty a majority of the disks
 
-The reviewers' scripts for [a recomputation that held the pool](bug-recomputation-holds-the-pool.md) and for
-[Python's wait for a restored step](bug-python-gave-up-on-a-restored-step.md) each bring two of three servers back on empty disks.
-Such a pool [now waits for its operator](bug-empty-majority-goes-back.md), so both scripts give `trust-disks` after that fault.
+The reviewers' scripts for [a recomputation that held the pool](bugs/recomputation-holds-the-pool.md) and for
+[Python's wait for a restored step](bugs/python-gave-up-on-a-restored-step.md) each bring two of three servers back on empty disks.
+Such a pool [now waits for its operator](bugs/empty-majority-goes-back.md), so both scripts give `trust-disks` after that fault.
 
 An independent review compared them with the originals, without running them, and found this justified. No fault, workload, limit or assertion changed, and the first
 script's 20 s still count from `pause`. It made two remarks:
@@ -228,7 +228,7 @@ Each failed once, at 04b4eaf. An independent review read both.
 The test now also accepts that, but only if all steps up to 20 beyond it are right. The server must still be caught, named and barred. The review found this justified, and noted that a run can now pass without any harm having been staged.
 
 `test_a_hung_server_that_was_restored_elsewhere_exits_when_it_wakes` woke the old process after 1.9 s, while the leader's link to it still counted as live. The restored process exited in its place.
-The review rejected a replacement that accepted either exit, since this is [a real bug](bug-wrong-namesake-exits.md). So the old test, with its timing and assertions, is now among the known issues.
+The review rejected a replacement that accepted either exit, since this is [a real bug](bugs/wrong-namesake-exits.md). So the old test, with its timing and assertions, is now among the known issues.
 The ordinary test of that name covers only a hang of 13 s.
 
 ## Room for the replay of an owed step
@@ -266,7 +266,7 @@ An independent review read the change, without repeating that wait, and found it
 
 ## Releases without a number
 
-Three new tests required that a release without a number leaves a renewed pin alone. That rule [broke a promise and was undone](bug-release-held-up-by-the-network.md). The test with the proxy is again the
+Three new tests required that a release without a number leaves a renewed pin alone. That rule [broke a promise and was undone](bugs/release-held-up-by-the-network.md). The test with the proxy is again the
 known issue that it was in 0.2.0. The unit test of the pool's memory of pins and the test with a second run went with that memory. The test of numbered releases no longer sends one without a number, and a new
 test requires that such a release ends a renewed pin.
 
@@ -274,7 +274,7 @@ An independent review read the change and found it justified. **It gives up a de
 
 ## Kept steps while servers are away
 
-The two cases of `KeptStepsAndAbsentServersTest` changed with [the second form of their fix](bug-absent-servers-cost-kept-steps.md). Kept steps must now be thinned sooner, and the case of the large disks requires that
+The two cases of `KeptStepsAndAbsentServersTest` changed with [the second form of their fix](bugs/absent-servers-cost-kept-steps.md). Kept steps must now be thinned sooner, and the case of the large disks requires that
 none goes for 80 s, in place of 120 s. An independent review found this change, and that **this half is weaker.** It matches the new rule of 90 s, and 0.2.0 had neither test.
 
 The same review compared the tests of 0.2.0 with their present form, and found no other that accepts more. Five of the former known issues, about owed steps, forces, a namesake and a hung thread, kept their workloads and assertions.
@@ -289,7 +289,7 @@ still refuse, and the pool must still come out whole.
 
 ## A flood of long requests for the status
 
-`test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served` padded its requests for the status with an unknown parameter, which [is now refused](bug-requests-that-were-misread.md).
+`test_a_token_over_its_share_is_refused_on_every_route_and_others_are_served` padded its requests for the status with an unknown parameter, which [is now refused](bugs/requests-that-were-misread.md).
 The same padding is now the value of `current`, as it already was of `from` for the history. The test accepts nothing more.
 ## Two false alarms of the simulator
 
@@ -308,7 +308,7 @@ A second copy to a living process, after a whole first one from a living process
 
 The simulator's referee allowed no thinning at all of a shared step once a run *might* have been replaced. But an operator who resumes the old run withdraws the replacement, and the run then lives on within its room
 like any other. Seed 30840 failed for that at d7826af. While the pool lists such a run as visible and running, it now gets the checks of a living run: a step goes only with an alert, only for lack of room, and evenly.
-In every other state no shared step may go, as before. The case led to [a real bug](bug-stopped-run-thinned.md) nearby.
+In every other state no shared step may go, as before. The case led to [a real bug](bugs/stopped-run-thinned.md) nearby.
 
 An independent review read the change and found it justified, since P64 lets a running run be thinned. It accepts more in that one state, and adds the checks of the alert and of even gaps there. It takes that state from the pool's own configuration.
 
@@ -337,7 +337,7 @@ An independent review read this change and found it justified, with the same lim
 ## A history that was not thinned yet
 
 `test_every_digest_outlasts_the_history_and_the_disks` needs a step whose commit has been thinned out. At 9da5080 it found none, since a commit stays while its step is held, and a fast pool makes all 6,500 steps within the 45 s for which
-it holds them. Before [pages of the history became longer](README.md#bugs), the test then took the first step after the page for a thinned one, and passed without testing its case. The run now halts 600 steps before its end until its
+it holds them. Before [pages of the history became longer](bugs/README.md), the test then took the first step after the page for a thinned one, and passed without testing its case. The run now halts 600 steps before its end until its
 earliest steps have gone. The number of steps and all assertions are unchanged.
 An independent review read the change and found it justified. On its advice the test now also requires that the step was truly thinned out.
 
@@ -356,7 +356,7 @@ With files that crowded the disks for a few seconds, five of six trials got the 
 An independent review read the change, without running it, and found it justified but weaker. P70 and the guide allow this refusal, and what the test asserts about the owed step is unchanged. But the test no longer requires that the first `remove` succeeds,
 and the cause of its one failure was inferred, not shown. The review also remarked that this refusal has exit status 2, as bad input has, though the same command succeeds seconds later. By its own check, P89 counts that as a breach.
 
-This change has been undone. [`remove` now waits for such room](bug-removal-refused-for-a-moment.md), and the test allows no refusal again.
+This change has been undone. [`remove` now waits for such room](bugs/removal-refused-for-a-moment.md), and the test allows no refusal again.
 
 ## Full uplinks are a known issue again
 
@@ -365,7 +365,7 @@ So it no longer guards the part that was fixed. This move has had no independent
 
 ## A wrong replay tries the other side before it fails
 
-`ReplayListTest.AStepWithAnotherDigestIsNotRestored` now has a kept step on the other side, and waits for both tries, since [a wrong replay begins again from there](bug-replay-past-a-spoiled-step.md). Its assertions are unchanged.
+`ReplayListTest.AStepWithAnotherDigestIsNotRestored` now has a kept step on the other side, and waits for both tries, since [a wrong replay begins again from there](bugs/replay-past-a-spoiled-step.md). Its assertions are unchanged.
 The simulator's researchers now have tokens, which no referee looks at.
 
 An independent review read these changes and found them justified. It found that test a little weaker, since it waits 40 s in place of 20 s, and no longer has the case in which the other side is far off. The change is in the commit of its fix, and not in one of its own.
@@ -380,7 +380,7 @@ The test now fills the disk with a file and requires the alert. In that form it 
 
 `errors_of` in `src/gravity/accuracy_test.cpp` now gives an error of 0 to a force that is exactly right, also if it is zero. Before, 0/0 failed the test as not finite. The new test of tiny clumps has tracers that lie on their one source.
 Any other result for a true zero still fails. Two older tests took the newest version to have the bits or the messages of version 8, and now name that version. An independent review approved these changes, and asked for this entry.
-The known answer of version 9 changed once more before its release, with [the fix for pulls that cancel inside the softening](bug-pulls-that-cancel-inside-the-softening.md).
+The known answer of version 9 changed once more before its release, with [the fix for pulls that cancel inside the softening](bugs/pulls-that-cancel-inside-the-softening.md).
 
 ## An alert whose names came in another order
 

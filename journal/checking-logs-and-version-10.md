@@ -1,7 +1,7 @@
 # Checking answers from logs, and physics version 10
 
 This repeats [the independent check](checking-departures-and-doubt.md) on the release build of 3f26a607, with new seeds. Each run was made once, on an overloaded machine.
-No confirmed data was lost. **`bound` gave two wrong answers, the forces missed their limits in shells, and one campaign failed.** `bound` has since been fixed, and so have [the shells](bug-forces-at-the-edge-of-a-hollow.md).
+No confirmed data was lost. **`bound` gave two wrong answers, the forces missed their limits in shells, and one campaign failed.** `bound` has since been fixed, and so have [the shells](bugs/forces-at-the-edge-of-a-hollow.md).
 
 The earlier list has all five guarantees. It lacked three promises: an answer from a log equals an export, version 10 meets the reference accuracy, and `bound` gives the most massive system.
 
@@ -23,7 +23,7 @@ Every answer and digest agreed with `evolve`: particles bit for bit, and reducti
 ## Campaigns
 
 **`departures.py --seed 7103 --rounds 3` failed.** In two rounds, a removed server had not handed its snapshots over. The campaign kills a leaver for 0.3 s, but those servers took about 4 s to return.
-So they counted as down, as [the guide](../docs/storage.md#servers-that-leave) says, and the pool wrote their snapshots again. [They were slow to open their stores](bug-slow-restart-of-a-small-run.md), which is fixed.
+So they counted as down, as [the guide](../docs/storage.md#servers-that-leave) says, and the pool wrote their snapshots again. [They were slow to open their stores](bugs/slow-restart-of-a-small-run.md), which is fixed.
 All else held: 3,921 requests, 31 held steps, and 45 whole and true snapshots. One of nine departures was refused for lack of a majority. The campaign was not changed, and passes with that fix.
 
 `full_campaign.py --extra several`, with the nine faults of seed 5002 and `--seed 7104`, passed with 20,650 requests.

@@ -43,21 +43,21 @@ This commit has fixes for what broke at 48cfc64, apart from the gaps.
 | 307 | From a file, overlapping faults | 14 | 23,143 | Passed |
 | 411 | Restored machines, bad sectors, wrong clocks and a lowered limit | 8 | 12,863 | Passed |
 
-The checkers accept any number of 503s, so they would not notice [a shown step that cannot be recomputed in time](bug-shown-step-is-gone.md). A seed fixes the order of the faults, but not how they overlap with the clients.
+The checkers accept any number of 503s, so they would not notice [a shown step that cannot be recomputed in time](bugs/shown-step-is-gone.md). A seed fixes the order of the faults, but not how they overlap with the clients.
 
 ## What broke, and why
 
-**Named steps on small disks (P33, P34).** These were two known issues: [a step that a status shows is gone](bug-shown-step-is-gone.md), and [a named step gets a 429](bug-named-step-is-refused.md).
+**Named steps on small disks (P33, P34).** These were two known issues: [a step that a status shows is gone](bugs/shown-step-is-gone.md), and [a named step gets a 429](bugs/named-step-is-refused.md).
 With seed 304 the first 410 came while the fullest disk was 42% full.
 
 **A track ended after `latest` (P38).** While `latest` was step 1591, `/v1/tracks?from=1736` ended with the kept step 1800, and named it. For three more seconds `latest` gave 1591.
-This came with [the fix for tracks](bug-tracks-denied-a-kept-step.md). The tester first took it for a mistake of the checker, but the system was changed and the checker was not.
+This came with [the fix for tracks](bugs/tracks-denied-a-kept-step.md). The tester first took it for a mistake of the checker, but the system was changed and the checker was not.
 
 **One full disk cost all readers their steps (P33).** With seed 521 the leader was restarted with a `--disk` below what it stored. The pool then refused named steps and pins, although its other disks were under 20% full.
 The room for readers was worked out from the fullest disk. A disk that had shrunk was left out of that, but only a leader that had seen its earlier size could know.
 On five servers, 39 of 40 named steps got a 429. None did if the limit stayed as it was, or if the server was not the leader.
 
-**Lost steps came back too slowly over a slow link (P13, P65, P66).** With seeds 212 and 213, two disks were lost while one server had a link of 10 Mbit/s. [That link set the pace](bug-slow-link-sets-the-pace.md):
+**Lost steps came back too slowly over a slow link (P13, P65, P66).** With seeds 212 and 213, two disks were lost while one server had a link of 10 Mbit/s. [That link set the pace](bugs/slow-link-sets-the-pace.md):
 with seed 212 a step took 0.3 to 1 s, and 8 kept steps were still lost when the time was up.
 
 **One run's lost steps held back another's (P66, P68).** With seed 213 the main run had lost 111 steps, and got one back every 25 s. Its replays always took both places for restoring.
@@ -78,7 +78,7 @@ On that commit the campaign failed at the same fault, now only because [57 other
 
 **Kept steps were thinned out (perhaps P72).** With seed 213 at caa87a2, the kept steps 48, 80 and 112 were dropped, and an alert had said so a minute before. P64 allows that, but the checker allows no thinning, and it was left as it is.
 The thinning began while a lab was left out for 8 s, a working server's disk was nearly full, and readers had steps replayed. So readers may have cost the run those steps, which P72 forbids. The cause was not confirmed.
-05f3c0e keeps replays from costing kept steps, and the campaign was not run again on it. The servers that were left out [were a cause too](bug-absent-servers-cost-kept-steps.md).
+05f3c0e keeps replays from costing kept steps, and the campaign was not run again on it. The servers that were left out [were a cause too](bugs/absent-servers-cost-kept-steps.md).
 
 ## Seen, but within the promises
 
@@ -88,7 +88,7 @@ The run also stood still for 15 s several times while a restoring replay had its
 ## At 04b4eaf
 
 One of the authors ran these two, once each, on four cores. Seed 304 passed, with 20 faults and 19,175 requests. Seed 213 **failed** at its 23rd fault: on disks of 100 MB, no pin was confirmed within 120 s.
-No step lacked copies then, and no answer was wrong. [Three causes](bug-visitors-keep-pins-out.md) were found later.
+No step lacked copies then, and no answer was wrong. [Three causes](bugs/visitors-keep-pins-out.md) were found later.
 
 ## At c900636
 
@@ -112,7 +112,7 @@ With seed 201, 39 epochs of that turn ended because the same server had found a 
 
 **Steps that come back late (P34).** The checkers accepted any number of 503s, so the tester added *patient clients*, which ask for a shown step until they get it.
 They allow 120 s, as the harness does for any recovery, and count only the time in which the same server answers about `latest`.
-In `--patient one losses --rounds 2`, the program of 951aeee fails this check (2 of 28), since it [never restored a lost recent step](bug-lost-step-that-a-client-wants.md).
+In `--patient one losses --rounds 2`, the program of 951aeee fails this check (2 of 28), since it [never restored a lost recent step](bugs/lost-step-that-a-client-wants.md).
 c900636 passes it, but one lost step was refused for 47 s. With seed 742, a step for which the disks had no room came 82 s after it had been shown.
 A first form of these clients, which seed 742 had, asked about too few steps: in `--patient one losses` it passed both programs.
 
@@ -147,7 +147,7 @@ That epoch had not ended after 130 s. Meanwhile 41 lost steps, five replays and 
 The tester ended seeds 213 and 306 within their first minute, since this commit had no fix for them yet.
 
 **A released pin stayed (P62).** One token had pinned a step three times, and then released it without the pin's number. The answer was 202, and the pin was to stay for its hour.
-That came with [the fix for late releases](bug-release-held-up-by-the-network.md). The checker and its clients were left as they are.
+That came with [the fix for late releases](bugs/release-held-up-by-the-network.md). The checker and its clients were left as they are.
 
 ## At c19cc97
 
@@ -193,18 +193,18 @@ No answer was wrong, and no step was lost for good.
 The pool opened 211 epochs in that time, and readers had 19 old steps recomputed. Only five kept steps came back in the first 53 s.
 
 **A leader with a wrong date shut out a healthy server (P13, P24).** With seed 871, the leader's clock was a year behind, and a voter was restarted. The two then refused each other's certificates.
-The leader's calls reached the voter through a third server for 10 s, and then no longer. The voter answered 503 for the remaining 127 s, with no alert, while the run went on without it. [That is fixed](bug-call-dials-a-dead-link.md).
+The leader's calls reached the voter through a third server for 10 s, and then no longer. The voter answered 503 for the remaining 127 s, with no alert, while the run went on without it. [That is fixed](bugs/call-dials-a-dead-link.md).
 
 **The old cases.** The tester ran all 103 cases of the first review once, four at a time and partly beside a campaign. None showed its bug: 97 passed, and six gave no result, since they could not stage their case.
 
 | The case | Why it gave no result | What covers it |
 |---|---|---|
-| [A recomputation holds the pool](bug-recomputation-holds-the-pool.md) | It empties two disks of three, and such a pool now waits for `trust-disks` | Its [reviewed form](changed-tests.md#two-scripts-that-empty-a-majority-of-the-disks) passes at 60beb33. The simulator has `pause-while-recomputing` |
-| [Python gives up on a restored step](bug-python-gave-up-on-a-restored-step.md) | The same | `test_a_step_that_is_being_restored_is_waited_for` |
-| [A second founding blocks the true pool](bug-note-of-another-founding.md) | The second pool now waits for `trust-disks`, and gets no leader | Its reviewed form passes at 60beb33. The unit test is `ANoteOfALaterMembershipCountsOnlyInItsOwnPoolAndOnlyAfterAnOutage` |
-| [Abandoned uploads fill the disks](bug-abandoned-uploads.md) | It kills an upload once the files have grown by 42. That did not happen, probably since each upload now ends the earlier ones | The last tests of `AdmissionTest`, but none with real processes |
+| [A recomputation holds the pool](bugs/recomputation-holds-the-pool.md) | It empties two disks of three, and such a pool now waits for `trust-disks` | Its [reviewed form](changed-tests.md#two-scripts-that-empty-a-majority-of-the-disks) passes at 60beb33. The simulator has `pause-while-recomputing` |
+| [Python gives up on a restored step](bugs/python-gave-up-on-a-restored-step.md) | The same | `test_a_step_that_is_being_restored_is_waited_for` |
+| [A second founding blocks the true pool](bugs/note-of-another-founding.md) | The second pool now waits for `trust-disks`, and gets no leader | Its reviewed form passes at 60beb33. The unit test is `ANoteOfALaterMembershipCountsOnlyInItsOwnPoolAndOnlyAfterAnOutage` |
+| [Abandoned uploads fill the disks](bugs/abandoned-uploads.md) | It kills an upload once the files have grown by 42. That did not happen, probably since each upload now ends the earlier ones | The last tests of `AdmissionTest`, but none with real processes |
 | `revoke` never ends after [a far commit](bug-far-commit-hides-kept-steps.md) | The pool no longer begins to recompute up to such a commit | `test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on` |
-| A revoked lab fills the disks [through etcd](bug-strangers-reach-etcd.md) | The server closes the connection on which the script would send its data | `tests/cluster/test_etcd_ports.py` |
+| A revoked lab fills the disks [through etcd](bugs/strangers-reach-etcd.md) | The server closes the connection on which the script would send its data | `tests/cluster/test_etcd_ports.py` |
 
 ## From 60beb33 to 9f70910
 
@@ -250,8 +250,8 @@ Seed 941 is new, and has the arguments `--extra --patient --crowd --disk 200MB o
 | 03e6405 | 301 | One run, further clients and a crowd | 38 | 30,996 | Passed |
 | 03e6405 | 304 | The same with `--disk 300MB` | 20 | 21,957 | Passed |
 | bd49c2a | 306 | Several runs, three substeps, further clients and a crowd | 30 | 89,366 | Passed, for the first time in an independent check |
-| bd49c2a | 942 | New: `--patient --crowd --disk 100MB one hangs losses overlap restores --particles 6000` | 13 | 16,071 | **Failed:** P15 (1 of 6), by [a hang at a change of run](bug-hang-at-a-change-of-run.md) |
-| bd49c2a | 943 | New: `--extra --patient several restores sectors clocks hangs` | 14 | 46,722 | **Failed:** P89 (1 of 4,119), by [a command to a server with a wrong clock](bug-command-to-a-wrong-clock.md) |
+| bd49c2a | 942 | New: `--patient --crowd --disk 100MB one hangs losses overlap restores --particles 6000` | 13 | 16,071 | **Failed:** P15 (1 of 6), by [a hang at a change of run](bugs/hang-at-a-change-of-run.md) |
+| bd49c2a | 943 | New: `--extra --patient several restores sectors clocks hangs` | 14 | 46,722 | **Failed:** P89 (1 of 4,119), by [a command to a server with a wrong clock](bugs/command-to-a-wrong-clock.md) |
 
 No answer was wrong, and no campaign that reached its end had lost a step. With seed 213, 33 of 55 lost kept steps were still lost after 160 s, which is [a known issue](bug-many-lost-steps-come-back-slowly.md).
 
@@ -259,7 +259,7 @@ No answer was wrong, and no campaign that reached its end had lost a step. With 
 The replay that was to restore the step needed 3 s, but had no turn for 61 s, since only a run's own newest step came first. 052f2f9 mends that. The last lost step was still being restored 124 s after the loss.
 
 **The guides against the list.** The tester also compared the guides with the list of promises, and staged five cases in which they promised less. Each broke its promise:
-[the run's share during a restoration](bug-run-crawls-during-a-restoration.md) (P67), [owed steps](bug-owed-steps-come-late.md) (P34), [invented holds](bug-revocation-leaves-work-to-do.md) (P100),
+[the run's share during a restoration](bugs/run-crawls-during-a-restoration.md) (P67), [owed steps](bug-owed-steps-come-late.md) (P34), [invented holds](bug-revocation-leaves-work-to-do.md) (P100),
 a replay that began on the wrong side of a spoiled step (P75), and a revoked server that enrolled again with its valid invitation (P100). An attempt to stage a `remove` that ends with status 2 (P89) did not show that.
 
 ## At e808f7b
@@ -272,7 +272,7 @@ Seed 1051 is new, and has the arguments `--extra --patient --disk 300MB several 
 | 212 | Several runs, three substeps | 30 | 44,338 | Passed |
 | 301 | One run, further clients and a crowd | 38 | 28,639 | Passed |
 | 304 | The same with `--disk 300MB` | 20 | 23,346 | Passed |
-| 1051 | Several runs and the rare faults on small disks, with patient clients | 15 | 55,455 | **Failed:** P24 and P89 (1 of 4,197), by [a command to a server with a wrong clock](bug-command-to-a-wrong-clock.md) |
+| 1051 | Several runs and the rare faults on small disks, with patient clients | 15 | 55,455 | **Failed:** P24 and P89 (1 of 4,197), by [a command to a server with a wrong clock](bugs/command-to-a-wrong-clock.md) |
 | 1052 | As 304, under the address and undefined-behaviour sanitizers | 20 | | No sanitizer reported anything. **Failed:** P62 (1 of 52). The tester showed that the pin had expired, and that its step stayed because it was the checkpoint, for which the checker does not allow |
 | 223 | One run, `--disk 100MB` and a crowd | | | Passed, with its gaps within their bounds |
 

@@ -4,7 +4,7 @@
 
 A drain or a removal lived in the leader's memory until its very last step, so the operator's command had to repeat it to each new leader. Eighteen recorded bugs came from that.
 Several fixes had each added a stand-in: a flag by which a leader that had handed over asked for no slices, a rule that a removed leader goes last, a list of dismissed processes,
-a list of servers to strike, and code by which a new leader inherited a removal's last step. Between an election and the repeated order, the new leader still [gave such a server copies](bug-removed-leader-gets-a-copy.md), and counted them.
+a list of servers to strike, and code by which a new leader inherited a removal's last step. Between an election and the repeated order, the new leader still [gave such a server copies](bugs/removed-leader-gets-a-copy.md), and counted them.
 
 ## The decision
 

@@ -15,7 +15,7 @@ Every run is listed, and every run passed its checks of digests and forces.
 | Peak memory for each particle, in bytes | 289, 282, 280 | 310, 308, 293 | +9% |
 | Median force error | 5.5e-4 | 4.5e-4 | |
 
-Most of this is probably [physics version 6](bug-gravity-rounded-away.md), whose velocity grid is finer and whose [forces are more accurate](bug-forces-that-cancel.md). A whole stored step grew from 22 to 28 bytes a particle.
+Most of this is probably [physics version 6](bugs/gravity-rounded-away.md), whose velocity grid is finer and whose [forces are more accurate](bugs/forces-that-cancel.md). A whole stored step grew from 22 to 28 bytes a particle.
 The working day was not run again.
 
 The same was measured again for version 0.3.0, at b5aff96.
@@ -51,26 +51,26 @@ Each time the median was lower, by 3 to 8%, so a real loss of that size is quite
 
 | When | Before | Now |
 |---|---|---|
-| [Half of the members or more have restarted together](bug-old-disks-in-two-labs.md) | It needed four of five, or 315 of 600 | It needs all of them, or `trust-disks` |
+| [Half of the members or more have restarted together](bugs/old-disks-in-two-labs.md) | It needed four of five, or 315 of 600 | It needs all of them, or `trust-disks` |
 | A majority has lost its journals | It went on, and could go back | It waits for `trust-disks` |
-| [A server has had no leader for 20 s](bug-revoked-token-on-a-cut-off-server.md) | It showed its last step | It answers 503, and says what it waits for |
+| [A server has had no leader for 20 s](bugs/revoked-token-on-a-cut-off-server.md) | It showed its last step | It answers 503, and says what it waits for |
 | `revoke token` while a server is down | It ended at once | It takes 23 s |
-| [A faulty server cannot be barred](bug-known-wrong-forces-go-on.md) | The run went on with wrong forces | The run waits |
-| [A run does not fit in memory](bug-run-exceeds-memory.md) | It exceeded `--memory` | It is refused, or waits |
-| [A client reads a recent step that the disks had no room for](bug-shown-step-is-gone.md) | 410 | The pool replays it, [in short turns](bug-long-turns-of-restoring-replays.md) that can take most of its time |
+| [A faulty server cannot be barred](bugs/known-wrong-forces-go-on.md) | The run went on with wrong forces | The run waits |
+| [A run does not fit in memory](bugs/run-exceeds-memory.md) | It exceeded `--memory` | It is refused, or waits |
+| [A client reads a recent step that the disks had no room for](bugs/shown-step-is-gone.md) | 410 | The pool replays it, [in short turns](bugs/long-turns-of-restoring-replays.md) that can take most of its time |
 | No grid can resolve an input's kicks | It ran with wrong kicks | It is refused |
 | [The disks have no room to recompute a step beside the run](bug-owed-step-never-comes-back.md) | The run was accepted | It is refused. The largest run is 30 to 40% smaller than in 0.2.0 |
-| [The pulls on most particles all but cancel](bug-forces-that-all-but-vanish.md) | The forces could miss their accuracy | They take 5 to 25 times as long |
-| [Most particles' pulls cancel beyond what floats can tell](bug-forces-that-all-but-vanish.md) | The same | They are summed directly, which took 11 to 17 times as long at 60,000 particles |
+| [The pulls on most particles all but cancel](bugs/forces-that-all-but-vanish.md) | The forces could miss their accuracy | They take 5 to 25 times as long |
+| [Most particles' pulls cancel beyond what floats can tell](bugs/forces-that-all-but-vanish.md) | The same | They are summed directly, which took 11 to 17 times as long at 60,000 particles |
 | [A link's queue is full](bug-full-uplinks-look-like-silence.md) | Sound servers were left out | A hang is noticed up to 1.5 s later. Among servers with `--bandwidth`, a lossy one was relieved 10 to 25 s later |
-| [One server's disk stalls for over a second](bug-blocked-server-costs-seven-seconds.md) | The pool waited for it | It is left out, which costs an epoch |
-| [Lost steps are being restored](bug-run-crawls-during-a-restoration.md) | The run had a third of the pool's time | It keeps a tenth of its pace, or less |
-| [`remove` lacks room for copies](bug-removal-refused-for-a-moment.md) | It was refused at once | It waits for up to 90 s |
-| [A stopped run's folders are old, or mostly missing](bug-resume-from-a-stale-minority.md) | It resumed, and could drop a run | It waits for the operator's word |
+| [One server's disk stalls for over a second](bugs/blocked-server-costs-seven-seconds.md) | The pool waited for it | It is left out, which costs an epoch |
+| [Lost steps are being restored](bugs/run-crawls-during-a-restoration.md) | The run had a third of the pool's time | It keeps a tenth of its pace, or less |
+| [`remove` lacks room for copies](bugs/removal-refused-for-a-moment.md) | It was refused at once | It waits for up to 90 s |
+| [A stopped run's folders are old, or mostly missing](bugs/resume-from-a-stale-minority.md) | It resumed, and could drop a run | It waits for the operator's word |
 
 ## Formats and protocols
 
-- The program's version is 0.5.0, and its wire version is 12 in place of 9. Versions 0.2.0, 0.3.0 and 0.4.0 had 10, 11 and 12. Old and new servers refuse each other, and [a live pool is upgraded in turn](bug-no-test-of-an-upgrade.md).
+- The program's version is 0.5.0, and its wire version is 12 in place of 9. Versions 0.2.0, 0.3.0 and 0.4.0 had 10, 11 and 12. Old and new servers refuse each other, and [a live pool is upgraded in turn](bugs/no-test-of-an-upgrade.md).
 - New runs have physics version 9, and so other digests. A pool refuses such a run while a server of version 0.4.0 works in it. Old runs keep their version and their bits, and their records still verify.
 - The cluster configuration, commits, the journal's records, polls and the greeting on a link have new fields. Records without them are still read.
 - The receipts of snapshots have checksums, and the URL of a snapshot's file names its layout.

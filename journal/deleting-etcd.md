@@ -10,7 +10,7 @@ could not even read. So etcd could delay or stop a commit, and do nothing else.
 | What it cost | In release 0.5.0 |
 |---|---|
 | Code | 1,247 lines of the product and 385 of tests. It was the only user of gRPC |
-| Bugs | [A healthy pool that committed nothing](bug-leader-without-etcd.md), [a port that revoked labs could use](bug-strangers-reach-etcd.md), and [an overrun of `--disk`](bug-folder-outgrows-its-limit.md) |
+| Bugs | [A healthy pool that committed nothing](bugs/leader-without-etcd.md), [a port that revoked labs could use](bugs/strangers-reach-etcd.md), and [an overrun of `--disk`](bugs/folder-outgrows-its-limit.md) |
 | Each voter | 44 MB of memory, and 123 MB of disk |
 | Every server | 80 MB of its `--disk`, two open ports, and a program of 21 MB |
 

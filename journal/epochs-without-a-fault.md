@@ -45,6 +45,6 @@ Large moves of the cuts cost 6f0f7aca 0.10 ideal steps, an epoch's first steps 0
 - **Three epochs for stragglers were not worth it.** One server had slowed to 0.38, one had been slow for a step already, and one had no fault at all. Their gaps were 13 to 21 s. We had reckoned as if a server were busy for the whole step, but the mean one is for under half of it. So a straggler must now be unable to do its work in two usual steps.
 - **Throttled backups were the slowest in first steps.** They own a million particles, and took over slices of half a million from the fastest servers. 91cef76b gave those up to 16 slices in place of larger ones.
   We took it back, since a pool that had grown from 2 to 32 servers then no longer had its labs together after 46 steps. We did not find out why, nor time it.
-- **Both days [stood still for over a minute](bug-commands-keep-the-run-waiting.md).**
+- **Both days [stood still for over a minute](bugs/commands-keep-the-run-waiting.md).**
 
 The rule for stragglers has not been timed on real machines. The false epochs at a run's start remain: no step has been timed by then, so the timeout is at its shortest while servers fill new memory.

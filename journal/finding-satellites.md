@@ -1,6 +1,6 @@
 # Finding satellites
 
-`bound` had called a living satellite destroyed in two reviews, and `centres` omitted whole galaxies ([the bugs](bug-satellites-were-missed.md)).
+`bound` had called a living satellite destroyed in two reviews, and `centres` omitted whole galaxies ([the bugs](bugs/satellites-were-missed.md)).
 [The first repair](bound-mass-and-nuclei.md) had tuned the frame of the unbinding, but kept its assumption that the remnant lies deepest.
 Both queries also saw only one sample of about 30,000 particles, in which a small satellite has a handful.
 

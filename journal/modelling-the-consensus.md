@@ -11,7 +11,7 @@ No check of safety saw either, in the unit tests, eight staged situations and 1,
 
 ## What the model found
 
-- [One flaw](bug-deposed-leader-with-a-newcomer.md), which is mended.
+- [One flaw](bugs/deposed-leader-with-a-newcomer.md), which is mended.
 - **One limit.** A pool waits if a majority has empty disks, but that guard can be passed. B and C confirm an append without A, and both lose their disks. A, which still believes that it leads, fills C's journal,
   and then only one disk looks empty. The append had no copy left by then, so no rule could keep it, but the pool goes on without asking for `trust-disks`. It takes three epochs, and a leader that has noticed nothing.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[A server with 4 GiB was killed](bug-caches-exceed-a-small-machine.md). The samples of that day show that better constants would not have saved it:
+[A server with 4 GiB was killed](bugs/caches-exceed-a-small-machine.md). The samples of that day show that better constants would not have saved it:
 
 | Resident memory, in GB | Without queries | With them | At the worst |
 |---|---|---|---|

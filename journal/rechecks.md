@@ -1,7 +1,7 @@
 # Rechecks
 
 **The problem.** A failed audit or a revocation marked steps, and nothing could ever lift the mark or turn it into a verdict. `driftwell verify` and the second opinion of `revoke` recompute steps, but only in one
-process, so a large run is beyond them. They compare no energies, and the pool does not learn what they found. With [marks on every answer](bug-step-in-doubt-had-no-mark.md), a doubt that cannot end would teach users to ignore it.
+process, so a large run is beyond them. They compare no energies, and the pool does not learn what they found. With [marks on every answer](bugs/step-in-doubt-had-no-mark.md), a doubt that cannot end would teach users to ignore it.
 
 **The choice.** A recheck is a small state in the run's entry of the cluster configuration, which the leader moves along (`src/cluster/repair/recheck.h`). It begins ordinary forward replays, and compares their commits with the run's.
 `begin_recheck` takes only a run's ID, so a failed audit can call it once replays no longer interrupt the run. These options were weighed by reading the code, and were not built:

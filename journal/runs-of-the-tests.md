@@ -4,14 +4,14 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 
 | Commit | Result | What was done |
 |---|---|---|
-| e7b64fe | Ended at 81% of the system tests, with four failures | Two situations of the simulator and one test of lost steps were [staged wrongly](changed-tests.md). The hostile seed 87 had found [a bug](bug-promise-at-the-ceiling.md) |
-| 95d4adc | Cut short by a restart of the machine, with one failure | `trust-disks` was [refused too early](bug-trust-disks-refused-too-early.md) |
-| 48cfc64 | Three failures | Seed 1289 and [a removal's inventories](bug-epochs-void-inventories.md) were bugs. One test had [an input that is now refused](changed-tests.md#leaving-the-grid-in-a-pool) |
+| e7b64fe | Ended at 81% of the system tests, with four failures | Two situations of the simulator and one test of lost steps were [staged wrongly](changed-tests.md). The hostile seed 87 had found [a bug](bugs/promise-at-the-ceiling.md) |
+| 95d4adc | Cut short by a restart of the machine, with one failure | `trust-disks` was [refused too early](bugs/trust-disks-refused-too-early.md) |
+| 48cfc64 | Three failures | Seed 1289 and [a removal's inventories](bugs/epochs-void-inventories.md) were bugs. One test had [an input that is now refused](changed-tests.md#leaving-the-grid-in-a-pool) |
 | 5f39189 | Ended after the check of formatting failed | One line was formatted |
 | b94678e | Passed | |
 | dbb3e96 | Ended after the unit tests, of which five failed | Four seeds and the drill had found two bugs, which were fixed. One new unit test was wrong |
 | b417991 | Only the system tests were run, and two failed | Both had found bugs in new fixes: a cut snapshot file was listed, and pins that a hostile leader had planted blocked new ones |
-| d04ddaf | Only the unit tests were run. Seed 1230 exceeded its 60 s of CPU time | [The referee reads less](changed-tests.md#the-referees-reading-of-journals). That seed took about 30 s until [its cause](bug-removals-begin-again.md) was fixed |
+| d04ddaf | Only the unit tests were run. Seed 1230 exceeded its 60 s of CPU time | [The referee reads less](changed-tests.md#the-referees-reading-of-journals). That seed took about 30 s until [its cause](bugs/removals-begin-again.md) was fixed |
 | d52f3d0 | Passed | |
 | 04b4eaf | Two system tests failed | One test was wrong, and one had found a bug that is still open ([the review](changed-tests.md#two-tests-that-depended-on-a-race)) |
 | The next commit | Ended after two minutes | The review had rejected one of its changed tests |
@@ -19,19 +19,19 @@ No commit was run again in the hope of a pass. The machine was crowded in all of
 | 0af215e | clang-tidy and two system tests failed | A new route did not match the description of the API, and had a needless copy. Both were fixed |
 | b5aff96 | Passed | |
 | e216263 | Ended at about 90% of the system tests, with two failures | [An election had overtaken one test's forgery](changed-tests.md#a-forgery-that-an-election-overtook). The other had found a bug in [a new fix, which was undone](bug-full-uplinks-look-like-silence.md) |
-| e81640c | One system test failed | [Three sound servers were relieved in turn](bug-sound-servers-relieved-in-turn.md) on equally slow links, so that fix was incomplete. [The cause is now fixed](bug-own-limit-blamed-on-peers.md) |
-| 2aa79aa | Ended at about 85% of the system tests, with one failure | A server whose false history had been dropped was not taken in again for 20 s. [That is fixed](bug-piece-awaited-in-vain.md) |
+| e81640c | One system test failed | [Three sound servers were relieved in turn](bugs/sound-servers-relieved-in-turn.md) on equally slow links, so that fix was incomplete. [The cause is now fixed](bugs/own-limit-blamed-on-peers.md) |
+| 2aa79aa | Ended at about 85% of the system tests, with one failure | A server whose false history had been dropped was not taken in again for 20 s. [That is fixed](bugs/piece-awaited-in-vain.md) |
 | be4f8e8 | One system test failed | It [read an alert too early](changed-tests.md#a-verdict-that-was-read-too-early) |
-| 9da5080 | The simulator and two system tests failed | [A fix ended the simulator's pins, and was undone](bug-invented-pins-and-reports.md). One staged case had too long a gap, [one test's history was not thinned yet](changed-tests.md#a-history-that-was-not-thinned-yet), and one new test's removal was refused |
+| 9da5080 | The simulator and two system tests failed | [A fix ended the simulator's pins, and was undone](bugs/invented-pins-and-reports.md). One staged case had too long a gap, [one test's history was not thinned yet](changed-tests.md#a-history-that-was-not-thinned-yet), and one new test's removal was refused |
 | 9f70910 | One system test failed | A sound server behind a full uplink was taken for silent, so [that bug is still open in part](bug-full-uplinks-look-like-silence.md) |
-| 03e6405 | Passed, and then failed one system test on another machine | A second server at a member's address had not exited. That was a race in the system, which [is fixed](bug-namesake-joined-before-its-check.md). The test failed again in a run of the cluster tests, and in 5 of 30 runs on crowded cores |
+| 03e6405 | Passed, and then failed one system test on another machine | A second server at a member's address had not exited. That was a race in the system, which [is fixed](bugs/namesake-joined-before-its-check.md). The test failed again in a run of the cluster tests, and in 5 of 30 runs on crowded cores |
 | ede7069 | Passed | |
 | e808f7b | Ended after two minutes | Repeating one test had shown that [it depended on the order in which servers join](changed-tests.md#an-alert-whose-names-came-in-another-order) |
-| 7a213f1 | Ended at about 60% of the system tests, with one failure | A fix for a storm of epochs was incomplete. [The rest is fixed](bug-full-server-keeps-its-slices.md) |
+| 7a213f1 | Ended at about 60% of the system tests, with one failure | A fix for a storm of epochs was incomplete. [The rest is fixed](bugs/full-server-keeps-its-slices.md) |
 | 5da7b11 | Passed | It has the code of version 0.5.0 |
 | 93f89d5 | Ended during the build | Two classes were both called `Survey`. One was renamed |
 | 804b2e0 | Ended after four system tests had failed | Three gave an export a `--G` that contradicts its units, which is now refused. One raced with the exit of a removed server, and was [replaced](changed-tests.md) |
-| 8b58317 | Ended after two seeds and two system tests had failed | In seed 122 the referee had missed a suspension. Two cases of one test relied on a default time step that now pauses the run. Seed 10 of `spoiled-tail` met [a known issue](bug-one-step-a-turn.md), which is **not fixed** |
+| 8b58317 | Ended after two seeds and two system tests had failed | In seed 122 the referee had missed a suspension. Two cases of one test relied on a default time step that now pauses the run. Seed 10 of `spoiled-tail` met [a known issue](bugs/one-step-a-turn.md), which is **not fixed** |
 | 3f26a60 | Passed | |
 
 ## The reviewers' scripts that no longer stage their case

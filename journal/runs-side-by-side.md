@@ -1,7 +1,7 @@
 # Runs side by side
 
 **The problem.** An epoch belonged to one run, so a replay took turns with the live run, and each turn cost two epochs. On 80 machines one client's replay stopped the run for 28 s, and replays ended eight epochs in two minutes.
-While lost steps were restored, the run [kept 7% of its pace](bug-run-crawls-during-a-restoration.md). Seven constants timed the turns, and no setting of them kept both the bound on gaps and that on restoring.
+While lost steps were restored, the run [kept 7% of its pace](bugs/run-crawls-during-a-restoration.md). Seven constants timed the turns, and no setting of them kept both the bound on gaps and that on restoring.
 
 **The design** is in [the protocol](../docs/protocol.md#side-runs). The elections and the rules for old disks did not change. These were the choices, and they were made by reasoning unless a figure is given.
 

@@ -9,8 +9,8 @@ history only for the same code, so a seed that passes after a change does not sh
 |---|---|---|
 | ede7069 | 50,001 to 52,000 | Two. Both had found bugs in removals, which were fixed (see below) |
 | c06f49e | 52,001 to 55,000 | None |
-| e808f7b | 60,001 to 75,000 | Two, and both are open. In 68947 [a lost step came back after 190 s](bug-one-step-a-turn.md), where 150 s are allowed. In 73703 [a late append ended an epoch](bug-append-overtaken-by-a-poll.md) |
-| 7276cbd, the code of the release | 80,001 to 100,000 | Three, and all are open. In 83685 [a revocation listed a thinned step again](bug-revocation-lists-a-thinned-step.md). In 89650 [the removal of a leader came late](bug-removed-leader-gets-a-copy.md). In 97432 [a recent step was gone](bug-recent-step-gone-after-removals.md) |
+| e808f7b | 60,001 to 75,000 | Two, and both are open. In 68947 [a lost step came back after 190 s](bugs/one-step-a-turn.md), where 150 s are allowed. In 73703 [a late append ended an epoch](bugs/append-overtaken-by-a-poll.md) |
+| 7276cbd, the code of the release | 80,001 to 100,000 | Three, and all are open. In 83685 [a revocation listed a thinned step again](bugs/revocation-lists-a-thinned-step.md). In 89650 [the removal of a leader came late](bugs/removed-leader-gets-a-copy.md). In 97432 [a recent step was gone](bugs/recent-step-gone-after-removals.md) |
 
 Three small fixes to the departure of servers came after e808f7b.
 
@@ -20,12 +20,12 @@ All 64 planted bugs were tried at 03e6405, and 61 were caught for a fitting reas
 
 | Bug | What happened | What was done |
 |---|---|---|
-| `latest-from-one-server` | The first seed to fail was 226, and its error had nothing to do with `latest`. It had reached [a real bug](bug-new-leader-gives-slices-to-a-removed-server.md) | The new situation `latest-across-a-cut` catches it with each of ten seeds |
+| `latest-from-one-server` | The first seed to fail was 226, and its error had nothing to do with `latest`. It had reached [a real bug](bugs/new-leader-gives-slices-to-a-removed-server.md) | The new situation `latest-across-a-cut` catches it with each of ten seeds |
 | `gone-from-an-old-view` | `replay-in-absence` no longer caught it. A server that has not heard from a leader for a second now refuses the request before the planted line is reached | The new situation `replay-just-after-a-cut` asks within that second, and catches it with six of ten seeds |
 | `replaced-by-a-copied-step` | It did not build | It was mended, and seed 4 catches it |
 
-These three were run again on bd49c2a with the new situations. The situation that was written for the real bug found [a second one](bug-candidate-never-fetches-its-commits.md).
-Of 2,000 new seeds at ede7069, two failed: 51007 found [a third](bug-removal-with-one-machine-present.md), and 51443 [a fourth](bug-handover-stops-the-run.md).
+These three were run again on bd49c2a with the new situations. The situation that was written for the real bug found [a second one](bugs/candidate-never-fetches-its-commits.md).
+Of 2,000 new seeds at ede7069, two failed: 51007 found [a third](bugs/removal-with-one-machine-present.md), and 51443 [a fourth](bugs/handover-stops-the-run.md).
 Each of the four has become a planted bug, and was caught. The other 61 were not run again, but the text that each replaces still occurs once.
 
 ## After the fixes to storage, replays and revocation

@@ -212,7 +212,7 @@ void add_evolve_command(CLI::App& app) {
       ->type_name("TIME")
       ->excludes(steps);
   // Off by default, since each snapshot is a whole file. Turn it on for a time series, or to be able to go on after a
-  // crash. The gain was not measured. See journal/bug-series-overwrote-snapshots.md.
+  // crash. The gain was not measured. See journal/bugs/series-overwrote-snapshots.md.
   command.add_option("--snapshot-every", options->snapshot_every, "Also write every K-th step, as NAME_000100.hdf5")
       ->type_name("K")
       ->check(whole_number(1, INT64_MAX));
@@ -225,7 +225,7 @@ void add_evolve_command(CLI::App& app) {
   command.add_option("--threads", options->threads, "Compute threads (default: one for each core)")
       ->check(whole_number(1, kMaxThreads));
   // Off by default, since it takes one more force calculation and a larger file. Turn it on to check the accuracy of
-  // the forces, or to study potentials. The gain was not measured. See journal/bug-gravity-rounded-away.md.
+  // the forces, or to study potentials. The gain was not measured. See journal/bugs/gravity-rounded-away.md.
   command.add_flag("--forces", options->forces, "Add Acceleration and Potential to the snapshot");
   // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
   // was not measured. No journal entry covers it.

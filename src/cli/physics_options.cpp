@@ -137,7 +137,7 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
       ->group("Physics");
   // Off by default, since a new grid rounds the state, which then no longer has the bits of the run that it came from.
   // Turn it on when a run warns that its grid is too coarse. It restores the accuracy of the kicks, whose error was
-  // once 29 times the limit. See journal/bug-gravity-rounded-away.md.
+  // once 29 times the limit. See journal/bugs/gravity-rounded-away.md.
   command.add_flag("--new-grid", choices.new_grid, "Choose the integer grid again, for a system that has outgrown it")
       ->group("Physics");
   // Off by default, since gas without pressure gives wrong results unnoticed. Turn it on to use an input with gas of
@@ -145,7 +145,7 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   command.add_flag("--gas-as-collisionless", choices.gas_as_collisionless, "Accept gas, and give it gravity alone")
       ->group("Physics");
   // Off by default, since a universe that neither expands nor repeats gives wrong results unnoticed. Turn it on for a
-  // halo that you have cut out and put in physical units. See journal/bug-cosmological-input.md.
+  // halo that you have cut out and put in physical units. See journal/bugs/cosmological-input.md.
   command
       .add_flag("--cosmological-as-isolated", choices.cosmological_as_isolated,
                 "Accept a cosmological snapshot, and take its numbers as physical")

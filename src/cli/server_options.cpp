@@ -70,7 +70,7 @@ void ServerOptions::add_limits(CLI::App& command) {
       ->check(whole_number(1, kMaxThreads));
   // These three limits are off by default, so a server may use all that its machine has. Only the owner knows what else
   // the machine has to do. Turn one on to leave memory, disk space or bandwidth to other work. The gain was not
-  // measured. See journal/bug-run-exceeds-memory.md and journal/everything-counts-against-disk.md. No journal entry
+  // measured. See journal/bugs/run-exceeds-memory.md and journal/everything-counts-against-disk.md. No journal entry
   // covers --bandwidth.
   command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
       ->transform(size_in_bytes())

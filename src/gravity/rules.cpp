@@ -54,12 +54,12 @@ constexpr VersionConstants kVersions[] = {
      .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F},
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15},
-    // Version 6: see journal/bug-forces-that-cancel.md. It also has a finer grid (dynamics/grid_choice.cpp).
+    // Version 6: see journal/bugs/forces-that-cancel.md. It also has a finer grid (dynamics/grid_choice.cpp).
     {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
      .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15},
-    // Version 7: see journal/bug-forces-that-all-but-vanish.md.
+    // Version 7: see journal/bugs/forces-that-all-but-vanish.md.
     {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
      .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
      .opening_ratio_for_leaves = 1.2F,
@@ -72,7 +72,7 @@ constexpr VersionConstants kVersions[] = {
      .min_share_for_small_runs = 0.15,
      .most_cancellation = 12,
      .may_sum_directly = true},
-    // Version 9: see journal/bug-clumps-on-the-position-grid.md.
+    // Version 9: see journal/bugs/clumps-on-the-position-grid.md.
     {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
      .lower = {.tolerance = 1.2e-3, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
      .opening_ratio_for_leaves = 1.2F,

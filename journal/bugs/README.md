@@ -1,0 +1,392 @@
+# Closed bugs
+
+Each entry says how the bug was found, how it showed, its cause, its fix and its test. Its figures and its names of files are those of its day.
+An entry is marked *replaced* if the mechanism that it mended has since been removed. The classes are model-labelled, by each entry's title and cause.
+
+[Open bugs](../README.md#open-bugs) lie in the journal itself, as `bug-NAME.md`. When one is fixed, move it here as `NAME.md` and list it under its class.
+
+[Disk space, pins and kept steps](#disk-space-pins-and-kept-steps) · [Hostile members and revocations](#hostile-members-and-revocations) · [Replays and lost steps](#replays-and-lost-steps) · [Old disks and elections](#old-disks-and-elections) · [Removing servers](#removing-servers) · [Replacing and recovering runs](#replacing-and-recovering-runs) · [Stopped folders and local runs](#stopped-folders-and-local-runs) · [Scheduled snapshots](#scheduled-snapshots) · [Commits and digests](#commits-and-digests) · [Slow and hung servers](#slow-and-hung-servers) · [Queries](#queries) · [The HTTP server](#the-http-server) · [Clients and the page](#clients-and-the-page) · [Keys, tokens and clocks](#keys-tokens-and-clocks) · [Input and output files](#input-and-output-files) · [Physics](#physics) · [Upgrades](#upgrades) · [etcd](#etcd) · [Other bugs](#other-bugs)
+
+## Disk space, pins and kept steps
+
+Many of these mended a forecast of the pool's bytes, which [slots and leases](../slots-and-leases.md) have replaced.
+
+- [Interrupted uploads took room for a day, and were not counted](abandoned-uploads.md)
+- [Servers that were away for seconds cost kept steps](absent-servers-cost-kept-steps.md)
+- [A run that `submit` accepted stood still for good](accepted-run-never-ends.md)
+- [The epochs stormed when all servers with room were leaving](all-servers-with-room-leave.md)
+- [A deleted run could lose kept steps that its branches share](deleted-run-thinned.md)
+- [The kept steps of an earlier schedule were thinned without an alert](earlier-kept-steps-thinned-in-silence.md)
+- [The epochs stormed when the last other disk filled while the servers with room were leaving](full-server-keeps-its-slices.md)
+- [A long history ended with a step that answered 410](history-ended-with-a-missing-step.md)
+- [The end of one pinned block could cost another its replayed step](inner-block-costs-a-replayed-pin.md)
+- [The end of one pinned block could cost another its step](inner-block-costs-the-pin.md)
+- [With many kept steps, the inventory stalled repair and the status was false](inventory-of-many-steps.md)
+- [Kept steps were dropped even if that could not help](kept-steps-dropped-in-vain.md)
+- [A run that was brought back listed kept steps that could never be read](kept-steps-without-commits.md)
+- [A late release ended a newer pin](late-release-of-a-pin.md)
+- [`latest` lagged by 30 s after a replay's turn](latest-lags-after-a-replay.md)
+- [`latest` lagged by a minute on small disks](latest-lags-on-small-disks.md)
+- [A server that left beside a full disk set off a storm of epochs](leave-beside-a-full-disk.md)
+- [A server over its `--disk` could not vote after a long run](lowered-disk-limit-stops-pool.md)
+- [A step that an answer had just named could be refused with a 429](named-step-is-refused.md)
+- [A nearly full disk stopped checkpoints, and the history grew without bound](no-checkpoints-on-full-disks.md)
+- [One full disk cost the whole pool its room for readers](one-disk-ends-the-recent-steps.md)
+- [A shown step that lies past a spoiled one can get a 410 within its 30 s](owed-step-past-a-spoiled-one.md)
+- [A pin could not be renewed while its step was being restored](pin-ran-out-during-a-restoration.md)
+- [A pin that is renewed after a branch has become the default run needs two releases](pin-renewed-through-a-branch.md)
+- [A loop of `with step.pin()` used up the token's pins](pinned-blocks-use-up-the-pins.md)
+- [Pins on an idle pool stalled the next run](pins-stall-the-next-run.md)
+- [Python lost a pinned step during one long call](python-pin-runs-out.md)
+- [A query in Python ended its user's own long pin](python-released-the-users-pin.md)
+- [Python's replays used up the token's pins](python-replays-use-up-the-pins.md)
+- [The whole pool hung while it recomputed a lost newest step](recomputation-hangs-on-tight-disks.md)
+- [A release that a proxy held up could end a newer pin](release-held-up-by-the-network.md)
+- [A release through a branch ended the pin on its parent's step](release-through-a-branch.md)
+- [`remove` neither ended nor refused beside one full disk](removal-beside-a-full-disk-never-ends.md)
+- [`remove` was refused while room was lacking for a moment](removal-refused-for-a-moment.md)
+- [A replay beside the run kept tight disks full](replay-fills-tight-disks.md)
+- [Frequent restarts kept old steps on the disks](restarts-keep-recent-steps.md)
+- [`submit` overstated the room for kept steps on unequal disks](room-stated-for-unequal-disks.md)
+- [A step that a status showed could be gone within seconds](shown-step-is-gone.md)
+- [A run that had just been paused or replaced could lose a kept step](stopped-run-thinned.md)
+- [A revocation ended confirmed pins in a pool that had very many](too-many-pins.md)
+- [Tracks from a kept step got a 404](tracks-denied-a-kept-step.md)
+- [The end of a track went backward](tracks-went-backward.md)
+- [Visitors could keep a pin out for minutes](visitors-keep-pins-out.md)
+
+## Hostile members and revocations
+
+- [Planted answers outlasted a revocation](answers-outlast-a-revocation.md)
+- [A late append ends its epoch if a poll has brought its configuration first](append-overtaken-by-a-poll.md)
+- [A barred server got work again when sound servers left](barred-server-works-again.md)
+- [The cluster configuration grew with each deleted run](deletions-fill-the-configuration.md)
+- [A server that had dropped its history lent its rank to a false one](emptied-history-kept-its-rank.md)
+- [An expired invitation could still enrol a server](expired-invitation-enrols.md)
+- [A hostile member could make every other server exit](false-namesake.md)
+- [A revoked lab's steps were not marked if another lab had since used its server's name](former-lab-is-forgotten.md)
+- [A server that knew steps which `trust-disks` had given up was never taken back](given-up-steps-keep-a-server-out.md)
+- [`revoke` could not restore a pin on a step of a deleted parent](inherited-pin-not-restored.md)
+- [Invented bars on future servers outlasted a revocation](invented-bars.md)
+- [Invented pins lasted a day after a revocation, and a false report of skipped snapshots for good](invented-pins-and-reports.md)
+- [Invented slices made a step unreadable for good](invented-slices-hide-a-step.md)
+- [The pool went on committing forces that it knew to be wrong](known-wrong-forces-go-on.md)
+- [A member could delete a run with a replacement](member-deletes-a-run.md)
+- [Mending a paused run dropped true steps whose commits had been thinned out](mending-drops-thinned-true-steps.md)
+- [An honest server stayed on probation after an attack](probation-never-ends.md)
+- [One forged promise made the leaders depose themselves in turn](promise-at-the-ceiling.md)
+- [A server that refused the pool's configuration won an election](promise-without-its-commits.md)
+- [A revoked server came back under a new name with its old references](references-under-a-new-name.md)
+- [`remove` lost the checkpoints that a revocation holds](removal-loses-trusted-checkpoints.md)
+- [A revocation dropped kept steps of an earlier schedule](revocation-drops-kept-steps.md)
+- [A revocation held a step that had long been deleted](revocation-held-a-deleted-step.md)
+- [After a revocation, a step that was thinned out is reported as lost](revocation-lists-a-thinned-step.md)
+- [A branch that waited for its turn kept `revoke` from comparing histories](revoke-and-a-waiting-branch.md)
+- [`revoke` gave a replaced run's pins to its replacement](revoke-pins-a-replacement.md)
+- [A member could make a peer hold 2 GiB on each lane of each link](unfinished-packets-take-memory.md)
+- [A key that a revoked lab had vouched for kept the lead](vouching-outlasts-a-revocation.md)
+
+## Replays and lost steps
+
+- [A run stood still while other lost steps were restored before its own](awaited-restoration-has-no-turn.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
+- [A branch of a deleted branch at the same step was never restored](branch-of-a-deleted-branch-stayed-lost.md)
+- [A branch waited a minute for a restoration of twenty steps](branch-waits-behind-other-restorations.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
+- [Researchers' commands kept the run waiting for minutes](commands-keep-the-run-waiting.md)
+- [A thread that hangs while the pool changes runs cost 7 s](hang-at-a-change-of-run.md)
+- [Short restorations held back a long one](long-restoration-starves.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
+- [Replays that nobody had asked for stopped the run for 15 s](long-turns-of-restoring-replays.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
+- [Short replays held back a longer one for a minute](longer-replay-starves.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
+- [A lost step that a client wanted was never recomputed](lost-step-that-a-client-wants.md)
+- [A lost step comes back slowly if only one step fits into a turn](one-step-a-turn.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
+- [An outage of over an hour made every replay under way fail](outage-fails-replays.md)
+- [Restoring replays computed the same stretch several times](overlapping-restorations.md)
+- [A lost step that a client was reading waited behind all other lost steps](read-step-waits-behind-others.md)
+- [The pool recomputed from step 0, and `pause` could not free it](recomputation-holds-the-pool.md)
+- [A replayed step was gone the moment that it was released](released-replay-is-gone-at-once.md)
+- [One token's released replays kept all other tokens out](released-replays-kept-others-out.md)
+- [A pause of three servers made a client's replay fail](replay-failed-for-absent-servers.md)
+- [A replay failed at a spoiled step, though the step could be reached from the other side](replay-past-a-spoiled-step.md)
+- [A pinned replayed step had two copies in a run that asked for three](replayed-step-has-two-copies.md)
+- [`export` called a replayed and pinned step "no longer kept"](replayed-step-of-a-stopped-folder.md)
+- [A token that read its replayed steps again kept all others from replaying](reread-replays-keep-others-out.md)
+- [The run gets far less than a third of the pool while lost steps are restored](run-crawls-during-a-restoration.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
+- [A short turn of slow steps paused the run for too long](short-turns-with-slow-steps.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
+- [Replays, restorations and pauses took turns so that a run stood still](turns-starve-a-run.md) (replaced: [runs no longer take turns](../runs-side-by-side.md))
+
+## Old disks and elections
+
+- [A step was shown while its commit was on one machine only](commit-on-one-machine.md)
+- [A deposed leader could go on with a server on an old disk](deposed-leader-with-a-newcomer.md)
+- [A majority on empty disks took the pool back in silence](empty-majority-goes-back.md)
+- [A lab that was slow to start was left out, and could not help to make a quorum](lab-left-out-at-the-start.md)
+- [A second server with the same name and address stayed if it joined quickly](namesake-joined-before-its-check.md)
+- [A note from a second founding stopped the true pool](note-of-another-founding.md)
+- [Old disks in two labs took the pool back](old-disks-in-two-labs.md)
+- [A rightful member exited on the word of a server that was out of date](outdated-refusal-ends-a-server.md)
+- [A hung server and its restored copy could fork the pool](restored-copy-forks-the-pool.md)
+- [Restored founders formed a second pool](restored-founders-fork.md)
+- [A revocation made a server with an old membership lead a pool of its own](revocation-forks-the-pool.md)
+- [A revoked majority went on as a pool of its own](revoked-majority-goes-on.md)
+- [After the forced revocation of a majority, the pool did not restart by itself](revoked-seed-blocks-a-restart.md)
+- [After the forced revocation of a majority, the pool did not restart by itself](revoked-seeds-block-a-restart.md)
+- [A server that had missed some enrolments could not come back](server-that-missed-enrolments.md)
+- [A server with an old configuration kept the pool from electing a leader](stale-relay-drops-answers.md)
+- [`trust-disks` was confirmed, and did nothing](trust-disks-ignored.md)
+- [`trust-disks` was refused just after the pool had asked for it](trust-disks-refused-too-early.md)
+- [A server that was absent at `trust-disks` undid what came after it](trust-disks-undone.md)
+- [Two live servers with one name stopped the run](two-servers-with-one-name.md)
+- [The restored server could exit in place of the old one that woke](wrong-namesake-exits.md)
+
+## Removing servers
+
+- [Removing all seeds at once cut the operator off](all-seeds-removed-at-once.md)
+- [No branch or replay began while the only server of the second machine was leaving](branch-waits-for-a-leaving-server.md)
+- [During a removal, new epochs voided all inventories](epochs-void-inventories.md)
+- [`remove --force` was refused for lack of a majority while all servers were up](forced-removal-behind-a-relief.md)
+- [`revoke` and `remove --force` waited for a recomputation](forced-removal-waits.md)
+- [A second removal during the leader's handover stopped the run](handover-stops-the-run.md)
+- [`leave` succeeded, but its server stayed](leave-confirmed-but-the-server-stayed.md)
+- [A new leader gave slices to a server whose removal it was finishing](new-leader-gives-slices-to-a-removed-server.md) (replaced: [departures are committed](../committed-departures.md))
+- [A recent step was gone after several removals](recent-step-gone-after-removals.md)
+- [`remove` succeeded although the server was still a member](removal-confirmed-too-early.md)
+- [A barred server that was removed came back unbarred](removal-lifts-a-bar.md)
+- [The removal of the leader began again under its successor](removal-of-the-leader-begins-again.md) (replaced: [departures are committed](../committed-departures.md))
+- [A removal gave up second copies while only one machine was present](removal-with-one-machine-present.md)
+- [A removal began again when the leader was removed with it](removals-begin-again.md) (replaced: [departures are committed](../committed-departures.md))
+- [A slow removal made the leader refuse all commands](removals-crowd-out-commands.md)
+- [The removal of a leader begins again if its successor gives it a copy](removed-leader-gets-a-copy.md)
+- [A removed server came back by itself](removed-server-returns.md)
+- [An old `remove` sent away a server that had joined again](stale-removal.md)
+- [Two removals at once left a pool on one machine](two-removals-excuse-each-other.md)
+- [Uploads went to a server that was being removed](uploads-hold-up-a-removal.md)
+
+## Replacing and recovering runs
+
+- [The program's own advice for keeping a replaced run deleted it](keeping-a-replaced-run-deleted-it.md)
+- [A replacement with a mistake in its flags deleted a recoverable run](mistaken-replacement-deletes-a-run.md)
+- [A replaced run that was brought back showed no doubt](recovered-run-is-not-in-doubt.md)
+- [A run that was brought back lost the kept steps of its earlier schedules](recovered-run-loses-earlier-kept-steps.md)
+- [A run that was brought back took the name of another](recovered-run-took-a-name.md)
+- [A run that was brought back got at most 1,000 kept steps, and no alert](recovered-run-was-thinned.md)
+- [A replacement with a bad input deleted a recoverable run](refused-replacement-deletes-a-run.md)
+- [A replacement that was refused for room deleted a recoverable run](replacement-without-room-deletes-a-run.md)
+- [A run that was brought back during an upload was deleted when the upload ended](upload-deletes-a-run-that-is-back.md)
+
+## Stopped folders and local runs
+
+- [A command for the copy of a run's folder reached the original](command-for-a-copy.md)
+- [Resuming an incomplete copy of a run's folder emptied the original](copy-emptied-the-original.md)
+- [`run --dir` accepted a last step before the first step of a branch](last-step-before-a-branch.md)
+- [Resuming a copy made of links changed the original](linked-copy-changed-the-original.md)
+- [A live run's folder was taken for a stopped one while its servers restarted](live-folder-was-called-stopped.md)
+- [`run`, `doctor` and `server` deleted the owner's files](owners-files-deleted.md)
+- [Resuming a folder dropped the checkpoints that `revoke` held](resume-drops-held-checkpoints.md)
+- [A resume forgot a revocation that was in force](resume-forgets-a-revocation.md)
+- [A resume from the wrong folders dropped a run in silence](resume-from-a-stale-minority.md)
+- [Resuming a folder lifted every bar](resume-lifts-a-bar.md)
+- [A folder of another pool replaced a stopped run](resume-takes-a-foreign-folder.md)
+- [A run that `driftwell run` had resumed was deleted by its replacement](resumed-run-was-replaced.md)
+- [A run's folder did not resume after a revocation](revoked-folder-never-resumes.md)
+- [`run --dir` brought a run back, and ended before any of its steps was stored](run-ends-before-its-steps-are-back.md)
+- [`run --ic` erased a working pool when a server exited](run-erases-a-working-pool.md)
+- [A folder with many kept steps took minutes to resume](slow-resume.md)
+- [Starting a stopped pool to call off a replacement carried it out](stay-set-off-a-replacement.md)
+- [`run --dir --stay` refused to start a pool with two paused runs](stay-with-two-paused-runs.md)
+- [A resume on fewer servers deleted folders that it could not read](unread-surplus-folder-deleted.md)
+
+## Scheduled snapshots
+
+- [A branch did not notice that it had lost a snapshot](branch-inherits-the-start-of-a-period.md)
+- [A changed schedule was applied to the past in three more places](changed-schedules-and-the-past.md)
+- [A damaged file of a snapshot was listed as whole, and served](damaged-snapshot-served.md)
+- [A download could mix files of two writings of one snapshot](download-mixed-two-writings.md)
+- [A resumed `cp -al` copy overwrote the original's receipts of snapshots](linked-copy-spoiled-receipts.md)
+- [A new period of snapshots was applied to the past](new-snapshot-period-rewrote-the-past.md)
+- [An old snapshot file with a damaged header was served while other servers were down](old-header-with-no-witness.md)
+- [Damage to a snapshot of an older version went unnoticed](old-snapshots-are-taken-on-trust.md)
+- [A branch's list of snapshots did not wait for that of the parting step](parting-snapshot-not-pending.md)
+- [A deleted parent's snapshot of the parting step was not looked after](parting-snapshot-was-forgotten.md)
+- [Repeating `run` after skipped snapshots gave status 0](repeated-run-hid-skipped-snapshots.md)
+- [`run` ended with status 0 and no word when its snapshots were skipped](run-hid-skipped-snapshots.md)
+- [While any server was down, a lost file of a snapshot was not noticed](silent-server-excused-a-lost-file.md)
+- [A snapshot that lost all of its files was not written again](snapshot-lost-whole.md)
+- [A snapshot that needed a replay was skipped or held up for no good reason](snapshot-replays-were-refused.md)
+- [A snapshot was skipped, and a replay failed, while their only source was being restored](snapshot-skipped-during-a-restoration.md)
+- [Removing one server spoiled every scheduled snapshot](snapshots-lost-with-a-server.md)
+- [A write-protected snapshot could not be downloaded](write-protected-snapshot.md)
+
+## Commits and digests
+
+- [A server that lacked many commits could stand for election for ever, and never fetch them](candidate-never-fetches-its-commits.md)
+- [A resume on fewer servers deleted the only copies of old digests](digests-lost-with-surplus-folders.md)
+- [A power cut could lose digests](digests-not-synced.md)
+- [A drain and a removal together could lose old digests](drain-took-the-digests.md)
+- [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
+- [A longer history could replace a step that had been shown](longer-history-with-another-digest.md)
+- [A server that lacked many commits never caught up over a slow link](many-commits-in-one-append.md)
+- [A returning server waited for commits that were not coming](piece-awaited-in-vain.md)
+- [Moving a pool to new servers lost old digests](removal-took-the-digests.md)
+
+## Slow and hung servers
+
+- [A hung thread or disk stopped the run for 7 s](blocked-server-costs-seven-seconds.md)
+- [A server without a link to the leader stayed out for good](call-dials-a-dead-link.md)
+- [A disk that had hung before was waited for eight times as long](disk-hangs-again.md)
+- [A failed audit could be forgotten](dispute-is-dropped.md)
+- [A disk whose reads hung stopped the pool without end](hung-reads.md)
+- [One hung thread froze the pool](hung-thread.md)
+- [Idle links were closed and dialled again at once](idle-links-never-close.md)
+- [Large messages were sent several times](large-messages-sent-again.md)
+- [`resume --steps` succeeded, and the run went beyond that step](last-step-overshot.md)
+- [A link whose round trip grew stayed slow for minutes](longer-round-trip-narrows-the-window.md)
+- [A server with a low `--bandwidth` was thrown out for good](low-bandwidth-keeps-a-server-out.md)
+- [The other servers could exceed `--memory` while one was leaving, barred or too slow](memory-while-a-server-leaves.md)
+- [A server blamed its peers for the delays of its own limit on bandwidth](own-limit-blamed-on-peers.md)
+- [A prepare round waited for the very lab whose links had ended the epoch](prepare-round-through-a-lossy-lab.md)
+- [A run was accepted that took twice the owners' `--memory`](run-exceeds-memory.md)
+- [One server's slow link set the pace of the pool](slow-link-sets-the-pace.md)
+- [A sound lab was left out for another lab's slow uplink](sound-lab-is-blamed.md)
+- [Where all links were slow, the leader threw out sound servers in turn](sound-servers-relieved-in-turn.md)
+
+## Queries
+
+- [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
+- [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [Dispersions were wrong for light or very cold particles](dispersions-of-light-particles.md)
+- [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
+- [Lists of IDs timed out in a run that began from a sample](ids-of-a-sample-crowded-the-table.md)
+- [A logarithmic axis over negative values overflowed a signed integer](logarithm-of-a-negative-value.md)
+- [`newest`, and so `export`, gave an old step](newest-was-old.md)
+- [Particles on the edge of a bin went into the wrong one](particles-on-the-edge-of-a-bin.md)
+- [Potentials were 0 if one type had a tiny softening](potentials-with-a-tiny-softening.md)
+- [`record` wrote the record of a deleted run](record-of-a-deleted-run.md)
+- [Three kinds of request were misread in silence](requests-that-were-misread.md)
+- [`centres` and `bound` missed a heavy body among light ones](samples-miss-heavy-bodies.md)
+- [Samples were far too large in a run that began from a sample](samples-of-a-sample.md)
+- [`bound` lost a living satellite, and `centres` omitted galaxies](satellites-were-missed.md)
+- [One client's hang-up cut another's download](shared-download-was-cut.md)
+- [Two slow readers shut everyone out of bulk work](slow-readers-block-bulk-work.md)
+- [A 503 from a server that was out of touch named no run](stale-refusal-names-no-run.md)
+- [Three answers that were not true: a 429, a 413 and a silent pool](three-untrue-answers.md)
+- [The guide's formula for a step's time left out the substeps](time-of-a-step-with-substeps.md)
+- [A few tokens took a server far beyond its `--memory`](tokens-exceed-memory.md)
+- [A picture without `centre` used one frame for `cut` and another for `mean`](two-frames-in-one-picture.md)
+- [`nearest` and long lists of IDs took servers beyond `--memory`](wide-queries-exceed-memory.md)
+
+## The HTTP server
+
+- [A stranger's unfinished TLS greetings took 465 MB](greetings-take-memory.md)
+- [Clients of HTTP/1.0 could not download](no-download-with-http-1-0.md)
+- [One HTTP request aborted any server](one-request-aborts-a-server.md)
+- [The address of `run --listen` cut a slow query after 90 s](proxy-cuts-slow-queries.md)
+- [One stranger shut everyone out of the live page](stranger-locks-the-page.md)
+- [A stranger's idle connections used up a server's open files](strangers-use-up-files.md)
+- [A researcher's token could fill the log, and forge its lines](token-writes-to-the-log.md)
+
+## Clients and the page
+
+- [The clients changed some selections without a word](clients-changed-a-selection.md)
+- [Dead servers hid what the pool waited for](dead-servers-hid-the-reason.md)
+- [Forked Python workers got each other's answers](forked-workers-share-a-connection.md)
+- [`frame` in Python could mix two steps](frame-of-two-steps.md)
+- [The page kept one run's charts under another run's name](page-kept-another-runs-charts.md)
+- [The page showed three things that were false](page-showed-false-figures.md)
+- [Python lost a pinned step while one lab hung](pin-expired-while-a-lab-hung.md)
+- [Python took bytes for a list of numbers](python-bytes-as-numbers.md)
+- [Through a web proxy, Python checked the certificate against the proxy's host](python-checked-the-proxy.md)
+- [Python's `connect` learnt no servers from one that was cut off](python-connects-to-a-cut-off-server.md)
+- [Python's download gave up when one server died](python-download-needs-one-server.md)
+- [Python raised `StepGone` for a step that was being restored](python-gave-up-on-a-restored-step.md)
+- [Python learnt the pool's servers only when it connected](python-learnt-servers-once.md)
+- [Python's `save` replaced a link, and a picture was written in place](python-replaced-a-link.md)
+- [Python took an answer that was cut within its header for a whole, empty one](python-took-a-cut-header.md)
+- [Python chose its run from a stale status](python-trusted-a-stale-status.md)
+- [`driftwell query` waited an hour for a hung server](query-waits-for-a-hung-server.md)
+
+## Keys, tokens and clocks
+
+- [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)
+- [A leader's fast clock made a newcomer exit for good](fast-clock-turns-newcomers-away.md)
+- [An order that was signed with a fast clock could not be undone](order-from-the-future.md)
+- [`revoke token` did not wait for every server that could still serve the token](revocation-did-not-wait.md)
+- [`revoke token` said that a token did not exist, and left it in force](revocation-refused-by-an-old-view.md)
+- [A revoked server got tokens again under a new name](revoked-server-renames-itself.md)
+- [A revoked server could enrol again under another name](revoked-server-returns-by-its-invitation.md)
+- [A server that was cut off went on serving a revoked token](revoked-token-on-a-cut-off-server.md)
+- [A run that began under a wrong date could not be resumed](run-begun-under-a-wrong-date.md)
+- [A server that started under a wrong date stayed out](start-under-a-wrong-date.md)
+- [A machine that woke from a suspend took its old view for a fresh one](suspend-kept-an-old-view-fresh.md)
+- [A `trust-disks` that was signed with a fast clock outranked later ones](trust-disks-from-the-future.md)
+- [A server that was cut off called a valid token wrong](valid-token-called-wrong.md)
+- [One wrong clock blocked the operator's commands](wrong-clock-blocks-commands.md)
+
+## Input and output files
+
+- [A cosmological snapshot was evolved as an isolated system](cosmological-input.md)
+- [Whole files of other codes were refused](files-of-other-codes.md)
+- [An HDF5 input could read the operator's other files](input-read-other-files.md)
+- [`leave --dir` could signal an unrelated process](leave-signals-a-stranger.md)
+- [Values that were missing from an HDF5 input were read as zeros](missing-values-read-as-zeros.md)
+- [A built-in model ran in place of a file of the same name](model-hid-a-file.md)
+- [yt and GADGET-4 misread some of our files](other-tools-misread-our-files.md)
+- [On a full disk `record` destroyed the earlier record, and lost output gave status 0](output-lost-on-a-full-disk.md)
+- [Going on from a series of snapshots overwrote that series](series-overwrote-snapshots.md)
+- [`submit` replaced a run in the wrong pool](settings-file-lost-to-environment.md)
+- [`--particles-per-file` replaced files that were not named](split-output-replaced-other-files.md)
+- [A split snapshot that mixed two runs was accepted](split-snapshot-of-two-runs.md)
+- [A group of particles that the header did not count was dropped](uncounted-particles-dropped.md)
+- [Units and masses were changed in silence](units-changed-in-silence.md)
+- [The units in SWIFT's and GIZMO's headers were ignored](units-of-other-codes.md)
+- [`verify` confirmed a run from an input that it did not come from](verify-accepted-another-input.md)
+- [`verify` refused the true input of a record that begins later](verify-needed-the-first-digest.md)
+- [`verify` passed a record with a false digest](verify-passed-over-a-digest.md)
+- [`verify` refused the true input of a branch that changed the grid at step 0](verify-refused-the-true-input.md)
+- [yt could not open a file with gas in other units than GADGET's](yt-needs-a-density.md)
+- [`Step.yt` failed on gas unless the masses were among its fields](yt-needs-the-masses.md)
+
+## Physics
+
+- [A clump far smaller than its softening missed the accuracy, with no warning](clumps-on-the-position-grid.md)
+- [A particle could count twice in `coarse_kicks`](coarse-kicks-counted-twice.md)
+- [Very far outliers got no kick](far-outliers-get-no-kick.md)
+- [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
+- [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
+- [Forces that cancel missed their accuracy](forces-that-cancel.md)
+- [A galaxy that was said to be at rest drifted](galaxies-drifted.md)
+- [Gravity was rounded away once a system spread out, and `--forces` hid it](gravity-rounded-away.md)
+- [Point masses on one point got a wrong potential after a restart with a smaller softening](kept-grid-hid-a-heap.md)
+- [A light body round a heavy one was refused](light-body-was-refused.md)
+- [A large heap of coincident point masses got a NaN force](nan-force-in-a-heap.md)
+- [A point mass set velocities or kicks to zero](point-mass-froze-particles.md)
+- [Point masses on one point got a wrong potential](potential-of-coincident-point-masses.md)
+- [Pulls that cancelled inside the softening missed the accuracy, with no warning](pulls-that-cancel-inside-the-softening.md)
+- [A softening of over 2^64 grid steps was silently narrowed](softening-wider-than-the-forces-hold.md)
+- [One force of zero made a server fetch the whole run](zero-force-fetches-the-run.md)
+
+## Upgrades
+
+- [One command of a newer program left a pool dead after its upgrade](new-order-to-an-old-pool.md)
+- [No test upgraded a live pool across a change of the protocol](no-test-of-an-upgrade.md)
+- [The upgrade from version 0.1 dropped kept steps](upgrade-drops-kept-steps.md)
+
+## etcd
+
+- [A folder outgrew `--disk 300MB`](folder-outgrows-its-limit.md) (replaced: [etcd is gone](../deleting-etcd.md))
+- [A leader whose etcd could not commit kept the lead](leader-without-etcd.md) (replaced: [etcd is gone](../deleting-etcd.md))
+- [Strangers and revoked labs could reach etcd](strangers-reach-etcd.md) (replaced: [etcd is gone](../deleting-etcd.md))
+
+## Other bugs
+
+- [The referee checked only the newest of the steps that were shown together](adopted-steps-not-checked.md)
+- [A faulty server's steps in a branch were not put in doubt](branch-not-in-doubt.md)
+- [Two containers counted as two machines](containers-as-two-machines.md)
+- [The example alerts fired for a healthy pool, and not for a dead one](example-alerts-were-inverted.md)
+- [The fault harness passed campaigns in which servers crashed](harness-missed-crashes.md)
+- [A server could not start on a full disk](no-start-on-a-full-disk.md)
+- [On a disk with slow reads, old steps were never deleted](scrub-starves-deletion.md)
+- [A server of a small, fast run took seconds to restart](slow-restart-of-a-small-run.md)
+- [A step in doubt was exported and served with no mark](step-in-doubt-had-no-mark.md)
+- [A branch with other units gave its parent's steps wrong physical values](units-of-a-branchs-shared-steps.md)
+- [A copy with an unreadable sector counted as sound](unreadable-sector.md)
+- [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](uploads-and-branches-on-another-grid.md)
+- [A branch that waited for its turn refused steps that it shares with its parent](waiting-branch-refuses-its-past.md)
