@@ -34,7 +34,7 @@ Nothing was aimed at the memory account, `--cores`, the copying after a restart 
 ## What broke
 
 **Finished series did not outlast a power cut of the whole pool (P141).** Their rows are never synced, and the harness drops all that is not. With seed 9317, 11 of 12 series then answered 503, and were replayed only once a client asked.
-Each came back right within 9 s, as the guide says, but in a long run that replay would be long too. It is not mended. Both keepers should sync the rows before a series is called whole.
+Each came back right within 9 s, as the guide says, but in a long run that replay would be long too. It has been [mended since](bugs/series-rows-not-synced.md).
 
 **The campaigns do not check `groups`.** Their client gives up after 4 s, and in the seeds 9301 and 9317 it never got a catalogue.
 

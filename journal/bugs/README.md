@@ -220,6 +220,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server that lacked many commits could stand for election for ever, and never fetch them](candidate-never-fetches-its-commits.md)
 - [A resume on fewer servers deleted the only copies of old digests](digests-lost-with-surplus-folders.md)
 - [A power cut could lose digests](digests-not-synced.md)
+- [A power cut lost the rows of whole series](series-rows-not-synced.md)
 - [A drain and a removal together could lose old digests](drain-took-the-digests.md)
 - [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
 - [A longer history could replace a step that had been shown](longer-history-with-another-digest.md)

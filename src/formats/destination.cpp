@@ -14,14 +14,14 @@ namespace fs = std::filesystem;
 
 DataError system_error(int number) { return DataError("{}", std::generic_category().message(number)); }
 
+}  // namespace
+
 void sync_path(const fs::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   const int error = descriptor >= 0 && ::fsync(descriptor) == 0 ? 0 : errno;
   if (descriptor >= 0) ::close(descriptor);
   if (error != 0) throw system_error(error);
 }
-
-}  // namespace
 
 fs::path destination_for(const fs::path& path) {
   std::error_code error;

@@ -13,6 +13,9 @@ namespace driftwell {
 // file or a free name.
 std::filesystem::path destination_for(const std::filesystem::path& path);
 
+// Makes a file's contents, or a folder's names, durable. Throws DataError with the system's reason.
+void sync_path(const std::filesystem::path& path);
+
 // A free, hidden name beside an output's final one. The file of that name is removed unless it has been published.
 // Throws DataError with the system's reason.
 class Draft {

@@ -135,6 +135,22 @@ def test_a_series_outlasts_the_loss_of_its_servers_and_of_their_disks(past, star
     assert fetch(resumed, f"series/{name}").body == whole
 
 
+def test_a_keeper_that_has_lost_its_rows_gets_them_back_unasked(start_pool):
+    pool = start_pool("--ic", "plummer:n=200", "--steps", 2, "--stay")
+    name = order(pool, query="sums")
+    wait_until(lambda: b'"whole"' in fetch(pool, "series").body, "the whole series")
+
+    def size_on(server):
+        return sum(path.stat().st_size for path in server.dir.glob(f"series/{name}.rows"))
+
+    size = max(map(size_on, pool.servers))
+    for keeper in [server for server in pool.servers if size_on(server) == size]:
+        keeper.kill()
+        shutil.rmtree(keeper.dir / "series")
+        keeper.start()
+        wait_until(lambda: [size_on(server) for server in pool.servers].count(size) >= 2, "the second copy")
+
+
 def test_refusals_limits_and_deletion(start_pool):
     runs = Runs(start_pool("--ic", "plummer:n=200", "--name", "first", "--steps", 2, "--stay"))
     pool = runs.pool

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/consensus/quorum.h"
 #include "cluster/consensus/revocations.h"
 #include "env/own_files.h"
 #include "query/series/frame_walk.h"
@@ -19,6 +20,7 @@ constexpr size_t kKeepers = 2;
 constexpr size_t kMaxCalls = 16;
 constexpr Duration kLongestCopying = 10s;  // For a client, who then asks again.
 constexpr Duration kTidyEvery = 3s;
+constexpr size_t kReopenedAtOnce = 4;  // An empty disk may lack thousands of series, and each open one takes a thread.
 
 // The best of each lab come first, then the second best of each, and so on.
 std::vector<ServerId> ranking(const pb::ClusterConfig& config, SeriesId id) {
@@ -77,18 +79,39 @@ void SeriesKeeper::review_all(const PoolView& view) {
     if (!is_open(id) || computation.revocations != revocations_checksum(*view.config))
       computation.asker.cancellation->cancel();
   }
+  const bool is_time_to_tidy = pool_.watch.now() >= tidy_at_;
+  size_t may_reopen = is_time_to_tidy && review_at_.size() < kOfThePool.open / 2 ? kReopenedAtOnce : 0;
   for (const SeriesOrder& order : orders_.undeleted()) {
     try {
       if (is_revoked_token_(order.definition->owner())) {
         if (view.leader == view.self) orders_.publish_deletion(order.state);
       } else if (order.state.stage() == State::OPEN) {
         review(view, order);
+      } else if (may_reopen > 0 && order.state.stage() == State::WHOLE && has_lost_a_copy(view, order)) {
+        --may_reopen;
+        reopen(order.state);
       }
     } catch (const std::exception& error) {
       spdlog::debug("Series {} will be reviewed later: {}", series_id_text(order.state.id()), error.what());
     }
   }
-  if (pool_.watch.now() >= tidy_at_) tidy(view.self);
+  if (is_time_to_tidy) tidy(view.self);
+}
+
+// Each keeper answers for its own file, and the leader for the keepers that have left.
+bool SeriesKeeper::has_lost_a_copy(const PoolView& view, const SeriesOrder& order) {
+  return std::ranges::any_of(order.state.keepers(), [&](ServerId keeper) {
+    if (keeper != view.self) return view.leader == view.self && !find_member(*view.config, keeper);
+    std::error_code missing;
+    const uint64_t bytes = fs::file_size(path_of(order.state.id()), missing);
+    return (missing || bytes < order.state.bytes()) && !rows_of(order)->is_whole();
+  });
+}
+
+void SeriesKeeper::reopen(State state) {
+  state.set_serial(state.serial() + 1);  // No more than that, so that a deletion wins.
+  state.set_stage(State::OPEN);
+  orders_.publish(state);
 }
 
 void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
@@ -132,6 +155,7 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   if (its_rows < order.definition->rows() || !rows->is_whole()) return;
   State whole = order.state;
   whole.set_stage(State::WHOLE);
+  whole.set_bytes(rows->bytes());
   whole.clear_keepers();
   whole.add_keepers(computer);
   whole.add_keepers(view.self);
@@ -188,10 +212,7 @@ SeriesKeeper::Progress SeriesKeeper::gather(const SeriesOrder& order, const Want
   progress.done = std::max(progress.done, count_rows(rows.held()));
   const bool has_its_row = wanted.only_row && rows.has(*wanted.only_row);
   if (order.state.stage() == State::WHOLE && progress.done < order.definition->rows() && !has_its_row) {
-    State open = order.state;
-    open.set_serial(open.serial() + 1);  // No more than that, so that a deletion wins.
-    open.set_stage(State::OPEN);
-    orders_.publish(open);
+    reopen(order.state);
     progress.waiting = "its rows cannot be had, so they are computed again";
   }
   return progress;

@@ -3,6 +3,7 @@
 // Each series ranks the servers by a hash, so that the first ones are in different labs. The first that answers
 // computes the rows. The second copies them as they come, and declares the series whole when both have all. Nobody is
 // told to do so: each server asks those before it whether they are there. If two both compute, they get the same rows.
+// A whole series is opened again when a keeper has lost its file or left the pool, and so gets a second copy back.
 #pragma once
 
 #include "query/series/order_book.h"
@@ -49,6 +50,8 @@ class SeriesKeeper {
   void keep_up();
   void review_all(const PoolView& view);
   void review(const PoolView& view, const SeriesOrder& order);
+  bool has_lost_a_copy(const PoolView& view, const SeriesOrder& order);
+  void reopen(pb::SeriesState state);
   void tidy(ServerId self);
   void compute(const SeriesOrder& order, const Asker& asker);
 

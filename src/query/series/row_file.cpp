@@ -3,6 +3,8 @@
 #include <bit>
 #include <fstream>
 
+#include "formats/destination.h"
+
 namespace driftwell {
 
 uint32_t count_rows(ByteView rows) {
@@ -21,6 +23,18 @@ RowFile::RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt)
     end += sizeof(Header) + record->second.size();
   }
   if (end < file_->size()) cut_off_at(end);
+  sync_if_whole();  // Its writer may have died before it could.
+}
+
+void RowFile::sync_if_whole() try {
+  if (offsets_.size() < rows_) return;
+  sync_path(path_);
+  sync_path(std::filesystem::absolute(path_).parent_path());
+} catch (const DataError& error) {
+  // A second sync could succeed without writing what this one has lost.
+  offsets_.clear();
+  cut_off_at(0);
+  throw DiskError("cannot sync {}: {}", path_.string(), error.what());
 }
 
 void RowFile::cut_off_at(uint64_t size) {
@@ -76,6 +90,7 @@ void RowFile::add(uint32_t row, ByteView contents) {
     throw;
   }
   offsets_[row] = offset;
+  sync_if_whole();
 }
 
 Bytes RowFile::read(uint32_t row) {

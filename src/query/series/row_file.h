@@ -1,5 +1,6 @@
 // The rows of one series that a server has, in a file to which they are appended in any order. Each has a checksum.
-// Nothing is synced, since a row that is lost can be fetched or computed again.
+// The last row counts only once the file is synced, so a file that is whole outlasts a power cut. Until then nothing is
+// synced: the step needs the disk, and an open series makes up for lost rows by itself.
 #pragma once
 
 #include <filesystem>
@@ -44,6 +45,7 @@ class RowFile {
   uint64_t checksum_of(uint32_t row, ByteView contents) const { return checksum(contents) + salt_ + row; }
   std::optional<std::pair<uint32_t, Bytes>> record_at(uint64_t offset) const;
   void cut_off_at(uint64_t size);
+  void sync_if_whole();
 
   const std::filesystem::path path_;
   const uint32_t rows_;
