@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/enrolments.h"
 #include "cluster/node.h"
 #include "platform/event_loop.h"
 #include "platform/files.h"

@@ -15,7 +15,7 @@
 #include "api/pin_memory.h"
 #include "app/founding.h"
 #include "app/server_folder.h"
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/member_check.h"
 #include "gravity/force_pass.h"
 #include "platform/event_loop.h"
 #include "platform/folder_quota.h"

@@ -3,6 +3,7 @@
 #include "cluster/catalog/commit_check.h"
 #include "cluster/catalog/config_check.h"
 #include "cluster/catalog/config_size.h"
+#include "cluster/catalog/member_check.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/upgrade.h"
 #include "cluster/consensus/quorum.h"

@@ -1,6 +1,6 @@
 #include "cluster/self_description.h"
 
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/enrolments.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/member_key.h"
 #include "cluster/repair/holdings.h"

@@ -1,6 +1,6 @@
 #include "tests/sim/operator.h"
 
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/enrolments.h"
 #include "cluster/catalog/submitters.h"
 #include "store/wire.h"
 

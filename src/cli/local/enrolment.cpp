@@ -11,7 +11,7 @@
 #include "cli/local/recipients.h"
 #include "cli/new_run.h"
 #include "cluster/catalog/bars.h"
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/enrolments.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/repair/config_rebuild.h"
 #include "cluster/repair/holdings.h"

@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include "cluster/catalog/bars.h"
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/enrolments.h"
+#include "cluster/catalog/member_check.h"
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/standing.h"
 

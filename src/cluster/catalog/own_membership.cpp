@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/enrolments.h"
+#include "cluster/catalog/member_check.h"
 #include "cluster/consensus/quorum.h"
 
 namespace driftwell {

@@ -6,8 +6,9 @@
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/capacity.h"
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/enrolments.h"
 #include "cluster/catalog/guests.h"
+#include "cluster/catalog/member_check.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
 

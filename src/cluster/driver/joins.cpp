@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "cluster/catalog/bars.h"
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/enrolments.h"
 #include "cluster/catalog/member_rules.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/campaign.h"

@@ -1,5 +1,7 @@
 // The check of a cluster configuration (cluster/catalog/config_check.h), with real signatures.
 #include "cluster/catalog/config_check.h"
+#include "cluster/catalog/enrolments.h"
+#include "cluster/catalog/member_check.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/config_check.h"
+#include "cluster/catalog/member_check.h"
 #include "cluster/consensus/member_key.h"
 #include "platform/trust/references.h"
 
