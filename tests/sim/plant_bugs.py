@@ -38,7 +38,7 @@ BUGS = {
         ("balance/draft.cpp", "workers[holder].machine == workers[worker].machine", "holder == worker"),
     ],
     "no-epoch-fence": [
-        ("cluster/member.cpp", "if (epoch == session_->epoch())", "if (epoch <= session_->epoch())"),
+        ("cluster/member.cpp", "if (epoch == session()->epoch())", "if (epoch <= session()->epoch())"),
         ("net/channel.cpp", "DW_CHECK(head.channel() == number_);", ""),
     ],
     "no-majority-rule": [
@@ -85,7 +85,7 @@ BUGS = {
         ("cluster/repair/departures.cpp", "!member.has_departure()) continue;", "!before) continue;"),
     ],
     "trust-disks-undone": [
-        ("cluster/catalog/config_check.cpp", "    rules.check_trust(next);", ""),
+        ("cluster/catalog/config_check.cpp", "    check_trust(past, next);", ""),
         ("cluster/consensus/quorum.cpp", "status.disks_trusted_at() > config.disks_trusted().signed_at()", "false"),
     ],
     "fork-goes-on": [("cluster/consensus/quorum.cpp", "if (!status.forgotten_member().empty() &&", "if (false &&")],
@@ -95,7 +95,7 @@ BUGS = {
     "inherited-removal-ignored": [
         ("cluster/repair/departures.cpp", "if (!order) continue;", "if (!order || is_struck) continue;"),
     ],
-    "candidate-fetches-no-commits": [("cluster/member.cpp", "this->leader() == 0 && !trust_.is_given()", "false")],
+    "candidate-fetches-no-commits": [("cluster/rejoining.cpp", "if (this->leader() == 0)", "if (false)")],
     "one-machine-is-enough": [("cluster/repair/dependence.cpp", "machines_here.size() == 1", "false")],
     "handover-holds-for-ever": [
         ("cluster/driver/dismissals.cpp", "leader_epoch.winding_down = true;  // If the departure", "//"),
@@ -108,8 +108,8 @@ BUGS = {
         ("run/distribution.cpp", "counts_[check(transfer.range())] += transfer.count();", "check(transfer.range());"),
     ],
     "uncommitted-step-shown": [
-        ("cluster/member.cpp", "void Member::accepted() {",
-         "void Member::accepted() { if (publisher_.draft().caught_up) { publisher_.take_commit(0, {}); publish(); }"),
+        ("cluster/commit_follower.cpp", "::accepted() {",
+         "::accepted() { if (parts_.publisher.draft().caught_up) { parts_.publisher.take_commit(0, {}); publish(); }"),
     ],
     "pins-ignored": [
         ("cluster/catalog/holds.cpp", "Retention::OfRun& run = retention.runs[hold.run()];",
@@ -186,7 +186,7 @@ BUGS = {
          "  hide(config, *run); for (auto& other : *config.mutable_runs()) { if (other.parent() == id) other.clear_parent(); }"),
     ],
     "grandparent-forgotten": [("cluster/catalog/runs.cpp", "(run->hidden() && !ends.contains(run->id()))", "run->hidden()")],
-    "full-server-cannot-vote": [("cluster/member.cpp", "} catch (const DiskFullError&) {\n    if (session_) session_->fail(failure);",
+    "full-server-cannot-vote": [("cluster/member.cpp", "} catch (const DiskFullError&) {\n    if (session()) session()->fail(failure);",
                                  "} catch (const DiskFullError&) {\n    disk_failed(failure);")],
     "plan-for-an-earlier-incarnation": [
         ("cluster/driver/session.cpp", "contact.incarnation() != context.incarnation;", "false;"),

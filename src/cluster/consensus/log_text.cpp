@@ -1,6 +1,7 @@
 #include "cluster/consensus/log_text.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "cluster/consensus/context.h"
 #include "cluster/consensus/quorum.h"
@@ -42,6 +43,10 @@ std::vector<std::string> names_of_members(const pb::ClusterConfig& config, const
     if (test(id_of(member.server()))) names.push_back(member.server().name());
   }
   return names;
+}
+
+void note_sender(const pb::ClusterConfig& config, const std::string& what, const net::Path& path) {
+  spdlog::info("{} came from {}", what, describe(config, path));
 }
 
 }  // namespace driftwell

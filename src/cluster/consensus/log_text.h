@@ -32,4 +32,7 @@ std::string list_some(const std::vector<Item>& items) {
 
 std::vector<std::string> names_of_members(const pb::ClusterConfig& config, const std::function<bool(ServerId)>& test);
 
+// Logs who has sent something that a hostile member could abuse.
+void note_sender(const pb::ClusterConfig& config, const std::string& what, const net::Path& path);
+
 }  // namespace driftwell

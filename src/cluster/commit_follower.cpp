@@ -1,0 +1,73 @@
+#include "cluster/commit_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/catalog/config_check.h"
+#include "cluster/consensus/log_text.h"
+#include "cluster/consensus/member_key.h"
+#include "cluster/retention/floor.h"
+#include "store/wire.h"
+
+namespace driftwell {
+
+void CommitFollower::accepted() {
+  // The view must have the new commits' numbers before this server acknowledges them. LatestRegister relies on that.
+  if (parts_.publisher.has_new_commits()) publish();
+}
+
+void CommitFollower::committed(const pb::Append& append) {
+  if (append.median_date() > 0) told_median_date_.emplace(append.median_date(), context_.now());
+  const pb::ClusterConfig& config = *metadata_.config();
+  const std::map<RunId, Step> ends = history_ends(append, config);
+  parts_.publisher.take_commit(append.number(), ends);
+  parts_.retention_window.keep_only(ends, context_.now());
+  for (const auto& [run, end] : ends)
+    parts_.retention_window.shown(run, history_of(parts_.publisher.draft().histories, run), context_.now());
+  retain(config, from_wire(append.stored()));
+  if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session()->clear_blocked_reason();
+  publish();
+}
+
+// The store keeps the holds of a committed configuration, and this server's floor.
+void CommitFollower::retain(const pb::ClusterConfig& committed, const Version& stored) {
+  Retention retention = store_retention(committed, stored);
+  add_floors(retention, metadata_.floor(), committed, metadata_.histories());
+  parts_.store_worker.retain(std::move(retention));
+}
+
+void CommitFollower::make_room(ServerId from, const pb::ClusterConfig& config) {
+  const std::string why = check_runs(metadata_.committed_config(), config, context_.signatures);
+  if (why.empty()) return retain(config, {});
+  spdlog::warn("Refused the cluster configuration in a redirect from {}: {}", name_and_lab(*metadata_.config(), from),
+               why);
+  context_.event("configuration refused");
+}
+
+void CommitFollower::publish() {
+  ViewPublisher::Status status{.leader = parts_.voter.leader(), .blocked_reason = parts_.search.blocked_reason()};
+  if (roles_.in_open_epoch()) {
+    status.plan = session()->plan();
+    status.blocked_reason = session()->blocked_reason();
+    if (session()->confirmed() && !parts_.pauses.may_have_missed_news()) status.last_heard = session()->last_heard();
+  }
+  if (!parts_.disk.is_fit()) {
+    status.blocked_reason.why = "this server has given up its work, as " + parts_.disk.why_unfit();
+  } else if (const Disk::Space space = context_.disk.space(); space.used > space.usable()) {
+    if (status.blocked_reason.why.empty())
+      status.blocked_reason.why = "this server's disk is full, so it can store no steps";
+  }
+  if (status.last_heard != Instant{} && !parts_.forks.is_in_fork()) metadata_.note_up_to_date(status.last_heard);
+  // It may have learned of members in an election, and must link to them before anything can be committed.
+  if (metadata_.config() != parts_.publisher.draft().config && !roles_.in_open_epoch() &&
+      context_.options.on_member_keys) {
+    context_.options.on_member_keys(keys_of(*metadata_.config()), {});
+  }
+  parts_.publisher.publish(std::move(status));
+}
+
+std::optional<int64_t> CommitFollower::median_date() const {
+  if (!told_median_date_) return std::nullopt;
+  return told_median_date_->first + (context_.now() - told_median_date_->second) / std::chrono::seconds(1);
+}
+
+}  // namespace driftwell
