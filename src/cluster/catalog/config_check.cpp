@@ -44,6 +44,12 @@ void check_unsigned_revocations(const CheckBasis& past, const Config& next) {
   }
 }
 
+void check_list_of_runs(const CheckBasis& past, const Config& next) {
+  require_ordered_runs(past, next);
+  require_ordered_deletions(past, next);
+  require_same_sequence(past, next);
+}
+
 uint64_t reenrolled_in(const Config& config, Signatures& signatures) {
   return config.has_reenrolment() ? signatures.read_order(config.reenrolment()).command.reenrol() : 0;
 }
@@ -69,8 +75,7 @@ std::string check_config(const Config& committed, const Config& next, Signatures
     check_trust(past, next);
     check_records(past, records);
     check_unsigned_revocations(past, next);
-    require_ordered_runs(past, next);
-    require_ordered_deletions(past, next);
+    check_list_of_runs(past, next);
     require_signed_members(past, next, records);
   });
 }
@@ -78,8 +83,7 @@ std::string check_config(const Config& committed, const Config& next, Signatures
 std::string check_runs(const Config& committed, const Config& next, Signatures& signatures) {
   return objection_of([&] {
     const CheckBasis past(binding_part(committed, next, signatures), signatures);
-    require_ordered_runs(past, next);
-    require_ordered_deletions(past, next);
+    check_list_of_runs(past, next);
   });
 }
 

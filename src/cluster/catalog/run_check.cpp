@@ -88,7 +88,6 @@ class RunRules {
               "run {:?} has no number of its own", run.name());
       earlier.insert(run.id());
     }
-    check_order(next);
   }
 
   // `is_in_use` is false for a replay, and for what is left of a run or a replay that has gone.
@@ -202,22 +201,6 @@ class RunRules {
             "run {:?} follows an order that was signed later than this one", run.name());
   }
 
-  // The order decides which run is meant by a query or a command that names none.
-  void check_order(const Config& next) const {
-    if (past_.allows_unsigned) return;
-    std::unordered_map<RunId, int> places;
-    for (int place = 0; place < old_.runs_size(); ++place) places[old_.runs(place).id()] = place;
-    int last_place = 0;
-    for (const pb::Run& run : next.runs()) {
-      if (run.hidden()) continue;
-      const int place = places.contains(run.id()) ? places.at(run.id()) : old_.runs_size();
-      const pb::Run* old = place < old_.runs_size() ? &old_.runs(place) : nullptr;
-      const bool is_new = !old || (old->hidden() && !is_recoverable(*old));
-      require(is_new || place >= last_place, "run {:?} is out of order", run.name());
-      last_place = is_new ? old_.runs_size() : place;
-    }
-  }
-
   const CheckBasis& past_;
   const Config& old_ = past_.committed;
   const std::map<RunId, Step> old_runs_ = ends_of_use(old_);  // Those that are in use.
@@ -235,6 +218,21 @@ void require_ordered_settings(const CheckBasis& past, const pb::Run& run, const 
   if (replayed.id() == 0) return;
   rules.check_planned_run(replayed);
   RunRules::check_replay(run, replayed);
+}
+
+void require_same_sequence(const CheckBasis& past, const Config& next) {
+  if (past.allows_unsigned) return;
+  std::unordered_map<RunId, int> places;
+  for (int place = 0; place < past.committed.runs_size(); ++place) places[past.committed.runs(place).id()] = place;
+  int last_place = 0;
+  for (const pb::Run& run : next.runs()) {
+    if (run.hidden()) continue;
+    const int place = places.contains(run.id()) ? places.at(run.id()) : past.committed.runs_size();
+    const pb::Run* old = place < past.committed.runs_size() ? &past.committed.runs(place) : nullptr;
+    const bool is_new = !old || (old->hidden() && !is_recoverable(*old));
+    require(is_new || place >= last_place, "run {:?} is out of order", run.name());
+    last_place = is_new ? past.committed.runs_size() : place;
+  }
 }
 
 }  // namespace driftwell

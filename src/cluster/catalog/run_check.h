@@ -7,6 +7,8 @@
 namespace driftwell {
 
 void require_ordered_runs(const CheckBasis& past, const pb::ClusterConfig& next);
+// The runs' sequence decides which is meant by a query or a command that names none.
+void require_same_sequence(const CheckBasis& past, const pb::ClusterConfig& next);
 // For a run that is not hidden.
 void require_ordered_run(const CheckBasis& past, const pb::Run& run);
 // `replayed` is the run that a replay recomputes, or an empty one.
