@@ -50,6 +50,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`submit` overstated the room for kept steps on unequal disks](room-stated-for-unequal-disks.md)
 - [A step that a status showed could be gone within seconds](shown-step-is-gone.md)
 - [A run that had just been paused or replaced could lose a kept step](stopped-run-thinned.md)
+- [A kept step that a status had listed got a 410](waiting-run-thinned.md)
 - [A revocation ended confirmed pins in a pool that had very many](too-many-pins.md)
 - [Tracks from a kept step got a 404](tracks-denied-a-kept-step.md)
 - [The end of a track went backward](tracks-went-backward.md)

@@ -77,6 +77,7 @@ def test_with_most_disks_full_an_alert_names_them_and_commands_still_work(tmp_pa
                             "d" not in re.split(r"\W", alert)], "an alert that names the full disks", 60)
         labs.operate("stop")
         status = wait_until(lambda: (now := status_of(labs))["run"]["state"] == "stopped" and now, "the run to stop")
+        assert status["kept"][:status["step"] + 1] == list(range(status["step"] + 1))
         digests = reference(ic, status["step"])
         for step in 1, status["step"]:
             assert exported_digest(labs.pool, step) == digests[step]

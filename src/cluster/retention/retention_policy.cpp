@@ -149,6 +149,18 @@ void review_checkpoints(pb::Retention& retention, const RetentionInputs& inputs,
       hold_on_step(Hold::CHECKPOINT, run.id(), {history.newest().step()}, std::max(copies_of(run), kCheckpointCopies));
 }
 
+// A status may have listed the step a moment ago. Steps that go within a few seconds share an entry.
+void owe_thinned_step(pb::Retention& retention, const RetentionInputs& inputs, const Hold& kept, Step step) {
+  const uint64_t expires_ms = expiry_after(inputs.timing.retention, inputs);
+  for (Hold& owed : *retention.mutable_owed()) {
+    const bool is_alike = owed.reason() == Hold::KEPT && owed.run() == kept.run() && owed.stride() == kept.stride();
+    if (is_alike && owed.expires_ms() >= expires_ms && owed.last() < step.value) return owed.set_last(step.value);
+  }
+  Hold& owed = *retention.add_owed() = hold_on_step(Hold::KEPT, kept.run(), step, 0);
+  owed.set_stride(kept.stride());
+  owed.set_expires_ms(expires_ms + milliseconds_in(kRecomputedStepStays));
+}
+
 // Drops one kept step. At first one hold covers every k-th step. Then one covers every 2k-th, and another every k-th
 // from some step on, whose start moves forward. When it has passed the newest step, k doubles and this begins again.
 void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end) {
@@ -166,7 +178,7 @@ void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs,
     });
   }
   fine.set_first(odd->value + 1);
-  if (fine.notice_ms() == 0) return;
+  if (fine.notice_ms() == 0) return owe_thinned_step(retention, inputs, fine, *odd);
   Hold& notice = *retention.add_holds() = hold_on_step(Hold::UNPINNED, run.id(), *odd, copies_of(run));
   notice.set_expires_ms(inputs.clock_ms + fine.notice_ms());
 }
@@ -291,8 +303,10 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
     // The steps that were under way when a run was paused, stopped or deleted push out no old one. The operator has
-    // been told which steps it has, and its branches may share them.
-    if (!is_deleted(run) && run.state() == pb::Run::RUNNING) review_kept_steps(retention, inputs, run);
+    // been told which steps it has, and its branches may share them. Nor do those of a run that waits for room, which
+    // gives the operator time to make some.
+    const bool goes_on = !is_deleted(run) && run.state() == pb::Run::RUNNING && !inputs.disks.full;
+    if (goes_on) review_kept_steps(retention, inputs, run);
     if (inputs.disks.stuck && wants_steps(run, history_of(inputs.histories, run.id()))) {
       make_room_for_waiting_run(retention, inputs, run);
     }

@@ -307,6 +307,30 @@ TEST_F(RetentionPolicyTest, AStoppedRunIsThinnedOnlyOnceItIsResumed) {
   EXPECT_THAT(kept(), ElementsAre(0, 20, 30, 40, 50, 60));
 }
 
+TEST_F(RetentionPolicyTest, StepsThatWereUnderWayWhenTheDisksFilledPushOutNoKeptStep) {
+  start(1, 0);
+  commit_up_to(100);
+  set_room_for_steps(4);
+  disks = {.usable_bytes = disks.usable_bytes, .used_share = 3, .tight = true, .crowded = true, .full = true};
+  commit_up_to(102);
+  EXPECT_EQ(kept().size(), 103);
+}
+
+TEST_F(RetentionPolicyTest, EveryKeptStepThatAStatusHasListedIsPromisedForItsTime) {
+  start(1, 0);
+  set_room_for_steps(30);
+  std::map<uint64_t, uint64_t> last_listed;
+  for (uint64_t now = 0; now <= 400; ++now) {
+    commit_up_to(now);
+    for (const uint64_t step : kept()) last_listed[step] = now;
+    for (const auto& [step, then] : last_listed) {
+      if (now - then > 44 && now - then < 60) continue;
+      ASSERT_EQ(is_promised(step), now - then <= 44) << step << " at " << now;
+    }
+    ASSERT_LT(config.retention().owed_size(), 16);
+  }
+}
+
 TEST_F(RetentionPolicyTest, NoKeptStepGoesIfAllOfThemCouldNotMakeRoom) {
   start(10, 100);
   commit_up_to(115);
