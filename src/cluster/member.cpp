@@ -30,7 +30,7 @@ void Member::tick() {
   context_.clock.after(context_.options.timing.tick, [this] { tick(); });
   leader_client_.tick(leader());
   roles_.end_lapsed_trust();
-  if (!roles_.is(Role::dismissed)) {
+  if (!roles_.is(MemberRole::dismissed)) {
     step_pace_.observe(metadata_.history(), now);
     link_watch_.observe(context_.net.overlay, context_.suspicion_timeout);
     metadata_.tick(was_paused);
@@ -66,7 +66,8 @@ void Member::serve_peers() {
   overlay.require_enrolment(std::bind_front(&Member::is_known_peer, this));
   overlay.on_frame(pb::Frame::kChannel, [this](const net::Arrival& arrival) { take_channel_frame(arrival); });
   overlay.on_frame(pb::Frame::kDatagram, [this](const net::Arrival& arrival) {
-    if (!roles_.is(Role::dismissed) && arrival.body) take_datagram(arrival.path, parse<pb::Datagram>(*arrival.body));
+    if (!roles_.is(MemberRole::dismissed) && arrival.body)
+      take_datagram(arrival.path, parse<pb::Datagram>(*arrival.body));
   });
   overlay.on_hangup([this](ServerId peer) {
     if (session()) session()->hangup(peer);
@@ -77,7 +78,7 @@ void Member::serve_peers() {
     responder.respond(nullptr);
   });
   rpc.serve(pb::METHOD_COPY, [this](const net::Request& request, const net::Responder& responder) {
-    if (roles_.is(Role::dismissed)) return responder.refuse("it has left the pool");
+    if (roles_.is(MemberRole::dismissed)) return responder.refuse("it has left the pool");
     store_worker_.serve_copy(*metadata_.config(), request, responder);
   });
   rpc.serve(pb::METHOD_COMMAND, [this](const net::Request& request, const net::Responder& responder) {
@@ -98,7 +99,7 @@ bool Member::is_known_peer(ServerId server) const {
 }
 
 void Member::take_channel_frame(const net::Arrival& arrival) {
-  if (roles_.is(Role::dismissed) || !session()) return;
+  if (roles_.is(MemberRole::dismissed) || !session()) return;
   const Epoch epoch{arrival.frame.channel().channel()};
   const bool is_ping = arrival.frame.channel().kind() == pb::ChannelFrame::PING;
   if (epoch == session()->epoch()) return session()->receive(arrival);
@@ -236,7 +237,7 @@ void Member::store_worker_failed(const std::exception_ptr& failure) {
 }
 
 void Member::disk_failed(const std::exception_ptr& failure) {
-  if (!disk_.is_fit() || roles_.is(Role::dismissed)) return;
+  if (!disk_.is_fit() || roles_.is(MemberRole::dismissed)) return;
   context_.event("disk failed");
   try {
     std::rethrow_exception(failure);

@@ -49,7 +49,7 @@ void Rejoining::take_redirect(const net::Path& path, const pb::Redirect& redirec
   }
   parts_.finder.redirected(from, redirect.leader());
   // The leader judges by its own timeout whether this server asks often enough. No plan brings that to one left out.
-  if (from == named && redirect.suspicion_timeout_ms() != 0 && roles_.is(Role::follower)) {
+  if (from == named && redirect.suspicion_timeout_ms() != 0 && roles_.is(MemberRole::follower)) {
     context_.set_suspicion_timeout_ms(redirect.suspicion_timeout_ms());
   }
   if (from == named && redirect.lacks_many_commits()) fetch_backlog(from);
@@ -70,7 +70,7 @@ void Rejoining::take_redirect(const net::Path& path, const pb::Redirect& redirec
 void Rejoining::fetch_backlog(ServerId leader) {
   // A join request and a pre-vote may begin in the same tick every time, so that no answer ever finds a follower.
   if (this->leader() == 0) roles_.withdraw_candidacy();
-  if (!roles_.is(Role::follower)) return;
+  if (!roles_.is(MemberRole::follower)) return;
   // The former source may count on the pieces that this server has stated in its promise.
   if (parts_.backlog.source() != leader && session() && session()->leader() == parts_.backlog.source())
     session()->close();
@@ -86,7 +86,7 @@ void Rejoining::take_backlog_piece(ServerId from, pb::BacklogPiece piece) {
 
 // Until a leader has filled its log again, this server proves nothing in an election, like one with an empty disk.
 void Rejoining::fetch_histories_anew() {
-  if (roles_.is(Role::dismissed)) return;
+  if (roles_.is(MemberRole::dismissed)) return;
   spdlog::warn("The operator has found that this server's history differs from the majority's, so it is fetched anew");
   roles_.leave_epoch();
   parts_.self.log_is_current = false;

@@ -15,9 +15,9 @@ constexpr const char* kNeedsNoWord = "the pool has a leader, and needs nobody's 
 }  // namespace
 
 void Roles::become_follower() {
-  DW_CHECK(role_ != Role::dismissed);
+  DW_CHECK(role_ != MemberRole::dismissed);
   campaign_.reset();
-  if (std::exchange(role_, Role::follower) != Role::leader) return;
+  if (std::exchange(role_, MemberRole::follower) != MemberRole::leader) return;
   spdlog::info("This server no longer leads");
   context_.event("leader stepped down");
   session_->close();
@@ -28,7 +28,7 @@ void Roles::become_follower() {
 
 // `inherited` is set if the last leader has asked this server to take over.
 void Roles::become_candidate(const std::optional<pb::Relief>& inherited) {
-  DW_CHECK(role_ == Role::follower && parts_.disk.is_fit());
+  DW_CHECK(role_ == MemberRole::follower && parts_.disk.is_fit());
   Campaign::Options options{.successor = inherited.has_value(), .blocked_reason = parts_.search.blocked_reason()};
   trust_.lend_to(options);
   if (inherited) options.suspected.insert(inherited->servers().begin(), inherited->servers().end());
@@ -38,7 +38,7 @@ void Roles::become_candidate(const std::optional<pb::Relief>& inherited) {
     const ServerId id = id_of(member.server());
     if (!last_working.empty() && !last_working.contains(id)) options.suspected.insert(id);
   }
-  role_ = Role::candidate;
+  role_ = MemberRole::candidate;
   campaign_ = begin_campaign(
       context_, metadata_, parts_.polls, std::move(options), [this, inherited](Campaign::Outcome outcome) {
         outcome.won ? become_leader(std::move(outcome), inherited) : take_defeat(std::move(outcome));
@@ -46,12 +46,12 @@ void Roles::become_candidate(const std::optional<pb::Relief>& inherited) {
 }
 
 void Roles::become_leader(Campaign::Outcome won, const std::optional<pb::Relief>& inherited) {
-  DW_CHECK(role_ == Role::candidate && session_ && session_->leader() == context_.self);
+  DW_CHECK(role_ == MemberRole::candidate && session_ && session_->leader() == context_.self);
   const auto resign = [this](Campaign::Outcome lost, bool retires) {
     if (retires) parts_.search.retire();
     take_defeat(std::move(lost));
   };
-  role_ = Role::leader;
+  role_ = MemberRole::leader;
   campaign_.reset();
   leader_ = std::make_unique<Leader>(Leader::Parts{context_, metadata_, parts_.polls, parts_.retention_window,
                                                    parts_.own_speed, parts_.step_pace, session_, resign},
@@ -60,7 +60,7 @@ void Roles::become_leader(Campaign::Outcome won, const std::optional<pb::Relief>
 
 void Roles::become_dismissed(const pb::Decommission& order) {
   become_follower();
-  role_ = Role::dismissed;
+  role_ = MemberRole::dismissed;
   if (session_) session_->close();
   if (context_.options.on_dismissed) context_.options.on_dismissed(order.refused(), order.why());
 }
@@ -83,18 +83,18 @@ void Roles::take_defeat(Campaign::Outcome lost) {
 }
 
 void Roles::check_invariants() const {
-  DW_CHECK((role_ == Role::candidate) == (campaign_ != nullptr));
-  DW_CHECK((role_ == Role::leader) == (leader_ != nullptr));
-  DW_CHECK(role_ != Role::leader || (session_ && session_->leader() == context_.self));
+  DW_CHECK((role_ == MemberRole::candidate) == (campaign_ != nullptr));
+  DW_CHECK((role_ == MemberRole::leader) == (leader_ != nullptr));
+  DW_CHECK(role_ != MemberRole::leader || (session_ && session_->leader() == context_.self));
   DW_CHECK(!session_ || session_->epoch() <= metadata_.promised());
   // A server that cannot write takes part in nothing.
   DW_CHECK(parts_.disk.is_fit() || (!campaign_ && !leader_ && (!session_ || session_->closed())));
 }
 
 void Roles::seek_leader() {
-  if (in_open_epoch() || role_ == Role::leader) {
+  if (in_open_epoch() || role_ == MemberRole::leader) {
     parts_.search.joined();
-  } else if (parts_.search.seek() && role_ == Role::follower && may_stand()) {
+  } else if (parts_.search.seek() && role_ == MemberRole::follower && may_stand()) {
     become_candidate(std::nullopt);
   }
 }
@@ -106,7 +106,7 @@ void Roles::follow(ServerId leader, const std::function<std::unique_ptr<Session>
 }
 
 void Roles::withdraw_candidacy() {
-  if (role_ == Role::candidate && !trust_.is_given()) become_follower();
+  if (role_ == MemberRole::candidate && !trust_.is_given()) become_follower();
 }
 
 void Roles::leave_epoch() {
@@ -117,7 +117,7 @@ void Roles::leave_epoch() {
 void Roles::take_transfer(const net::Path& path, const pb::LeadershipTransfer& transfer) {
   const bool is_from_leader =
       session_ && session_->epoch() <= Epoch{transfer.epoch()} && session_->leader() == path.origin;
-  if (!is_from_leader || !parts_.disk.is_fit() || role_ == Role::leader) return;
+  if (!is_from_leader || !parts_.disk.is_fit() || role_ == MemberRole::leader) return;
   if (std::exchange(last_transfer_, session_->epoch()) == session_->epoch()) return;
   note_sender(*metadata_.config(), "The request to take the lead", path);
   become_follower();
@@ -150,7 +150,7 @@ void Roles::end_lapsed_trust() {
 }
 
 bool Roles::may_stand() const {
-  return parts_.disk.is_fit() && role_ != Role::dismissed && !context_.options.self.is_guest() &&
+  return parts_.disk.is_fit() && role_ != MemberRole::dismissed && !context_.options.self.is_guest() &&
          find_member(*metadata_.config(), context_.self);
 }
 

@@ -13,7 +13,7 @@
 namespace driftwell {
 
 // In every role but the last, the server also works in the epoch that it has promised. That is its session.
-enum class Role {
+enum class MemberRole {
   follower,   // It follows a leader, or looks for one.
   candidate,  // It owns a campaign.
   leader,     // It owns a Leader, which may itself be between two epochs.
@@ -36,7 +36,7 @@ class Roles {
   };
   explicit Roles(Parts parts) : parts_(parts) {}
 
-  bool is(Role role) const { return role_ == role; }
+  bool is(MemberRole role) const { return role_ == role; }
   Leader* leader() const { return leader_.get(); }     // Null in the other roles.
   Session* session() const { return session_.get(); }  // Null until the first promise.
   bool in_open_epoch() const { return session_ && session_->open(); }
@@ -74,7 +74,7 @@ class Roles {
   MetadataLog& metadata_ = parts_.metadata;
   DiskTrust trust_{context_, metadata_};
 
-  Role role_ = Role::follower;
+  MemberRole role_ = MemberRole::follower;
   std::unique_ptr<Session> session_;
   std::unique_ptr<Campaign> campaign_;
   std::unique_ptr<Leader> leader_;
