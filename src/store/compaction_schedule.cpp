@@ -25,8 +25,9 @@ constexpr uint64_t kMaxTightBytesPerParticle = 60;
 constexpr uint64_t kMaxTightChanges = 6;
 // A log that goes on from a visited step needs no base of its own, so this many changes take the same room.
 constexpr uint64_t kMaxTightChangesAfterAVisit = 17;
-// On a tight disk, a visited step gets bases only if they free a third more than they take.
-constexpr uint64_t kMaxVisitedBytesPerParticle = 44;
+// On a tight disk, a visited step gets bases only if they free three times what they take. With less, they would be
+// written anew whenever the oldest visit ends.
+constexpr uint64_t kMaxVisitedBytesPerParticle = 100;
 
 // The first, and as many more as can share its file.
 std::vector<SliceInfo> one_file_of(std::vector<SliceInfo> slices) {
