@@ -135,7 +135,7 @@ void notice_slow_disk(ModelServer& server, double step_s) {
   if (server.disk_bytes_per_s < HUGE_VAL) server.traits.store_limit_bytes = 0.35 * server.disk_bytes_per_s * step_s;
 }
 
-// The working day of docs/performance.md. About every 35 s a random server pauses, is killed, loses
+// The working day of docs/concepts/performance.md. About every 35 s a random server pauses, is killed, loses
 // power, or has its CPU or its disk slowed. A server that falls under a quarter of its speed causes a new epoch, and
 // one new epoch in eight has a new leader. The time that it takes to notice a failure is not the balancer's, and is
 // left out.

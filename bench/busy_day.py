@@ -1,7 +1,7 @@
 """The extra people of the busy day: those who keep the live page open, and those who run the guides' examples in loops.
 
-docs/performance.md defines them. Each gets a function `ask(query)`, which tries as a researcher does, and returns the
-outcome with the answer's headers and body. It needs only the standard library.
+docs/concepts/performance.md defines them. Each gets a function `ask(query)`, which tries as a researcher does, and
+returns the outcome with the answer's headers and body. It needs only the standard library.
 """
 
 import concurrent.futures
@@ -125,7 +125,7 @@ class Unanswered(Exception):
 
 
 class Script:
-    """Someone who runs one example of docs/researchers.md or python/examples again and again."""
+    """Someone who runs one example of docs/using/researchers.md or python/examples again and again."""
 
     def __init__(self, load, ask, random, number):
         self._load = load

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Plots the time of a step against the size of the pool, from records of `follow.py`.
 
-    plot_growth.py docs/img/growth.png 64=records/64-faults.jsonl.gz 268=records/268-even.jsonl.gz
+    plot_growth.py records/img/growth.png 64=records/64-faults.jsonl.gz 268=records/268-even.jsonl.gz
 """
 
 import argparse

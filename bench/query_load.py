@@ -4,7 +4,7 @@
     bench/query_load.py --pool DIR [--seconds 60] [--quiet 20] [--load 5] [--check] [URL...]
 
 DIR is the folder of a `driftwell run`, or an operator's folder. The tokens that are issued stay valid afterwards.
-docs/performance.md defines the load. Only --check needs more than the standard library: NumPy and h5py.
+docs/concepts/performance.md defines the load. Only --check needs more than the standard library: NumPy and h5py.
 """
 
 import argparse

@@ -1,6 +1,7 @@
 """What the researchers of the working day ask: where they look, and how large their queries are.
 
-docs/performance.md defines the mix. Where it gives a range, sizes are spread evenly over the logarithm of that range.
+docs/concepts/performance.md defines the mix. Where it gives a range, sizes are spread evenly over the logarithm of that
+range.
 """
 
 import contextlib

@@ -6,7 +6,8 @@
 On real machines, `prepare` makes a folder that is copied to all of them. Each server's machine then runs `server`, one
 more machine runs `client`, and `schedule` prints what must be done to them from outside. `report` sums up their logs.
 
-docs/performance.md defines the day. The last line is `steps_per_hour N`, and is printed only if every check passed.
+docs/concepts/performance.md defines the day. The last line is `steps_per_hour N`, and is printed only if every check
+passed.
 """
 
 import argparse

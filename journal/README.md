@@ -1,8 +1,8 @@
 # The journal
 
 One entry for each design decision: the problem, the options with their figures, the choice, and the wrong guesses. An
-entry's figures are those of its day. [The documents](../docs/architecture.md) describe the system as it is now, and
-[performance.md](../docs/performance.md) has its current figures.
+entry's figures are those of its day. [The manual](../docs/README.md) describes the system as it is now, and
+[performance.md](../docs/concepts/performance.md) has its current figures.
 
 Some entries cite *the design study* or *the prototype*. These are measurements and a throwaway program that were made
 before this code was written, and are not in the repository.
@@ -206,7 +206,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 ## Open bugs
 
-The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
+The [known issues](../docs/known-issues.md) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)

@@ -32,7 +32,7 @@ That fault was there before, but had needed a half-full configuration. With the 
 Invented members with senseless names, addresses and URLs were removed. Senseless addresses of etcd's voters, 60,000 short notes and numbers that are not finite did no lasting harm.
 About 3,500 requests with extreme parameters from one token stopped no server. A token's floods, pins and replays ended with its revocation.
 
-Three findings are only stated in [security.md](../docs/security.md#what-a-hostile-leader-can-still-leave-behind): a clock that is about to overflow, false energies under a true digest, and holds on single past steps.
+Three findings are only stated in [security.md](../docs/concepts/security.md#what-a-hostile-leader-can-still-leave-behind): a clock that is about to overflow, false energies under a true digest, and holds on single past steps.
 So are four that come from reading and were not tried: invented steps that use up the floor's budget, invented slices that exhaust the readers' search, a false first step for a new branch,
 and a branch that is refused because forged holds take its room.
 

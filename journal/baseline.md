@@ -17,7 +17,7 @@ servers of 2M particles each. The runs alternated with those of 112c657.
 
 The gain is 7% at the median, and the ranges overlap. It is small because the baseline is no slow first draft: it already
 has the FMM, the log of changes and pulled remote cells. The later work went mostly into faults, delay between labs and
-large pools, which one machine does not show. [performance.md](../docs/performance.md) has the whole table.
+large pools, which one machine does not show. [The record](../bench/records/earlier/speed.md#one-machine) has the whole table.
 
 ## What to know when using it
 

@@ -6,7 +6,7 @@
 It waited 20 s and got a 503. In a campaign on small disks, such a step came only 82 s after it had been shown. A client that keeps asking gets the right answer, and never a 410. The same goes for a step that has just been released.
 By the guide, a token that is owed 512 steps at once gets a 429 for the next. That was not tried.
 
-**The cause.** The disks have no room for the recent steps, so the step is [owed](../docs/storage.md#owed-steps), and the pool recomputes it from the nearest stored one. The run has moved on meanwhile, and keeps two thirds of the pool's time.
+**The cause.** The disks have no room for the recent steps, so the step is [owed](../docs/internals/storage.md#owed-steps), and the pool recomputes it from the nearest stored one. The run has moved on meanwhile, and keeps two thirds of the pool's time.
 
 **What was tried.** Owed steps are themselves the fix for [a shown step that was gone for good](bugs/shown-step-is-gone.md). That entry has the two ways to keep the promise in full.
 A status could show only steps that stay, and would then lag by up to 45 s. Or the run could slow down for its readers, which another promise forbids. Neither was built.

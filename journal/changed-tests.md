@@ -347,7 +347,7 @@ An independent review found the new padding in the flood of the status as strict
 ## A removal while recent steps crowd the disks
 
 `test_a_shown_step_comes_back_beside_a_large_run_after_a_server_is_lost` failed once, because `remove` refused for lack of room for a copy of step 0. Its run is 97% of the largest that five disks accept, and four were left.
-The log shows one of them over 85% a tenth of a second before the end, and its folder is about half full afterwards, so its recent steps expired just then. A disk over 75% gets no copies, and `remove` then refuses, [as documented](../docs/storage.md#servers-that-leave).
+The log shows one of them over 85% a tenth of a second before the end, and its folder is about half full afterwards, so its recent steps expired just then. A disk over 75% gets no copies, and `remove` then refuses, [as documented](../docs/internals/storage.md#servers-that-leave).
 The test, which is about an owed step, assumed that there is room at every moment. The other disks' shares at that moment were not logged, and about 100 further removals did not meet the case.
 
 The test now gives the command again after that one refusal, and requires that the server is still a member each time. The removal must still succeed without `--force`, and any other failure fails the test. The workload and the other assertions are unchanged.

@@ -23,7 +23,7 @@ machines with 2M particles each and a step of 1.11 s:
 A tenth of each server should never have cost 37%. A packet there takes about 0.3 ms and a megabyte 10 ms, on threads that
 were not metered; relays forwarded without asking the bucket; and a wide query refused by one hot server had already been
 done by all the rest. Since commit 243d023 every packet is charged, and a wide query climbs to the top of the tree, which
-admits it for all or refuses it before any work is done. `docs/performance.md` has the current figures.
+admits it for all or refuses it before any work is done. [The manual](../docs/concepts/performance.md) has the current figures.
 
 ## Rebuilding slices
 

@@ -5,8 +5,8 @@ It used a build with little optimisation, on two to four cores of an overloaded 
 
 ## The promises
 
-The campaigns check the five promises of the [guarantees](../docs/guarantees.md): N particles, two durable copies, one step to an answer, equal bits, and no progress in a minority.
-They also check that kept, pinned and replayed steps stay, and these rows of [the list](../docs/promises.md): P5, P7, P8, P15, P22, P28, P33 to P41, P45 to P53, P55, P57, P60, P61, P64, P68, P70, P78 to P81, P83, P84, P89, P93 to P96, P103, P104, P106, P107 and P116.
+The campaigns check the five promises of the [guarantees](../docs/concepts/guarantees.md): N particles, two durable copies, one step to an answer, equal bits, and no progress in a minority.
+They also check that kept, pinned and replayed steps stay, and these rows of [the list](../tests/promises.md): P5, P7, P8, P15, P22, P28, P33 to P41, P45 to P53, P55, P57, P60, P61, P64, P68, P70, P78 to P81, P83, P84, P89, P93 to P96, P103, P104, P106, P107 and P116.
 The guides now promise more.
 
 | New promise | Result |

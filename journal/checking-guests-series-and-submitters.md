@@ -1,6 +1,6 @@
 # Checking guests, series and submitters
 
-Someone who wrote none of the code checked [the promises](../docs/promises.md), and added the rows from P134 on. No run lost a step or gave a wrong answer. One limit could be passed, and a power cut made finished series be computed again.
+Someone who wrote none of the code checked [the promises](../tests/promises.md), and added the rows from P134 on. No run lost a step or gave a wrong answer. One limit could be passed, and a power cut made finished series be computed again.
 All runs shared two to four cores of a machine whose load was 30 to 120, so nothing here judges gaps or speed.
 
 ## Every run

@@ -23,7 +23,7 @@ Every answer and digest agreed with `evolve`: particles bit for bit, and reducti
 ## Campaigns
 
 **`departures.py --seed 7103 --rounds 3` failed.** In two rounds, a removed server had not handed its snapshots over. The campaign kills a leaver for 0.3 s, but those servers took about 4 s to return.
-So they counted as down, as [the guide](../docs/storage.md#servers-that-leave) says, and the pool wrote their snapshots again. [They were slow to open their stores](bugs/slow-restart-of-a-small-run.md), which is fixed.
+So they counted as down, as [the guide](../docs/internals/storage.md#servers-that-leave) says, and the pool wrote their snapshots again. [They were slow to open their stores](bugs/slow-restart-of-a-small-run.md), which is fixed.
 All else held: 3,921 requests, 31 held steps, and 45 whole and true snapshots. One of nine departures was refused for lack of a majority. The campaign was not changed, and passes with that fix.
 
 `full_campaign.py --extra several`, with the nine faults of seed 5002 and `--seed 7104`, passed with 20,650 requests.

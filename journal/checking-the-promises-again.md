@@ -1,6 +1,6 @@
 # Checking the promises again
 
-After the bugs of 951aeee were fixed, an independent tester, who wrote none of the code, repeated the campaigns of [the list of promises](../docs/promises.md#repeating-the-check).
+After the bugs of 951aeee were fixed, an independent tester, who wrote none of the code, repeated the campaigns of [the list of promises](../tests/promises.md#repeating-the-check).
 Every server was a process of its own, and no limit, workload, seed or check was changed. This entry has every campaign that was begun. None was run twice on one commit. Seed 303 was not run for lack of time.
 
 Two campaigns at a time shared six cores of a busy machine, so the times are rough. Seeds 521 and 631 are new, and have the arguments `--extra one restores hangs sectors clocks limits --particles 6000`.

@@ -23,5 +23,5 @@ Only the last was built, and the others were weighed by counting. A census now c
 600. A leader starts at a place of its own. Pins of over two minutes are covered too; shorter ones are those that queries make for themselves. When every
 member has answered and a step is still not whole, the pool raises an alert.
 
-A kept step still has only two copies, so two machines that lose their disks before the repair is done can take it. [Guarantees](../docs/guarantees.md) has
+A kept step still has only two copies, so two machines that lose their disks before the repair is done can take it. [Guarantees](../docs/concepts/guarantees.md) has
 the repeated check.

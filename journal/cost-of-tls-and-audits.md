@@ -57,7 +57,7 @@ All of a server's CPU time over its compute thread's, for steps 13 to 36 of thre
 
 This time the first row agrees with the real machines. It is still CPU time on a busy machine, not steps an hour:
 on real machines, twelve pairs of runs
-lost 6.9% of those on average, with a standard error of 1.1% ([performance.md](../docs/performance.md)). So the CPU time was too hopeful again.
+lost 6.9% of those on average, with a standard error of 1.1% ([the record](../bench/records/earlier/speed.md#eight-real-machines)). So the CPU time was too hopeful again.
 
 ## Looking for a margin
 

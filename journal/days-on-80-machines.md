@@ -37,7 +37,7 @@ The second pair asks what is left once these are mended, queries give way, and r
 
 ## The second pair
 
-Seed 9512, on other machines. [Performance](../docs/performance.md#the-present-code) has the table: 1.54 times the steps, and five times as many queries unanswered.
+Seed 9512, on other machines. The newer code made 1.54 times the steps, and left five times as many queries unanswered.
 Both days of eb82e7a were worse than its first, which made 721 steps an hour, mostly through long stalls. So the ratio flatters us: the median step is only a fifth shorter.
 
 | Part of the mean step, in ideal steps | eb82e7a | 3d496ce |
@@ -73,7 +73,7 @@ So: **does the day still collapse when the disks fill, what does a calm step cos
 The third day lost its second half to one giant slice, to repeated large messages, and to new leaders that moved nearly all particles. Neither the simulator nor a local day had shown these.
 **Are they gone, does a pool without the forecast of disk space keep its visitors' steps, and does the early exchange of cells gain?** A day on 600 machines costs ten times as much, so we ask 80 first.
 
-They are gone. [Performance](../docs/performance.md#the-present-code) has the table: 2.5 times the steps of eb82e7a, in one pair. Against that release's best day, of 721 steps an hour on other machines, it would be 1.5.
+They are gone. [The record](../bench/records/timings.md#the-working-day-on-80-machines) has the table: 2.5 times the steps of eb82e7a, in one pair. Against that release's best day, of 721 steps an hour on other machines, it would be 1.5.
 
 | Part of the mean step, in ideal steps | eb82e7a | The newer code |
 |---|---|---|

@@ -45,7 +45,7 @@ did not lead etcd too in those, so that etcd held no election of its own. No lar
 
 ## What stayed
 
-- **The voters,** as [the order of succession](../docs/protocol.md#the-order-of-succession). Without them a slow or absent server could be first in line. A voter that restarts
+- **The voters,** as [the order of succession](../docs/internals/protocol.md#the-order-of-succession). Without them a slow or absent server could be first in line. A voter that restarts
   quickly now keeps its place, and one that is absent loses it even if nobody can take it.
 - **The HTTP port,** three above the first. Moving it down would have broken every stored URL and firewall rule.
 - **The store's least room** of 150 MB under a small `--disk`, since the spare file alone would use up a limit of 17 MB.

@@ -55,7 +55,7 @@ Our first defaults changed by 5.6%. These trials have a million particles, one s
 
 We had guessed that more stars and a lighter disc would be steadier. Both were worse. The heavy halo particles drive the
 noise, and a lighter disc at the same Q is colder and so responds more. We took the last row, with 25% stars and Q = 1.4.
-[Validation](../docs/validation.md#a-galaxy-in-equilibrium) has the results for new seeds.
+[Validation](../docs/concepts/validation.md#a-galaxy-in-equilibrium) has the results for new seeds.
 
 Giving the halo light particles near the disc and heavy ones outside would lower the noise further. We did not build it,
 because in an encounter the other galaxy's heavy particles would pass through the disc.

@@ -37,7 +37,7 @@ the scale radius.
 
 ## The result
 
-Orbits converge to galpy's at second order, down to 5e-6 kpc after a gigayear ([validation](../docs/validation.md)).
+Orbits converge to galpy's at second order, down to 5e-6 kpc after a gigayear ([validation](../docs/concepts/validation.md)).
 
 Our first run of the tidal track lay below the published one at all ten outputs, by up to 6.6%. We had divided by the peak
 of the model's own first rotation curve. The model's taper moves that peak 7% inward and lowers it by 0.8%, but the tapered

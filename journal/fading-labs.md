@@ -6,7 +6,7 @@ A cut that reaches the machines one by one cost up to five epochs. Now the lab i
 
 Among 600 virtual machines a partition takes up to half a minute to reach them all, and so does its end. For that long
 ever more links between one lab and the rest are dead. Each epoch opened with those who had answered, and stalled on the
-next dead link. We added this to [the drill](../docs/simulator.md#the-drill). All figures are its virtual time among 300
+next dead link. We added this to [the drill](../tests/sim/README.md#the-drill). All figures are its virtual time among 300
 servers, in seconds beyond two steps, where the bound is 5.
 
 | | Seeds | Beyond two steps | Over the bound | Epochs |

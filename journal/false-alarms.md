@@ -34,7 +34,7 @@ below the simulator raised no alarm about a silence, even with the old stalls.
 
 With few particles, the real force calculation has every server write to all others, and with enough of them a step of 270 servers
 takes seconds to simulate. So `driftwell_day` links a model in its place, and the balancer counts each particle 7,812 times
-([the guide](../docs/simulator.md#the-working-day)). It takes about 2 s for each simulated second of 270 servers.
+([the guide](../tests/sim/README.md#the-working-day)). It takes about 2 s for each simulated second of 270 servers.
 
 On the code before these changes, and with the old stalls, it showed commits 1.3 to 1.5 s behind their steps, steps computed twice, first
 steps of twice the usual length, and cascades that left healthy labs out. That code already adopted finished steps. We did not run it on an earlier one.

@@ -34,4 +34,4 @@ revocation, showed them in `/v1/history`, and answered 503 for a kept step.
 `revoke` has since learned to [apply the cure itself](bug-false-steps-outlast-a-revocation.md).
 
 Our first draft counted a missing commit as a vote like any other. Servers that had thinned a commit out could then have outvoted one that still had it, so now only
-a commit can win. Neither change was timed. [security.md](../docs/security.md#what-revoke-checks-afterwards) lists the limits.
+a commit can win. Neither change was timed. [The manual](../docs/operating/attacks.md#what-revoke-checks-afterwards) lists the limits.

@@ -41,4 +41,4 @@ disk could bring back an old membership, and a hung disk could stop the pool for
 - **That any server can speak for the pool.** The test of a failing disk asked the first server why the victim had
   stopped, and hung when the first was the victim. It now asks both another server and the victim.
 
-The figures are from a shared 32-core AMD EPYC virtual machine. The results are in [the guarantees](../docs/guarantees.md).
+The figures are from a shared 32-core AMD EPYC virtual machine. The results are in [the guarantees](../docs/concepts/guarantees.md).

@@ -39,7 +39,7 @@ We looked at seeds 0 to 29 while writing, and changed no constant for them. Thes
 | `centres` | 0 | 0 | 0 of 53 |
 | `centres`, buried | 35 | 5 | 0 of 28 |
 
-[The guide](../docs/validation.md) has the errors of those masses. On the first seeds the worst was 14%, for a remnant whose reference itself moved by 11% with a better frame.
+[The guide](../docs/concepts/validation.md) has the errors of those masses. On the first seeds the worst was 14%, for a remnant whose reference itself moved by 11% with a better frame.
 Our first reference averaged the shallowest particles by mistake, and we briefly blamed its offsets on the widening spheres.
 
 A count alone does not state the limit. In a live host whose particles are 140 times heavier, `centres` missed a remnant of 280 particles, which weighs as much as two of the host's.

@@ -15,7 +15,7 @@ independent audit of bfef5e3 found:
 ## The design
 
 Every reason to keep steps is one `Hold`: a run, a range of steps with a stride, a number of copies, an owner, and an expiry or a
-period of notice. [storage.md](../docs/storage.md) describes the result. These choices were not obvious.
+period of notice. [storage.md](../docs/internals/storage.md) describes the result. These choices were not obvious.
 
 **Kept steps are one hold with a stride, not a list.** The old leader added each k-th step to a list before the floor passed it, and twice
 lost steps by being too late after a change of leader. A hold that covers future steps cannot be late. Thinning is then two holds: every 2k-th

@@ -35,7 +35,7 @@ So a step 3.6 times as long has the same or a smaller error of the energy. The s
 ## The recoil
 
 A hole can feel its near stars *once* in a step, or *always*, in every substep. We built *once* first, since it needs no messages. But it does not conserve momentum, and the prototype showed it eight times worse for a binary.
-Both are now built, and [were measured](../docs/validation.md#black-holes) with three seeds. For one hole their energy errors are equal, and *always* has a fifth of the drift.
+Both are now built, and [were measured](../docs/concepts/validation.md#black-holes) with three seeds. For one hole their energy errors are equal, and *always* has a fifth of the drift.
 For a binary *always* has a quarter of the energy error and a tenth of the drift. It even beats a shared step that is six times shorter. **So *always* is the default.**
 The models were `galaxy` and `encounter:pericentre=0.05,separation=0.4,eccentricity=0.8`, with a bulge and a hole alone.
 
@@ -49,7 +49,7 @@ Under *always*, a hole's path depends on stars of many servers. We weighed four 
 
 The copies are gathered before the path is known, with 2% of room. If the recoils take a hole further, each server gathers again and catches up by itself.
 The rounds are those of the census, which is now just the first of them. A step has K more, and half of those come after the walk, so all servers wait there for the slowest.
-[The guide](../docs/performance.md#time-to-solution) has the cost on one machine. On 600 servers that are 20 to 40 ms apart, we estimate 0.2 s a step for K = 6. That was not measured.
+[The guide](../docs/concepts/performance.md#time-to-solution) has the cost on one machine. On 600 servers that are 20 to 40 ms apart, we estimate 0.2 s a step for K = 6. That was not measured.
 
 ## Speed
 

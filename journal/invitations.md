@@ -21,7 +21,7 @@ Weighed on paper.
 
 We took the last. The pool's key stays with the operator, offline. TLS proves the lab, and the charter does the rest: it
 binds each name to a lab and a key, and after the deadline only those keys are welcome. So the deadline, and not the
-certificate's 30 days, is what limits the use of a stolen lab key. [security.md](../docs/security.md) lists what is left.
+certificate's 30 days, is what limits the use of a stolen lab key. [security.md](../docs/concepts/security.md) lists what is left.
 
 200 servers of ten labs that started at once, on a shared 32-core AMD EPYC virtual machine, were all enrolled after 3.1 s.
 

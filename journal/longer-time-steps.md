@@ -2,7 +2,7 @@
 
 In one merger of 200,000 particles, twice the advised step cost no energy error. If that held in general, doubling the advice would gain more than all work on the force pass.
 
-We ran three models with four seeds at five steps each. [The guide](../docs/validation.md#longer-time-steps) has the table, and `bench/records/step-length.jsonl` has every run.
+We ran three models with four seeds at five steps each. [The guide](../docs/concepts/validation.md#longer-time-steps) has the table, and `bench/records/step-length.jsonl` has every run.
 
 **It does not hold, so the advice stays.** Halving the advised step gains almost nothing, since the errors of the forces then dominate. Doubling it raises the worst energy error 2.5 times in the encounter,
 4.6 times in the galaxy and 11 times in the Plummer sphere. So the advised step lies at the knee of the curve. We guess that the forces' errors hid the knee in the first merger.

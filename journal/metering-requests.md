@@ -17,7 +17,7 @@ The review did not trace the cutouts. We found three causes, from each thread's 
 
 The HTTP server has one meter for all routes (`platform/http/meter.h`). Each token has a bucket of CPU seconds, and so has each address, for what happens without a valid token.
 A request waits, unread and without a thread, until its account is out of debt and has fewer than 16 requests at work. That replaces the limit on a token's waiting queries.
-Handlers reserve room for a large answer before they compute it. [security.md](../docs/security.md#limits-for-each-token) has the rules.
+Handlers reserve room for a large answer before they compute it. [The manual](../docs/reference/limits.md#limits-for-each-token) has the rules.
 
 The scheduler stays, since it shares each server between all tokens' scans, whichever server they asked. It got a second bucket for work that overruns a wait.
 

@@ -10,7 +10,7 @@ their own. Pools of up to 64 servers ran other code than larger ones, so most te
 
 ## What was built
 
-[docs/network.md](../docs/network.md) describes the result. The groups and gateways of [routes.md](routes.md) stayed as they
+[The manual](../docs/internals/network.md) describes the result. The groups and gateways of [routes.md](routes.md) stayed as they
 were. These choices were new. The alternatives were weighed on paper, and not built.
 
 | Question | Chosen | Instead of | Why |

@@ -26,7 +26,7 @@ it overestimates how fast a circular orbit decays, so circles are not corrected 
 The radial speed at the start is kept, and the tangential speed is found by bisection. It is never raised so far that the galaxies would
 first move apart. If that is not enough, the user is told to expect a spiral.
 
-[The validation](../docs/validation.md#the-orbit-of-an-encounter) has the results for seeds and galaxies that had no part in the fit.
+[The validation](../docs/concepts/validation.md#the-orbit-of-an-encounter) has the results for seeds and galaxies that had no part in the fit.
 
 ## Old runs
 

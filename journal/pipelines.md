@@ -1,7 +1,7 @@
 # Pipelines and lean multipoles
 
 After [the shortcuts](shortcuts-for-large-runs.md), a step took 0.77 to 0.79 of eb82e7a's, the target was 0.72, and the margin of accuracy was spent.
-These changes take about a tenth off the step, and change forces only by rounding. [The guide](../docs/performance.md#time-to-solution) has the result. **The target is met with AVX-512 and with a small softening, and missed otherwise.** With AVX2 on Zen 5, 2M particles gave 0.72, 0.73 and 0.72.
+These changes take about a tenth off the step, and change forces only by rounding. [The guide](../docs/concepts/performance.md#time-to-solution) has the result. **The target is met with AVX-512 and with a small softening, and missed otherwise.** With AVX2 on Zen 5, 2M particles gave 0.72, 0.73 and 0.72.
 On 31 inputs of 230,000 particles, the mean change of a force was under 1e-5. The largest was 2e-3, probably where rounding tipped a test.
 
 The figures here are milliseconds of CPU in one step of `merger` with 2M particles (`bench/step_bench.cpp`), on a very busy AMD EPYC (Zen 5). The builds ran at once on one core, and `perf` divided the time among

@@ -15,7 +15,7 @@ things in different places. That left many comments correct but clumsy, and they
 Three kinds of name stayed: the files on a server's disk, so that an old folder can still be read; the fields of the public API, such as `followed`;
 and the Python package's `patience_s`.
 
-[The glossary](../docs/glossary.md) defines the words as they are now. The journal's older entries keep the old ones, which this table translates. Some
+[The glossary](../docs/reference/glossary.md) defines the words as they are now. The journal's older entries keep the old ones, which this table translates. Some
 of the mechanisms that it names have since been replaced.
 
 | Old | New | Old | New |

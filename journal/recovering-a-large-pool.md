@@ -5,7 +5,7 @@ A fault among 600 simulated servers cost two steps and up to 13 s, with a storm 
 ## How we knew
 
 On 15 real machines four gaps had passed the bound of two steps and 5 s, and nothing had timed a fault in a large pool.
-So the simulator got a [drill](../docs/simulator.md#the-drill): one fault after another, on a network where first
+So the simulator got a [drill](../tests/sim/README.md#the-drill): one fault after another, on a network where first
 contact takes up to 2 s. All figures are its virtual time, in seconds beyond two steps, and the worst of the seeds.
 
 | Fault | 600 servers before (621f2c4) | 600 after (f222346) | 1,000 after |

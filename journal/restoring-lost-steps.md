@@ -1,7 +1,7 @@
 # Restoring lost steps
 
 A step that was meant to last, and has lost all copies of a slice, is recomputed by a replay that the leader begins itself. The result is stored
-again in the original run. [storage.md](../docs/storage.md#lost-steps) says how this looks to an operator.
+again in the original run. [storage.md](../docs/internals/storage.md#lost-steps) says how this looks to an operator.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **The problem.** An epoch belonged to one run, so a replay took turns with the live run, and each turn cost two epochs. On 80 machines one client's replay stopped the run for 28 s, and replays ended eight epochs in two minutes.
 While lost steps were restored, the run [kept 7% of its pace](bugs/run-crawls-during-a-restoration.md). Seven constants timed the turns, and no setting of them kept both the bound on gaps and that on restoring.
 
-**The design** is in [the protocol](../docs/protocol.md#side-runs). The elections and the rules for old disks did not change. These were the choices, and they were made by reasoning unless a figure is given.
+**The design** is in [the protocol](../docs/internals/step.md#side-runs). The elections and the rules for old disks did not change. These were the choices, and they were made by reasoning unless a figure is given.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -34,7 +34,7 @@ The larger part was the benchmark's fault: the same step took 1.26 times the CPU
 The first design was not measured that way, and other changes lie between the rows, so the gain from reserved servers is only roughly known.
 
 **A suite.** On shared cores, 60 runs of 100,000 particles cost the live run 29% of its pace, since it waits for the busiest server. So a long queue gets servers of its own too (a236b5e4; c0d057e2 has the design before).
-[The figures](../docs/performance.md#runs-side-by-side) say what has been measured since. The measurement of a restoration saw no replay begin within its two minutes, and gave no figure.
+[The figures](../docs/concepts/performance.md#runs-side-by-side) say what has been measured since. The measurement of a restoration saw no replay begin within its two minutes, and gave no figure.
 
 **What it costs.** A replay needs memory beside the run, where it used to take the run's. At first it simply waited if there was none. The simulator's seed 740169 showed what that means: in a pool that is over half full, no step ever comes back while the run advances.
 So one kind of turn remains, for that case alone. The leader suspends the active run for 15 s, and then leaves it alone for twice as long. Nothing about that is stored.

@@ -24,7 +24,7 @@ Live steps are read without pins. A pin for each step would be a change of the c
 
 ## What it costs
 
-[The guide](../docs/performance.md#series-and-catalogues) has the figures. A series marks its scans as passing, so a holder steps one unsorted copy of each slice forward through its log.
+[The guide](../docs/concepts/performance.md#series-and-catalogues) has the figures. A series marks its scans as passing, so a holder steps one unsorted copy of each slice forward through its log.
 At first there was only one such copy. Of two series, the one that was a step behind then had every step sorted, which took 32% as much CPU time as the steps, and cost two overloaded servers 30% of their pace.
 With several copies, the same profile shows no sorting. What a live series costs a server with no spare core has not been measured since.
 

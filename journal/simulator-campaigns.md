@@ -1,6 +1,6 @@
 # The simulator's campaigns
 
-This entry records each long run of [the simulator](../docs/simulator.md): its commit, its seeds, and what failed. A seed names the same
+This entry records each long run of [the simulator](../docs/internals/testing.md): its commit, its seeds, and what failed. A seed names the same
 history only for the same code, so a seed that passes after a change does not show that its old failure is mended.
 
 ## New seeds on version 0.5.0
@@ -16,7 +16,7 @@ Three small fixes to the departure of servers came after e808f7b.
 
 ## The planted bugs at 03e6405
 
-All 64 planted bugs were tried at 03e6405, and 61 were caught for a fitting reason. The table in [the simulator's guide](../docs/simulator.md#planted-bugs) has their seeds from that run.
+All 64 planted bugs were tried at 03e6405, and 61 were caught for a fitting reason. The table in [the simulator's guide](../tests/sim/README.md#planted-bugs) has their seeds from that run.
 
 | Bug | What happened | What was done |
 |---|---|---|
@@ -128,9 +128,52 @@ Fourteen bugs in the keeping of old steps were added too. Ten were caught within
 links: it failed 12 of 600 seeds, and `copies-fetched-again` 20 of 286. At commit d5b05a2 the seeds from 2,001 to 12,000 were also run without a planted bug. None broke a
 check of safety, but **three missed a limit on progress,** and were explained only later: in 2463 and 9131 a server was not removed in time, and in 3969 two replays did not finish.
 
-`plan-for-an-earlier-incarnation` is met by two storms in 100,000, so [the drill](../docs/simulator.md#the-drill) stages it.
+`plan-for-an-earlier-incarnation` is met by two storms in 100,000, so [the drill](../tests/sim/README.md#the-drill) stages it.
 
 ## Large pools
 
 The guide's counts of peers and messages among 100 and 1,000 servers were taken at c919cd4, before the first release, and have not been repeated. Before servers
 [formed groups](routes.md), the busiest of 1,000 sent to 401 others in a step (85eab35).
+
+`driftwell_sim --seed 1 --calm` runs `merger` in 40 labs with no faults, and counts the packets that carry a message. Each server has 32,000
+particles, a sixtieth of a real share, so its neighbourhood spans more servers than it would at full size.
+
+| The first release | 100 servers | 1,000 servers | Goal |
+|---|---|---|---|
+| Peers of the median server, either way, over five steps | 29 | 46 | |
+| The same, of the busiest | 48 | 84 | 128: met |
+| Most peers that one server sends to in a step | 48 | 70 | |
+| The leader's messages a step, sent and received | 810 | 697 | At most twice as many: met |
+
+The leader's count includes its own share of the force pass, and the packets that it passes on.
+
+## Rare paths in a campaign of 10,000 seeds
+
+All of the seeds 1 to 10,000 passed, in 111 minutes of CPU time. The simulator counts how often each rare path is reached. These are some of the counts.
+
+| Path | Times | Seeds |
+|---|---|---|
+| Steps shown, singly or a few at once | 464,067 | 9,991 |
+| All disks rebuilt and checked | 170,446 | 9,964 |
+| Leader elected | 27,555 | 9,997 |
+| Slice handed over by the balancer | 825,972 | 8,910 |
+| Membership changed | 9,352 | 4,686 |
+| Run replaced | 2,330 | 1,819 |
+| Branch started | 2,472 | 1,735 |
+| Step replayed backward for a client | 715 | 478 |
+| Step reported lost | 2,506 | 991 |
+| Committed step recomputed and checked | 7,216 | 961 |
+| Kept steps thinned | 6,189 | 2,125 |
+| Step refused by a full disk | 4,149 | 1,488 |
+| Power cut inside a job | 2,435 | 1,634 |
+| Whole-pool outage with a lab's disks old | 1,064 | 761 |
+| Damaged copy found | 1,312 | 791 |
+| Damaged journal found | 692 | 384 |
+| Step taken from a straggler | 67 | 61 |
+| Request answered with 410 | 2,906 | 777 |
+| More damage than the promises cover | 227 | 227 |
+
+When a server or a lab was lost for good, the longest gap between commits was under two steps and 2 s in 3,476 seeds,
+up to 5 s in 240, and longer in 1. This is virtual time, just after a storm.
+
+No seed reaches a failed run, a barred server, or the five-minute stall limit.

@@ -2,7 +2,7 @@
 
 **The problem.** Only an operator's key could submit a run, and that key can also delete any run and remove any server. So none of 200 researchers could run anything, although servers wait for a third of each step.
 
-[The guide](../docs/operating.md#researchers) says what was built. These were the choices, and they were made by reasoning unless a figure is given.
+[The guide](../docs/operating/runs.md#researchers) says what was built. These were the choices, and they were made by reasoning unless a figure is given.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

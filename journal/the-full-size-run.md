@@ -26,7 +26,7 @@ code had taken little over a second.
 | 268 | c336d79 | 1.04 s | 2.6, after the first leap | 52 |
 | 600 | 9dc8de1 | 1.09 s | 1.8, from step 1 | 57 |
 
-[Performance](../docs/performance.md#the-full-size-run) has the rest of the second run.
+[Performance](../bench/records/earlier/speed.md#the-full-size-run) has the rest of the second run.
 
 ## What the second run showed
 

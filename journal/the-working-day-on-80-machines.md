@@ -2,7 +2,7 @@
 
 The rebuilt step, balancer, network layer and query engine took the working day from 7.4 times the ideal step to 4.0 (on a milder day, from 5.0), and from
 about half of the queries unanswered to almost none. That is far less than we hoped for in steps. This entry records where
-the time still goes, so that the next change can start from figures. [Performance](../docs/performance.md#results-on-80-machines) has the table.
+the time still goes, so that the next change can start from figures. [Performance](../bench/records/earlier/speed.md#against-the-first-release) has the table.
 
 ## The slowest server sets the pace
 

@@ -1,6 +1,6 @@
 # Trying the operator's guide
 
-In an independent trial, a tester who had not read the code followed [the guide](../docs/operating.md) on six one-core virtual machines: an operator and
+In an independent trial, a tester who had not read the code followed [the guide](../docs/operating/operating.md) on six one-core virtual machines: an operator and
 five unprivileged servers in three labs, four with the tarball and one with the Debian package. The pool formed on 7d9492d,
 ran a merger of 4 million particles, took in two servers, lost its founder for good, and was upgraded in turn to a065fb1.
 It also went through `doctor`, `/metrics`, a pause, `leave`, `remove`, a researcher's token, a wiped `--dir`, and the

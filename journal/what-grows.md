@@ -7,7 +7,7 @@ All figures are from a shared 32-core AMD EPYC virtual machine.
 
 ## The problem
 
-A [soak](../docs/guarantees.md#the-soak) of 7d9492d took the largest server from 57 to 115 MB in 44,600 steps, in stairs,
+A [soak](../bench/records/earlier/fault-campaigns.md#the-soak) of 7d9492d took the largest server from 57 to 115 MB in 44,600 steps, in stairs,
 and its store to 253 MB. An older and slower commit had levelled off at 74 MB.
 
 malloc [never gives memory back](memory-and-priorities.md), so the resident size is a high-water mark, and cannot tell a

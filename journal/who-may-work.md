@@ -13,7 +13,7 @@ merely slow.
 
 ## What was built
 
-[docs/protocol.md](../docs/protocol.md#who-may-work) has the rules. Three ideas replace the four mechanisms.
+[The manual](../docs/internals/protocol.md#who-may-work) has the rules. Three ideas replace the four mechanisms.
 
 - **Servers report early, and the leader decides.** A report goes out after a third of the timeout, so the leader has the whole
   picture when an epoch must end. It no longer waits to gather more.

@@ -6,7 +6,7 @@ The first release was measured one hardship at a time, and its query load was to
 with no retry after a refusal. An independent review played slow servers, faults and realistic researchers together on 80
 one-core virtual machines. The mean step was 5.4 times the ideal one, against 2.8 in a healthy pool, and about a third of
 the ID lists and pictures were never answered. No command in the repository could show that.
-[performance.md](../docs/performance.md#running-the-working-day) defines the load that `bench/working_day.py` now plays.
+[performance.md](../docs/concepts/performance.md#running-the-working-day) defines the load that `bench/working_day.py` now plays.
 
 ## Decisions
 

@@ -1,5 +1,5 @@
 # Example Prometheus rules for one pool. The rules about the whole pool work whichever of its servers are scraped.
-# docs/operating.md says what to do about each.
+# docs/operating/troubleshooting.md says what to do about each.
 groups:
   - name: driftwell
     rules:

@@ -17,8 +17,10 @@ cp -R "$out/driftwell" "$root/usr/lib/"
 ln -s ../lib/driftwell/bin/driftwell "$root/usr/bin/driftwell"
 install -D -m 644 "$top/packaging/driftwell.service" "$root/lib/systemd/system/driftwell.service"
 install -D -m 644 "$top/packaging/default" "$root/etc/default/driftwell"
-install -D -m 644 -t "$root/usr/share/doc/driftwell" \
-  "$top/docs/operating.md" "$top/docs/security.md" "$top/packaging/alerts.yml"
+install -D -m 644 -t "$root/usr/share/doc/driftwell" "$top/packaging/alerts.yml"
+(cd "$top/docs" && find . -name '*.md') | while read -r page; do
+  install -D -m 644 "$top/docs/$page" "$root/usr/share/doc/driftwell/$page"
+done
 install -m 755 -t "$root/DEBIAN" "$top/packaging/postinst" "$top/packaging/prerm"
 sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/" "$top/packaging/control" >"$root/DEBIAN/control"
 echo /etc/default/driftwell >"$root/DEBIAN/conffiles"

@@ -1,4 +1,4 @@
-"""Divides the time of a day into named parts that add up to the whole. docs/performance.md explains each part.
+"""Divides the time of a day into named parts that add up to the whole. docs/concepts/performance.md explains each part.
 
 Every step is charged what the mean calm step took. A step that is not calm has one cause, which is charged the
 difference. Time that lies in no step's interval has parts of its own.

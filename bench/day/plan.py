@@ -1,7 +1,7 @@
 """The plan of one working day: the machines, their speeds, the delays between them, and the faults.
 
 Everything is drawn from one seed. Each ingredient has its own random stream, so leaving one out does not change the
-others. docs/performance.md defines the day.
+others. docs/concepts/performance.md defines the day.
 """
 
 import dataclasses

@@ -11,7 +11,7 @@ also rests on a rough estimate of the field, which cannot see that the pulls wil
 
 **Fix.** Physics version 7 checks the result instead of trusting the estimate. A leaf whose pulls turn out to be over 12 times its
 acceleration walks the tree again alone, with the exact pair force and sums in double precision. It refines the tolerance until its
-accelerations no longer change ([the method](../../docs/gravity.md#the-walk)). The second walk fetches cells and is audited like the first.
+accelerations no longer change ([the method](../../docs/internals/gravity.md#the-walk)). The second walk fetches cells and is audited like the first.
 
 An earlier trial used the exact pair force and a finer tolerance everywhere. It did not cure the finest settings, and made every run slower.
 

@@ -8,7 +8,7 @@
 epoch after five minutes, with the same servers, and stayed doubled for good.
 
 **The fix.** One rule, `ProgressWatch`, replaces the two watches on writes: each server times all of its own work for which the pool may wait, the leader's planning included, and gives up its
-part while any is overdue. [The protocol](../../docs/protocol.md#work-that-makes-no-progress) has the limits. The hard part is to tell a hang from a slow machine. The kernel knows: a thread that has used
+part while any is overdue. [The protocol](../../docs/internals/protocol.md#work-that-makes-no-progress) has the limits. The hard part is to tell a hang from a slow machine. The kernel knows: a thread that has used
 CPU time or waits for a core is at work, and so is one whose helpers in oneTBB are. Only the rest counts as blocked. A thread that spins is caught by a second, longer limit.
 The stall limit now shrinks again once steps are stored.
 

@@ -8,7 +8,7 @@ committed. Their steps had the same bits, but the commands that one side had con
 **The cause.** The old process had never restarted, so it still counted as caught up. One name thus had two votes.
 
 **The fix.** Taking in a new process ends the standing of every earlier one. The leader notes the epoch in that member's entry, and a process that has seen no commit since then counts as restarted, so it
-[proves nothing](../../docs/protocol.md#old-disks). A new process counts only once that note is committed, and the servers on whose word it is taken in must all store the note. So any majority with the old process has a server that knows.
+[proves nothing](../../docs/internals/protocol.md#old-disks). A new process counts only once that note is committed, and the servers on whose word it is taken in must all store the note. So any majority with the old process has a server that knows.
 The notes are ignored while a revoked server is still a member, since a hostile leader could have forged them.
 
 **The test.** `test_a_server_and_its_restored_copy_do_not_make_two_majorities` in `tests/cluster/test_namesakes.py`. It fails without the fix.

@@ -12,7 +12,7 @@ Each server also replaced its invitation's seeds with the members that it knew. 
 
 If all members and seeds are restored and cut off together, no fix is possible: their disks and their messages equal those of a young pool after a power cut,
 which must go on. That fork now ends at the first contact. The configuration lists its cold starts, leaders call their oldest absent members, and a server
-stops when it hears from a member that its cold start did not know. See [the protocol](../../docs/protocol.md#old-disks).
+stops when it hears from a member that its cold start did not know. See [the protocol](../../docs/internals/protocol.md#old-disks).
 
 **The tests.** `test_restored_founders_wait_for_the_seed_that_they_do_not_list`, `test_a_fork_that_nobody_could_tell_ends_with_an_alert_at_the_first_contact`, and the
 simulator's `restored-founders` and `restored-membership`. The last two of these show the fork that nobody can tell. Storms now restore whole machines too.

@@ -11,7 +11,7 @@ The step is indeed gone, but the pool had let it go on purpose, and had said so.
 2. At 19.68 s a revocation makes the leader rebuild the configuration. The new hold covers every fifth step again, and the alert about thinning goes, although the disks are still full.
 3. The next inventory finds only an empty slice of step 5 on the leader's four followers, and at 19.91 s the leader reports the step as lost.
 
-A revocation is meant to bring back thinned steps that the room allows, since nothing tells an honest leader's thinning from a hostile one's ([security](../../docs/security.md)).
+A revocation is meant to bring back thinned steps that the room allows, since nothing tells an honest leader's thinning from a hostile one's ([security](../../docs/concepts/security.md)).
 The leader saw room for them because it plans kept steps by the size of the disks, and not by what fills them at the moment.
 
 **The fix.** The revocation notes which steps it holds again. Until an inventory has found such a step, the alert says that it had been let go, and is not back yet. After that, a loss is called a loss.

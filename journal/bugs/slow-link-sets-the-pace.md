@@ -6,7 +6,7 @@
 
 **The cause.** A peer is reported only when it has kept another waiting for 0.3 s, and such a link's queue holds less. A report also counts only while steps are late, and after ten slow steps the slow step is the usual one.
 
-**The fix.** A server whose packets queue for over 25 ms, toward most of its peers and nearly all the time, gets no slices for a while ([the protocol](../../docs/protocol.md#who-may-work)). The kernel measures
+**The fix.** A server whose packets queue for over 25 ms, toward most of its peers and nearly all the time, gets no slices for a while ([the protocol](../../docs/internals/protocol.md#who-may-work)). The kernel measures
 that delay, so a busy CPU does not count. The unfinished redesign measured it in the receiving process, and its trials had ended with false alarms. In one trial, seven servers made 111 steps in 8 s when healthy.
 With the slow link they made 83, where an earlier trial without the fix had fallen from 97 to 8. At 20 Mbit/s, on a machine whose load varied, they made 74 before and 98 after.
 

@@ -4,7 +4,7 @@
     run = driftwell.connect("https://pool.example.org:7403", token="...")
     run.picture(types=[2, 3]).save("merger.png")
 
-`Step` lists the queries. docs/researchers.md is the guide.
+`Step` lists the queries. docs/using/researchers.md is the guide.
 """
 
 from .answers import Answer, Picture

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the figures of a small merger paper from an encounter and its control run. docs/tutorial.md explains it.
+"""Draws the figures of a small merger paper from an encounter and its control run. docs/start.md explains it.
 
 The token comes from DRIFTWELL_TOKEN.
 """

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Follows the Sagittarius dwarf from its observed coordinates to its stream. docs/satellite-tutorial.md explains it.
+"""Follows the Sagittarius dwarf from its observed coordinates to its stream. docs/using/satellite-tutorial.md explains
+it.
 
 With no arguments it prints where the dwarf was when the run begins. The token comes from DRIFTWELL_TOKEN.
 """

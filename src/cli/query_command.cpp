@@ -238,7 +238,7 @@ void add_query_command(CLI::App& app) {
   command.add_option("--follow", options->follow, "For a series: move with galaxy=NUMBER or group=ID");
   command.add_flag("--no-wait", options->no_wait, "For a series: only order it, and print its ID");
   command.footer(
-      "Examples (docs/api.md lists every parameter):\n"
+      "Examples (docs/reference/api.md lists every parameter):\n"
       "  driftwell query --from URL projection types=2,3 --out merger.png\n"
       "  driftwell query --from URL particles sphere=0,0,0,5 --out core.hdf5\n"
       "  driftwell query --from URL profile centre=0,0,0 rmax=50 --step 1200\n"

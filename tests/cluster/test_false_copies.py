@@ -17,7 +17,8 @@ from support.hostile import (HONEST, HOSTILE, KEEP_EVERY, links_to, pb, pool_wit
 from support.program import wait_until
 from support.stored_steps import get_json, return_on_empty_disks, wait_for_step
 
-# docs/formats.md describes both: a record in a frame's head, and an entry of an indexed base with one species of type 1.
+# docs/reference/formats.md describes both: a record in a frame's head, and an entry of an indexed base with one species
+# of type 1.
 DESCRIPTION = struct.Struct("<II4Q32s4Q6q2Q")
 BLOCK_ENTRY = struct.Struct("<6q4xI16xdII80x" + 3 * "QII")
 INVENTED_SLICE = 1 << 20

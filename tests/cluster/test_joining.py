@@ -1,4 +1,4 @@
-"""Labs form a pool with the commands of docs/operating.md, and operate it while a run goes on."""
+"""Labs form a pool with the commands of docs/operating/operating.md, and operate it while a run goes on."""
 
 import contextlib
 import json

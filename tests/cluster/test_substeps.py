@@ -60,6 +60,6 @@ def test_submit(driftwell, tmp_path):
 def test_the_guides_formula_gives_the_time_of_a_step(start_pool):
     pool = start_pool("--ic", "plummer:n=100", "--substeps", 2, "--steps", 3, "--stay")
     status = wait_until(lambda: (now := pool.status() or {}).get("step") == 3 and now, "the last step")
-    guide = (Path(__file__).parents[2] / "docs/api.md").read_text()
+    guide = (Path(__file__).parents[2] / "docs/reference/api.md").read_text()
     formula = re.search(r"a step's time is (.*?)\. ", guide)[1].replace("`", "").replace("×", "*")
     assert eval(formula, {**status["run"], "step": 3}) == pytest.approx(status["time"])

@@ -1,1 +1,1 @@
-"""Faults on real processes, clients that record what they are told, and a checker. See docs/guarantees.md."""
+"""Faults on real processes, clients that record what they are told, and a checker. See docs/internals/testing.md."""

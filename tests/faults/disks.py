@@ -1,6 +1,6 @@
 """Rebuilds a step from one server's folder alone, with no forces, no peers and none of the product's code.
 
-It is a second reading of the formats in docs/formats.md, so it must follow when they change.
+It is a second reading of the formats in docs/reference/formats.md, so it must follow when they change.
 """
 
 import collections

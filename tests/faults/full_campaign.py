@@ -4,7 +4,7 @@
     tests/faults/full_campaign.py [--extra] [--crowd] [--patient] [--disk SIZE] [--keep FOLDER] one|several ARGUMENTS...
 
 `one` is campaign.py, and `several` is operations.py. ARGUMENTS are theirs, without --out, and may also name the faults
-of catalogue/rare.py. Their own faults, limits and clients are unchanged. docs/promises.md lists the usual campaigns.
+of catalogue/rare.py. Their own faults, limits and clients are unchanged. tests/promises.md lists the usual campaigns.
 It exits with 1 if a promise was broken, and with 2 if none was but the campaign did not reach its end.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Checks a record with check.py, and then against the further promises of docs/promises.md, by their numbers.
+"""Checks a record with check.py, and then against the further promises of tests/promises.md, by their numbers.
 
     tests/faults/full_check.py FOLDER
 

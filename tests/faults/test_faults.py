@@ -1,7 +1,7 @@
 """Each group of faults, on a pool of real processes under query load, and then the checker on its record.
 
 The faults of catalogue/rows.py are not among them: they need more than 32 servers, which then form several groups.
-They take a dozen cores and half an hour. docs/guarantees.md tells how to run those.
+They take a dozen cores and half an hour. tests/promises.md tells how to run those.
 """
 
 import subprocess

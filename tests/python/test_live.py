@@ -167,7 +167,7 @@ def test_the_guide_on_a_moving_run(start_pool, tmp_path, monkeypatch):
     pool = start_pool("--ic", IC, "--keep-every", 100)
     pool.wait_for_step(101)
     monkeypatch.chdir(tmp_path)
-    examples = re.findall(r"```python\n(.*?)```", (ROOT / "docs/researchers.md").read_text(), re.DOTALL)
+    examples = re.findall(r"```python\n(.*?)```", (ROOT / "docs/using/researchers.md").read_text(), re.DOTALL)
     exec("\n".join(examples), {"URL": pool.servers[0].url, "TOKEN": pool.token})
     assert Image.open("merger.png").getbbox() and Image.open("disc.png").getbbox()
 

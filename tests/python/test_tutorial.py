@@ -18,7 +18,7 @@ SMALLER = {"n=150000": "n=9000", "--steps 2000": "--steps 200", "examples/e": f"
 
 
 def test_the_tutorial(start_pool, tmp_path):
-    text = "\n".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/tutorial.md").read_text(), re.DOTALL))
+    text = "\n".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/start.md").read_text(), re.DOTALL))
     for written, smaller in SMALLER.items():
         assert written in text
         text = text.replace(written, smaller)
@@ -51,7 +51,8 @@ def test_the_satellite_tutorial(start_pool, tmp_path):
                               env={**os.environ, **env, "PYTHONPATH": ROOT / "python"}, cwd=tmp_path, text=True,
                               stdout=subprocess.PIPE).stdout.strip()
 
-    text = "".join(re.findall(r"```sh\n(.*?)```", (ROOT / "docs/satellite-tutorial.md").read_text(), re.DOTALL))
+    page = (ROOT / "docs/using/satellite-tutorial.md").read_text()
+    text = "".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL))
     start, run, _, draw = text.replace("\\\n", "").splitlines()
     for written, actual in {"$START": script([start.removeprefix("START=$(").removesuffix(")")]), "n=20000": "n=2000",
                             "--steps 25": "--steps 4", "driftwell run --dir stream": ""}.items():

@@ -1,4 +1,4 @@
-// The deterministic simulator. docs/simulator.md explains it.
+// The deterministic simulator. docs/internals/testing.md explains it.
 #include <google/protobuf/stubs/logging.h>
 #include <spdlog/spdlog.h>
 #include <tbb/global_control.h>

@@ -1,4 +1,5 @@
-"""A pool that is founded and joined as docs/operating.md describes, with a loopback address for each server."""
+"""A pool that is founded and joined as docs/operating/operating.md describes, with a loopback address for each
+server."""
 
 import contextlib
 import json

@@ -119,7 +119,7 @@ def mint_credentials(labs, name, invitation, key=None):
 
 
 def sign_enrolment(labs, config, member):
-    """The hostile lab's key can sign for any name. This follows docs/security.md."""
+    """The hostile lab's key can sign for any name. This follows docs/internals/trust.md."""
     invitation = json.loads((labs.folder / f"{HOSTILE}.invitation").read_text())
     key = serialization.load_pem_private_key(invitation["lab_key"].encode(), None)
     server = member.server

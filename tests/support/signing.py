@@ -1,4 +1,4 @@
-"""Signs requests with a pool's key. It follows docs/security.md, and shares no code with the program."""
+"""Signs requests with a pool's key. It follows docs/internals/trust.md, and shares no code with the program."""
 
 import hashlib
 import secrets

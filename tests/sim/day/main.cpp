@@ -1,4 +1,4 @@
-// Plays the working day on a simulated pool. docs/simulator.md explains it.
+// Plays the working day on a simulated pool. tests/sim/README.md explains it.
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 #include <tbb/global_control.h>
