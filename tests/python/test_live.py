@@ -8,6 +8,7 @@ import re
 import socket
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -229,8 +230,11 @@ def test_forked_workers_get_their_own_answers(run):
     expected = {step: {radius: run.at(step).sums(sphere=(0, 0, 0, radius)).count for radius in range(10, 200, 10)}
                 for step in range(0, STEPS + 1, 2)}
     workers = [multiprocessing.get_context("fork").Process(target=work, args=[step], daemon=True) for step in expected]
-    for worker in workers:
-        worker.start()
+    # In Python 3.11.2, a child fails at its exit if it was forked by a thread that `threading` did not start, and
+    # pytest-xdist may run this test on such a thread.
+    starter = threading.Thread(target=lambda: [worker.start() for worker in workers])
+    starter.start()
+    starter.join()
     for worker in workers:
         worker.join(program.TIMEOUT_S)
     assert [worker.exitcode for worker in workers] == [0] * len(workers)
