@@ -144,6 +144,28 @@ TEST(Hedging, AQueryDoesNotWaitForOneOfTheStepsJobsForEachSlice) {
   EXPECT_EQ(parts, 9);
 }
 
+TEST(Hedging, SortingIsAwaitedOnceItsStepHasBecomeTheLatest) {
+  TestEngines* running = nullptr;
+  const auto copy = [&](SliceId, const Version&, const auto& done) {
+    running->after({}, [=] { done([] { return SliceState(); }); });
+  };
+  TestEngines pool(3, kParticles, {.copy_slice = copy});
+  running = &pool;
+  pool.step();
+  pool.show(0, 3);
+  pool.hosts[1].executor.job_time = 1h;
+  pool.hosts[1].executor.is_computing = true;
+  pb::QueryTask publishing;
+  publishing.set_publish(true);
+  publishing.set_urgency(pb::QueryTask::WIDE);
+  const StepMaps maps = pool.locate(0, 1).value();
+  const net::Handle published = pool.hosts[0].engine.scan({maps, publishing, parts_touched(maps, {})}, [](auto) {});
+  pool.run(2s);
+  EXPECT_EQ(pool.hosts[1].executor.precedence[Queue::indexing], Precedence::none);
+  pool.run(1s);
+  EXPECT_EQ(pool.hosts[1].executor.precedence[Queue::indexing], Precedence::share);
+}
+
 // After a restart, an owner no longer knows that it computed its slices, so it is in the place of a backup.
 TEST(Hedging, AHolderDoesNotReplayWhatTheOtherHasReadyUnlessThatOneIsStuck) {
   TestEngines pool(3, 180'000);

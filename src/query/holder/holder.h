@@ -44,7 +44,10 @@ class Holder {
   // A query now waits for a slice that is being built, and needs it in that class.
   void hurry(const SliceKey& key, WorkClass work_class);
   void hurry_copy(const SliceKey& key, WorkClass work_class);
+  // The slice counts as awaited once its step has become the latest.
+  void expect_readers(const SliceKey& key);
   bool may_be_in_memory(const SliceKey& key) const;
+  bool is_sorted_from_memory(const SliceKey& key) const;
   bool is_sorted_soon(const SliceKey& key) const;
   void copy_slices();
   // `ended` runs when the work is done or has been dropped.
