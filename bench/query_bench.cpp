@@ -192,6 +192,7 @@ pb::Binning profile(bool kinematics) {
     moment.set_first(first);
     moment.set_second(second);
   }
+  binning.set_for_dispersions(kinematics);
   return binning;
 }
 
@@ -208,9 +209,9 @@ pb::Binning of_a_disc(pb::Binning binning, pb::Quantity averaged, int harmonics)
   return binning;
 }
 
-// Over a sphere that holds most of the particles.
-void bin(benchmark::State& state, const pb::Binning& binning) {
-  const pb::Selection selection = sphere(300);
+// By default, over a sphere that holds most of the particles.
+void bin(benchmark::State& state, const pb::Binning& binning, double radius = 300) {
+  const pb::Selection selection = sphere(radius);
   const Selector selector(selection, sample_run().physics().grid);
   std::vector<uint64_t> words;
   measure(state, [&](const ServedSlice& slice) {
@@ -287,6 +288,7 @@ BENCHMARK_CAPTURE(bin, velocity_map,
 BENCHMARK_CAPTURE(bin, histogram, histogram())->Apply(block_sizes);
 BENCHMARK_CAPTURE(bin, picture, picture(300))->Apply(block_sizes);
 BENCHMARK_CAPTURE(bin, close_picture, picture(30))->Apply(block_sizes);
+BENCHMARK_CAPTURE(bin, picture_of_a_small_sphere, picture(20), 20)->Apply(block_sizes);
 BENCHMARK_CAPTURE(merge, histogram, histogram())->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(merge, picture, picture(300))->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(merge, close_picture, picture(30))->Unit(benchmark::kMillisecond);

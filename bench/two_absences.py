@@ -53,7 +53,8 @@ def main() -> None:
             lost = sum(lost_queries(first, second, kept, visited)
                        for day in days for first, second in itertools.combinations(day, 2))
             copies = sum(copied(visited, fault.end_s - fault.start_s) for day in days for fault in day)
-            print(f"{servers} servers, {name}: {100 * lost * PARTNERS / (servers - 1) / DAYS / QUERIES:.3f}% unanswered,",
+            share = lost * PARTNERS / (servers - 1) / DAYS / QUERIES
+            print(f"{servers} servers, {name}: {share:.3%} unanswered,",
                   f"and the visited steps of {copies / DAYS:.1f} servers copied a day")
 
 
