@@ -303,6 +303,16 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   noisy.misstatements = 0.01;
   noisy.bad_probes = 0.07;
   noisy.disk_bytes = 7'500'000'000;
+  ModelSettings dear = noisy;  // The same machines, with what their later logs showed (journal/who-is-last.md).
+  dear.jitter = 0.115;
+  dear.early_jitter = 0.1;
+  dear.wander = dear.crowding = 0.135;
+  dear.surface_ns = 110;
+  dear.copy_ns = 300;
+  dear.step_ns = 60;
+  ModelSettings dear_healthy = dear;
+  dear_healthy.working_day_speeds = false;
+  dear_healthy.jitter = dear_healthy.wander = dear_healthy.crowding = 0.1;
   ModelSettings crowded = noisy;
   crowded.working_day_speeds = false;
   ModelSettings drifting = real;
@@ -311,6 +321,9 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   return {{"day", mixed, day},
           {"noisy-day", noisy, day},
           {"noisy-hour", noisy, [](Trial& pool) { return working_day(pool, 3600); }},
+          {"dear-day", dear, day},
+          {"dear-healthy", dear_healthy, start},
+          {"dear-third", dear_healthy, third_slows},
           {"drifting-day", drifting, day},
           {"crowded", crowded, start},
           {"mixed", mixed, start},

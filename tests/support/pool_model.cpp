@@ -14,13 +14,8 @@ constexpr double kOwnerNs = 80;
 constexpr double kEarlyNs = 60;  // The part of that and of gravity that drifts the particles and builds the tree.
 constexpr double kBackupNs = 30;
 constexpr double kMigrantNs = 220;
-constexpr double kCopyNs = 100;
-constexpr double kStepNs = 10;    // For each particle of an even share: the top of the tree, and answering peers.
-constexpr double kChildNs = 0.5;  // The same, for each child of a relay.
-// Each stretch that a server owns has a surface, across which cells are fetched and served. This is for one of an even
-// share, and for each of its particles. On real machines, shattered domains made the forces a third more expensive.
-constexpr double kSurfaceNs = 25;
-constexpr double kStretchNs = 2;  // And it has peers of its own, however short it is.
+constexpr double kChildNs = 0.5;  // For each child of a relay, and each particle of an even share.
+constexpr double kStretchNs = 2;  // The same, for the peers of each stretch, however short it is.
 
 constexpr double kLoadedBytes = 160;  // Read for each particle of a slice that is taken over: a base and its changes.
 constexpr double kLateLoad = 0.25;    // The share of the work of loading that is left for the step itself.
@@ -172,13 +167,22 @@ void PoolModel::resume() {
   recover(true);
 }
 
+// Two stretches with a short gap still touch in space. Their surface is about what it would be with the gap filled.
 void PoolModel::charge_stretches(std::map<ServerId, Work>& work) {
+  const auto surface = [&](double count) { return settings_.surface_ns * std::pow(count / even_share(), 2.0 / 3); };
   std::map<ServerId, double> stretches;
+  std::map<ServerId, std::pair<double, double>> bodies;  // The particles before the start and the end of its last.
+  double passed = 0;
   for (size_t i = 0; i < plan_.slices.size();) {
     const ServerId owner = plan_.slices[i].owner;
     double count = 0;
     for (; i < plan_.slices.size() && plan_.slices[i].owner == owner; ++i) count += count_of(i);
-    work[owner].late += even_share() * (kStretchNs + kSurfaceNs * std::pow(count / even_share(), 2.0 / 3));
+    auto& [start, end] = bodies.try_emplace(owner, passed, passed).first->second;
+    const double apart = surface(count);
+    const double joined = surface(passed + count - start) - surface(end - start);
+    if (apart < joined) start = passed;
+    end = passed += count;
+    work[owner].late += even_share() * (kStretchNs + std::min(apart, joined));
     last_.most_stretches = std::max(last_.most_stretches, ++stretches[owner]);
     ++last_.stretches;
   }
@@ -270,8 +274,8 @@ ModelStep PoolModel::step() {
     for (const ServerId backup : slice.backups) {
       const double copied = old && !holds(old.mapped(), backup) ? count : 0;
       if (copied > 0) just_copied_.emplace(slice.id, backup);
-      work[backup].late += count * kBackupNs + copied * kCopyNs;
-      work[slice.owner].late += copied * kCopyNs;
+      work[backup].late += count * kBackupNs + copied * settings_.copy_ns;
+      work[slice.owner].late += copied * settings_.copy_ns;
       last_.copied += copied / curve_.count();
     }
     loads_[slice.owner].slices.push_back(std::move(load));
@@ -301,12 +305,12 @@ void PoolModel::finish(const std::map<ServerId, Work>& work, double total_work) 
     if (!server.present) continue;
     const auto own_work = work.find(server.traits.id);
     const auto load = loads_.find(server.traits.id);
-    const double step_work = kStepNs * even_share();
+    const double step_work = settings_.step_ns * even_share();
     const bool is_very_slow = server.core_share() <= 0.25;
     if (is_very_slow && load != loads_.end()) ++last_.slow_owners;
     if (!is_very_slow && load == loads_.end()) ++last_.idle;
     total_speed += server.speed;
-    total_work += (step_work + (kSurfaceNs + kStretchNs) * even_share()) * server.speed;
+    total_work += (step_work + (settings_.surface_ns + kStretchNs) * even_share()) * server.speed;
     if (own_work == work.end()) continue;
     const double early_s =
         own_work->second.early * slowness * early_noise + load_s(server, own_work->second.loaded, slowness);

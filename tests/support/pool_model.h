@@ -42,6 +42,13 @@ struct ModelSettings {
   double misstatements = 0;  // The chance that a server states a fifth of its speed when an epoch opens.
   double bad_probes = 0;     // The chance that its CPU probe is then far too low. All stated speeds are noisy too.
   uint64_t disk_bytes = 0;
+  // Each stretch that a server owns has a surface, across which cells are fetched and served. This is for one of an
+  // even share, and for each of its particles. It is about 110 on virtual machines whose bytes take their one core's
+  // time.
+  double surface_ns = 25;
+  double copy_ns =
+      100;              // For each particle of a slice that goes to a new backup, at either end. There it is about 300.
+  double step_ns = 10;  // For each particle of an even share: the top of the tree, and small messages. There about 60.
 };
 
 // What others on the same host add to the logarithm of a machine's slowness.
