@@ -344,6 +344,24 @@ TEST(Balancer, OneStepShowsThatAServerHasBeenThrottled) {
   EXPECT_LT(pool.owned(id_of(pool, 7)), 0.65 * owned);
 }
 
+TEST(Balancer, ThrottledServersDoTheirFullShareInANoisyPool) {
+  PoolModel pool({.servers = 40, .jitter = 0.2, .landscape = Landscape::flat, .working_day_speeds = true});
+  run(pool, 60);
+  std::map<double, double> owned, servers;
+  for (const ModelServer& server : pool.servers()) {
+    owned[server.speed] += pool.owned(server.traits.id);
+    ++servers[server.speed];
+  }
+  EXPECT_GT(owned[0.5] / servers[0.5], 0.42 * owned[1] / servers[1]);
+}
+
+TEST(Balancer, LoansSetOffFewCopies) {
+  PoolModel pool({.servers = 40, .wander = 0.1, .jitter = 0.1, .crowding = 0.15});
+  run(pool, 50);
+  const ModelStep mean = run(pool, 60);
+  EXPECT_LT(mean.copied, 0.3 * mean.promoted);
+}
+
 // After six steps the first large move is under way, and after 60 the loans follow the speeds.
 TEST(Balancer, ANewEpochMovesNoCutsAndMakesOnlyUrgentLoans) {
   for (const int steps : {6, 60}) {

@@ -65,6 +65,7 @@ inline constexpr double kDisturbedShare = 0.2;  // A step that spends more of it
 
 // One step is also enough if both the speed and the share of a core have fallen below this share of what they were.
 inline constexpr double kThrottledSpeed = 0.7;
+inline constexpr double kMinCoreShare = 0.4;
 // A speed that a server states, and its CPU probe, each cover a tenth of a second. Under queries, one probe in twelve
 // showed under 60% of the true share. So a drop counts only if its logarithm is this many times the noise of a step.
 inline constexpr double kStatedDropOverNoise = 6;
@@ -73,13 +74,6 @@ inline constexpr double kStatedDropOverNoise = 6;
 inline constexpr uint64_t kStallSteps = 3;
 // If it is not measured again by then, it is tried at this share of its former speed, which is enough for one slice.
 inline constexpr double kRetrySpeed = 0.25;
-
-// A throttled server's speed is multiplied by its share of a core, to the power of this times the pool's noise. On 80
-// virtual machines, those with half a core were the slowest in two steps of three, and did best with three quarters of
-// the work that their speed suggests. The simulator prefers all of it, so they get four fifths. In a quiet pool they
-// lose nothing.
-inline constexpr double kThrottlingOverNoise = 2.5;
-inline constexpr double kMinCoreShare = 0.4;
 
 // A server whose threads are slower than this, over the typical thread, adds little and delays its peers.
 inline constexpr double kRestingSpeed = 0.25;
@@ -213,9 +207,10 @@ static_assert(kMergedSize < kGrownSize && kGrownSize < kSplitSize);
 inline constexpr double kRepeatPenalty = 0.9;    // For each other slice of the same owner that it backs up.
 inline constexpr double kStrangerPenalty = 0.6;  // If it is no partner of the owner yet, both get one more peer.
 inline constexpr double kTakeoverPenalty = 5;    // For each step's time that it would gain by taking the slice over.
-// A backup is replaced if another is this much better. Where speeds wander, loans keep changing who backs up how much.
+// A backup is replaced if another is this much better. Where speeds wander, so does each server's fair share of
+// backups.
 inline constexpr double kWorthACopy = 0.35;
-inline constexpr double kCopyForWander = 3;  // Times the wander, in addition.
+inline constexpr double kCopyForWander = 25;  // Times the wander, in addition.
 // Looking at a few servers at random does nearly as well as looking at all servers of a large pool.
 inline constexpr size_t kRandomCandidates = 32;
 

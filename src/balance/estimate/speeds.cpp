@@ -228,8 +228,7 @@ std::vector<SpeedEstimate> Speeds::estimates(const WorkerSet& worker_set) const 
       estimate.fitness = trial && (tries_all || !is_hopeless(server)) ? Fitness::on_trial : Fitness::resting;
     }
     // A step waits for the unluckiest server, so an unsteady one is rated below its mean.
-    // So is one that has only a part of a core, since whatever else wants the CPU then delays it for that much longer.
-    estimate.speed *= std::exp(-estimate.noise) * std::pow(record.core_share, kThrottlingOverNoise * pool_noise_);
+    estimate.speed *= std::exp(-estimate.noise);
     estimate.lasting_speed = estimate.speed * std::exp(-persistence_ * record.swing);
     result.push_back(estimate);
   }

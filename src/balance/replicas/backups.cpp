@@ -16,7 +16,11 @@ constexpr double kTooSlow = 1e3;
 class Matcher {
  public:
   Matcher(Draft& draft, std::mt19937_64& random)
-      : draft_(draft), random_(random), backups_of_(draft.workers.size()), ideal_s_(draft.ideal_s()) {
+      : draft_(draft),
+        random_(random),
+        backups_of_(draft.workers.size()),
+        borrowed_(draft.workers.size()),
+        ideal_s_(draft.ideal_s()) {
     double speed = 0;
     double count = 0;
     for (const Worker& worker : draft.workers) {
@@ -25,7 +29,7 @@ class Matcher {
     }
     fair_count_per_speed_ = count * (draft.copies - 1) / speed;
     for (const DraftSlice& slice : draft.slices) {
-      for (const WorkerIndex backup : slice.backups) backups_of_[slice.owner].push_back(backup);
+      for (const WorkerIndex backup : slice.backups) note(slice, backup, 1);
     }
     everyone_.resize(draft.workers.size());
     std::iota(everyone_.begin(), everyone_.end(), 0);
@@ -94,7 +98,7 @@ class Matcher {
     const double backed_up = worker.backed_up + (is_backup ? 0 : slice.count);
     const auto repeats = std::ranges::count(backups_of_[slice.owner], candidate) - (is_backup ? 1 : 0);
     const double takeover_s = slice.work / worker.lasting_speed - ideal_s_ / kSlicesPerServer;
-    double sum = backed_up / (worker.lasting_speed * fair_count_per_speed_) +
+    double sum = (backed_up + borrowed_[candidate]) / (worker.lasting_speed * fair_count_per_speed_) +
                  kRepeatPenalty * static_cast<double>(repeats) +
                  kTakeoverPenalty * std::max(takeover_s, 0.0) / ideal_s_;
     if (!draft_.are_partners(slice.owner, candidate)) sum += kStrangerPenalty;
@@ -140,19 +144,34 @@ class Matcher {
     return candidates;
   }
 
+  // A loan only swaps the roles of a slice's holders, and is soon undone. So it counts as if it had not been made, or
+  // else every loan would set off copies of other slices (journal/who-is-last.md).
+  void note(const DraftSlice& slice, WorkerIndex backup, double sign) {
+    WorkerIndex owner = slice.owner;
+    if (slice.lent && backup == slice.home) {
+      borrowed_[owner] += sign * slice.count;
+      borrowed_[backup] -= sign * slice.count;
+      std::swap(owner, backup);
+    }
+    std::vector<WorkerIndex>& backups = backups_of_[owner];
+    if (sign > 0) return backups.push_back(backup);
+    backups.erase(std::ranges::find(backups, backup));
+  }
+
   void add(DraftSlice& slice, WorkerIndex backup) {
     draft_.add_backup(slice, backup);
-    backups_of_[slice.owner].push_back(backup);
+    note(slice, backup, 1);
   }
 
   void drop(DraftSlice& slice, WorkerIndex backup) {
     draft_.drop_backup(slice, backup);
-    backups_of_[slice.owner].erase(std::ranges::find(backups_of_[slice.owner], backup));
+    note(slice, backup, -1);
   }
 
   Draft& draft_;
   std::mt19937_64& random_;
   std::vector<std::vector<WorkerIndex>> backups_of_;  // For each owner, with one entry for each slice.
+  std::vector<double> borrowed_;  // For each worker, the particles that it has borrowed, less those that it has lent.
   std::vector<WorkerIndex> everyone_;
   double ideal_s_;
   double fair_count_per_speed_ = 0;
