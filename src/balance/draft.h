@@ -114,6 +114,7 @@ struct Draft {
   // largest of many noisy times is the mean of their p-th powers, to the power of 1/p. This is p.
   double sharpness() const;
   double mean_noise() const;
+  bool is_turbulent() const { return workers.size() >= kFewestTurbulentServers && mean_noise() > kTurbulentNoise; }
 
   std::vector<Worker> workers;  // Lab by lab.
   std::vector<DraftBin> bins;

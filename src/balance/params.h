@@ -207,10 +207,10 @@ static_assert(kMergedSize < kGrownSize && kGrownSize < kSplitSize);
 inline constexpr double kRepeatPenalty = 0.9;    // For each other slice of the same owner that it backs up.
 inline constexpr double kStrangerPenalty = 0.6;  // If it is no partner of the owner yet, both get one more peer.
 inline constexpr double kTakeoverPenalty = 5;    // For each step's time that it would gain by taking the slice over.
-// A backup is replaced if another is this much better. Where speeds wander, so does each server's fair share of
-// backups.
+// A backup is replaced if another is this much better. In a turbulent pool the servers' fair shares keep changing, and
+// a copy is soon out of date (journal/who-is-last.md).
 inline constexpr double kWorthACopy = 0.35;
-inline constexpr double kCopyForWander = 25;  // Times the wander, in addition.
+inline constexpr double kWorthACopyIfTurbulent = 1.6;
 // Looking at a few servers at random does nearly as well as looking at all servers of a large pool.
 inline constexpr size_t kRandomCandidates = 32;
 

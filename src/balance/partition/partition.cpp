@@ -161,8 +161,7 @@ bool assign_bins(Draft& draft, Partition& partition, Freedom freedom) {
   }
   age_loans(draft, partition);
   if (!freedom.resize) return false;
-  partition.is_wary = partition.basis != Basis::guessed && draft.workers.size() >= kFewestTurbulentServers &&
-                      draft.mean_noise() > kTurbulentNoise;
+  partition.is_wary = partition.basis != Basis::guessed && draft.is_turbulent();
   partition.basis = Basis::measured;
   return resize_domains(draft, partition);
 }

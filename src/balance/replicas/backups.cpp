@@ -20,7 +20,8 @@ class Matcher {
         random_(random),
         backups_of_(draft.workers.size()),
         borrowed_(draft.workers.size()),
-        ideal_s_(draft.ideal_s()) {
+        ideal_s_(draft.ideal_s()),
+        is_turbulent_(draft.is_turbulent()) {
     double speed = 0;
     double count = 0;
     for (const Worker& worker : draft.workers) {
@@ -66,11 +67,12 @@ class Matcher {
       const bool settled = replace == Replace::poor_backups && slice.next_owner == kNobody && !slice.fresh;
       if (worst.worker == kNobody || !(unsafe || settled)) continue;
       const Choice best = best_of(likely_candidates(slice), slice, worst.worker);
-      const double worth = kWorthACopy + kCopyForWander * draft_.workers[slice.owner].wander;
+      const double worth = is_turbulent_ ? kWorthACopyIfTurbulent : kWorthACopy;
       if (best.penalty + worth > worst.penalty) continue;
+      const bool speeds_up_commits = draft_.workers[worst.worker].slow_disk && best.penalty < kTooSlow;
       if (unsafe && best.penalty + kTooSlow < worst.penalty && urgent_copies > 0) {
         --urgent_copies;
-      } else if (!settled || !draft_.can_copy(slice, best.worker)) {
+      } else if (!settled || !(speeds_up_commits || draft_.can_copy(slice, best.worker))) {
         continue;
       }
       drop(slice, worst.worker);
@@ -144,11 +146,11 @@ class Matcher {
     return candidates;
   }
 
-  // A loan only swaps the roles of a slice's holders, and is soon undone. So it counts as if it had not been made, or
-  // else every loan would set off copies of other slices (journal/who-is-last.md).
+  // A loan only swaps the roles of a slice's holders, and in a turbulent pool it is soon undone. So there it counts as
+  // if it had not been made, or else every loan would set off copies of other slices.
   void note(const DraftSlice& slice, WorkerIndex backup, double sign) {
     WorkerIndex owner = slice.owner;
-    if (slice.lent && backup == slice.home) {
+    if (is_turbulent_ && slice.lent && backup == slice.home) {
       borrowed_[owner] += sign * slice.count;
       borrowed_[backup] -= sign * slice.count;
       std::swap(owner, backup);
@@ -174,6 +176,7 @@ class Matcher {
   std::vector<double> borrowed_;  // For each worker, the particles that it has borrowed, less those that it has lent.
   std::vector<WorkerIndex> everyone_;
   double ideal_s_;
+  bool is_turbulent_;
   double fair_count_per_speed_ = 0;
 };
 
