@@ -246,6 +246,12 @@ std::string growth(Trial& pool) {
   return pool.transient();
 }
 
+std::string guests(Trial& pool) {
+  pool.settle();
+  for (size_t i = pool.servers().size(); i > 0; --i) pool.add_server(i % 4).traits.is_guest = true;
+  return pool.transient();
+}
+
 std::string fan_out(Trial& pool) {
   const Steps steps = pool.run(kSettlingSteps);
   std::map<ServerId, std::set<ServerId>> partners;
@@ -280,6 +286,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   real.jitter = 0.08;
   real.wander = 0.05;
   real.landscape = Landscape::galaxies;
+  ModelSettings even = real;
+  even.speed_spread = 1;
   ModelSettings unequal = quiet;
   unequal.speed_spread = 1.6;
   ModelSettings shared = unequal;
@@ -343,6 +351,7 @@ std::vector<Case> cases(const ModelSettings& quiet) {
           {"move-cut", real, [](Trial& pool) { return interrupted(pool, false); }},
           {"move-unled", real, [](Trial& pool) { return interrupted(pool, true); }},
           {"growth", real, growth},
+          {"guests", even, guests},
           {"fan-out", real, fan_out}};
 }
 
