@@ -181,6 +181,14 @@ std::string working_day(Trial& pool, double seconds) {
   return summary(pool.all());
 }
 
+// As on 600 machines, where a throttled server had a bucket that took as long as a whole step of a fast one.
+std::string nucleus(Trial& pool) {
+  pool.settle();
+  const auto has_half_a_core = [](const ModelServer& server) { return std::abs(server.core_share() - 0.5) < 0.01; };
+  pool.add_nucleus(std::ranges::find_if(pool.servers(), has_half_a_core)->traits.id, 1.5);
+  return pool.transient();
+}
+
 std::string drop(Trial& pool) {
   pool.settle();
   pool.servers()[pool.servers().size() / 2].speed *= 0.1;
@@ -343,6 +351,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
           {"throttle", real, throttle},
           {"drop", real, drop},
           {"hot", hot, start},
+          {"nucleus", mixed, nucleus},
+          {"dear-nucleus", dear, nucleus},
           {"collapse", real, collapse},
           {"outages", real, [](Trial& pool) { return outages(pool, false); }},
           {"lab-outages", real, [](Trial& pool) { return outages(pool, true); }},

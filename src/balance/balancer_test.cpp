@@ -612,6 +612,16 @@ TEST(Balancer, FollowsAMovingHotRegion) {
   EXPECT_LT(pool.plan().slices.size(), 32U * 16);
 }
 
+TEST(Balancer, LendsACentreThatMovesTooFastToBeDealtOut) {
+  PoolModel pool({.servers = 20, .landscape = Landscape::flat});
+  pool.servers()[7].speed = 0.4;
+  run(pool, 40);
+  pool.add_nucleus(id_of(pool, 7), 0.8);
+  EXPECT_GT(run(pool, 2).time_s, 2.4);
+  run(pool, 2);
+  EXPECT_LT(run(pool, 8).time_s, 1.9);
+}
+
 TEST(Balancer, TheFixedSplitStandsStill) {
   PoolModel pool({.servers = 8, .labs = 3, .speed_spread = 3, .hot_factor = 30, .mode = BalanceMode::fixed});
   run(pool, 20);

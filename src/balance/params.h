@@ -99,6 +99,10 @@ inline constexpr double kStillHotDensity = 3.5;
 inline constexpr double kMinHotWork = 0.5;    // Of one server's share.
 inline constexpr double kBridgedGap = 0.125;  // A gap in a hot region, over the region's particles.
 inline constexpr int kHotSmoothedSteps = 6;
+// A region with under this share of a server's particles must have been followed for so many steps to be dealt out.
+inline constexpr double kNarrowRegion = 0.02;
+inline constexpr int kStepsToFollowANarrowRegion = 4;
+static_assert(kStepsToFollowANarrowRegion <= kHotSmoothedSteps);
 static_assert(kStillHotDensity < kHotDensity);
 
 // The share of all particles that the servers gain and lose in a step, above which plans wait for previews. On 64

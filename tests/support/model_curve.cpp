@@ -59,7 +59,13 @@ void ModelCurve::scale_cost(double from, double to, double factor) {
   for (auto b = static_cast<size_t>(from * size); b < static_cast<size_t>(to * size); ++b) buckets_[b].cost *= factor;
 }
 
-void ModelCurve::move_hot_region() { hot_start_ = std::fmod(hot_start_ + settings_.share / kStepsPerWidth, count_); }
+void ModelCurve::move_hot_region() {
+  hot_start_ = std::fmod(hot_start_ + settings_.share / kStepsPerWidth, count_);
+  const auto first =
+      static_cast<size_t>(std::ranges::lower_bound(buckets_, nucleus_.place, {}, &Bucket::place) - buckets_.begin());
+  const size_t moves = nucleus_.moves++;
+  nucleus_.bucket = &buckets_[(first + 2 * moves + 5 * moves % 8) % buckets_.size()];
+}
 
 std::pair<size_t, size_t> ModelCurve::buckets_of(const Plan& plan, size_t slice) const {
   const auto first_of = [&](size_t i) -> size_t {
@@ -79,7 +85,7 @@ uint64_t ModelCurve::count_of(const Plan& plan, size_t slice) const {
 double ModelCurve::cost_now(const Bucket& bucket) const {
   const double into = bucket.place - hot_start_;
   const bool hot = (into < 0 ? into + count_ : into) < settings_.share;
-  return bucket.cost * (hot ? settings_.hot_factor : 1);
+  return bucket.cost * (hot ? settings_.hot_factor : 1) + (&bucket == nucleus_.bucket ? nucleus_.cost : 0);
 }
 
 SliceLoad ModelCurve::load_of(const Plan& plan, size_t slice) const {

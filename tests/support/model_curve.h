@@ -36,6 +36,8 @@ class ModelCurve {
 
   // Multiplies the cost of the buckets in this part of the curve, given as shares of the buckets.
   void scale_cost(double from, double to, double factor);
+  // One bucket costs this much more. It begins after this many particles, and jumps by a few buckets in each step.
+  void set_nucleus(double place, double cost) { nucleus_ = {place, cost}; }
   void move_hot_region();
   // Moves the buckets to their slices. Returns the arrivals and departures of each slice.
   std::map<SliceId, double> migrate(const Plan& plan);
@@ -54,6 +56,12 @@ class ModelCurve {
   std::vector<Bucket> buckets_;
   double count_ = 0;
   double hot_start_ = 0;
+  struct {
+    double place = 0;
+    double cost = 0;
+    size_t moves = 0;
+    const Bucket* bucket = nullptr;
+  } nucleus_;
 };
 
 }  // namespace driftwell::balance

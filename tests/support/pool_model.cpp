@@ -11,7 +11,8 @@ namespace {
 
 // Nanoseconds of a fast core. On purpose, these are not the figures that the balancer assumes.
 constexpr double kOwnerNs = 80;
-constexpr double kEarlyNs = 60;  // The part of that and of gravity that drifts the particles and builds the tree.
+constexpr double kUsualNs = 260;  // All of a particle's step.
+constexpr double kEarlyNs = 60;   // The part of that and of gravity that drifts the particles and builds the tree.
 constexpr double kBackupNs = 30;
 constexpr double kMigrantNs = 220;
 constexpr double kChildNs = 0.5;  // For each child of a relay, and each particle of an even share.
@@ -85,6 +86,12 @@ void PoolModel::mix_speeds() {
 ModelServer& PoolModel::add_server(size_t lab) {
   const std::string name = fmt::format("server{}", servers_.size());
   return servers_.emplace_back(ModelServer{{server_id(name), fmt::format("lab{:02}", lab), name}});
+}
+
+void PoolModel::add_nucleus(ServerId server, double shares) {
+  double place = 0;
+  for (size_t i = 0; plan_.slices.at(i).owner != server; ++i) place += count_of(i);
+  curve_.set_nucleus(place + owned(server) / 3, shares * even_share() * kUsualNs);
 }
 
 WorkerSet PoolModel::worker_set() const {

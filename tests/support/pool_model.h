@@ -103,6 +103,8 @@ class PoolModel {
   void resume();
   ModelServer& add_server(size_t lab);
   void scale_cost(double from, double to, double factor) { curve_.scale_cost(from, to, factor); }
+  // Puts a galaxy's centre in one of the server's slices. It costs this many even shares of the work.
+  void add_nucleus(ServerId server, double shares);
 
   std::deque<ModelServer>& servers() { return servers_; }
   Balancer& balancer() { return *balancer_; }
