@@ -16,7 +16,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from faults.catalogue import GROUPS, ROWS
+from faults.catalogue import GROUPS, HELPERS, ROWS
 from faults.machines import shell
 from faults.record import unix_time
 from faults.stage import Stage
@@ -26,7 +26,8 @@ from support.program import driftwell
 # The pool gets a loopback, mounts and processes of its own. However the campaign ends, they end with it.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 DAY_S = 86400
-SETS = {"all": [fault for group in GROUPS.values() for fault in group], **GROUPS, "rows": ROWS}
+SETS = {"all": [fault for group in GROUPS.values() for fault in group], **GROUPS, "rows": ROWS,
+        "helpers": HELPERS}
 FAULTS = {fault.__name__: fault for faults in SETS.values() for fault in faults}
 
 
@@ -92,6 +93,7 @@ def main():
     parser.add_argument("--labs", type=int, default=3)
     parser.add_argument("--balance", default="scrambled", help="the balancer's mode")
     parser.add_argument("--copies", type=int, default=2)
+    parser.add_argument("--audit-share", help="by default, the run's own")
     parser.add_argument("--substeps", type=int, default=1)
     parser.add_argument("--hole-substeps", type=int, default=1, help="with more than 1, the model is a galaxy with a hole")
     parser.add_argument("--from-file", action="store_true", help="so that step 0 cannot be made again from the model")
@@ -109,6 +111,7 @@ def main():
 
     faults = [fault for name in options.faults for fault in SETS.get(name) or [FAULTS[name]]]
     flags = ["--balance", options.balance, "--copies", options.copies]
+    flags += ["--audit-share", options.audit_share] if options.audit_share else []
     with staged_run(out, ic, options.seed, *flags, physics=physics, servers=options.servers,
                     labs=options.labs) as stage:
         if options.from_file:

@@ -3,13 +3,16 @@
 //   DRIFTWELL_FLIP_FORCE_BITS=1          flips a bit in one force of every 16, as broken hardware might.
 //   DRIFTWELL_FLIP_FORCE_BITS=one-force  flips a bit in only one force of each pass.
 //   DRIFTWELL_FLIP_FORCE_BITS=hedged_walks flips a bit in every force, but only in the slices of other servers.
+//   DRIFTWELL_FREEZE_AS_A_HELPER=1       stops the process in the middle of its first hedged walk, until SIGCONT.
 //   DRIFTWELL_SKEW_FORCES=FACTOR         multiplies every force by FACTOR, as a hostile member might.
 //   DRIFTWELL_EXPENSIVE_REGION="FACTOR [SHARE [PASSES]]"
 //       makes force work FACTOR times more expensive in a stretch of the curve, and changes no result. The stretch
 //       holds SHARE of the particles, by default as many as one server has. It moves by its own width every 20 passes,
 //       and starts as if PASSES had been made.
+#include <atomic>
 #include <bit>
 #include <cmath>
+#include <csignal>
 #include <cstdlib>
 #include <set>
 #include <sstream>
@@ -41,14 +44,16 @@ class PassFaults final : public PassHooks {
 
   void on_begin(const Decomposition& decomposition) override {
     std::set servers(decomposition.owners.begin(), decomposition.owners.end());
-    const bool is_hedged_walk = servers.erase(kHedgedWalk) > 0;
-    if (flips_hedged_walks_) flip_every_ = is_hedged_walk ? 1 : 0;
+    is_hedged_walk_ = servers.erase(kHedgedWalk) > 0;
+    if (flips_hedged_walks_) flip_every_ = is_hedged_walk_ ? 1 : 0;
     share_ = given_share_ > 0 ? given_share_ : 1 / static_cast<double>(servers.size());
     const double turns = kRegionStart + share_ * static_cast<double>(passes_++) / kPassesToMoveByWidth;
     start_ = turns - std::floor(turns);
   }
 
   void on_top_tree(const TopTree& top) override {
+    static std::atomic<bool> will_freeze = from_environment("DRIFTWELL_FREEZE_AS_A_HELPER") == "1";
+    if (is_hedged_walk_ && will_freeze.exchange(false)) DW_CHECK(std::raise(SIGSTOP) == 0);
     factors_.clear();
     const auto total = static_cast<double>(top.count());
     uint64_t rank = 0;
@@ -85,6 +90,7 @@ class PassFaults final : public PassHooks {
  private:
   size_t flip_every_ = 0;
   bool flips_hedged_walks_ = false;
+  bool is_hedged_walk_ = false;
   float skew_ = 1;
   double factor_ = 1;
   double given_share_ = 0;
