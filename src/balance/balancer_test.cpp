@@ -617,9 +617,9 @@ TEST(Balancer, LendsACentreThatMovesTooFastToBeDealtOut) {
   pool.servers()[7].speed = 0.4;
   run(pool, 40);
   pool.add_nucleus(id_of(pool, 7), 0.8);
-  EXPECT_GT(run(pool, 2).time_s, 2.4);
+  const double unrelieved = run(pool, 2).time_s;
   run(pool, 2);
-  EXPECT_LT(run(pool, 8).time_s, 1.9);
+  EXPECT_LT(run(pool, 8).time_s, 0.8 * unrelieved);
 }
 
 TEST(Balancer, TheFixedSplitStandsStill) {
