@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kTimeToReport = 4s;
 constexpr auto kTimeForSlices = 40s;  // For all that one server holds.
+// Direct sums take 1.7 ns a pair on a whole core. A slow or busy server has only a tenth of one for them.
+constexpr double kSecondsForAPair = 17e-9;
 
 std::map<ServerId, pb::StepReport> collect_reports(PoolServers& servers, const pb::StepReportRequest& request) {
   std::map<ServerId, std::vector<Bytes>> bodies;
@@ -191,15 +193,22 @@ std::map<SliceId, RemoteStep::Answers> RemoteStep::ask_holders(const std::map<Sl
   std::map<SliceId, Answers> answers;
   std::map<ServerId, std::vector<Bytes>> bodies;
   std::map<ServerId, std::vector<SliceId>> asked;
+  std::map<ServerId, uint64_t> particles;
+  uint64_t most_particles = 0;
   for (const auto& [id, question] : questions) {
     answers[id] = {};
     for (const ServerId holder : slices_.at(id).holders) {
       if (liars_.contains(holder)) continue;
       bodies[holder].push_back(question.SerializeAsString());
       asked[holder].push_back(id);
+      most_particles = std::max(most_particles, particles[holder] += slices_.at(id).after.count);
     }
   }
-  for (auto& [holder, given] : servers_.ask(kSliceQuestionPath, bodies, kTimeForSlices)) {
+  // The probes are the same for all slices. There are two for each server, so the sums grow with the pool.
+  const bool has_probes = !questions.empty() && !questions.begin()->second.has_draw();
+  const uint64_t pairs = has_probes ? most_particles * unpack(questions.begin()->second.probes()).size() : 0;
+  const std::chrono::seconds time_for_sums(static_cast<int64_t>(kSecondsForAPair * static_cast<double>(pairs)));
+  for (auto& [holder, given] : servers_.ask(kSliceQuestionPath, bodies, kTimeForSlices + time_for_sums)) {
     for (auto& [index, answer] : given) answers[asked[holder][index]][holder] = std::move(answer);
   }
   return answers;
