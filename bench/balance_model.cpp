@@ -305,6 +305,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   noisy.disk_bytes = 7'500'000'000;
   ModelSettings crowded = noisy;
   crowded.working_day_speeds = false;
+  ModelSettings heavy = crowded;
+  heavy.particles_each = 4.4e6;
   ModelSettings drifting = real;
   drifting.drift = noisy.drift;
   const auto day = [](Trial& pool) { return working_day(pool, 600); };
@@ -313,6 +315,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
           {"noisy-hour", noisy, [](Trial& pool) { return working_day(pool, 3600); }},
           {"drifting-day", drifting, day},
           {"crowded", crowded, start},
+          {"heavy", heavy, start},
+          {"heavy-outages", heavy, [](Trial& pool) { return outages(pool, false); }},
           {"mixed", mixed, start},
           {"third", real, third_slows},
           {"start", real, start},

@@ -520,6 +520,15 @@ TEST(Balancer, RespectsLimitsOnMemoryAndDisk) {
   EXPECT_LE(pool.held(id_of(pool, 4)), 1'500'000);
 }
 
+TEST(Balancer, ALargePoolStillBalancesOnTightDisks) {
+  const auto settled_step = [](uint64_t disk_bytes) {
+    PoolModel pool({.servers = 40, .labs = 4, .particles_each = 4.4e6, .speed_spread = 2, .disk_bytes = disk_bytes});
+    run(pool, 40);
+    return run(pool, 20).time_s;
+  };
+  EXPECT_LT(settled_step(7'500'000'000), 1.03 * settled_step(0));
+}
+
 TEST(Balancer, AVerySlowServerKeepsParticlesIfTheOthersLackTheMemory) {
   constexpr uint64_t kRoom = 560'000;
   PoolModel pool({.servers = 40, .labs = 4, .particles_each = 5e5});

@@ -22,6 +22,16 @@ double particles_in(double limit_bytes, double bytes_each) {
   return limit_bytes > 0 ? std::max(limit_bytes / bytes_each, 1e-3) : HUGE_VAL;
 }
 
+// Limits that a large pool only just meets would give every server the same count, whatever its speed. Its stores keep
+// shorter logs and fewer steps instead, as if their disks were so many times larger.
+double stretch_of_disks(const WorkerSet& worker_set, double particles_held) {
+  if (worker_set.servers.size() < kFewestServersForACeiling) return 1;
+  double room = 0;
+  for (const ServerTraits& server : worker_set.servers)
+    room += particles_in(static_cast<double>(server.disk_bytes), kDiskBytesHeld);
+  return std::clamp(kRoomOnDisks * particles_held / room, 1.0, kMaxStretchOfDisks);
+}
+
 }  // namespace
 
 Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& speeds, double particles) {
@@ -30,6 +40,7 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& spee
   const auto machine_numbers = numbered(worker_set, &ServerTraits::machine);
   labs = static_cast<uint32_t>(lab_numbers.size());
   copies = std::min(std::max(worker_set.copies, 2U), static_cast<uint32_t>(machine_numbers.size()));
+  const double stretch = stretch_of_disks(worker_set, particles * copies);
   for (size_t i = 0; i < worker_set.servers.size(); ++i) {
     const ServerTraits& server = worker_set.servers[i];
     Worker worker{speeds[i], server.id, lab_numbers.at(server.lab), machine_numbers.at(server.machine)};
@@ -39,7 +50,7 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& spee
     worker.slow_disk = server.store_limit_bytes > 0;
     const double in_memory = particles_in(static_cast<double>(server.memory_bytes), kMemoryBytesOwned);
     if (!worker.draining && worker.fitness == Fitness::fit) room_of_the_fit += in_memory;
-    const auto disk_bytes = static_cast<double>(server.disk_bytes);
+    const double disk_bytes = stretch * static_cast<double>(server.disk_bytes);
     worker.max_held =
         std::min(particles_in(disk_bytes, kDiskBytesHeld), particles_in(server.store_limit_bytes, kStoredBytes));
     worker.max_owned = std::min({in_memory, particles_in(disk_bytes, kDiskBytesOwned * copies), worker.max_held});

@@ -36,6 +36,8 @@ inline constexpr double kMemoryBytesArrived = 300;  // In addition.
 inline constexpr double kDiskBytesOwned = 800;      // Bases, logs and kept steps, for each copy.
 // As owner and backup together, with the steps that readers stay on. So the fastest servers back up little.
 inline constexpr double kDiskBytesHeld = 1100;
+// A large pool's disks count as up to the second factor larger, until they hold the first times its particles.
+inline constexpr double kRoomOnDisks = 1.5, kMaxStretchOfDisks = 2;
 inline constexpr double kStoredBytes = 4;  // In each step, with the usual migration and the share of bases.
 inline constexpr double kFullness = 0.92;  // Servers are filled to this share of a limit, as counts drift.
 inline constexpr double kMinRoom = 1.1;    // The limits of all servers together, over what they must hold.
