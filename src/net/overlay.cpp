@@ -97,7 +97,7 @@ Passage Overlay::send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body,
     return {to};
   }
   const auto detour = detours_.find(to);
-  const bool has_room = links_.contains(to) || links_.size() < kMaxLinks;
+  const bool has_room = links_.contains(to) || links_.size() < link_limit();
   if (how.dial && has_room && detour == detours_.end()) how.first_hop = dial(to, how.awaits_answer);
   const ServerId hop = how.first_hop != 0 ? how.first_hop : next_hop(to);
   frame.set_detour(detour != detours_.end() && detour->second.hop == hop);
@@ -219,7 +219,7 @@ void Overlay::deliver(ServerId hop, Lane lane, const pb::Frame& frame, SharedByt
   } else if (frame.has_probe_reply()) {
     take_probe_reply(from, frame.probe_reply());
   } else if (frame.has_connect_back()) {
-    if (links_.size() < kMaxLinks) keep_warm(from);
+    if (links_.size() < link_limit()) keep_warm(from);
   } else if (const auto handler = handlers_.find(frame.kind_case()); handler != handlers_.end()) {
     const Path path = frame.origin() == 0 ? Path{from} : Path{from, frame.first_forwarder(), hop};
     try {
@@ -399,6 +399,8 @@ void Overlay::take_probe_reply(ServerId from, const pb::Probe& probe) {
 
 // ---- Warm links ----
 
+size_t Overlay::link_limit() const { return std::max(kMaxLinks, group_and_gateways_.size() + kMinSpareLinks); }
+
 void Overlay::choose_wanted_links() {
   links_due_ = {};
   group_and_gateways_.clear();
@@ -428,7 +430,7 @@ void Overlay::choose_bulk_peers() {
   size_t links = links_.size();
   for (const auto& [bytes, server] : ranked) {
     bulk_peers_.push_back(server);
-    if (links_.contains(server) || links++ >= kMaxLinks) continue;
+    if (links_.contains(server) || links++ >= link_limit()) continue;
     // Even a call that is declined costs the callee a link. So the peer is asked to call, if it has room.
     pb::Frame frame;
     frame.set_connect_back(true);

@@ -136,7 +136,7 @@ class Overlay {
   bool is_held_back() const { return network_.is_held_back(); }
 
  private:
-  // Exists while the transport is likely to hold a connection, or to be dialling. These count toward kMaxLinks.
+  // Exists while the transport is likely to hold a connection, or to be dialling. These count toward the limit.
   struct Link {
     Instant used{};
     Instant heard{};
@@ -164,6 +164,7 @@ class Overlay {
   bool senders_are_allowed(ServerId hop, const pb::Frame& frame) const;
   void take_probe_reply(ServerId from, const pb::Probe& probe);
 
+  size_t link_limit() const;
   ServerId dial(ServerId to, bool awaits_answer);
   bool is_active(ServerId server) const;
   bool is_broken(ServerId server) const;

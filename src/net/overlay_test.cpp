@@ -146,6 +146,20 @@ TEST(Overlay, BulkGetsItsOwnLinksButNoServerDrawsACrowd) {
   EXPECT_LE(pool.contacts.at(popular).size(), kMaxLinks);
 }
 
+TEST(Overlay, BulkGetsLinksEvenIfTheGroupsNeedNearlyAll) {
+  TestPool pool(labs(40, 50));
+  const SharedBytes bulk = share(Bytes(1 << 20, 'x'));
+  std::vector<ServerId> backups;
+  for (ServerId lab = 1; lab <= 16; ++lab) backups.push_back(50 * lab + 7);
+  pool.run(8s);
+  for (int round = 0; round < 4; ++round) {
+    for (const ServerId backup : backups) send_datagram(pool, 1, backup, bulk);
+    pool.run(1s);
+  }
+  for (const ServerId backup : backups) EXPECT_EQ(legs(pool, 1, backup), 1U);
+  EXPECT_LE(most_contacts(pool), 128U);
+}
+
 TEST(Overlay, ALinkThatFailsInEitherDirectionIsGoneAroundUntilItWorksAgain) {
   for (const auto& dead : {std::pair<ServerId, ServerId>(1, 2), {2, 1}}) {
     TestPool pool({2, 2});

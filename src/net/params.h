@@ -41,6 +41,8 @@ constexpr size_t kMaxSingleGroup = 32;
 // A server with this many links opens only those that the groups and its neighbours need. Virtual machines began to
 // fail new connections at about 260 peers.
 constexpr size_t kMaxLinks = 96;
+// The groups of 2,000 servers need 88 links, so a very large pool gets at least this many beyond theirs.
+constexpr size_t kMinSpareLinks = 28;
 // Eight backups, and the neighbours in space that take nine tenths of the remote cells and migrants.
 constexpr size_t kMaxBulkPeers = 24;
 constexpr Duration kChooseBulkPeersEvery = 2s;
