@@ -8,7 +8,10 @@
 #include <set>
 
 #include "dynamics/galaxy_ids.h"
+#include "gravity/direct.h"
+#include "gravity/force_pass.h"
 #include "world/digest.h"
+#include "world/packing.h"
 
 namespace driftwell {
 namespace {
@@ -40,6 +43,47 @@ TEST(Model, GivesEachIdOnceAtAnySize) {
       for (uint64_t i = 0; i < count; ++i) ASSERT_EQ(ids[i], i + 1);
     }
   }
+}
+
+TEST(Model, NumbersMoreParticlesThanFitIn32Bits) {
+  constexpr uint64_t kCount = 4'400'000'000;
+  const auto model = Model::parse("merger:n=4.4e9");
+  EXPECT_EQ(model->count(), kCount);
+  Particles last;
+  for (const size_t from_end : {2, 1}) model->generate(model->physics().grid, model->blocks() - from_end, last);
+  for (size_t i = 0; i < last.size(); ++i) ASSERT_EQ(last.id[i], kCount - last.size() + 1 + i);
+  EXPECT_EQ(tally(unpack(pack(last))), tally(last));
+}
+
+// The innermost blocks of the larger bulge, among distant ones.
+TEST(Model, TheDensestPartOfAHugeMergerGetsAccurateForces) {
+  const auto model = Model::parse("merger:n=4.4e9");
+  const Physics physics = model->physics();
+  const auto distance_from_centre = [&](size_t block) {
+    const GridVector at = model->landmark(physics.grid, block);
+    const auto along = [&](int axis) { return physics.grid.position(axis, at[axis]); };
+    return std::hypot(along(0) + 13, along(1) + 3, along(2));
+  };
+  std::vector<std::pair<double, size_t>> blocks;
+  for (size_t block = 0; block < model->blocks(); ++block) blocks.emplace_back(distance_from_centre(block), block);
+  std::sort(blocks.begin(), blocks.end());
+  Particles particles;
+  for (const size_t rank : {0, 1, 2, 3, 4, 5, 6, 7, 1000, 100'000, 299'000})
+    model->generate(physics.grid, blocks[rank].second, particles);
+
+  constexpr size_t kStride = 397;
+  std::vector<Probe> probes;
+  for (size_t i = 0; i < particles.size(); i += kStride) probes.push_back(probe_of(physics, particles.get(i)));
+  const std::vector<Field> truth = direct_field(physics, particles, probes);
+  const std::vector<Force> forces = compute_forces(physics, particles);
+  const double unit = force_units(physics).acceleration;
+  size_t inaccurate = 0;
+  for (size_t i = 0; i < probes.size(); ++i) {
+    const auto& exact = truth[i].acceleration;
+    const auto error = [&](int axis) { return forces[i * kStride].acceleration[axis] * unit - exact[axis]; };
+    inaccurate += !(std::hypot(error(0), error(1), error(2)) < 0.01 * std::hypot(exact[0], exact[1], exact[2]));
+  }
+  EXPECT_LE(inaccurate, probes.size() / 100);
 }
 
 TEST(Model, DependsOnTheSeedAndKeepsGInItsName) {

@@ -39,5 +39,12 @@ TEST(CanDoWithout, NeedsASecondLabAMachineForEachCopyAndTheMemory) {
   EXPECT_FALSE(can_do_without(servers, {1, 3}, run, 100));
 }
 
+TEST(LackOfMemory, CountsBeyond32Bits) {
+  Participants servers;
+  for (ServerId id = 1; id <= 1000; ++id) servers[id] = server_on(std::to_string(id).c_str(), 1, 2'800'000'000, 0);
+  EXPECT_EQ(lack_of_memory(4'400'000'000, servers, {}), "");
+  EXPECT_TRUE(lack_of_memory(13'000'000'000, servers, {}).starts_with("13000000000 particles need"));
+}
+
 }  // namespace
 }  // namespace driftwell

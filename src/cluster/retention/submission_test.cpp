@@ -6,6 +6,7 @@
 #include "cluster/catalog/run_list.h"
 #include "cluster/catalog/run_queue.h"
 #include "cluster/catalog/standing.h"
+#include "cluster/retention/admission.h"
 #include "cluster/retention/disk_planner.h"
 #include "store/wire.h"
 
@@ -169,6 +170,14 @@ TEST_F(RunListTest, ABranchIsInDoubtOnlyIfItLeavesItsParentAtADoubtfulStep) {
   submit(3, 1, 20);
   EXPECT_FALSE(find_run(config, 2)->has_doubt());
   EXPECT_EQ(find_run(config, 3)->doubt().first_step(), 16);
+}
+
+TEST_F(RunListTest, AThousandSmallDisksAdmitMoreParticlesThanFitIn32Bits) {
+  disks.usable_bytes = 1000 * 7'500'000'000;
+  pb::Run run;
+  run.set_model("merger");
+  EXPECT_EQ(admit_run(*config.mutable_retention(), inputs(), run, 4'400'000'000), "");
+  EXPECT_THAT(admit_run(*config.mutable_retention(), inputs(), run, 17'200'000'000), HasSubstr("disk space"));
 }
 
 }  // namespace
