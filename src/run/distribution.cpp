@@ -45,27 +45,38 @@ std::map<ServerId, std::set<ServerId>> successors(const Plan& before, const Plan
 
 }  // namespace
 
-Distribution::Distribution(SharedLayout layout, std::vector<pb::DomainState> states)
+Distribution::Distribution(SharedLayout layout, const std::vector<pb::DomainState>& states)
     : layout_(std::move(layout)), present_plan_(layout_->plan) {
-  for (pb::DomainState& state : states) states_.try_emplace(state.server(), std::move(state));
+  std::map<ServerId, const pb::DomainState*> by_server;
+  for (const pb::DomainState& state : states) by_server.try_emplace(state.server(), &state);
   const auto is_state_of = [](ServerId worker, const auto& entry) { return worker == entry.first; };
-  if (!std::equal(layout_->workers.begin(), layout_->workers.end(), states_.begin(), states_.end(), is_state_of)) {
+  if (!std::equal(layout_->workers.begin(), layout_->workers.end(), by_server.begin(), by_server.end(), is_state_of)) {
     throw DataError("a round did not hear from exactly the workers of its step");
   }
   std::unordered_map<ServerId, int> slices_seen;
   for (const ServerId owner : layout_->decomposition->owners) {
     const int index = slices_seen[owner]++;
-    if (index >= states_.at(owner).counts_size()) throw DataError("a worker did not count all of its slices");
-    counts_.push_back(states_.at(owner).counts(index));
+    if (index >= by_server.at(owner)->counts_size()) throw DataError("a worker did not count all of its slices");
+    counts_.push_back(by_server.at(owner)->counts(index));
   }
   const auto check = [&](uint32_t range) {
     if (range >= counts_.size()) throw DataError("a worker names a range that the plan lacks");
     return range;
   };
-  for (const auto& [server, state] : states_) {
-    for (const auto& transfer : state.unexpected()) counts_[check(transfer.range())] += transfer.count();
-    for (const uint32_t range : state.reach()) check(range);
+  domains_.reserve(by_server.size());
+  for (const auto& [server, state] : by_server) {
+    for (const auto& transfer : state->unexpected()) {
+      counts_[check(transfer.range())] += transfer.count();
+      unexpected_.emplace_back(server, transfer.range());
+    }
+    for (const uint32_t range : state->reach()) check(range);
+    domains_.push_back({{state->reach().begin(), state->reach().end()}, state->black_holes()});
+    has_all_trees_ &= state->has_tree();
   }
+}
+
+const Distribution::Domain& Distribution::domain_of(ServerId worker) const {
+  return domains_.at(std::ranges::lower_bound(layout_->workers, worker) - layout_->workers.begin());
 }
 
 Distribution Distribution::reopened(std::shared_ptr<const Plan> plan) const {
@@ -76,24 +87,17 @@ Distribution Distribution::reopened(std::shared_ptr<const Plan> plan) const {
 
 uint64_t Distribution::count() const { return std::reduce(counts_.begin(), counts_.end()); }
 
-bool Distribution::is_complete() const {
-  return std::all_of(states_.begin(), states_.end(),
-                     [](const auto& entry) { return entry.second.has_tree() && entry.second.unexpected().empty(); });
-}
-
 std::vector<Bytes> Distribution::black_holes() const {
   std::vector<Bytes> parts;
-  for (const auto& [server, state] : states_) parts.push_back(state.black_holes());
+  for (const Domain& domain : domains_) parts.push_back(domain.black_holes);
   return parts;
 }
 
 Forecast Distribution::for_repeat(ServerId self) const {
   Forecast forecast;
   for (const uint64_t count : counts_) forecast.ranges.push_back(RangeForecast::exactly(count));
-  for (const auto& [server, state] : states_) {
-    for (const auto& transfer : state.unexpected()) {
-      if (layout_->decomposition->owners[transfer.range()] == self) forecast.senders.insert(server);
-    }
+  for (const auto& [sender, range] : unexpected_) {
+    if (layout_->decomposition->owners[range] == self) forecast.senders.insert(sender);
   }
   return forecast;
 }
@@ -112,7 +116,7 @@ Forecast Distribution::for_next_step(const Layout& next, ServerId self) const {
   for (const auto& [old_owner, senders] : successors(*layout_->plan, *present_plan_, *next.plan)) {
     const bool self_sends = senders.contains(self);
     bool self_receives = false;
-    for (const uint32_t old : states_.at(old_owner).reach()) {
+    for (const uint32_t old : domain_of(old_owner).reach) {
       for (size_t range = overlap[old].first; range <= overlap[old].last; ++range) {
         forecast.ranges[range].is_empty = false;
         self_receives |= owners[range] == self;

@@ -21,11 +21,11 @@ struct Forecast {
 class Distribution {
  public:
   // Takes one state from each of the layout's workers, in any order. Throws DataError.
-  Distribution(SharedLayout layout, std::vector<pb::DomainState> states);
+  Distribution(SharedLayout layout, const std::vector<pb::DomainState>& states);
 
   uint64_t count() const;
   // All particles are with their owners, and every owner has built its tree. Otherwise the round must be repeated.
-  bool is_complete() const;
+  bool is_complete() const { return has_all_trees_ && unexpected_.empty(); }
 
   // Each worker's DomainState::black_holes.
   std::vector<Bytes> black_holes() const;
@@ -38,9 +38,19 @@ class Distribution {
   Distribution reopened(std::shared_ptr<const Plan> plan) const;
 
  private:
+  // What is kept of a DomainState. Every server has those of all others, for several steps.
+  struct Domain {
+    std::vector<uint32_t> reach;
+    Bytes black_holes;
+  };
+
+  const Domain& domain_of(ServerId worker) const;
+
   SharedLayout layout_;
-  std::shared_ptr<const Plan> present_plan_;  // It says who has the slices now.
-  std::map<ServerId, pb::DomainState> states_;
+  std::shared_ptr<const Plan> present_plan_;               // It says who has the slices now.
+  std::vector<Domain> domains_;                            // For each worker.
+  std::vector<std::pair<ServerId, uint32_t>> unexpected_;  // The senders of such migrants, and their ranges.
+  bool has_all_trees_ = true;
   std::vector<uint64_t> counts_;  // For each range, with the migrants that are on their way to it.
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "run/shared_plans.h"
+
 namespace driftwell {
 namespace {
 
@@ -44,9 +46,7 @@ Layout::Layout(std::shared_ptr<const Plan> whole, ServerId self, const std::set<
   servers.insert(drained_owners.begin(), drained_owners.end());
   workers.assign(servers.begin(), servers.end());
   is_worker = servers.contains(self);
-  if (!starts.empty()) {
-    decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts(std::move(starts)), std::move(owners)});
-  }
+  if (!starts.empty()) decomposition = share_decomposition({Cuts(std::move(starts)), std::move(owners)});
 }
 
 const std::vector<ServerId>& Layout::senders(pb::Report::KindCase kind) const {

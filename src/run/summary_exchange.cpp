@@ -132,7 +132,7 @@ std::optional<SummaryExchange::Result> SummaryExchange::collect() {
     std::move(group.mutable_states()->begin(), group.mutable_states()->end(), std::back_inserter(states));
     summaries.push_back(std::move(*group.mutable_summaries()));
   }
-  return Result{Distribution(assignment_->layout, std::move(states)), std::move(summaries)};
+  return Result{Distribution(assignment_->layout, states), std::move(summaries)};
 }
 
 }  // namespace driftwell

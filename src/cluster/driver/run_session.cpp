@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "run/plan_wire.h"
+#include "run/shared_plans.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -83,8 +84,7 @@ void RunSession::take_plan(const pb::StepPlan& step_plan) {
   for (const pb::Contact& contact : step_plan.contacts()) contacts_[contact.server()] = contact;
 
   std::shared_ptr<const Plan> plan = before ? before->plan : std::make_shared<const Plan>();
-  if (step_plan.has_plan())
-    plan = std::make_shared<const Plan>(apply_delta(step_plan.has_start() ? Plan() : *plan, step_plan.plan()));
+  if (step_plan.has_plan()) plan = share_plan(step_plan.has_start() ? nullptr : plan, step_plan.plan());
   const std::set<ServerId> drained_owners(step_plan.drained_owners().begin(), step_plan.drained_owners().end());
   const bool same = before && !step_plan.has_plan() && drained_owners.empty() && !before->has_drained_owners;
   const SharedLayout layout = same ? before : std::make_shared<const Layout>(plan, context.self, drained_owners);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "proto/cluster.pb.h"
-#include "store/wire.h"
 #include "tests/sim/day/modelled_gravity.h"
 
 namespace driftwell::sim {
@@ -17,27 +15,6 @@ constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9, kHotLoa
 
 Options simulation_options(const DayOptions& options) {
   return {.servers = options.servers, .particles = kParticlesPerServer * options.servers, .calm = true, .day = true};
-}
-
-// The size that the packet would have in a real run.
-double modelled_size(Lane lane, const Packet& packet) {
-  const auto actual = static_cast<double>(packet.head.size() + (packet.body ? packet.body->size() : 0));
-  if (!packet.body || (lane != Lane::step && lane != Lane::store)) return actual;
-  const auto frame = parse<pb::Frame>(packet.head);
-  if (!frame.has_channel()) return actual;
-  const double weight = modelled_world().particle_weight;
-  if (!frame.channel().head().empty()) {
-    const pb::Record record = parse<pb::Message>(frame.channel().head()).record();
-    return weight * static_cast<double>(record.info().tally().count()) *
-           (record.has_parent() ? kChangeBytes : kWholeBytes);
-  }
-  const auto message = parse<pb::Message>(*packet.body);
-  const pb::StepMessage& step = message.step();
-  const pb::Hedge& hedge = step.hedge();
-  return actual + modelled_bytes(hedge.request().brief()) + modelled_bytes(hedge.cell_reply().cells()) +
-         modelled_bytes(hedge.result().costs()) + weight * kWholeBytes * static_cast<double>(step.migrants().count()) +
-         modelled_bytes(step.cells()) + modelled_bytes(step.member_summary().summaries()) +
-         modelled_bytes(step.group_summary().summaries());
 }
 
 }  // namespace
@@ -83,7 +60,9 @@ size_t Day::play() {
   if (options_.wander) wander();
   operator_.found_pool();
   timeline_.run(world_.scenario.submit_after);
+  if (options_.pause_s > 0) timeline_.after(times(options_.pause_at_s, 1s), [this] { pause_once(); });
   size_t uncaused = pass("From the submission", options_.healthy_s, mean_speed);
+  uncaused += pass("In a calm pool", options_.calm_s, mean_speed);
   if (!options_.slow_from_start) mean_speed = mix_speeds();
   uncaused += pass("With mixed speeds", options_.slowdown_s, mean_speed);
   for (Host& host : world_.hosts) send_queries(host);
@@ -95,12 +74,15 @@ size_t Day::pass(const std::string& name, int span_s, double mean_speed) {
   if (span_s == 0) return 0;
   const Instant from = timeline_.now();
   auto before = timeline_.counts();
+  const uint64_t first_step = referee_.shown();
+  traffic_.forget();
   timeline_.run(std::chrono::seconds(span_s));
   const size_t uncaused = timetable_.summarize(name, from, kBareStepS / mean_speed);
   auto after = timeline_.counts();
   const auto count = [&](const char* event) { return after[event] - before[event]; };
   fmt::print("  hedged walks                      {} asked for, {} declined, {} delivered\n", count("help asked for"),
              count("help declined"), count("slice walked for its owner"));
+  traffic_.summarize(referee_.shown() - first_step);
   return uncaused;
 }
 
@@ -181,6 +163,15 @@ void Day::send_queries(Host& host) {
     host.core->answer_queries(host.core->speed * seconds(timeline_.chance.skewed(20ms, 2s)));
     send_queries(host);
   });
+}
+
+void Day::pause_once() {
+  const ServerId leader = world_.hosts.front().view()->leader;
+  Host* host = nullptr;
+  while (!host || host->id == leader || host->core->speed < 1) host = &world_.hosts[plan_.below(world_.hosts.size())];
+  fmt::print("{:8.1f} * {} is paused for {} s\n", seconds(now()), host->name(), options_.pause_s);
+  host->pause();
+  timeline_.after(times(options_.pause_s, 1s), [host] { host->resume(); });
 }
 
 void Day::strike() {

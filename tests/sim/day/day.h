@@ -4,6 +4,7 @@
 
 #include "support/pool_model.h"
 #include "tests/sim/day/timetable.h"
+#include "tests/sim/day/traffic.h"
 #include "tests/sim/operator.h"
 
 namespace driftwell::sim {
@@ -12,12 +13,15 @@ struct DayOptions {
   uint64_t seed = 1;
   size_t servers = 270;
   int healthy_s = 30;
+  int calm_s = 0;
   int slowdown_s = 60;
   int day_s = 300;
   bool slow_from_start = false;  // The servers have their mixed speeds before the run is submitted.
   bool old_scheduler = false;    // See Core.
   bool wander = false;           // Speeds wander as those of virtual machines on shared hosts do.
   bool print_steps = false;
+  double pause_at_s = 0;  // From the submission. This one pause of a full-speed server excuses no epoch.
+  double pause_s = 0;
 };
 
 class Day {
@@ -26,6 +30,7 @@ class Day {
 
   // Prints its figures, and returns how many epochs no fault caused. Throws Violation.
   size_t play();
+  double longest_gap_s() const { return timetable_.longest_gap_s(); }
   Instant now() const { return world_.timeline.now(); }
 
  private:
@@ -43,6 +48,7 @@ class Day {
   void wander();
   void send_queries(Host& host);
   void strike();
+  void pause_once();
   size_t pass(const std::string& name, int span_s, double mean_speed);
 
   const DayOptions options_;
@@ -53,6 +59,7 @@ class Day {
   Referee referee_;
   Operator operator_;
   Timetable timetable_;
+  Traffic traffic_{timeline_, world_.fabric};
   std::map<ServerId, Duties> duties_;
   std::set<ServerId> struck_;
   std::mt19937_64 wander_random_{options_.seed};

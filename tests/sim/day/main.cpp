@@ -37,11 +37,13 @@ int main(int argc, char** argv) {
   CLI::App app("Plays the working day on a simulated pool, with a model of what each step costs.");
   DayOptions options;
   std::optional<size_t> most_false_epochs;
+  std::optional<double> longest_gap_s;
   bool log = false;
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.seed);
-  app.add_option("--servers", options.servers)->check(CLI::Range(8, 1000));
+  app.add_option("--servers", options.servers)->check(CLI::Range(8, 4000));
   app.add_option("--healthy", options.healthy_s, "Seconds from the submission until half the servers slow down");
+  app.add_option("--calm", options.calm_s, "More such seconds, whose figures are printed apart");
   app.add_option("--slowdown", options.slowdown_s, "Seconds from then until the researchers and the faults come");
   app.add_option("--day", options.day_s, "Seconds with researchers and faults");
   app.add_flag("--slow-from-start", options.slow_from_start, "The servers are slow before the run is submitted");
@@ -50,6 +52,9 @@ int main(int argc, char** argv) {
   app.add_flag("--steps", options.print_steps, "Print a line for each step");
   app.add_flag("--log", log, "Print the servers' logs");
   app.add_option("--most-false-epochs", most_false_epochs, "Fail if more epochs than this had no fault as their cause");
+  app.add_option("--pause", options.pause_s, "Pause one server for so many seconds, which excuses no epoch");
+  app.add_option("--pause-at", options.pause_at_s, "Seconds from the submission until that pause");
+  app.add_option("--longest-gap", longest_gap_s, "Fail if no step is committed for more seconds than this");
   CLI11_PARSE(app, argc, argv);
 
   const tbb::global_control threads(tbb::global_control::max_allowed_parallelism, 1);
@@ -61,6 +66,8 @@ int main(int argc, char** argv) {
   try {
     const size_t false_epochs = day.play();
     require(false_epochs <= most_false_epochs.value_or(false_epochs), "no fault caused {} epochs", false_epochs);
+    const double gap_s = day.longest_gap_s();
+    require(gap_s <= longest_gap_s.value_or(gap_s), "no step was committed for {:.1f} s", gap_s);
   } catch (const Violation& violation) {
     fmt::print("At {:.3f} s, {}\n", driftwell::seconds(day.now()), violation.what);
     status = 1;

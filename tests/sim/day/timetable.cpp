@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 namespace driftwell::sim {
 namespace {
@@ -42,6 +43,13 @@ void Timetable::computed(const Version& version, const std::string& description)
 
 void Timetable::shown(Step end) {
   while (commits_.size() < end.value) commits_.push_back(timeline_.now());
+}
+
+double Timetable::longest_gap_s() const {
+  Instant last = epochs_.empty() ? Instant{} : epochs_.begin()->second.opened;
+  Duration longest{};
+  for (const Instant commit : commits_) longest = std::max(longest, commit - std::exchange(last, commit));
+  return seconds(std::max(longest, timeline_.now() - last));
 }
 
 size_t Timetable::summarize(const std::string& name, Instant from, double ideal_step_s) const {
