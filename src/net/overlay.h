@@ -90,6 +90,7 @@ class Overlay {
   // Only `active` members forward packets and have their links kept warm. Until the first call, all members are active.
   // Links to the `neighbours` are kept warm too.
   void set_active(const std::vector<ServerId>& active, std::vector<ServerId> neighbours);
+  bool is_active(ServerId server) const;
   // A server that fails the test may not forward packets or make calls, and its channels are ignored. It may probe,
   // respond to calls and send datagrams, which is enough to join. Until the first call, every server passes.
   void require_enrolment(std::function<bool(ServerId)> is_enrolled) { is_enrolled_ = std::move(is_enrolled); }
@@ -166,7 +167,6 @@ class Overlay {
 
   size_t link_limit() const;
   ServerId dial(ServerId to, bool awaits_answer);
-  bool is_active(ServerId server) const;
   bool is_broken(ServerId server) const;
   bool is_closed(ServerId server) const;
   bool can_forward(ServerId server) const;

@@ -61,10 +61,10 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   std::set<ServerId> slow;
   channel_.set_ack_delay(steps_are_late ? net::kProbeEvery : std::max(net::kMaxAckDelay, timeout));
   for (net::Channel::Wait& wait : channel_.tick()) {
-    if (wait.silence > noticeable) wait.silence -= grace_(wait.peer);
     const int limit = !wait.established ? health::kFirstContactSilence
                       : wait.watched    ? health::kWatchedSilence
                                         : health::kUnwatchedSilence;
+    if (wait.silence > noticeable) wait.silence -= grace_(wait.peer, limit * timeout - wait.silence);
     if (wait.silence > limit * timeout) {
       add_silent(wait.peer, limit == health::kWatchedSilence);
     } else if (wait.established && std::max(wait.overdue, wait.watched ? wait.silence : Duration{}) > noticeable) {
@@ -79,7 +79,7 @@ pb::Delays Links::tick(bool was_paused, bool steps_are_late) {
   for (const ServerId peer : overlay.broken_links(health::kUnwatchedSilence * timeout)) {
     const bool same_group = &topology.group_of(peer) == &topology.group_of(context_.self);
     if (!same_group || topology.groups().size() == 1) continue;
-    if (std::ranges::count(overlay.broken_links(health::kUnwatchedSilence * timeout + grace_(peer)), peer) > 0)
+    if (std::ranges::count(overlay.broken_links(health::kUnwatchedSilence * timeout + grace_(peer, {})), peer) > 0)
       add_silent(peer, false);
   }
   // The state of this server's other links helps the leader to see what the delays have in common. One broken link by

@@ -14,8 +14,8 @@ namespace driftwell {
 class Links {
  public:
   using Handler = std::function<void(ServerId from, pb::Message, SharedBytes payload)>;
-  // How much of a peer's silence does not count.
-  using Grace = std::function<Duration(ServerId peer)>;
+  // How much of a peer's silence does not count. Without that it would be reported after `time_left`.
+  using Grace = std::function<Duration(ServerId peer, Duration time_left)>;
   Links(Context& context, Epoch epoch, Handler handler, Grace grace);
   Links(const Links&) = delete;
 

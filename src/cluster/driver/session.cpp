@@ -9,8 +9,6 @@
 #include "cluster/catalog/runs.h"
 #include "cluster/consensus/log_replicator.h"
 #include "cluster/consensus/log_text.h"
-#include "cluster/health/grace.h"
-#include "cluster/health/params.h"
 
 namespace driftwell {
 namespace {
@@ -104,6 +102,7 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
   if (message.has_append()) return take_append(from, std::move(*message.mutable_append()));
   if (message.has_committed()) return mark_committed(message.committed(), true);
   if (!accept("a plan", from, objection_to(message.step_plan().start()))) return;
+  if (message.has_record() && !message.record().has_parent()) patience_.note_whole_slice();
   // No stint begins until all of its servers know of it, so one that is not known has ended.
   const uint32_t stint = message.stint();
   if (stints_.contains(stint)) stints_.at(stint)->take(from, std::move(message), std::move(payload));
@@ -296,20 +295,8 @@ void Session::fail_in(uint32_t stint, const std::exception_ptr& failure) {
   complain(std::move(failure_report));
 }
 
-Duration Session::grace_for(ServerId peer) const {
-  const MetadataLog& metadata = parts_.metadata;
-  const Duration timeout = parts_.context.suspicion_timeout;
-  if (is_forming(*metadata.config())) return health::kGraceWithoutSlices * timeout;
-  if (!active_->worker()) return {};
-  const Layout& layout = *active_->layouts().rbegin()->second;
-  Duration grace{};
-  if (!layout.is_worker || !std::ranges::binary_search(layout.workers, peer))
-    grace = grace_without_slices(parts_.step_pace.usual().value_or(Duration{}), timeout);
-  const uint64_t commits = metadata.history().end().value;
-  if (commits >= health::kStepsOfAStart || layout.workers.empty()) return grace;
-  const uint64_t particles = parts_.context.options.particle_weight *
-                             particles_of(*metadata.config(), metadata.histories(), active_run(*metadata.config()));
-  return std::max(grace, grace_at_the_start(particles / layout.workers.size(), commits, timeout));
+Duration Session::grace_for(ServerId peer, Duration time_left) {
+  return patience_.grace_for(peer, time_left, active_->worker() ? active_->layouts().rbegin()->second : nullptr);
 }
 
 void Session::report_delays(bool was_paused) {

@@ -11,7 +11,7 @@
 #include "cluster/driver/failure_reports.h"
 #include "cluster/driver/run_session.h"
 #include "cluster/health/own_speed.h"
-#include "cluster/health/step_pace.h"
+#include "cluster/health/patience.h"
 
 namespace driftwell {
 
@@ -46,6 +46,7 @@ class Session {
   Instant last_heard() const;
   std::shared_ptr<const Plan> plan() const;
   const BlockedReason& blocked_reason() const { return blocked_reason_; }
+  Patience& patience() { return patience_; }
   void clear_blocked_reason() { blocked_reason_ = {}; }
 
   void receive(const net::Arrival& arrival);
@@ -76,7 +77,7 @@ class Session {
   void announce_active_servers(const Layout& layout);
   void watch_neighbours();
   bool has_left(ServerId server) const;
-  Duration grace_for(ServerId peer) const;
+  Duration grace_for(ServerId peer, Duration time_left);
   void report_delays(bool was_paused);
   void fail_in(uint32_t stint, const std::exception_ptr& failure);
 
@@ -84,6 +85,7 @@ class Session {
   const ServerId leader_;
   Handlers handlers_;
   const Epoch epoch_;
+  Patience patience_{parts_.context, parts_.metadata, parts_.step_pace, parts_.own_speed.detector()};
   Links links_;
   std::map<uint32_t, std::unique_ptr<RunSession>> stints_;
   RunSession* const active_;  // Stint 0. Even an epoch with no run to compute has a plan, for the sake of its tree.

@@ -42,6 +42,11 @@ constexpr int kFirstContactSilence = 6;
 constexpr double kFirstBytesPerParticle = 66;
 constexpr Duration kLongestFirstSilence = 15s;
 constexpr uint64_t kStepsOfAStart = 20;
+// See witnesses.h. An inquiry begins so many timeouts before a silence would be reported, and lasts for so many at
+// least.
+constexpr size_t kWitnesses = 8;
+constexpr double kInquiryBeginsBefore = 0.6, kShortestInquiry = 0.5;
+constexpr Duration kTestimonyLasts = 400ms;  // Two questions in a row.
 // At most. Servers with a tenth of a core stood still for up to 1.8 s, several times in a row.
 constexpr int kGraceWithoutSlices = 2;
 // A server names the links that have stalled within this time, when it answers an election or asks to join.
