@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/catalog/holds.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/health/grace.h"
 
@@ -40,7 +39,7 @@ bool Patience::ask_whether_silent(ServerId peer, const Plan& plan) {
   return inquiry.is_confirmed(context_.now(), context_.suspicion_timeout);
 }
 
-void Patience::take(ServerId from, const pb::Testimony& testimony) {
+void Patience::take(ServerId from, const pb::Testimony& testimony, bool is_at_work) {
   const ServerId subject = testimony.subject();
   if (testimony.has_silent_ms()) {
     if (!inquiries_.contains(subject)) return;
@@ -59,7 +58,7 @@ void Patience::take(ServerId from, const pb::Testimony& testimony) {
   pb::Testimony& answer = *datagram.mutable_testimony();
   answer.set_subject(subject);
   answer.set_silent_ms(static_cast<uint32_t>(silence / std::chrono::milliseconds(1)));
-  answer.set_is_busy(is_busy());
+  answer.set_is_busy(is_at_work && is_busy());
   context_.notify(from, datagram);
 }
 

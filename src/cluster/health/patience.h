@@ -19,7 +19,7 @@ class Patience {
   // How much of the peer's silence does not count. Without that it would be reported after `time_left`. `layout` is
   // the active run's newest, or null if there is no such run.
   Duration grace_for(ServerId peer, Duration time_left, const SharedLayout& layout);
-  void take(ServerId from, const pb::Testimony& testimony);
+  void take(ServerId from, const pb::Testimony& testimony, bool is_at_work);
   void note_whole_slice() { receiving_until_ = context_.now() + health::kTestimonyLasts; }
 
  private:
