@@ -222,7 +222,7 @@ void Session::take_append(ServerId from, pb::Append append) {
   disk.set_cpu_ms(parts_.context.executor.process_cpu_time() / std::chrono::milliseconds(1));
   const bool is_excused = std::ranges::count(append.excused(), parts_.context.self) > 0;
   const auto& on_config = parts_.context.options.on_appended_config;
-  if (append.has_config() && on_config) on_config(append.config());
+  if (config && on_config) on_config(*config);
   uncommitted_ = std::move(append);
   parts_.metadata.save(lifetime_.guard([this, acked, is_excused] {
     handlers_.accepted();
