@@ -99,6 +99,7 @@ NodeOptions Host::config() {
     world_.on_view(*this, *view);
     process_->service ? process_->service->update(view) : process_->queries->update(view);
   };
+  config.on_appended_config = [](const pb::ClusterConfig& appended) { DW_CHECK(appended.members_size() > 0); };
   config.sign = std::bind_front(sign_as_server, server);
   config.verify = [](const pb::Server& signer, ByteView text, ByteView signature) {
     return signature == sign_as_server(signer, text);
