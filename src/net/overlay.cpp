@@ -413,6 +413,11 @@ void Overlay::choose_wanted_links() {
   std::erase_if(group_and_gateways_, [&](ServerId server) { return server == self() || !is_active(server); });
 }
 
+void Overlay::expect_bulk(const std::vector<ServerId>& peers) {
+  for (const ServerId server : peers) recent_bytes_[server] += options_.min_bulk_bytes;
+  choose_bulk_peers();
+}
+
 void Overlay::choose_bulk_peers() {
   bulk_peers_chosen_ = clock_.now();
   std::vector<std::pair<double, ServerId>> ranked;

@@ -99,6 +99,8 @@ class Overlay {
 
   // Never blocks. A packet for this server itself arrives later, like any other.
   Passage send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr, SendOptions how = {});
+  // Opens links to these peers now, as far as there is room, since they are about to be sent much.
+  void expect_bulk(const std::vector<ServerId>& peers);
   // Whether a packet that its receiver has missed may still be on its way, so that it should not be sent again yet.
   bool may_still_arrive(const Passage& passage) const;
   // Sets the one handler for a kind of frame. If the handler throws DataError, the packet is counted as bad.

@@ -31,6 +31,16 @@ bool has_old_revision(const pb::Append& append, const SharedConfig& config, cons
          !MessageDifferencer::Equals(append.update().retention(), known.retention());
 }
 
+// A run begins by sending them every particle, which would otherwise pass through the gateways.
+std::vector<ServerId> own_backups(const Layout& layout) {
+  std::vector<ServerId> backups;
+  for (const size_t range : layout.owned) {
+    const std::vector<ServerId>& of_slice = layout.plan->slices[range].backups;
+    backups.insert(backups.end(), of_slice.begin(), of_slice.end());
+  }
+  return backups;
+}
+
 // A step is also late if the server's own queries and messages have taken its core. That is over sooner than a new
 // epoch would be. A probe tells the two apart, except among several busy threads, which use a core between them in any
 // case.
@@ -122,6 +132,7 @@ bool Session::follow_plan(const pb::StepPlan& step_plan, const Layout& layout, c
   if (before != &layout) watch_neighbours();
   if (before) return true;
   const pb::StepPlan::Start& start = step_plan.start();
+  if (Epoch{start.version().epoch()} == epoch_) parts_.context.net.overlay.expect_bulk(own_backups(layout));
   opened_ = parts_.context.now();
   blocked_reason_ = {start.waiting(), {start.waiting_for().begin(), start.waiting_for().end()}};
   return true;
