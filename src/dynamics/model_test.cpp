@@ -11,7 +11,6 @@
 #include "gravity/direct.h"
 #include "gravity/force_pass.h"
 #include "world/digest.h"
-#include "world/packing.h"
 
 namespace driftwell {
 namespace {

@@ -104,7 +104,7 @@ BUGS = {
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
     "unforeseen-migrants-ignored": [
-        ("run/distribution.cpp", " && entry.second.unexpected().empty()", ""),
+        ("run/distribution.h", " && unexpected_.empty()", ""),
         ("run/distribution.cpp", "counts_[check(transfer.range())] += transfer.count();", "check(transfer.range());"),
     ],
     "uncommitted-step-shown": [
