@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs a campaign with further clients, rare faults or small disks, and then full_check.py on its record. Needs root.
 
-    tests/faults/full_campaign.py [--extra] [--crowd] [--patient] [--disk SIZE] [--keep FOLDER] one|several ARGUMENTS...
+    tests/faults/full_campaign.py [OPTIONS] one|several ARGUMENTS...
 
 `one` is campaign.py, and `several` is operations.py. ARGUMENTS are theirs, without --out, and may also name the faults
 of catalogue/rare.py. Their own faults, limits and clients are unchanged. docs/promises.md lists the usual campaigns.
@@ -89,6 +89,7 @@ class FullStage(Stage):
         command = [sys.executable, HERE / "further_clients.py", "--out", self.out, "--pool", self.pool.dir,
                    "--seed", self.pool.step, *(["--extra"] if options.extra else []),
                    *(["--crowd"] if options.crowd else []), *(["--patient"] if options.patient else []),
+                   *(["--groups"] if options.groups else []),
                    *(["--main-run", operations.MAIN] if options.program == "several" else []),
                    *(machine.url for machine in self.machines)]
         self._further_clients = subprocess.Popen(list(map(str, command)))
@@ -97,12 +98,13 @@ class FullStage(Stage):
     @contextlib.contextmanager
     def clients(self, *flags):
         self._is_recording = True
-        self.note("options", disk=self._options.disk, labs={machine.name: machine.lab for machine in self.machines})
+        self.note("options", disk=self._options.disk, groups=self._options.groups,
+                  labs={machine.name: machine.lab for machine in self.machines})
         if self._options.disk:
             threading.Thread(target=self._watch_folders, daemon=True).start()
         with super().clients(*flags):
             try:
-                if self._options.extra or self._options.crowd or self._options.patient:
+                if self._options.extra or self._options.crowd or self._options.patient or self._options.groups:
                     self.expect_health()
                     self._start_further_clients()
                 yield
@@ -142,6 +144,7 @@ def main():
                         help="add the clients of further_clients.py, scheduled snapshots, and with `one` kept steps")
     parser.add_argument("--crowd", action="store_true", help="ask all servers the same wide question at once")
     parser.add_argument("--patient", action="store_true", help="add clients that ask for a named step until they get it")
+    parser.add_argument("--groups", action="store_true", help="add a client that waits for catalogues of groups")
     parser.add_argument("--disk", metavar="SIZE", help="every server's --disk")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="a new folder for the record, which is otherwise deleted")
     parser.add_argument("program", choices=["one", "several"])

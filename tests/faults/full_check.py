@@ -21,7 +21,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
-from faults import answers, check, disks, reference
+from faults import answers, check, disks, groups, reference
 from faults.history import History, Timeline, asked_step, read_lines
 
 FEW_STEPS = 8  # "The few steps that are under way at a pause".
@@ -118,6 +118,8 @@ def judge_line(line, sample_ids, particles, physics):
     if kind == "row":
         query = answers.parameters({"path": line["what"]})
         return "P140 each row of a series is right", answers.JUDGES[query["query"]](line, query, particles)
+    if kind == "membership":
+        return groups.MEMBERS, groups.judge_members(line, particles)
     if kind == "kept tracks":
         return "P53 tracks are right", answers.judge_tracks(line, query, particles)
     if kind in ("export", "snapshot"):
@@ -143,7 +145,7 @@ def judge_labs(folder, labs, step, particles, physics):
 
 
 JUDGED = {"sums", "query", "cutout", "everything", "posted", "nearest", "potential", "rotation", "rough", "kept tracks",
-          "export", "snapshot", "python", "field", "energy", "expansion", "row"}
+          "export", "snapshot", "python", "field", "energy", "expansion", "row", "membership"}
 
 
 class Record:
@@ -345,7 +347,7 @@ def cutouts_are_sorted(r):
 
 def answers_never_vary(r):
     first = {}
-    for line in r.kind("bound", "groups", "rotation", "field", "energy", "expansion"):
+    for line in r.kind("bound", "groups", "catalogue", "rotation", "field", "energy", "expansion"):
         if line["status"] == 200 and (earlier := first.setdefault((line["step"], line["path"].rpartition("/")[2]), line)) is not line:
             yield None if all(earlier.get(key) == line.get(key) for key in ("answer", "sha256")) else tell(line)
 
@@ -574,13 +576,18 @@ def further_verdicts(r):
 def main():
     record, further = Record(sys.argv[1]), collections.defaultdict(list)
     plain_replay = reference.replay
+    catalogues = groups.to_compare(record.kind("catalogue"))
+    snapshots = {line["step"]: record.history.folder / f"step-{line['step']}.hdf5" for line in catalogues}
 
     def replay(ic, flags, last_step, tasks, saves=None):
         """The main run comes first. One pass of `evolve` serves both checkers."""
         if record.truth is not None:
             return plain_replay(ic, flags, last_step, tasks, saves)
         last_step = max(last_step, record.shown.steps[-1])
-        record.truth, results = plain_replay(ic, flags, last_step, record.add_tasks(tasks, last_step), saves)
+        tasks = record.add_tasks(tasks, last_step)
+        snapshots.update(saves or {})
+        record.truth, results = plain_replay(ic, flags, last_step, tasks, snapshots)
+        further[groups.SAME_BITS] = [groups.judge_bits(line, snapshots[line["step"]]) for line in catalogues]
         is_further = [isinstance(promise, str) and promise.startswith("+") for promise, _ in results]
         for (promise, verdict), is_ours in zip(results, is_further):
             if is_ours:
@@ -592,6 +599,8 @@ def main():
     print(f"\ncheck.py {'FAILED' if status else 'passed'}. The further promises:\n")
     for promise, verdicts in further_verdicts(record).items():
         further[promise] += verdicts
+    for promise in (groups.SAME_BITS, groups.MEMBERS) if record.options.get("groups") else ():
+        further[promise] = further[promise] or ["no client got a catalogue"]
     check.print_verdicts({promise: further[promise] for promise in sorted(further, key=lambda text: int(text.split()[0][1:])) if further[promise]})
     broken = sorted({promise.split()[0] for promise, verdicts in further.items() if any(verdicts)})
     print(f"\n{len(record.history.events('fault'))} faults, {len(record.requests)} requests. check.py "

@@ -321,6 +321,25 @@ class Clients:
         while not self.stopping.wait(random.uniform(0.1, 0.7)):
             random.choice(questions)()
 
+    def list_groups(self):
+        """Waits for a catalogue, and asks for its members. IDs come from the first step and its own in turn."""
+        def get(kind, question, keep=record.keep_json):
+            since = f"&since={step}" if turn % 2 == 0 else ""
+            return self.insist("groups", kind, f"/v1/steps/{step}/{question}{since}", keep, timeout_s=PATIENCE_S)
+
+        for turn in range(10**6):
+            if self.stopping.wait(random.uniform(1, 5)):
+                return
+            step = self.insist("groups", "sums", "/v1/steps/latest/sums").get("step")
+            if step is None or (catalogue := get("catalogue", "groups?min_count=100"))["status"] != 200:
+                continue
+            get("catalogue", "groups?min_count=100")
+            members = [get("members", f"particles?group={group}&fields=ids&format=npy", keep_ids).get("ids")
+                       for group in catalogue["answer"]["ids"]]
+            if None not in members and not any(catalogue["answer"]["sampled"]):
+                self.write({"sent": catalogue["sent"], "got": now(), "kind": "membership", "step": step,
+                            "answer": catalogue["answer"], "members": members})
+
     def use_commands(self):
         while not self.stopping.wait(random.uniform(1, 5)):
             url, out = random.choice(self.urls), Path(self.scratch.name, "export.hdf5")
@@ -447,14 +466,17 @@ def main():
     parser.add_argument("--extra", action="store_true")
     parser.add_argument("--crowd", action="store_true")
     parser.add_argument("--patient", action="store_true")
+    parser.add_argument("--groups", action="store_true")
     options = parser.parse_args()
     clients = Clients(options)
     signal.signal(signal.SIGTERM, lambda *_: clients.stopping.set())
-    for name in ["crowd", *(["patient"] if options.patient else []),
+    for name in ["crowd", *(["patient"] if options.patient else []), *(["groups"] if options.groups else []),
                  *(["prober", "visitor", "pinner", "replayer", "series", "reader", "python"] if options.extra else [])]:
         assert clients.issue(name), "a token could not be issued"
     time.sleep(1)
     jobs = [(clients.crowd,)] if options.crowd else []
+    if options.groups:
+        jobs.append((clients.list_groups,))
     if options.extra:
         jobs += [*((clients.probe, url) for url in options.urls), *[(clients.pin,)] * 5, *[(clients.research,)] * 2,
                  (clients.revisit,), (clients.change_tokens,), (clients.use_commands,), (clients.use_python,),
