@@ -213,6 +213,7 @@ BUGS = {
     "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
     "barrier-without-a-majority": [
         ("cluster/consensus/read_barriers.cpp", "replicator.when_committed(answer);", "answer();"),
+        ("cluster/consensus/read_barriers.cpp", " || replicator.is_appending()", ""),
     ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [
