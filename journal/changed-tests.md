@@ -492,3 +492,13 @@ The reviewer wrote none of these, except the last two. The verdicts are from rea
 | 88bcfde2 | A simulated submitter asks for an audit share of at most 0.1 | It accepts nothing more. The pool now refuses a larger one |
 | 106d41a7 | The clients of `guests.py` ask only servers that have been started | As strict, says the author of `guests.py`. Servers that are down are still asked |
 | 33685eb1 | A step need not have expired (P62) until 200 s after a client first got its row of a series | Justified, says the author of the replays, since a series' replay pins its step |
+
+## The last changes before release 0.6
+
+The reviewer wrote none of these. The verdicts are from reading unless they say otherwise.
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| ef50fe70 | `AFullListTakesOnlyAReplacement` fills most of its list with copies, and expects "4001 runs" in its last refusal | As strict. The 4,000th run is still submitted and the next refused, one replacement is taken and a second is not. The message gives the true count, which includes the run that awaits its replacement |
+| 96ba00d8 | `test_forked_workers_get_their_own_answers` forks from a thread of its own | As strict. The children still inherit the client and its open connection, and one that never started fails in `join` |
+| 01e91ce1 | A test reads 5 bytes of a cache file, and not 100 | Justified, since reads are padded. The refusal of another file's contents is asserted as before |
