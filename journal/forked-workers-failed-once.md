@@ -5,4 +5,4 @@ All four children of `test_forked_workers_get_their_own_answers` ended with stat
 **The likely cause is not ours, but that is not proven.** In Python 3.11.2, a child of `multiprocessing` ends in just this way if it was forked from a thread that `threading` did not start. We reproduced that with a child that does nothing.
 A worker of pytest-xdist may run its tests on such a thread. We have no record of whether this one did.
 
-The test now forks from a `threading.Thread`, which avoids that. Its work and its assertions are the same.
+The test now forks from a `threading.Thread`, which avoids that. That thread first opens a connection for the children to inherit, and the assertions are the same.
