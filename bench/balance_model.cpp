@@ -181,6 +181,14 @@ std::string working_day(Trial& pool, double seconds) {
   return summary(pool.all());
 }
 
+// As on 600 machines, where a throttled server had a bucket that took as long as a whole step of a fast one.
+std::string nucleus(Trial& pool) {
+  pool.settle();
+  const auto has_half_a_core = [](const ModelServer& server) { return std::abs(server.core_share() - 0.5) < 0.01; };
+  pool.add_nucleus(std::ranges::find_if(pool.servers(), has_half_a_core)->traits.id, 1.5);
+  return pool.transient();
+}
+
 std::string drop(Trial& pool) {
   pool.settle();
   pool.servers()[pool.servers().size() / 2].speed *= 0.1;
@@ -246,6 +254,12 @@ std::string growth(Trial& pool) {
   return pool.transient();
 }
 
+std::string guests(Trial& pool) {
+  pool.settle();
+  for (size_t i = pool.servers().size(); i > 0; --i) pool.add_server(i % 4).traits.is_guest = true;
+  return pool.transient();
+}
+
 std::string fan_out(Trial& pool) {
   const Steps steps = pool.run(kSettlingSteps);
   std::map<ServerId, std::set<ServerId>> partners;
@@ -280,6 +294,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   real.jitter = 0.08;
   real.wander = 0.05;
   real.landscape = Landscape::galaxies;
+  ModelSettings even = real;
+  even.speed_spread = 1;
   ModelSettings unequal = quiet;
   unequal.speed_spread = 1.6;
   ModelSettings shared = unequal;
@@ -303,6 +319,16 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   noisy.misstatements = 0.01;
   noisy.bad_probes = 0.07;
   noisy.disk_bytes = 7'500'000'000;
+  ModelSettings dear = noisy;  // The same machines, with what their later logs showed (journal/who-is-last.md).
+  dear.jitter = 0.115;
+  dear.early_jitter = 0.1;
+  dear.wander = dear.crowding = 0.135;
+  dear.surface_ns = 110;
+  dear.copy_ns = 300;
+  dear.step_ns = 60;
+  ModelSettings dear_healthy = dear;
+  dear_healthy.working_day_speeds = false;
+  dear_healthy.jitter = dear_healthy.wander = dear_healthy.crowding = 0.1;
   ModelSettings crowded = noisy;
   crowded.working_day_speeds = false;
   ModelSettings drifting = real;
@@ -311,6 +337,9 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   return {{"day", mixed, day},
           {"noisy-day", noisy, day},
           {"noisy-hour", noisy, [](Trial& pool) { return working_day(pool, 3600); }},
+          {"dear-day", dear, day},
+          {"dear-healthy", dear_healthy, start},
+          {"dear-third", dear_healthy, third_slows},
           {"drifting-day", drifting, day},
           {"crowded", crowded, start},
           {"mixed", mixed, start},
@@ -322,6 +351,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
           {"throttle", real, throttle},
           {"drop", real, drop},
           {"hot", hot, start},
+          {"nucleus", mixed, nucleus},
+          {"dear-nucleus", dear, nucleus},
           {"collapse", real, collapse},
           {"outages", real, [](Trial& pool) { return outages(pool, false); }},
           {"lab-outages", real, [](Trial& pool) { return outages(pool, true); }},
@@ -330,6 +361,7 @@ std::vector<Case> cases(const ModelSettings& quiet) {
           {"move-cut", real, [](Trial& pool) { return interrupted(pool, false); }},
           {"move-unled", real, [](Trial& pool) { return interrupted(pool, true); }},
           {"growth", real, growth},
+          {"guests", even, guests},
           {"fan-out", real, fan_out}};
 }
 
