@@ -1,5 +1,5 @@
 // A server's part in `driftwell watch-forces`. It tells the operator, directly and from its own disk, who computed a
-// step and what that step did to the slices that it holds. docs/security.md explains the check.
+// step and what that step did to the slices that it holds. docs/concepts/security.md explains the check.
 #pragma once
 
 #include <deque>

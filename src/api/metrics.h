@@ -1,4 +1,4 @@
-// What one server tells Prometheus. docs/operating.md lists the series. All methods may be called from any thread.
+// What one server tells Prometheus. Each series describes itself. All methods may be called from any thread.
 #pragma once
 
 #include <filesystem>

@@ -1,7 +1,7 @@
 // The balancer turns measurements of past steps into the plan of a coming one. It decides only who does the work, so it
 // can never change a result. It is deterministic, and has no clock or I/O. Use it on one thread at a time.
 //
-// Each plan is made in four stages, one in each folder here (see docs/balancing.md):
+// Each plan is made in four stages, one in each folder here (see docs/internals/balancing.md):
 //
 //   estimate    what each part of the curve costs, and how fast each server is
 //   partition   which server should own each part

@@ -1,5 +1,5 @@
 // A lossless code for the kicks of a slice. A particle's kick differs little from its last one, so only the difference
-// is stored, in as few bits as it needs. docs/formats.md has the layout.
+// is stored, in as few bits as it needs. docs/reference/formats.md has the layout.
 //
 // Kicks here are those of Motion with 16-bit words: the words for x, then for y, then for z. These are pure functions,
 // whose results do not depend on the CPU or on the number of threads.

@@ -1,4 +1,4 @@
-// The numbers that steer the multipole method, all derived from the physics. docs/gravity.md explains them.
+// The numbers that steer the multipole method, all derived from the physics. docs/internals/gravity.md explains them.
 #pragma once
 
 #include <array>

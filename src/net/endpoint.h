@@ -1,5 +1,5 @@
 // One server's whole network layer. All traffic between servers passes through it, so that steps, elections and queries
-// share one budget of links and one view of who is healthy. docs/network.md explains it.
+// share one budget of links and one view of who is healthy. docs/internals/network.md explains it.
 #pragma once
 
 #include "net/overlay.h"

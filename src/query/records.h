@@ -30,7 +30,7 @@ struct UnitChange {
 // Energies and momenta are those of mid-step, so step 0 has none.
 bool has_diagnostics(const pb::Commit& commit);
 
-// docs/files.md lists the fields.
+// docs/reference/output.md lists the fields.
 Json commit_json(const pb::Commit& commit, double time);
 Json commit_json(const pb::Run& run, const pb::Commit& commit);
 Json commit_json(const pb::Run& run, const pb::Commit& commit, const UnitChange& change);
@@ -42,7 +42,7 @@ std::string snapshot_mark(const pb::Standing& standing);
 // The fields of a run and of its record that say which steps are not sound, each with its "why".
 inline constexpr std::array kDoubtFields{"unconfirmed", "in_doubt", "false_energies", "wrong"};
 
-// docs/api.md lists the fields. The first is null for a run whose ID is 0.
+// docs/reference/api.md lists the fields. The first is null for a run whose ID is 0.
 Json run_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
 Json run_list_json(const pb::ClusterConfig& config, const Histories& histories);
 // The fields "labs" and "submitters" of a status. `leaders` is the leader's own, and may be empty.

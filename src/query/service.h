@@ -1,6 +1,7 @@
 // One server's part in answering researchers: it takes their requests, and serves its slices to the other servers.
-// It learns of steps from PoolView alone, so it cannot see one that is not committed. docs/api.md describes the routes.
-// engine/ reads the pool's steps, holder/ works on this server's slices, and answers/ has a part for each route.
+// It learns of steps from PoolView alone, so it cannot see one that is not committed. docs/reference/api.md describes
+// the routes. engine/ reads the pool's steps, holder/ works on this server's slices, and answers/ has a part for each
+// route.
 #pragma once
 
 #include <filesystem>

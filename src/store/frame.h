@@ -1,5 +1,5 @@
 // What all files of a server are made of. A frame is one append: a checksummed head, and a body that the head
-// describes. Files are numbered, and are never written again once closed. docs/formats.md has the layout.
+// describes. Files are numbered, and are never written again once closed. docs/reference/formats.md has the layout.
 #pragma once
 
 #include <optional>

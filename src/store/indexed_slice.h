@@ -2,7 +2,7 @@
 // gives each block's bounds and sums, and says where its columns are, so a query reads only the parts that it needs.
 //
 // It is about as large as the packed particles, and gives them back in their original order, so the store keeps it in
-// their place. docs/formats.md has the layout. These are pure functions, and throw DataError on bad bytes.
+// their place. docs/reference/formats.md has the layout. These are pure functions, and throw DataError on bad bytes.
 #pragma once
 
 #include <array>

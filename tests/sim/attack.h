@@ -1,7 +1,7 @@
 // A hostile member attacks a pool and is then revoked. From then on the pool must be whole again, with no restart:
 // every honest server works, the run advances, every digest is the true one, and every kept step is on two machines.
 //
-// The operator may give only the two commands that docs/security.md lists for the time after an attack.
+// The operator may give only `revoke` and `pardon`, which docs/operating/attacks.md lists for the time after an attack.
 #pragma once
 
 #include "tests/sim/referee.h"

@@ -2,7 +2,7 @@
 // reads what that server receives, alters what it sends, and sends well-formed messages of its own, also in other
 // servers' names. It has the member's key, and no other.
 //
-// It does not forge commits or forces. Those spoil steps, which no revocation undoes (docs/security.md).
+// It does not forge commits or forces. Those spoil steps, which no revocation undoes (docs/concepts/security.md).
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The folder of a `driftwell run`, which holds a whole pool. docs/formats.md lists what is in it.
+// The folder of a `driftwell run`, which holds a whole pool. docs/reference/formats.md lists what is in it.
 #pragma once
 
 #include <sys/types.h>

@@ -1,4 +1,4 @@
-// The built-in models `galaxy` and `encounter`. docs/models.md lists their parameters. Both throw InputError.
+// The built-in models `galaxy` and `encounter`. docs/using/models.md lists their parameters. Both throw InputError.
 #pragma once
 
 #include "base/key_values.h"

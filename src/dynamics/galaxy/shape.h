@@ -1,4 +1,4 @@
-// The parameters of one galaxy, and the densities that they ask for. docs/models.md explains them to users.
+// The parameters of one galaxy, and the densities that they ask for. docs/using/models.md explains them to users.
 #pragma once
 
 #include <cmath>

@@ -1,4 +1,4 @@
-// The HTTP server's deadlines and limits. docs/api.md tells clients about those that they can meet.
+// The HTTP server's deadlines and limits. docs/reference/api.md tells clients about those that they can meet.
 #pragma once
 
 #include <chrono>

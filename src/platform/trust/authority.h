@@ -1,5 +1,5 @@
 // A pool's own certificate authority, which only its operator holds, and the invitations that it issues to labs.
-// docs/security.md explains the chain: pool, lab, server.
+// docs/concepts/security.md explains the chain: pool, lab, server.
 #pragma once
 
 #include <chrono>

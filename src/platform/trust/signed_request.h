@@ -1,6 +1,6 @@
 // An operator signs each HTTP request, so that no secret reaches a server. The signature covers the pool, the time, the
 // method, the target and the body, so whoever sees it can at most repeat that one request for a few minutes.
-// docs/security.md specifies the header.
+// docs/internals/trust.md specifies the header.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
 // The record of a run that can be cited: one small JSON document with its initial conditions, its physics and its
-// digests. `driftwell verify` checks it, and docs/replays.md lists its fields.
+// digests. `driftwell verify` checks it, and docs/using/replays.md lists its fields.
 #pragma once
 
 #include <functional>

@@ -2,7 +2,7 @@
 // its own clients. It learns of steps from PoolView alone, so it cannot see one that is not committed.
 //
 // It knows nothing of HTTP, and reaches the outside only through env/ and net/, so the simulator runs the same code.
-// docs/queries.md explains how its parts fit together.
+// docs/internals/queries.md explains how its parts fit together.
 #pragma once
 
 #include "query/engine/publisher.h"

@@ -1,4 +1,4 @@
-// The routes under /v1/series. docs/queries.md explains how the parts of this folder work together.
+// The routes under /v1/series. docs/internals/queries.md explains how the parts of this folder work together.
 #pragma once
 
 #include "query/series/keeper.h"

@@ -1,5 +1,5 @@
-// The working day of docs/performance.md on a simulated pool: a run is submitted, half the servers slow down, and then
-// come the researchers and the faults.
+// The working day of docs/concepts/performance.md on a simulated pool: a run is submitted, half the servers slow down,
+// and then come the researchers and the faults.
 #pragma once
 
 #include "support/pool_model.h"
