@@ -143,6 +143,30 @@ class QueryServiceTest : public testing::Test {
   const std::vector<Route> routes = service.routes();
 };
 
+TEST_F(QueryServiceTest, AProfileGoesOnlyToTheSlicesThatItsLastShellTouches) {
+  hold_only(0);
+  show();
+  executor.job_time = 10s;
+  const auto far = ask("/v1/steps/0/profile", {.method = "GET", .parameters = {{"centre", "1e7,0,0"}, {"rmax", "1"}}});
+  const auto near = ask("/v1/steps/0/profile", {.method = "GET", .parameters = {{"centre", "0,0,0"}, {"rmax", "1"}}});
+  pool.run(500ms);
+  EXPECT_EQ(far->status, 200);
+  EXPECT_EQ(near->status, 0);
+}
+
+TEST_F(QueryServiceTest, AQueryThatWaitsForAnEpochToOpenGoesOnAsSoonAsItHas) {
+  hold_only(0);
+  show();
+  link = Link::leader_is_silent;
+  pool.run(1500ms);
+  const auto response = ask("/v1/steps/0/sums");
+  pool.run(1s);
+  EXPECT_EQ(response->status, 0);
+  hear_leader();
+  pool.run(100ms);
+  EXPECT_EQ(response->status, 200);
+}
+
 TEST_F(QueryServiceTest, AServerWithAnOldViewGivesNoFinalRefusal) {
   commit(sample.step());
   commit(sample.step());

@@ -116,8 +116,12 @@ void Commands::require_current() {
   if (!catch_up()) throw out_of_touch(*watch_.view());
 }
 
+// While an epoch opens, a read barrier would only add to the leader's work, and be answered after the opening.
 void Commands::require_following() {
-  if (!is_following(*watch_.view())) require_current();
+  if (is_following(*watch_.view())) return;
+  const Duration patience = std::max<Duration>(watch_.view()->last_heard + kTimeToElect - watch_.now(), {});
+  if (is_following(*watch_.wait(patience, std::bind_front(&Commands::is_following, this)))) return;
+  if (!catch_up() && !is_following(*watch_.view())) throw out_of_touch(*watch_.view());
 }
 
 bool Commands::is_following(const PoolView& view) const {
