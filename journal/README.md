@@ -136,6 +136,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
 - [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
 - [What researchers cost a server](what-researchers-cost.md): why steps were made readable again and again, cache files, and faster sorts and scans.
+- [Why queries wait](why-queries-wait.md): the causes on 80 and 600 machines, slack and overdue work, when visited steps are repaired, and the log alone.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.

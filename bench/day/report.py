@@ -64,7 +64,7 @@ class Report:
             print("The digests were not compared with another record.")
         self._check_answers()
         self._logs.print(self._plan, self._commits, self._result["start"])
-        waits.print_causes(self._folder, self._plan, self._result["start"])
+        waits.print_causes(self._folder, self._plan, self._result["start"], self._logs.openings)
         self._print_query_times()
         self._print_bytes()
         steps = self._print_pace()

@@ -17,6 +17,7 @@ SLOW_WORK = re.compile(r"Slow (\w+) work: it queued for (\S+) s, and ran for (\S
 REBUILDS = ("indexing", "preparing")
 ABSENCES = ("pause", "kill", "power-loss")
 FAULT_LINGERS_S = 3
+OPENING_S = 5  # Servers answer no query from an election until its epoch has opened, which takes up to this long.
 LATE_PART = 0.6  # A piece that ended before this part of the wait was over cannot be its cause.
 
 
@@ -73,8 +74,8 @@ def find_cause(plan: Plan, pieces: list[Piece], group: Group, start_s: float, en
     return "sorting or rebuilding" + absence if piece.work in REBUILDS else f"the queue of {piece.work} work"
 
 
-def print_causes(folder: Path, plan: Plan, start: float) -> None:
-    """`start` is the Unix time at which the day began."""
+def print_causes(folder: Path, plan: Plan, start: float, openings: list[float]) -> None:
+    """`start` is the Unix time at which the day began, and `openings` are those at which epochs opened."""
     pieces = read_pieces(folder, start)
     counts: dict[str, collections.Counter[str]] = collections.defaultdict(collections.Counter)
     for path in folder.rglob("queries.tsv") if pieces else []:
@@ -86,6 +87,9 @@ def print_causes(folder: Path, plan: Plan, start: float) -> None:
             start_s = float(began) - start
             was_refused = first_status == "503" and int(tries) > 2
             cause = find_cause(plan, pieces, group, start_s, start_s + float(latency_s), was_refused)
+            end = float(began) + float(latency_s)
+            if any(at - 1 < float(began) < end < at + OPENING_S for at in openings):
+                cause = "the first seconds of an epoch"
             counts[cause][group.name if status == "200" else "never"] += 1
     columns = ("never", "small", "wide", "tracks")
     if counts:
