@@ -20,7 +20,7 @@ template <class Loops>
 }
 
 template <class Loops>
-[[gnu::flatten, gnu::target("avx2,bmi2,fma")]] auto with_avx2(const Loops& loops) {
+[[gnu::flatten, gnu::target("avx2,bmi2")]] auto with_avx2(const Loops& loops) {
   return loops();
 }
 

@@ -6,7 +6,6 @@
 
 #include "dynamics/portable_math.h"
 #include "query/holder/fill_column.h"
-#include "query/holder/marked_places.h"
 #include "world/vectorized.h"
 
 namespace driftwell {
@@ -19,7 +18,7 @@ constexpr double kFineSteps = 1 << 30;
 constexpr int32_t kOutside = -1;
 // Particles that lie within so few cells are counted with a pass for each cell.
 constexpr int32_t kFewCells = 16;
-constexpr size_t kFewCellsToSort = 10;  // And they are sorted like that if they lie within so few.
+constexpr size_t kFewCellsToSort = 4;  // And they are sorted like that if they lie within so few.
 // To compare a value with so many edges takes as long as to estimate its bin.
 constexpr size_t kFewLinearEdges = 8, kFewLogarithmicEdges = 32;
 
@@ -54,6 +53,17 @@ void append_cells(uint8_t* keys, const int32_t* cell, size_t size, int32_t first
   for (size_t i = 0; i < size; ++i) {
     keys[i] = static_cast<uint8_t>((keys[i] * kFewCells + (cell[i] - first_cell)) | cell[i] >> 31);
   }
+}
+
+// Writes the places of the cells that are the wanted one, and perhaps one more. Returns their number.
+uint32_t list_equal(const int32_t* cell, uint32_t size, int32_t wanted, uint32_t* places) {
+  uint32_t count = 0;
+  for (uint32_t i = 0; i < size; ++i) {
+    const bool is_wanted = cell[i] == wanted;
+    places[count] = i;
+    count += is_wanted ? 1 : 0;
+  }
+  return count;
 }
 
 uint16_t count_equal(const uint8_t* keys, size_t size, uint8_t wanted) {
@@ -140,7 +150,7 @@ int64_t fine_part(double scaled_mass) {
 
 // What the two words make of a mass. The quantum is a power of two, so this only drops low bits.
 double as_counted(double mass, double quantum) {
-  return std::trunc(mass * (1 / quantum) * kFineSteps) / kFineSteps * quantum;
+  return std::trunc(mass / quantum * kFineSteps) / kFineSteps * quantum;
 }
 
 // What a * b * c loses by rounding.
@@ -490,17 +500,13 @@ void Binner::sort_by_cell(int32_t first_cell, int32_t end_cell) {
   const auto cells = static_cast<size_t>(end_cell - first_cell);
   run_ends_.clear();
   if (cells <= kFewCellsToSort) {
-    std::array<uint8_t, kSelectionBlock> keys{};
-    std::array<uint32_t, 2 * kSelectionBlock> places;
-    vectorized([&] { append_cells(keys.data(), cell_.data(), size, first_cell); });
+    order_.resize(size + 1);
     uint32_t inside = 0;
-    for (size_t cell = 0; cell < cells; ++cell) {
-      const uint32_t found = vectorized([&] {
-        return list_marked({keys.data(), size}, static_cast<uint8_t>(cell), &places[inside]);
-      });
+    for (int32_t cell = first_cell; cell < end_cell; ++cell) {
+      const uint32_t found = list_equal(cell_.data(), size, cell, &order_[inside]);
       if (found > 0) run_ends_.push_back(inside += found);
     }
-    return order_.assign(places.begin(), places.begin() + inside);
+    return order_.resize(inside);
   }
   if (cells > 4 * kSelectionBlock) {
     order_.clear();
@@ -534,36 +540,16 @@ void Binner::add_moments(int32_t first_cell, int32_t end_cell) {
   sort_by_cell(first_cell, end_cell);
   const bool is_sorted = order_.size() == columns_.size() && end_cell - first_cell == 1;
 
-  const size_t size = order_.size();
-  const auto in_order = [&](const double* values, Column& space) -> const double* {
-    if (is_sorted) return values;
-    const uint32_t* const order = order_.data();
-    for (size_t k = 0; k < size; ++k) space[k] = values[order[k]];
-    return space.data();
-  };
-  // Moments that follow one another often share a quantity, which is then put in order only once.
-  struct Factor {
-    Column space;
-    const double* values = nullptr;
-    pb::Quantity quantity = pb::QUANTITY_ONE;
-  };
-  std::array<Factor, 2> factors;
-  const auto factor = [&](size_t place, pb::Quantity quantity) {
-    if (quantity == pb::QUANTITY_ONE) return columns_[quantity];
-    Factor& known = factors[factors[0].quantity == quantity ? 0 : place];
-    if (std::exchange(known.quantity, quantity) != quantity) known.values = in_order(columns_[quantity], known.space);
-    return known.values;
-  };
-
-  Column masses, sorted_masses, terms;
-  const double* mass = in_order(columns_.masses(masses), sorted_masses);
+  Column masses, unsorted, terms;
+  const double* mass = columns_.masses(masses);
   if (binning_.for_dispersions()) {
-    fill_column(masses.data(), size,
+    fill_column(masses.data(), columns_.size(),
                 [mass, quantum = layout_.mass_quantum_](size_t i) { return as_counted(mass[i], quantum); });
     mass = masses.data();
   }
   const auto add_terms = [&](int which, const auto& term) {
-    fill_column(terms.data(), size, term);
+    fill_column(is_sorted ? terms.data() : unsorted.data(), columns_.size(), term);
+    for (size_t k = 0; k < order_.size() && !is_sorted; ++k) terms[k] = unsorted[order_[k]];
     uint32_t begin = 0;
     for (const uint32_t end : run_ends_) {
       const size_t cell = cell_[order_[begin]];
@@ -572,8 +558,8 @@ void Binner::add_moments(int32_t first_cell, int32_t end_cell) {
     }
   };
   for (int which = 0; which < binning_.moments_size(); ++which) {
-    const double* const first = factor(0, binning_.moments(which).first());
-    const double* const second = factor(1, binning_.moments(which).second());
+    const double* const first = columns_[binning_.moments(which).first()];
+    const double* const second = columns_[binning_.moments(which).second()];
     add_terms(which, [=](size_t i) { return mass[i] * first[i] * second[i]; });
     if (!binning_.for_dispersions()) continue;
     add_terms(which, [=](size_t i) { return error_of_product(mass[i], first[i], second[i]); });
