@@ -159,19 +159,9 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   if (only_starts_the_pool(all_options) && before.has_last_step()) run.set_last_step(before.last_step());
   if (snapshot_period(run) != snapshot_period(before)) begin_new_snapshot_period(metadata_record.config, before, run);
   const Step next = std::max(history.end(), Step{run.first_step()});
-  // The holds alone would not show which steps were thinned out, and the alert about those must stay.
-  if (run.keep_every() != before.keep_every() && before.keep_every() > 0 &&
-      !describe_thinning(metadata_record.config.retention(), before).empty()) {
-    const StepRange ended = schedules_of(before).front();
-    pb::Retention whole;
-    pb::Hold& hold = *whole.add_holds() = hold_on_step(pb::Hold::KEPT, run.id(), ended.first, 0);
-    hold.set_last(next.value - 1);
-    hold.set_stride(ended.stride);
-    note_earlier_schedules(whole, run);
+  if (run.keep_every() != before.keep_every()) {
+    begin_new_schedule(*metadata_record.config.mutable_retention(), before, run, next);
   }
-  change_holds(metadata_record.config, before, run, next);
-  if (run.keep_every() != before.keep_every())
-    (*run.mutable_labels())[kKeepingBeginsLabel] = std::to_string(next.value);
   check_copies(run, servers);
   if (!history.empty()) check_memory(history.newest().tally().count(), servers);
   if (const uint64_t newest = newest_or_first(run, history).value; options.steps && *options.steps < newest) {

@@ -201,7 +201,7 @@ Json run_list_json(const pb::ClusterConfig& config, const Histories& histories) 
                  {"time", nullptr},
                  {"n", nullptr},
                  {"digest", nullptr},
-                 {"kept_steps", count_kept_steps(config.retention(), run.id(), history.end())}});
+                 {"kept_steps", count_kept_steps(kept_ranges(config.retention(), run), history.end())}});
     if (!history.empty()) {
       const Json newest = commit_json(run, history.newest());
       for (const char* field : {"step", "time", "n", "digest"}) json[field] = newest[field];

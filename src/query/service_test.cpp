@@ -40,7 +40,7 @@ class QueryServiceTest : public testing::Test {
     run.set_id(SampleRun::kRun);
     run.set_name("first");
     *run.mutable_physics() = to_wire(sample.physics());
-    add_first_holds(config, run);
+    open_slots(config, run);
     config.add_members()->mutable_server()->set_name("only");
     pool.announce();
     commit(sample.bases());
@@ -112,6 +112,7 @@ class QueryServiceTest : public testing::Test {
 
   void hold_only(uint64_t step) {
     config.mutable_retention()->clear_holds();
+    slots_of(*config.mutable_retention(), config.runs(0)).set_end(0);
     *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, SampleRun::kRun, {step}, 2);
   }
 
@@ -149,7 +150,7 @@ TEST_F(QueryServiceTest, AServerWithAnOldViewGivesNoFinalRefusal) {
   hold_only(2);
   show();
   // Unknown to the server, step 1 is stored again, step 3 is committed, and a run is added.
-  add_first_holds(config, config.runs(0));
+  open_slots(config, config.runs(0));
   commit(sample.step());
   config.add_runs()->set_id(SampleRun::kRun + 1);
   config.mutable_runs(1)->set_name("second");

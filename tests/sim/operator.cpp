@@ -34,7 +34,7 @@ void Operator::found_pool() {
     *run.mutable_submission() = signed_by_operator(submission, world_.timeline).signed_request();
     run.set_number(15);
     metadata_record.config.set_runs_submitted(15);
-    add_first_holds(metadata_record.config, run);
+    open_slots(metadata_record.config, run);
   }
   for (size_t i = 0; i < founders; ++i) write_metadata_record(world_.hosts[i].disk, metadata_record);
   for (const SliceRecord& record : slices_of(scenario.job)) {

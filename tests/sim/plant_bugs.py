@@ -161,16 +161,15 @@ BUGS = {
     ],
     "thinning-without-an-alert": [("cluster/retention/retention_policy.cpp", "if (stride <= run.keep_every())", "if (stride)")],
     "thinning-drops-the-oldest": [
-        ("cluster/retention/retention_policy.cpp", "  const std::vector<Step> steps = steps_of(fine, end);",
-         "  for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) { hold->set_first(hold->first() + 1); }"
-         " if (end.value > 0) { return; } const std::vector<Step> steps = steps_of(fine, end);"),
+        ("cluster/retention/retention_policy.cpp", "  thin_out(slots, fine.first, odd);",
+         "  thin_out(slots, fine.first, odd, kAllHalvings);"),
     ],
     "thinning-goes-on-with-room": [
         ("cluster/retention/retention_policy.cpp", "size_t allowed = is_crowded ? 0",
          "size_t allowed = is_crowded || (run.keep_bytes() == 0 && !describe_thinning(retention, run).empty()) ? 0"),
     ],
     "promised-steps-dropped": [
-        ("cluster/retention/retention_policy.cpp", "promised.set_expires_ms(inputs.clock_ms + window.notice_ms());",
+        ("cluster/retention/retention_policy.cpp", "promised.set_expires_ms(inputs.clock_ms + promised.notice_ms());",
          "promised.set_expires_ms(inputs.clock_ms);"),
     ],
     "replaced-before-the-start": [

@@ -113,7 +113,7 @@ class Simulation {
     const auto is_thinned = [&](const pb::Hold& hold) {
       return hold.reason() == pb::Hold::KEPT && hold.stride() != find_run(config, hold.run())->keep_every();
     };
-    if (std::ranges::any_of(config.retention().holds(), is_thinned)) return;
+    if (std::ranges::any_of(wanted(config), is_thinned)) return;
     const auto is_done = std::make_shared<bool>();
     await("take a revocation", 100ms, [&] {
       if (!*is_done) operator_.revoke_stranger([is_done] { *is_done = true; });

@@ -152,7 +152,6 @@ void sign_as_operator(const Signer& pool, pb::ClusterConfig& config) {
     run.clear_state_order();
     run.clear_last_step_order();
     if (run.has_replay()) continue;
-    note_earlier_schedules(config.retention(), run);
     pb::Command command;
     *command.mutable_submit()->mutable_run() = run;
     command.mutable_submit()->set_replace(run.replaces() != 0);
@@ -230,7 +229,7 @@ bool gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
                          std::vector<Recipient>& recipients) {
   const pb::ClusterConfig& config = metadata_record.config;
   bool are_all_whole = true;
-  for (const pb::Hold& hold : config.retention().holds()) {
+  for (const pb::Hold& hold : wanted(config)) {
     const pb::Run* run = find_run(config, hold.run());
     if (!run || is_dropped_on_restart(hold)) continue;
     const History& history = history_of(metadata_record.histories, run->id());
@@ -294,7 +293,7 @@ MetadataRecord found_pool(const RunFolder& folder, const std::vector<pb::Server>
   if (run.name().empty()) run.set_name("run-1");
   run.set_number(1);
   metadata_record.config.set_runs_submitted(1);
-  add_first_holds(metadata_record.config, run);
+  open_slots(metadata_record.config, run);
 
   StoppedPool pool(folder, {});
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);

@@ -12,8 +12,8 @@ namespace driftwell {
 constexpr int kMaxHolds = 1 << 15;
 constexpr size_t kMaxRetentionBytes = 4 << 20;
 
-// Its first step, its newest and its kept ones. These holds never make a leader rebuild the configuration.
-constexpr int kHoldsOfARun = 3;
+// Its checkpoint, and the next. These holds never make a leader rebuild the configuration.
+constexpr int kHoldsOfARun = 2;
 
 bool is_oversized(const pb::Retention& retention);
 bool is_oversized(const pb::ClusterConfig& config, Signatures& signatures);

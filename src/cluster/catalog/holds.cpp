@@ -1,9 +1,6 @@
 #include "cluster/catalog/holds.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <sstream>
 
 #include "cluster/catalog/runs.h"
 #include "store/wire.h"
@@ -15,34 +12,7 @@ bool is_pin_on(const pb::Hold& hold, RunId run, Step step, const std::string& ow
   return hold.reason() == pb::Hold::PIN && hold.run() == run && hold.first() == step.value && hold.owner() == owner;
 }
 
-// The label has three numbers for each: the first step, the last, and the stride.
-std::vector<StepRange> earlier_schedules(const pb::Run& run) {
-  const auto label = run.labels().find(kKeptEarlierLabel);
-  if (label == run.labels().end()) return {};
-  std::vector<StepRange> schedules;
-  std::istringstream text(label->second);
-  for (StepRange range; text >> range.first.value >> range.last.value >> range.stride && range.stride > 0;) {
-    schedules.push_back(range);
-  }
-  return schedules;
-}
-
 }  // namespace
-
-pb::Hold& add_open_hold(pb::ClusterConfig& config, pb::Hold::Reason reason, RunId run, uint64_t first) {
-  pb::Hold& hold = *config.mutable_retention()->add_holds();
-  hold.set_reason(reason);
-  hold.set_run(run);
-  hold.set_first(first);
-  return hold;
-}
-
-void add_kept_hold(pb::ClusterConfig& config, const pb::Run& run, uint64_t first) {
-  if (run.keep_every() == 0) return;
-  pb::Hold& kept = add_open_hold(config, pb::Hold::KEPT, run.id(), first);
-  kept.set_stride(run.keep_every());
-  kept.set_copies(copies_of(run));
-}
 
 const uint64_t kMaxKeptSteps = 10'000;
 
@@ -62,11 +32,16 @@ Rank rank_of(const pb::Hold& hold) {
 }
 
 pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t copies) {
+  return hold_on_steps(reason, run, {step, step}, copies);
+}
+
+pb::Hold hold_on_steps(pb::Hold::Reason reason, RunId run, const StepRange& range, uint32_t copies) {
   pb::Hold hold;
   hold.set_reason(reason);
   hold.set_run(run);
-  hold.set_first(step.value);
-  hold.set_last(step.value);
+  hold.set_first(range.first.value);
+  if (range.last != Step{UINT64_MAX}) hold.set_last(range.last.value);
+  if (range.stride > 1) hold.set_stride(range.stride);
   hold.set_copies(copies);
   return hold;
 }
@@ -129,66 +104,13 @@ bool is_promised(const pb::ClusterConfig& config, const History& history, const 
   return hold.reason() == pb::Hold::CHECKPOINT ? hold.complete() : !is_brief(hold);
 }
 
-std::vector<Step> steps_of(const pb::Hold& hold, Step end) {
-  const size_t most = kMaxKeptSteps + kMaxKeptSteps / 4;  // No hold covers more, unless it came from a faulty peer.
-  const StepRange range = range_of(hold);
-  std::vector<Step> steps;
-  Step step = range.first + (range.stride - range.first.value % range.stride) % range.stride;
-  for (; step < end && range.contains(step) && steps.size() < most; step = step + range.stride) {
-    steps.push_back(step);
-  }
-  return steps;
-}
-
-std::set<Step> steps_held_for(const pb::Retention& retention, RunId run,
-                              std::initializer_list<pb::Hold::Reason> reasons, Step end) {
+std::set<Step> steps_held_for(const Wanted& holds, std::initializer_list<pb::Hold::Reason> reasons, Step end) {
   std::set<Step> steps;
-  for (const pb::Hold& hold : retention.holds()) {
-    if (hold.run() != run || std::ranges::find(reasons, hold.reason()) == reasons.end()) continue;
-    for (const Step step : steps_of(hold, end)) steps.insert(step);
+  for (const pb::Hold& hold : holds) {
+    if (std::ranges::find(reasons, hold.reason()) == reasons.end()) continue;
+    for (const Step step : steps_of(hold, end)) steps.insert(steps.end(), step);
   }
   return steps;
-}
-
-uint64_t count_steps_of(const pb::Hold& hold, Step end) {
-  const StepRange range = range_of(hold);
-  if (range.first >= end || range.first > range.last) return 0;
-  const uint64_t last = std::min(range.last, end - 1).value;
-  return last / range.stride - range.first.value / range.stride + (range.first.value % range.stride == 0 ? 1 : 0);
-}
-
-// Thinning leaves holds that overlap, and the stride of one is then a multiple of the other's.
-uint64_t count_kept_steps(const pb::Retention& retention, RunId run, Step end) {
-  std::vector<StepRange> ranges;
-  std::set<Step> borders{end};
-  for (const pb::Hold& hold : retention.holds()) {
-    if (hold.run() != run || hold.reason() != pb::Hold::KEPT || count_steps_of(hold, end) == 0) continue;
-    const StepRange& range = ranges.emplace_back(range_of(hold));
-    borders.insert({range.first, std::min(range.last, end - 1) + 1});
-  }
-  std::ranges::sort(ranges, {}, &StepRange::stride);
-  uint64_t count = 0;
-  for (auto from = borders.begin(); *from != end; ++from) {
-    pb::Hold finest;
-    for (const StepRange& range : ranges) {
-      if (*from < range.first || *from > range.last) continue;
-      if (finest.stride() == 0) finest.set_stride(range.stride);
-      if (range.stride % finest.stride() != 0) return steps_held_for(retention, run, {pb::Hold::KEPT}, end).size();
-    }
-    finest.set_first(from->value);
-    if (finest.stride() > 0) count += count_steps_of(finest, *std::next(from));
-  }
-  return count;
-}
-
-std::optional<Step> newest_kept_step(const pb::Retention& retention, RunId run, Step end) {
-  std::optional<Step> newest;
-  for (const pb::Hold& hold : retention.holds()) {
-    if (hold.run() != run || hold.reason() != pb::Hold::KEPT || count_steps_of(hold, end) == 0) continue;
-    const StepRange range = range_of(hold);
-    newest = std::max(newest, std::optional(Step{std::min(range.last, end - 1).value / range.stride * range.stride}));
-  }
-  return newest;
 }
 
 std::set<Step> lasting_steps(const pb::ClusterConfig& config, RunId run, Step end) {
@@ -211,8 +133,8 @@ std::vector<uint64_t> kept_step_numbers(const pb::ClusterConfig& config, const p
 
 Step oldest_recent_step(const pb::ClusterConfig& config, RunId run) {
   std::vector<StepRange> ranges;
-  for (const pb::Hold& hold : config.retention().holds()) {
-    if (hold.run() == run && hold.reason() == pb::Hold::RECENT) ranges.push_back(range_of(hold));
+  for (const pb::Hold& hold : wanted(config, run)) {
+    if (hold.reason() == pb::Hold::RECENT) ranges.push_back(range_of(hold));
   }
   if (ranges.empty()) return {};
   std::ranges::sort(ranges, std::greater(), &StepRange::last);
@@ -225,8 +147,8 @@ Step oldest_recent_step(const pb::ClusterConfig& config, RunId run) {
 
 std::optional<Step> newest_checkpoint(const pb::ClusterConfig& config, RunId run) {
   std::optional<Step> newest;
-  for (const pb::Hold& hold : config.retention().holds()) {
-    if (hold.run() == run && hold.complete()) newest = std::max(newest, std::optional(Step{hold.first()}));
+  for (const pb::Hold& hold : wanted(config, run)) {
+    if (hold.complete()) newest = std::max(newest, std::optional(Step{hold.first()}));
   }
   return newest;
 }
@@ -234,7 +156,7 @@ std::optional<Step> newest_checkpoint(const pb::ClusterConfig& config, RunId run
 Retention store_retention(const pb::ClusterConfig& config, const Version& committed) {
   Retention retention{.committed = committed};
   for (const pb::Run& run : config.runs()) retention.runs[run.id()].physics = from_wire(run.physics());
-  for (const pb::Hold& hold : config.retention().holds()) {
+  for (const pb::Hold& hold : wanted(config)) {
     Retention::OfRun& run = retention.runs[hold.run()];
     const StepRange range = range_of(hold);
     if (hold.reason() == pb::Hold::PIN && is_brief(hold) && range.first == range.last && range.contains(range.first)) {
@@ -244,59 +166,6 @@ Retention store_retention(const pb::ClusterConfig& config, const Version& commit
     }
   }
   return retention;
-}
-
-uint32_t copies_of_first_step(const pb::Run& run) {
-  return std::max(copies_of(run), run.model().empty() ? kCheckpointCopies : 0);
-}
-
-void add_first_holds(pb::ClusterConfig& config, const pb::Run& run, uint64_t particles) {
-  pb::Hold& first = *config.mutable_retention()->add_holds() =
-      hold_on_step(pb::Hold::INITIAL, run.id(), {run.first_step()}, copies_of_first_step(run));
-  first.set_particles(particles);
-  add_open_hold(config, pb::Hold::RECENT, run.id(), run.first_step());
-  add_kept_hold(config, run, run.first_step());
-}
-
-void change_holds(pb::ClusterConfig& config, const pb::Run& before, const pb::Run& run, Step next) {
-  const bool new_schedule = run.keep_every() != before.keep_every();
-  auto& holds = *config.mutable_retention()->mutable_holds();
-  const auto is_kept = [&](const pb::Hold& hold) { return hold.run() == run.id() && hold.reason() == pb::Hold::KEPT; };
-  const auto is_obsolete = [&](const pb::Hold& hold) {
-    return new_schedule && is_kept(hold) && hold.first() >= next.value;
-  };
-  holds.erase(std::remove_if(holds.begin(), holds.end(), is_obsolete), holds.end());
-  for (pb::Hold& hold : holds) {
-    if (!is_kept(hold)) continue;
-    hold.set_copies(copies_of(run));
-    if (new_schedule && !hold.has_last()) hold.set_last(next.value - 1);
-  }
-  if (new_schedule) add_kept_hold(config, run, next.value);
-}
-
-std::vector<StepRange> schedules_of(const pb::Run& run) {
-  std::vector<StepRange> schedules = earlier_schedules(run);
-  if (run.keep_every() == 0) return schedules;
-  const auto label = run.labels().find(kKeepingBeginsLabel);
-  const Step first{label == run.labels().end() ? run.first_step() : std::strtoull(label->second.c_str(), nullptr, 10)};
-  schedules.insert(schedules.begin(), {.first = first, .stride = run.keep_every()});
-  return schedules;
-}
-
-void note_earlier_schedules(const pb::Retention& retention, pb::Run& run) {
-  constexpr size_t kMaxSchedules = 256;  // A hostile leader may have made up any number of holds.
-  std::vector<StepRange> schedules = earlier_schedules(run);
-  for (const pb::Hold& hold : retention.holds()) {
-    if (hold.run() != run.id() || hold.reason() != pb::Hold::KEPT || !hold.has_last()) continue;
-    const StepRange range = range_of(hold);
-    const auto covers_it = [&](const StepRange& known) {
-      return known.first <= range.first && range.last <= known.last && range.stride % known.stride == 0;
-    };
-    if (schedules.size() >= kMaxSchedules || std::ranges::any_of(schedules, covers_it)) continue;
-    schedules.push_back(range);
-    std::string& label = (*run.mutable_labels())[kKeptEarlierLabel];
-    label += fmt::format("{}{} {} {}", label.empty() ? "" : " ", range.first.value, range.last.value, range.stride);
-  }
 }
 
 std::vector<AskedPin> asked_pins(const pb::ClusterConfig& config, RunId run, Step step, const std::string& owner) {
@@ -328,12 +197,11 @@ const pb::Run* waiting_branch(const pb::ClusterConfig& config, const pb::Hold& h
   return branch && !branch->hidden() ? branch : nullptr;
 }
 
-bool covers(const pb::Retention& retention, RunId run, Step step) {
-  return std::ranges::any_of(retention.holds(), [&](const pb::Hold& hold) {
-    return hold.run() == run && is_readable(hold) && range_of(hold).contains(step);
-  });
+bool covers(const Wanted& holds, Step step) {
+  return std::ranges::any_of(holds,
+                             [&](const pb::Hold& hold) { return is_readable(hold) && range_of(hold).contains(step); });
 }
 
-bool is_held(const pb::ClusterConfig& config, RunId run, Step step) { return covers(config.retention(), run, step); }
+bool is_held(const pb::ClusterConfig& config, RunId run, Step step) { return covers(wanted(config, run), step); }
 
 }  // namespace driftwell

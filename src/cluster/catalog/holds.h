@@ -1,5 +1,4 @@
-// Questions about the holds in a cluster configuration. The holds are the one list of what stays on disk (see Hold in
-// proto/pool.proto): the leader repairs by it, every store deletes by it, and queries learn from it what they can read.
+// Questions about the holds that a cluster configuration gives rise to (wanted.h).
 #pragma once
 
 #include <algorithm>
@@ -7,6 +6,8 @@
 #include <set>
 
 #include "base/ids.h"
+#include "cluster/catalog/kept_steps.h"
+#include "cluster/catalog/wanted.h"
 #include "cluster/consensus/history.h"
 #include "store/store.h"
 
@@ -30,6 +31,7 @@ enum class Rank {
 Rank rank_of(const pb::Hold& hold);
 
 pb::Hold hold_on_step(pb::Hold::Reason reason, RunId run, Step step, uint32_t copies);
+pb::Hold hold_on_steps(pb::Hold::Reason reason, RunId run, const StepRange& range, uint32_t copies);
 StepRange range_of(const pb::Hold& hold);
 
 // A pin that a client asked for, as opposed to the brief ones that the pool makes for itself.
@@ -51,7 +53,7 @@ inline bool is_brief(const pb::Hold& hold) { return rank_of(hold) == Rank::serve
 bool is_readable(const pb::Hold& hold);
 // Whether a readable hold covers the step.
 bool is_held(const pb::ClusterConfig& config, RunId run, Step step);
-bool covers(const pb::Retention& retention, RunId run, Step step);
+bool covers(const Wanted& holds, Step step);
 // Whether a client may have been promised the step, so that it must be recomputed if it is not stored.
 bool is_owed(const pb::Retention& retention, RunId run, Step step);
 
@@ -65,19 +67,13 @@ const pb::Run* waiting_branch(const pb::ClusterConfig& config, const pb::Hold& h
 bool is_promised(const pb::ClusterConfig& config, const History& history, const pb::Run& run, const pb::Hold& hold);
 
 // The steps before `end` that the hold covers.
-std::vector<Step> steps_of(const pb::Hold& hold, Step end);
-// The run's steps before `end` that are held for one of these reasons.
-std::set<Step> steps_held_for(const pb::Retention& retention, RunId run,
-                              std::initializer_list<pb::Hold::Reason> reasons, Step end);
+inline std::vector<Step> steps_of(const pb::Hold& hold, Step end) { return steps_of(range_of(hold), end); }
+// One run's steps before `end` that are held for one of these reasons.
+std::set<Step> steps_held_for(const Wanted& holds, std::initializer_list<pb::Hold::Reason> reasons, Step end);
 inline std::set<Step> steps_held_for(const pb::ClusterConfig& config, RunId run,
                                      std::initializer_list<pb::Hold::Reason> reasons, Step end) {
-  return steps_held_for(config.retention(), run, reasons, end);
+  return steps_held_for(wanted(config, run), reasons, end);
 }
-// How many of the run's k-th steps before `end` are held, and the last of them. Neither lists the steps.
-uint64_t count_kept_steps(const pb::Retention& retention, RunId run, Step end);
-std::optional<Step> newest_kept_step(const pb::Retention& retention, RunId run, Step end);
-// The number of steps before `end` that the hold covers.
-uint64_t count_steps_of(const pb::Hold& hold, Step end);
 // Those that are held one by one, and not just for being recent.
 std::set<Step> lasting_steps(const pb::ClusterConfig& config, RunId run, Step end);
 
@@ -100,26 +96,6 @@ inline Version version_of_copy(const Version& source, RunId run, Step step) {
 // The holds as a store needs them. Throws DataError if a run's physics is senseless.
 Retention store_retention(const pb::ClusterConfig& config, const Version& committed);
 
-// A model can make its first step again. Particles that came from elsewhere cannot be replaced, and get a third copy.
-uint32_t copies_of_first_step(const pb::Run& run);
-// Adds the holds with which every run starts: its first step, its recent steps, and every k-th.
-// With `particles`, they count against the disks before the run has begun.
-void add_first_holds(pb::ClusterConfig& config, const pb::Run& run, uint64_t particles = 0);
-// Makes the holds follow a change of the run's settings. Steps before `next` that are kept stay kept.
-void change_holds(pb::ClusterConfig& config, const pb::Run& before, const pb::Run& run, Step next);
-// A run has this label if its `keep_every` applies only from that step on.
-constexpr const char* kKeepingBeginsLabel = "keep_every_begins";
-// A run's holds go when it is replaced, so a label, which the operator signs, lists what its earlier schedules kept.
-constexpr const char* kKeptEarlierLabel = "kept_earlier";
-// Adds to that label what the holds keep by a schedule that has ended.
-void note_earlier_schedules(const pb::Retention& retention, pb::Run& run);
-// The steps that the run is to keep if there is room: by its present schedule, if it has one, and by the earlier ones.
-std::vector<StepRange> schedules_of(const pb::Run& run);
-// Adds a hold on every step from `first` on.
-pb::Hold& add_open_hold(pb::ClusterConfig& config, pb::Hold::Reason reason, RunId run, uint64_t first);
-// Adds the hold for the run's present schedule from `first` on, if it has a schedule.
-void add_kept_hold(pb::ClusterConfig& config, const pb::Run& run, uint64_t first);
-
 // A client's pin, or its request for a replay that will give it one.
 struct AskedPin {
   RunId run = 0;  // That stores the step.
@@ -138,6 +114,7 @@ bool is_late_release(const pb::ClusterConfig& config, const pb::Command& command
 
 inline bool is_upload(const pb::Hold& hold) { return hold.reason() == pb::Hold::UPLOAD; }
 
+// Of those that are listed.
 template <class Retention>
 auto holds_of(Retention& retention, RunId run, pb::Hold::Reason reason) {
   std::vector<std::conditional_t<std::is_const_v<Retention>, const pb::Hold*, pb::Hold*>> found;

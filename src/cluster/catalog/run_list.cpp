@@ -157,11 +157,11 @@ std::string describe_failed_replacement(const pb::ClusterConfig& config, const p
 bool has_runs_to_sweep(const pb::ClusterConfig& config, const Histories& histories) {
   const Leftovers leftovers(config);
   const auto is_due = [&](const pb::Run& run) {
-    return has_replaced(config, run, histories) || leftovers.is_unneeded(run);
+    const auto reaches_too_far = [&](const Hold& hold) { return leftovers.limit_of(hold).has_value(); };
+    return has_replaced(config, run, histories) || leftovers.is_unneeded(run) ||
+           (is_deleted(run) && std::ranges::any_of(wanted(config.retention(), run), reaches_too_far));
   };
-  return std::ranges::any_of(config.runs(), is_due) ||
-         std::ranges::any_of(config.retention().holds(),
-                             [&](const Hold& hold) { return leftovers.limit_of(hold).has_value(); });
+  return std::ranges::any_of(config.runs(), is_due);
 }
 
 void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsReversible& is_reversible) {
@@ -182,6 +182,11 @@ void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsR
   });
   for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
     if (const std::optional<Step> limit = leftovers.limit_of(hold)) hold.set_last(limit->value - 1);
+  }
+  for (const pb::Run& run : runs) {
+    for (const Hold& hold : holds_in_slots(config.retention(), run)) {
+      if (const auto limit = leftovers.limit_of(hold)) slots_of(*config.mutable_retention(), run).set_end(limit->value);
+    }
   }
   const auto is_unneeded = [&](const pb::Run& run) { return leftovers.is_unneeded(run); };
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_unneeded), runs.end());

@@ -139,7 +139,7 @@ RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bo
 void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId id) {
   for (pb::Run& run : *config.mutable_runs()) {
     if (run.id() == id) {
-      run.clear_suspended_at();
+      wake_run(config, run);
     } else if (!run.has_suspended_at() && !is_side_run(run)) {
       run.set_suspended_at(history_of(histories, run.id()).end().value);
     }

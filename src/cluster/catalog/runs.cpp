@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "cluster/catalog/run_order.h"
+#include "cluster/catalog/wanted.h"
 #include "proto/trust.pb.h"
 
 namespace driftwell {
@@ -151,10 +152,8 @@ const pb::Tally* tally_of(const pb::Run& run, const History& history, Step step)
 uint64_t particles_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   const History& history = history_of(histories, run.has_replay() ? run.replay().run() : run.id());
   if (!history.empty()) return history.newest().tally().count();
-  for (const pb::Hold& hold : config.retention().holds()) {
-    if (hold.run() == run.id() && hold.particles() > 0) return hold.particles();
-  }
-  return run.initial().count();
+  const pb::Slots* slots = find_slots(config.retention(), run.id());
+  return slots && slots->particles() > 0 ? slots->particles() : run.initial().count();
 }
 
 bool wants_steps(const pb::Run& run, const History& history) {

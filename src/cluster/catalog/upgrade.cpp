@@ -18,7 +18,8 @@ void hold_legacy_kept_steps(pb::ClusterConfig& config, const pb::Run& run, Step 
   if (const uint64_t every = run.keep_every(); every > 0) {
     uint64_t first = (std::max(floor.value, end) + every - 1) / every * every;
     while (first >= every && steps.erase(first - every) > 0) first -= every;
-    add_kept_hold(config, run, first);
+    *config.mutable_retention()->add_holds() =
+        hold_on_steps(pb::Hold::KEPT, run.id(), {.first = {first}, .stride = every}, 0);
   }
   while (!steps.empty()) {
     const uint64_t first = steps.extract(steps.begin()).value();
@@ -26,14 +27,11 @@ void hold_legacy_kept_steps(pb::ClusterConfig& config, const pb::Run& run, Step 
     const uint64_t stride = begins_series ? *steps.begin() - first : 1;
     uint64_t last = first;
     while (steps.erase(last + stride) > 0) last += stride;
-    pb::Hold& hold = add_open_hold(config, pb::Hold::KEPT, run.id(), first);
-    hold.set_last(last);
-    hold.set_stride(stride);
-    hold.set_copies(copies_of(run));
+    *config.mutable_retention()->add_holds() = hold_on_steps(pb::Hold::KEPT, run.id(), {{first}, {last}, stride}, 0);
   }
   // They are on the disks already, so they need no new room.
   for (pb::Hold& hold : *config.mutable_retention()->mutable_holds()) {
-    if (hold.reason() == pb::Hold::KEPT) hold.set_reviewed_end(end);
+    if (hold.reason() == pb::Hold::KEPT) hold.set_legacy_reviewed_end(end);
   }
 }
 
@@ -42,9 +40,9 @@ void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
   pb::Run& run = *config.mutable_runs(0);
   if (run.name().empty()) run.set_name("run-1");
   config.set_runs_submitted(1);
-  add_open_hold(config, pb::Hold::RECENT, run.id(), floor.value);
   hold_legacy_kept_steps(config, run, floor);
   pb::Retention& retention = *config.mutable_retention();
+  *retention.add_holds() = hold_on_steps(pb::Hold::RECENT, run.id(), {floor}, 0);
   if (config.has_legacy_checkpoint()) {
     const Step step{config.legacy_checkpoint()};
     (*retention.add_holds() = hold_on_step(pb::Hold::CHECKPOINT, run.id(), step, kCheckpointCopies)).set_complete(true);
@@ -56,6 +54,53 @@ void upgrade_to_holds(pb::ClusterConfig& config, Step floor) {
   config.clear_legacy_checkpoint();
   config.clear_legacy_kept();
   config.clear_legacy_pins();
+}
+
+pb::Slots slots_with(const pb::Run& run, const std::vector<pb::Hold>& holds) {
+  pb::Slots slots;
+  slots.set_run(run.id());
+  slots.set_lacks_first_step(true);
+  std::vector<StepRange> kept;
+  uint64_t end = 0;
+  for (const pb::Hold& hold : holds) {
+    end = std::max(end, hold.last() + 1);
+    if (hold.reason() == pb::Hold::INITIAL) {
+      slots.clear_lacks_first_step();
+      slots.set_first_step_awaits_copies(!hold.complete());
+      slots.set_particles(hold.particles());
+    } else if (hold.reason() == pb::Hold::RECENT) {
+      slots.set_oldest_recent(hold.first());
+      if (hold.has_last()) slots.set_newest_recent(hold.last());
+      slots.set_recent_lack_notice(hold.notice_ms() == 0);
+    } else if (hold.reason() == pb::Hold::RECOVERY) {
+      slots.set_recovering_from(hold.first());
+    } else {
+      kept.push_back(range_of(hold));
+      if (hold.notice_ms() == 0) slots.set_kept_lack_notice(true);
+      if (hold.legacy_reviewed_end() <= slots.reviewed_end()) continue;
+      slots.set_reviewed_end(hold.legacy_reviewed_end());
+      *slots.mutable_allowance() = hold.legacy_allowance();
+    }
+  }
+  keep_exactly(slots, run, kept);
+  if (run.hidden() && !slots.has_oldest_recent() && std::ranges::all_of(holds, &pb::Hold::has_last)) {
+    slots.set_end(end);
+    slots.set_oldest_recent(end);
+  }
+  return slots;
+}
+
+// Up to 0.5, the holds that are now computed were in the list.
+void upgrade_to_slots(pb::ClusterConfig& config) {
+  if (config.runs().empty() || config.retention().has_notice_ms()) return;
+  pb::Retention& retention = *config.mutable_retention();
+  retention.set_notice_ms(0);
+  std::map<RunId, std::vector<pb::Hold>> of_run;
+  erase_holds(retention, [&](const pb::Hold& hold) {
+    if (belongs_in_slots(hold)) of_run[hold.run()].push_back(hold);
+    return belongs_in_slots(hold);
+  });
+  for (const pb::Run& run : config.runs()) slots_of(retention, run) = slots_with(run, of_run[run.id()]);
 }
 
 // The maps say who waits. Later releases wrote the list beside them, which a leader that knew only the maps left stale.
@@ -92,6 +137,7 @@ void drop_reserved_fields(google::protobuf::Message& message) {
 
 pb::ClusterConfig upgrade_config(pb::ClusterConfig config, Step legacy_floor) {
   upgrade_to_holds(config, legacy_floor);
+  upgrade_to_slots(config);
   drop_reserved_fields(config);
   if (config.has_succession()) config.mutable_succession()->DiscardUnknownFields();
   for (pb::Run& run : *config.mutable_runs()) {

@@ -8,8 +8,8 @@ namespace {
 
 pb::ClusterConfig with_replay(const std::string& replay) {
   pb::ClusterConfig config;
-  EXPECT_TRUE(
-      google::protobuf::TextFormat::ParseFromString("retention {} runs { share: 1 replay {" + replay + "} }", &config));
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
+      "retention { notice_ms: 0 } runs { share: 1 replay {" + replay + "} }", &config));
   return config;
 }
 

@@ -23,8 +23,8 @@ Duration PoolView::available_for(Step step, Instant now) const {
   }
 
   Instant until = now;
-  for (const pb::Hold& hold : config->retention().holds()) {
-    if (hold.run() != selected || !is_readable(hold) || !range_of(hold).contains(step)) continue;
+  for (const pb::Hold& hold : wanted(*config, selected)) {
+    if (!is_readable(hold) || !range_of(hold).contains(step)) continue;
     if (hold.has_expires_ms()) {
       const auto left_ms = static_cast<int64_t>(hold.expires_ms() - config->retention().clock_ms());
       Instant expires = config_received + milliseconds(std::clamp<int64_t>(left_ms, 0, INT32_MAX));

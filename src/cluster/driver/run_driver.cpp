@@ -79,9 +79,8 @@ void RunDriver::weigh(const Search& search, const pb::Poll::Question& question, 
   const auto is_let_go = [&](const pb::SliceInfo& slice) {
     const Step step{slice.version().step()};
     return step + 1 < parts_.metadata.history(id_).end() &&
-           std::ranges::none_of(lead_.config().retention().holds(), [&](const pb::Hold& hold) {
-             return hold.run() == id_ && range_of(hold).contains(step);
-           });
+           std::ranges::none_of(wanted(lead_.config(), id_),
+                                [&](const pb::Hold& hold) { return range_of(hold).contains(step); });
   };
   for (auto& entry : present) {
     auto& slices = *entry.second.mutable_slices();

@@ -43,7 +43,7 @@ void RunDrivers::review() {
     if (!is_side_run(run) || rests) continue;
     std::string why = choice.crowded_out[id];
     if (const auto share = choice.shares.find(id); share != choice.shares.end()) {
-      if (run.has_suspended_at()) find_run(replicator.amend(), id)->clear_suspended_at();
+      if (run.has_suspended_at()) wake_run(replicator.amend(), *find_run(replicator.amend(), id));
       if (run.share() != share->second) find_run(replicator.amend(), id)->set_share(share->second);
       if (!sides_.contains(id))
         sides_.try_emplace(id, parts_, id,

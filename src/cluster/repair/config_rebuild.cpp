@@ -27,7 +27,7 @@ using Config = pb::ClusterConfig;
 constexpr size_t kMaxHoldBytes = 512;
 constexpr size_t kMaxUnsignedNoteBytes = 256 << 10;  // For all of them together.
 constexpr size_t kMaxUsedSignatures = 1 << 14;
-constexpr int kMaxRangesOfAKind = 8;  // Holds on more than one step, for one run and one reason.
+constexpr int kMaxRangesOfARun = 64;  // Holds on more than one step.
 
 Config signed_part(const Config& old, Signatures& signatures) {
   Config config;
@@ -188,19 +188,26 @@ void copy_alerts(const Config& old, Config& config) {
   }
 }
 
-// Leaves out the holds that would keep steps off the signed schedule, and those that repeat a range so often that a
-// leader would do nothing but count steps. Only `driftwell run` can change a schedule, which leaves several ranges.
-std::vector<const pb::Hold*> plausible_holds(const Config& config, Signatures& signatures) {
+// Only `driftwell run` can have changed a schedule before that was signed.
+std::map<RunId, pb::Slots> plausible_slots(const Config& config, Signatures& signatures) {
   const bool is_local = config.has_reenrolment() && signatures.read_order(config.reenrolment()).command.reenrol() != 0;
-  std::map<std::pair<RunId, pb::Hold::Reason>, int> ranges;
+  std::map<RunId, pb::Slots> all;
+  size_t bytes = 0;
+  for (pb::Slots slots : config.retention().slots()) {
+    const pb::Run* run = find_run(config, slots.run());
+    if (!run) continue;
+    if ((bytes += slots.ByteSizeLong()) > kMaxRetentionBytes / 8) slots.clear_thinning();
+    if (bytes > kMaxRetentionBytes / 8 || (run->has_submission() && !is_local)) slots.clear_unsigned_schedules();
+    all.emplace(run->id(), std::move(slots));
+  }
+  return all;
+}
+
+// Leaves out the holds that repeat a range so often that a leader would do nothing but count steps.
+std::vector<const pb::Hold*> plausible_holds(const Config& config) {
+  std::map<RunId, int> ranges;
   const auto is_plausible = [&](const pb::Hold& hold) {
-    const bool is_range = range_of(hold).last != Step{hold.first()} && hold.reason() != pb::Hold::RECENT;
-    if (is_local || (!is_range && hold.reason() != pb::Hold::KEPT)) return true;
-    const pb::Run* run = find_run(config, hold.run());
-    if (!run || (!run->has_submission() && !run->hidden())) return true;  // An upload, or a run of an older version.
-    const bool is_on_schedule = run->keep_every() > 0 && range_of(hold).stride % run->keep_every() == 0;
-    if (hold.reason() == pb::Hold::KEPT && run->has_submission() && !is_on_schedule) return false;
-    return ++ranges[{hold.run(), hold.reason()}] <= kMaxRangesOfAKind;
+    return range_of(hold).last == Step{hold.first()} || ++ranges[hold.run()] <= kMaxRangesOfARun;
   };
   std::vector<const pb::Hold*> holds;
   for (const pb::Hold& hold : config.retention().holds()) {
@@ -210,8 +217,10 @@ std::vector<const pb::Hold*> plausible_holds(const Config& config, Signatures& s
 }
 
 // Leaves room for the holds that `restore_holds` adds.
-void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>& holds, int runs,
-                    pb::Retention& retention) {
+void copy_retention(const Config& old_config, Signatures& signatures, pb::Retention& retention) {
+  const pb::Retention& old = old_config.retention();
+  for (auto& entry : plausible_slots(old_config, signatures)) *retention.add_slots() = std::move(entry.second);
+  retention.set_notice_ms(old.notice_ms());
   retention.set_clock_ms(old.clock_ms());
   retention.set_lacks_recent_steps(old.lacks_recent_steps());
   *retention.mutable_shortfall() = old.shortfall();
@@ -228,11 +237,11 @@ void copy_retention(const pb::Retention& old, const std::vector<const pb::Hold*>
   }
   size_t bytes = retention.ByteSizeLong();
   std::set<RunId> branches;  // Each has one source.
-  for (const pb::Hold* hold : holds) {
+  for (const pb::Hold* hold : plausible_holds(old_config)) {
     if (hold->ByteSizeLong() > kMaxHoldBytes) continue;
     if (hold->reason() == pb::Hold::BRANCH && !branches.insert(hold->branch()).second) continue;
     if ((bytes += hold->ByteSizeLong()) > kMaxRetentionBytes / 3 ||
-        retention.holds_size() >= kMaxHolds / 3 + kHoldsOfARun * runs)
+        retention.holds_size() >= kMaxHolds / 3 + kHoldsOfARun * old_config.runs_size())
       return;
     *retention.add_holds() = *hold;
   }
@@ -282,8 +291,14 @@ void copy_what_mends_itself(const Config& old, Config& config) {
 }  // namespace
 
 bool needs_rebuilding(const Config& config, Signatures& signatures) {
-  return is_half_full(config, signatures) ||
-         std::cmp_less(plausible_holds(config, signatures).size(), config.retention().holds_size());
+  const auto& slots = config.retention().slots();
+  const std::map<RunId, pb::Slots> plausible = plausible_slots(config, signatures);
+  const auto is_forged = [&](const pb::Slots& of_run) {
+    return plausible.contains(of_run.run()) && plausible.at(of_run.run()).ByteSizeLong() != of_run.ByteSizeLong();
+  };
+  return is_half_full(config, signatures) || std::ranges::any_of(slots, is_forged) ||
+         std::ranges::adjacent_find(slots, std::greater_equal(), &pb::Slots::run) != slots.end() ||
+         std::cmp_less(plausible_holds(config).size(), config.retention().holds_size());
 }
 
 std::string rebuild_config(Config& config, const RetentionInputs& inputs, const pb::Floor& floor,
@@ -296,7 +311,7 @@ std::string rebuild_config(Config& config, const RetentionInputs& inputs, const 
   const std::vector<std::string> barred = copy_members(old, config);
   const std::vector<std::string> retried = copy_runs(old, config, inputs.histories, signatures);
   copy_alerts(old, config);
-  copy_retention(old.retention(), plausible_holds(old, signatures), old.runs_size(), *config.mutable_retention());
+  copy_retention(old, signatures, *config.mutable_retention());
   copy_what_mends_itself(old, config);
 
   std::string message = restore_holds(*config.mutable_retention(), inputs, floor);

@@ -43,14 +43,15 @@ const char* kind_of(const RetentionInputs& inputs, const pb::Run& run, Step step
   const pb::ClusterConfig& config = inputs.config;
   const History& history = history_of(inputs.histories, run.id());
   const bool is_in_use_here = !is_deleted(run) || is_in_use(config, run, step);
+  const Wanted holds = wanted(config.retention(), run);
   for (const auto& kind : kKindsOfStep) {
     const auto keeps_it = [&](const Hold& hold) {
-      if (hold.reason() != kind.first || hold.run() != run.id() || !range_of(hold).contains(step)) return false;
+      if (hold.reason() != kind.first || !range_of(hold).contains(step)) return false;
       if (hold.reason() == Hold::RECENT && step != newest_or_first(run, history)) return false;
       if (hold.reason() == Hold::TRUSTED && hold.copies() == 0) return false;  // It may have gone before it was held.
       return (is_in_use_here || hold.reason() == Hold::BRANCH) && is_promised(config, history, run, hold);
     };
-    if (std::ranges::any_of(config.retention().holds(), keeps_it)) return kind.second;
+    if (std::ranges::any_of(holds, keeps_it)) return kind.second;
   }
   return nullptr;
 }

@@ -33,7 +33,7 @@ class RecheckTest : public testing::Test {
       *added.mutable_initial() = commit_of(run(), first).tally();
       inherit_doubts(added, run());
     }
-    add_first_holds(config, added);
+    open_slots(config, added);
     while (histories[id].end().value <= last) tick();
   }
 

@@ -19,8 +19,9 @@ constexpr uint64_t kMaxVisitedStepsToRepair = kMaxPinsOfALargeRun;
 std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, const RepairCircumstances& epoch) {
   const pb::ClusterConfig& config = inputs.config;
   std::map<RunStep, WantedStep> wanted;
+  const Wanted holds = driftwell::wanted(config);
   std::map<RunId, Step> oldest_recent;
-  for (const Hold& hold : config.retention().holds()) {
+  for (const Hold& hold : holds) {
     if (hold.reason() == Hold::RECENT && !oldest_recent.emplace(hold.run(), Step{hold.first()}).second)
       oldest_recent[hold.run()] = oldest_recent_step(config, hold.run());
   }
@@ -58,7 +59,7 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
            ++visited_by[hold.charged_to()] <= kMaxVisitedStepsToRepair / kBriefPinsPerTokensShare &&
            ++visited <= kMaxVisitedStepsToRepair;
   };
-  for (const Hold& hold : config.retention().holds()) {
+  for (const Hold& hold : holds) {
     const pb::Run* run = find_run(config, hold.run());
     if (!run) continue;
     const History& history = history_of(inputs.histories, run->id());

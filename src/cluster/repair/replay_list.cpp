@@ -50,7 +50,7 @@ pb::Run& begin_replay(pb::ClusterConfig& config, const RetentionInputs& inputs, 
   } else {
     replay.set_model(run.model());
   }
-  add_first_holds(config, replay);
+  open_slots(config, replay);
   return *config.add_runs() = std::move(replay);
 }
 
@@ -72,8 +72,7 @@ bool is_wanted(const pb::ClusterConfig& config, RunId id, Step step) {
 }
 
 void keep_no_copy_of_start(pb::ClusterConfig& config, const pb::Run& replay) {
-  erase_holds(*config.mutable_retention(),
-              [&](const Hold& hold) { return hold.run() == replay.id() && hold.reason() == Hold::INITIAL; });
+  slots_of(*config.mutable_retention(), replay).set_lacks_first_step(true);
 }
 
 void make_replay_of_owed_step(pb::ClusterConfig& config, pb::Run& replay, const std::string& owed_to) {

@@ -33,7 +33,7 @@ class ReplayListTest : public testing::Test {
       run.set_id(id);
       run.set_suspended_at(0);
       run.mutable_physics()->set_dt(1);
-      add_first_holds(config, run);
+      open_slots(config, run);
     }
     config.mutable_runs(0)->set_name("first");
     config.mutable_runs(0)->set_last_step(10'000);
@@ -110,7 +110,8 @@ class ReplayListTest : public testing::Test {
 
   void keep(const std::vector<uint64_t>& kept) {
     for (const uint64_t step : kept) {
-      *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, kFirst, {step}, 2);
+      *slots_of(*config.mutable_retention(), *find_run(config, kFirst)).add_unsigned_schedules() =
+          hold_on_step(pb::Hold::KEPT, kFirst, {step}, 2);
     }
   }
 
@@ -122,7 +123,7 @@ class ReplayListTest : public testing::Test {
     branch.set_parent_name("first");
     branch.set_first_step(step);
     branch.mutable_initial();
-    add_first_holds(config, branch);
+    open_slots(config, branch);
     (*config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::BRANCH, kFirst, {step}, 2)).set_branch(kBranch);
   }
 
@@ -593,7 +594,8 @@ TEST_F(ReplayListTest, ClientsShortReplaysCannotHoldBackALostStep) {
 TEST_F(ReplayListTest, ShortRestorationsCannotHoldBackALongOne) {
   keep({100});
   *unreadable = {{kFirst, {100}}};
-  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, kFirst, {0}, 2);
+  *slots_of(*config.mutable_retention(), *find_run(config, kFirst)).add_unsigned_schedules() =
+      hold_on_step(pb::Hold::KEPT, kFirst, {0}, 2);
   take_inventory();
   const RunId long_one = find_restoring_replay(config, kFirst, {100})->id();
   for (uint64_t second = 0; second < 400; ++second) {
@@ -836,7 +838,8 @@ TEST_F(ReplayListTest, AClientsReplayHasItsStepRestoredIfTheOtherSideIsFarOff) {
 TEST_F(ReplayListTest, AnOwedStepComesFromTheOtherSideOfASpoiledOneHoweverFarOffThatIs) {
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.72, .tight = true};
   pass_seconds(100);
-  *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, kSecond, {150}, 2);
+  *slots_of(*config.mutable_retention(), *find_run(config, kSecond)).add_unsigned_schedules() =
+      hold_on_step(pb::Hold::KEPT, kSecond, {150}, 2);
   spoiled = {5};
   (*config.mutable_retention()->add_owed() = hold_on_step(pb::Hold::PIN, kSecond, {20}, 0)).set_expires_ms(UINT64_MAX);
   ASSERT_EQ(ask_for_owed(20).outcome(), pb::Reply::DONE);

@@ -208,9 +208,12 @@ void conclude(pb::ClusterConfig& config, const RetentionInputs& inputs, pb::Run&
   replay.set_stage(run.state() == pb::Run::FAILED ? Replay::FAILED : Replay::FINISHED);
   replay.set_stage_began_ms(inputs.clock_ms);
   pb::Retention& retention = *config.mutable_retention();
+  pb::Slots& slots = slots_of(retention, run);
+  slots.set_lacks_first_step(true);
+  slots.clear_recovering_from();
+  if (!replay.has_first_frame() || replay.stage() == Replay::FAILED) slots.set_end(0);
   erase_holds(retention, [&](const Hold& hold) {
-    const bool is_stretch = hold.reason() == Hold::RECENT && replay.has_first_frame();
-    const bool is_result = (hold.reason() == Hold::RESTORING || is_stretch) && replay.stage() == Replay::FINISHED;
+    const bool is_result = hold.reason() == Hold::RESTORING && replay.stage() == Replay::FINISHED;
     return (hold.run() == run.id() && !is_result) || hold.branch() == run.id();
   });
   if (replay.stage() == Replay::FAILED) return;

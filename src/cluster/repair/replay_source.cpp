@@ -21,8 +21,8 @@ StoredSteps find_sources(const RetentionInputs& inputs, const pb::Run& run, Sour
   const History& history = history_of(inputs.histories, run.id());
   consider(run, newest_or_first(run, history));
   if (sources == Sources::any) consider(run, oldest_recent_step(config, run.id()));
-  for (const pb::Hold& hold : config.retention().holds()) {
-    if (hold.run() != run.id() || hold.reason() == pb::Hold::RECENT || !is_readable(hold)) continue;
+  for (const pb::Hold& hold : wanted(config.retention(), run)) {
+    if (hold.reason() == pb::Hold::RECENT || !is_readable(hold)) continue;
     if (is_brief(hold) && sources != Sources::any) continue;
     for (const Step step : steps_of(hold, history.end())) consider(run, step);
   }

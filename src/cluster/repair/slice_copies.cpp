@@ -32,10 +32,8 @@ constexpr Duration kPackedSliceStays = 10s;
 constexpr double kPartOfRateForServedSteps = 0.25;
 
 bool is_only_served(const pb::ClusterConfig& config, RunId run, Step step) {
-  const auto outranks_visits = [&](const pb::Hold& hold) {
-    return hold.run() == run && !is_brief(hold) && range_of(hold).contains(step);
-  };
-  return std::ranges::none_of(config.retention().holds(), outranks_visits);
+  const auto outranks_visits = [&](const pb::Hold& hold) { return !is_brief(hold) && range_of(hold).contains(step); };
+  return std::ranges::none_of(wanted(config, run), outranks_visits);
 }
 
 // No honest base of so many particles is larger.

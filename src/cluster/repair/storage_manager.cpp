@@ -133,7 +133,12 @@ void StorageManager::tick(bool stepping) {
     const bool is_stored = !parts_.metadata.history(hold.run()).empty();
     return hold.reason() == Hold::BRANCH || (is_checkpoint(hold) && !hold.complete() && is_stored);
   };
-  const bool is_urgent = std::ranges::any_of(replicator.config().retention().holds(), awaits_copies);
+  const auto is_new = [&](const pb::Slots& slots) {
+    return slots.first_step_awaits_copies() && !parts_.metadata.history(slots.run()).empty() &&
+           std::ranges::any_of(wanted(replicator.config(), slots.run()), awaits_copies);
+  };
+  const bool is_urgent = std::ranges::any_of(replicator.config().retention().holds(), awaits_copies) ||
+                         std::ranges::any_of(replicator.config().retention().slots(), is_new);
   if (now >= next_inventory_ || (is_urgent && now >= last_inventory_ + rest())) take_inventory();
 }
 
@@ -353,6 +358,12 @@ void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPl
     if (awaits_confirmation(hold) && plan.copies.at(step) >= 2) hold.set_copies_seen_ms(inventory_began_ms_);
     if (!is_checkpoint(hold) || hold.complete()) continue;
     hold.set_complete(true);
+    parts_.context.event("checkpoint completed");
+  }
+  for (pb::Slots& slots : *retention.mutable_slots()) {
+    const pb::Run* run = slots.first_step_awaits_copies() ? find_run(parts_.replicator.config(), slots.run()) : nullptr;
+    if (!run || slots.lacks_first_step() || !plan.complete.contains({run->id(), {run->first_step()}})) continue;
+    slots.clear_first_step_awaits_copies();
     parts_.context.event("checkpoint completed");
   }
   erase_holds(retention, [&](const Hold& hold) {

@@ -3,6 +3,7 @@
 
 #include "cluster/catalog/run_queue.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/wanted.h"
 
 namespace driftwell {
 
@@ -14,7 +15,7 @@ inline std::vector<const pb::Run*> choose_runs(pb::ClusterConfig& config, const 
   for (pb::Run& run : *config.mutable_runs()) {
     const History& history = history_of(histories, run.id());
     if (choice.shares.contains(run.id())) {
-      run.clear_suspended_at();
+      wake_run(config, run);
       run.set_share(choice.shares.at(run.id()));
     } else if (is_side_run(run)) {
       run.set_suspended_at(history.end().value);

@@ -41,11 +41,12 @@ std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, c
     const bool is_superseded = is_recoverable(old) && old.replaced_by() == run.replaces();
     if (!is_superseded || std::ranges::count(runs, old.id(), &pb::Run::parent) > 0) continue;
     erase_holds(then, [&](const Hold& hold) { return hold.run() == old.id(); });
+    slots_of(then, old).set_end(0);
   }
   const RoomForRun room = room_for_run(then, inputs, run, particles);
   if (room.needed > room.left) {
     const auto replaced = std::ranges::find_if(runs, [&](const pb::Run& old) {
-      return is_recoverable(old) && old.model().empty() && std::ranges::count(then.holds(), old.id(), &Hold::run) > 0;
+      return is_recoverable(old) && old.model().empty() && std::ranges::distance(wanted(then, old)) > 0;
     });
     return fmt::format(
         "the run needs at least {:.0f} MB of disk space, and the pool has {:.0f} MB for it; add servers, raise their "

@@ -60,7 +60,7 @@ bool note_checkpoints(pb::Floor& floor, const pb::ClusterConfig& committed, cons
 
   const uint64_t every_ms = std::max<int64_t>(checkpoint_every / std::chrono::milliseconds(1), 1);
   std::unordered_map<RunId, std::optional<Step>> newest;
-  for (const pb::Hold& hold : committed.retention().holds()) {
+  for (const pb::Hold& hold : wanted(committed)) {
     if (hold.complete()) newest[hold.run()] = std::max(newest[hold.run()], std::optional(Step{hold.first()}));
   }
   const uint64_t pool_clock_ms = committed.retention().clock_ms();
@@ -133,8 +133,9 @@ void thin_history(History& history, const pb::ClusterConfig& config, RunId run, 
       return step / schedule.stride % std::bit_ceil(place / (2 * most) + 1) == 0;
     });
   };
+  const Wanted holds = wanted(config, run);
   const auto may_be_stored = [&](uint64_t step) {
-    return is_held(config, run, {step}) || checkpoints.contains({step}) || may_be_kept(step);
+    return covers(holds, {step}) || checkpoints.contains({step}) || may_be_kept(step);
   };
   history.thin(may_be_stored, !is_old);
 }

@@ -17,10 +17,6 @@ using Hold = pb::Hold;
 // How long the operator has to branch from an older checkpoint. Giving the revocation again starts this anew.
 constexpr std::chrono::days kOlderCheckpointsStay(7);
 
-bool is_lasting(const Hold& hold, RunId run, Hold::Reason reason) {
-  return hold.run() == run && hold.reason() == reason && !hold.has_expires_ms();
-}
-
 // A replay that has finished keeps only its results. The others are about to end (`restart_replays`).
 bool is_for_a_replays_result(const Hold& hold, const pb::Run& replay) {
   if (is_restoring(replay)) return hold.reason() == Hold::RESTORING;
@@ -44,8 +40,6 @@ bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
   const bool is_on_one_step = range_of(hold).last == Step{hold.first()} && range_of(hold).stride == 1;
   const bool is_on_later_steps = range_of(hold).last > newest_or_first(*run, history);
   switch (hold.reason()) {
-    case Hold::INITIAL:
-      return !is_on_one_step || hold.first() != run->first_step() || hold.has_expires_ms();
     case Hold::CHECKPOINT:
       return !is_on_one_step || !history.find({hold.first()});
     case Hold::BRANCH:
@@ -53,16 +47,13 @@ bool is_senseless(const Hold& hold, const RetentionInputs& inputs) {
     case Hold::PIN:
     case Hold::TRUSTED:
       return !is_on_one_step || is_on_later_steps;
+    case Hold::RECENT:
     case Hold::UNPINNED:
       return is_on_later_steps;
-    case Hold::KEPT:
-      return hold.has_expires_ms();
     case Hold::RESTORING:
       return !run->has_replay() && !run->hidden();
-    case Hold::UPLOAD:
-      return true;  // The run has been submitted.
     default:
-      return !Hold::Reason_IsValid(hold.reason());
+      return true;
   }
 }
 
@@ -98,101 +89,26 @@ void cut_back(Hold& hold, const RetentionInputs& inputs) {
   const pb::Run* run = find_run(inputs.config, hold.run());
   if (!run) return;
   const uint32_t most_copies = std::max(copies_for_clients(inputs.config, *run), kCheckpointCopies);
-  hold.set_copies(std::min(hold.copies(), most_copies));
-  if (hold.reason() == Hold::CHECKPOINT || (hold.reason() == Hold::INITIAL && run->model().empty())) {
-    hold.set_copies(most_copies);
-  } else if (hold.reason() == Hold::KEPT || hold.reason() == Hold::INITIAL) {
-    hold.set_copies(copies_of(*run));
-  }
-  if (hold.reason() != Hold::INITIAL && hold.reason() != Hold::CHECKPOINT) hold.clear_complete();
+  hold.set_copies(hold.reason() == Hold::CHECKPOINT ? most_copies : std::min(hold.copies(), most_copies));
+  if (hold.reason() != Hold::CHECKPOINT) hold.clear_complete();
 }
 
-void restore_first_step(pb::Retention& retention, const pb::Run& run) {
-  const auto is_it = [&](const Hold& hold) { return is_lasting(hold, run.id(), Hold::INITIAL); };
-  const bool is_from_version_0_1 = run.number() == 0 && !run.has_submission();  // That let the first step go.
-  if (std::ranges::any_of(retention.holds(), is_it) || is_from_version_0_1) return;
-  *retention.add_holds() = hold_on_step(Hold::INITIAL, run.id(), {run.first_step()}, 0);
-}
-
-void restore_recent_steps(pb::Retention& retention, const pb::Run& run, const History& history) {
-  const Step newest = newest_or_first(run, history);
-  const auto is_window = [&](const Hold& hold) { return is_lasting(hold, run.id(), Hold::RECENT); };
-  const auto window = std::ranges::find_if(retention.holds(), is_window);
-  if (std::ranges::count_if(retention.holds(), is_window) == 1 && Step{window->first()} <= newest &&
-      range_of(*window).stride == 1) {
-    return;
+// Thins the run's schedules afresh, until their steps before `end` are few enough, and each has its commit. A step
+// without one could be neither read nor restored.
+pb::Slots thinned_to_fit(pb::Slots slots, const pb::Run& run, const History& history, Step end, uint64_t most) {
+  slots.clear_thinning();
+  for (;;) {
+    const std::vector<StepRange> kept = kept_ranges(run, slots);
+    std::optional<StepRange> too_dense;
+    if (count_kept_steps(kept, end) > most) too_dense = std::ranges::min(kept, {}, &StepRange::stride);
+    for (auto range = kept.begin(); range != kept.end() && !too_dense; ++range) {
+      for (const Step step : steps_of(*range, end)) {
+        if (!history.find(step)) too_dense = {range->first, step};
+      }
+    }
+    if (!too_dense) return slots;
+    thin_out(slots, too_dense->first, too_dense->last);
   }
-  erase_holds(retention, is_window);
-  (*retention.add_holds() = hold_on_step(Hold::RECENT, run.id(), newest, 0)).clear_last();
-}
-
-// The holds that the run's schedules ask for, thinned to the room that there is. An open one is for the coming steps.
-pb::Retention scheduled_holds(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
-                              Step end, Step end_of_use, uint64_t limit) {
-  pb::Retention wanted;
-  for (const StepRange& range : schedules_of(run)) {
-    if (range.first >= end_of_use) continue;
-    Hold& hold = *wanted.add_holds() = hold_on_step(Hold::KEPT, run.id(), range.first, 0);
-    const bool is_open = !run.hidden() && range.last == Step{UINT64_MAX};
-    is_open ? hold.clear_last() : hold.set_last(std::min(range.last, end_of_use - 1).value);
-    hold.set_stride(range.stride);
-    hold.set_reviewed_end(end.value);
-  }
-
-  const History& history = history_of(inputs.histories, run.id());
-  const uint64_t fit =
-      history.empty() ? 1 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
-  while (count_kept_steps(wanted, run.id(), end) > std::min(fit, limit)) {
-    Hold& finest = *std::ranges::min_element(*wanted.mutable_holds(), {}, &Hold::stride);
-    if (finest.stride() > UINT64_MAX / 2) break;
-    finest.set_stride(2 * finest.stride());
-  }
-  return wanted;
-}
-
-// A step without a commit could be neither read nor restored. Where some lack theirs, only every second step of the
-// hold is taken, or every fourth, as the history itself is thinned.
-std::vector<Hold> with_commits_only(Hold hold, const History& history, Step end) {
-  std::vector<Hold> parts;
-  for (;; hold.set_stride(2 * hold.stride())) {
-    std::vector<Step> lacking = steps_of(hold, end);
-    std::erase_if(lacking, [&](Step step) { return history.find(step) != nullptr; });
-    parts.push_back(hold);
-    if (lacking.empty()) return parts;
-    parts.back().set_first(lacking.back().value + 1);
-    if (hold.stride() > UINT64_MAX / 2) return parts;
-  }
-}
-
-// Thinning doubles the stride, so an honest leader's holds either cover those that fit now, or are a part of them.
-void restore_schedule(pb::Retention& retention, const History& history, const pb::Run& run, const Hold& wanted,
-                      Step end) {
-  const std::vector<Hold> parts = with_commits_only(wanted, history, end);
-  const auto is_wanted = [&](Step step) {
-    return std::ranges::any_of(parts, [&](const Hold& part) { return range_of(part).contains(step); });
-  };
-  std::set<Step> held;
-  bool holds_future_steps = wanted.has_last();
-  for (Hold& hold : *retention.mutable_holds()) {
-    if (!is_lasting(hold, run.id(), Hold::KEPT)) continue;
-    hold.set_reviewed_end(std::min(hold.reviewed_end(), end.value));
-    for (const Step step : steps_of(hold, end)) held.insert(step);
-    holds_future_steps |= !hold.has_last() && hold.first() <= std::max(end.value, run.first_step()) &&
-                          wanted.stride() % range_of(hold).stride == 0;
-  }
-  const auto is_held_already = [&](const Hold& part) { return std::ranges::includes(held, steps_of(part, end)); };
-  if (holds_future_steps && std::ranges::all_of(parts, is_held_already)) return;
-  // The new hold decides about the coming steps. An old one stays for the committed steps that it alone covers.
-  const auto gives_way = [&](const Hold& hold) {
-    return is_lasting(hold, run.id(), Hold::KEPT) && (hold.has_last() || !wanted.has_last() || run.hidden());
-  };
-  erase_holds(retention, [&](const Hold& hold) {
-    return gives_way(hold) && std::ranges::all_of(steps_of(hold, history.end()), is_wanted);
-  });
-  for (Hold& hold : *retention.mutable_holds()) {
-    if (gives_way(hold)) hold.set_last(std::min(range_of(hold).last, history.end() - 1).value);
-  }
-  for (const Hold& part : parts) *retention.add_holds() = part;
 }
 
 void note_kept_again(pb::Retention& retention, RunId run, Step step) {
@@ -203,15 +119,34 @@ void note_kept_again(pb::Retention& retention, RunId run, Step step) {
   of_run.add_steps(step.value);
 }
 
-void restore_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use,
-                        uint64_t limit) {
+// Gives the run its first step, its newest, and up to `limit` kept steps, as far as they lie before `end_of_use`.
+void restore_slots(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end_of_use,
+                   uint64_t limit) {
   const History& history = history_of(inputs.histories, run.id());
   const Step end = std::min(end_of_stored_steps(inputs, run), end_of_use);
-  const pb::Retention scheduled = scheduled_holds(retention, inputs, run, end, end_of_use, limit);
-  const std::set<Step> kept_before = steps_held_for(retention, run.id(), {Hold::KEPT, Hold::INITIAL}, end);
-  for (const Hold& wanted : scheduled.holds()) restore_schedule(retention, history, run, wanted, end);
-  for (const Step step : steps_held_for(retention, run.id(), {Hold::KEPT}, end)) {
-    if (!kept_before.contains(step)) note_kept_again(retention, run.id(), step);
+  const std::set<Step> before = steps_held_for(wanted(retention, run), {Hold::KEPT, Hold::INITIAL}, end);
+  pb::Slots& slots = slots_of(retention, run);
+  const bool is_from_version_0_1 = run.number() == 0 && !run.has_submission();  // That let the first step go.
+  const bool lacks_first_step = slots.lacks_first_step() || (slots.has_end() && slots.end() <= run.first_step());
+  slots.set_lacks_first_step(lacks_first_step && is_from_version_0_1);
+  if (lacks_first_step) slots.set_first_step_awaits_copies(true);
+
+  const uint64_t newest = newest_or_first(run, history).value;
+  if (slots.has_end() || slots.oldest_recent() > newest) slots.set_oldest_recent(newest);
+  slots.clear_newest_recent();
+  if (slots.has_end()) {
+    thin_out(slots, {slots.end()}, {UINT64_MAX}, kAllHalvings);
+    run.hidden() ? slots.set_end(std::max(slots.end(), end_of_use.value)) : slots.clear_end();
+  }
+
+  const uint64_t fit =
+      history.empty() ? 1 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
+  pb::Slots fitting = thinned_to_fit(slots, run, history, end, std::min(fit, limit));
+  if (run.hidden()) thin_out(fitting, end_of_use, {UINT64_MAX}, kAllHalvings);
+  keep_again(slots, fitting);
+  slots.set_reviewed_end(end.value);
+  for (const Step step : steps_held_for(wanted(retention, run), {Hold::KEPT}, end)) {
+    if (!before.contains(step)) note_kept_again(retention, run.id(), step);
   }
 }
 
@@ -223,7 +158,8 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
   for (const Step step : checkpoints) {
     if (step.value == run.first_step() || !history_of(inputs.histories, run.id()).find(step)) continue;
     const auto is_as_new = [&](const Hold& hold) {
-      return is_lasting(hold, run.id(), Hold::CHECKPOINT) && hold.complete() && Step{hold.first()} >= step;
+      return hold.run() == run.id() && hold.reason() == Hold::CHECKPOINT && !hold.has_expires_ms() && hold.complete() &&
+             Step{hold.first()} >= step;
     };
     if (step == *checkpoints.rbegin() && std::ranges::none_of(retention.holds(), is_as_new)) {
       (*retention.add_holds() = hold_on_step(Hold::CHECKPOINT, run.id(), step, 0)).set_complete(true);
@@ -245,23 +181,20 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
 
 void restore_holds_of_lineage(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   const std::map<RunId, Step> ends = ends_of_use(inputs.config);
-  erase_holds(retention, [&](const Hold& hold) { return is_lasting(hold, run.id(), Hold::RECENT); });
-  restore_recent_steps(retention, run, history_of(inputs.histories, run.id()));
   for (const pb::Run* source : lineage_of(inputs.config, run)) {
     const Step end_of_use = ends.at(source->id());
     if (end_of_use <= Step{source->first_step()} || (source != &run && !source->hidden())) continue;
-    restore_first_step(retention, *source);
-    restore_kept_steps(retention, inputs, *source, end_of_use, kMaxKeptSteps);
-    for (Hold& hold : *retention.mutable_holds()) {
-      if (hold.run() == source->id()) cut_back(hold, inputs);
-    }
+    restore_slots(retention, inputs, *source, end_of_use, kMaxKeptSteps);
   }
 }
 
 std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, pb::Floor floor) {
   // The stores may learn of a checkpoint that has just been completed before they get these holds, and let the last go.
   note_checkpoints(floor, inputs.config, inputs.histories, inputs.timing.checkpoint_every);
-  erase_holds(retention, [&](const Hold& hold) { return is_senseless(hold, inputs); });
+  erase_holds(retention, [&](const Hold& hold) { return belongs_in_slots(hold) || is_senseless(hold, inputs); });
+  for (const pb::Run& run : inputs.config.runs()) {
+    if (run.replay().stage() == pb::Replay::FINISHED) slots_of(retention, run).set_end(0);
+  }
   drop_repeated_holds(retention);
   // Beyond this number, a step that lost its hold may have lost its commit too, or an older version may have thinned it
   // out and deleted it. Those that are still held stay.
@@ -272,10 +205,8 @@ std::string restore_holds(pb::Retention& retention, const RetentionInputs& input
   for (const auto& [id, end_of_use] : ends_of_use(inputs.config)) {
     const pb::Run* run = find_run(inputs.config, id);
     if (!run || end_of_use <= Step{run->first_step()}) continue;
-    restore_first_step(retention, *run);
-    restore_kept_steps(retention, inputs, *run, end_of_use, most_kept);
+    restore_slots(retention, inputs, *run, end_of_use, most_kept);
     if (run->hidden()) continue;
-    restore_recent_steps(retention, *run, history_of(inputs.histories, id));
     const std::vector<uint64_t> steps = restore_checkpoints(retention, inputs, *run, floor);
     if (!steps.empty()) lists.push_back(fmt::format("{} of run {}", fmt::join(steps, ", "), run->name()));
   }

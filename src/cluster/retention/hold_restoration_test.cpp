@@ -28,7 +28,7 @@ class HoldRestorationTest : public testing::Test {
     run.set_name("main");
     run.set_number(1);
     run.set_keep_every(25);
-    add_first_holds(config, run);
+    open_slots(config, run);
   }
 
   RetentionInputs inputs() const {
@@ -53,6 +53,11 @@ class HoldRestorationTest : public testing::Test {
     }
   }
 
+  pb::Slots& slots() { return slots_of(*config.mutable_retention(), config.runs(0)); }
+  void drop_all_holds() {
+    config.mutable_retention()->clear_holds();
+    slots().set_end(0);
+  }
   std::string restore() { return restore_holds(*config.mutable_retention(), inputs(), floor); }
   std::vector<uint64_t> kept() const { return kept_step_numbers(config, config.runs(0), histories); }
 
@@ -95,7 +100,7 @@ TEST_F(HoldRestorationTest, CommitsUpToTheNewestCheckpointAreNeitherReplacedNorT
     commit.mutable_tally()->set_state_low(1);
     history.add(commit, fixed_ends(floor, config).at(kRun));
   };
-  config.mutable_retention()->clear_holds();
+  drop_all_holds();
   replace(6000);
   EXPECT_EQ(history.end(), Step{6006});
   replace(6001);
@@ -112,7 +117,7 @@ TEST_F(HoldRestorationTest, ACommitFarAheadDoesNotThinAwayThoseOfKeptSteps) {
   pb::Commit invented = history.newest();
   invented.set_step(uint64_t{1} << 40);
   history.add(invented);
-  config.mutable_retention()->clear_holds();
+  drop_all_holds();
   (*config.mutable_retention()->add_holds() = hold_on_step(Hold::CHECKPOINT, kRun, {invented.step()}, 3))
       .set_complete(true);
   thin_history(history, config, kRun);
@@ -122,7 +127,7 @@ TEST_F(HoldRestorationTest, ACommitFarAheadDoesNotThinAwayThoseOfKeptSteps) {
 
 TEST_F(HoldRestorationTest, HoldsThatWereDroppedComeBack) {
   commit_up_to(135);
-  config.mutable_retention()->clear_holds();
+  drop_all_holds();
   EXPECT_THAT(restore(), testing::HasSubstr("10, 60, 120, 130 of run main"));
   EXPECT_THAT(kept(), ElementsAre(0, 25, 50, 75, 100, 125));
   EXPECT_EQ(newest_checkpoint(config, kRun), Step{130});
@@ -141,10 +146,8 @@ TEST_F(HoldRestorationTest, ACheckpointThatTheStoresAreAboutToLetGoIsNotHeld) {
 
 TEST_F(HoldRestorationTest, HoldsThatWereThinnedOrBlownUpAreSetRight) {
   commit_up_to(135);
-  for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
-    if (hold.reason() == Hold::KEPT) hold.set_stride(100);
-    if (hold.reason() == Hold::RECENT) hold.set_first(1000);
-  }
+  thin_out(slots(), {}, {UINT64_MAX}, 2);
+  slots().set_oldest_recent(1000);
   (*config.mutable_retention()->add_holds() = hold_on_step(Hold::TRUSTED, kRun, {0}, 2)).clear_last();
   *config.mutable_retention()->add_holds() = hold_on_step(Hold::PIN, kRun, {3}, 99);
   restore();
@@ -157,9 +160,7 @@ TEST_F(HoldRestorationTest, HoldsThatWereThinnedOrBlownUpAreSetRight) {
 
 TEST_F(HoldRestorationTest, ItNotesWhichKeptStepsHadBeenLetGo) {
   commit_up_to(135);
-  for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
-    if (hold.reason() == Hold::KEPT) hold.set_stride(50);
-  }
+  thin_out(slots(), {}, {UINT64_MAX});
   for (int revocation = 0; revocation < 2; ++revocation) {
     restore();
     ASSERT_EQ(config.retention().kept_again_size(), 1);
@@ -181,7 +182,7 @@ TEST_F(HoldRestorationTest, ADeletedParentKeepsTheStepsOfAnEarlierScheduleForIts
   commit_up_to(130);
   const pb::Run before = config.runs(0);
   config.mutable_runs(0)->set_keep_every(40);
-  change_holds(config, before, config.runs(0), {131});
+  begin_new_schedule(*config.mutable_retention(), before, *config.mutable_runs(0), {131});
   commit_up_to(170);
   pb::Run& branch = *config.add_runs();
   branch.set_id(kRun + 1);
@@ -200,21 +201,19 @@ TEST_F(HoldRestorationTest, ALongRunThatIsBroughtBackHasTheStepsAndCommitsOfItsE
     commit_up_to(last);
     const pb::Run before = run;
     run.set_keep_every(every);
-    change_holds(config, before, run, histories[kRun].end());
-    (*run.mutable_labels())[kKeepingBeginsLabel] = std::to_string(last + 1);
-    note_earlier_schedules(config.retention(), run);
+    begin_new_schedule(*config.mutable_retention(), before, run, histories[kRun].end());
   }
   commit_up_to(9000);
   const std::vector<uint64_t> before = kept();
   restore();
   EXPECT_EQ(kept(), before);
-  config.mutable_retention()->clear_holds();
+  drop_all_holds();
   thin_history(histories[kRun], config, kRun);
   restore_holds_of_lineage(*config.mutable_retention(), inputs(), run);
   EXPECT_EQ(kept(), before);
   for (const uint64_t step : before) EXPECT_TRUE(histories[kRun].find({step})) << step;
 
-  config.mutable_retention()->clear_holds();
+  drop_all_holds();
   run.set_keep_bytes(40 * (kParticles + 1) * kPackedBytesPerParticle * 2);
   restore_holds_of_lineage(*config.mutable_retention(), inputs(), run);
   EXPECT_THAT(kept(), testing::AllOf(testing::IsSubsetOf(before),
@@ -231,7 +230,7 @@ TEST_F(HoldRestorationTest, NoStepIsHeldAgainWithoutItsCommit) {
   }
   // An older version thinned the history as if the schedule had begun with the run.
   for (const bool is_by_older_version : {false, true}) {
-    config.mutable_retention()->clear_holds();
+    drop_all_holds();
     (*run.mutable_labels())[kKeepingBeginsLabel] = is_by_older_version ? "0" : "10101";
     thin_history(histories[kRun], config, kRun);
     (*run.mutable_labels())[kKeepingBeginsLabel] = "10101";
@@ -254,7 +253,7 @@ TEST_F(HoldRestorationTest, ARunComesBackWithThousandsOfKeptStepsOrWithAnAlert) 
   }
   const auto replace_and_recover = [&] {
     run.set_hidden(true);
-    config.mutable_retention()->clear_holds();
+    drop_all_holds();
     thin_history(histories[kRun], config, kRun);
     RetentionInputs known = inputs();
     known.disks.usable_bytes = uint64_t{1} << 40;
@@ -271,9 +270,7 @@ TEST_F(HoldRestorationTest, ARunComesBackWithThousandsOfKeptStepsOrWithAnAlert) 
 
 TEST_F(HoldRestorationTest, StepsThatAreKeptBeyondTheBudgetStay) {
   commit_up_to(260);
-  for (Hold& hold : *config.mutable_retention()->mutable_holds()) {
-    if (hold.reason() == Hold::KEPT) hold.set_first(125);  // Version 0.1 kept the newest ones.
-  }
+  thin_out(slots(), {}, {124}, kAllHalvings);  // Version 0.1 kept the newest ones.
   config.mutable_runs(0)->set_keep_bytes(6 * (kParticles + 1) * kPackedBytesPerParticle * 2);
   restore();
   commit_up_to(270);

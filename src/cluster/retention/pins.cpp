@@ -223,7 +223,7 @@ std::string add_pin(pb::Retention& retention, const RetentionInputs& inputs, con
   if (std::chrono::seconds(pin.seconds()) > kLongestPin)
     return fmt::format("a pin lasts at most {} s", kLongestPin.count());
 
-  const bool is_stored = covers(retention, run.id(), step);
+  const bool is_stored = covers(wanted(retention, run), step);
   std::string why_not =
       is_stored ? hold_step(retention, inputs, run, pin) : fmt::format("step {} is no longer kept", step.value);
   if (why_not.empty() || !pin.may_be_owed() || !pin.owner().empty()) return why_not;
@@ -317,7 +317,7 @@ void expire_holds(pb::Retention& retention, const RetentionInputs& inputs) {
   }
   erase_holds(retention, [&](const Hold& hold) {
     const bool lingers = hold.reason() == Hold::PIN && is_brief(hold) && lingering.contains({hold.run(), hold.first()});
-    return has_expired(hold) && !lingers;
+    return (has_expired(hold) && !lingers) || belongs_in_slots(hold);
   });
 }
 

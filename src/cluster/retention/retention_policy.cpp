@@ -54,34 +54,33 @@ Step oldest_step_to_pin(const History& history, Step newest) {
 // new step to a client without asking the leader. When there is not, the steps that were promised so far get a hold
 // of their own that runs out, and from then on only the newest few stay. The others are owed.
 void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, bool has_room) {
-  const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::RECENT);
-  const auto moving = std::ranges::find_if(holds, [](const Hold* hold) { return !hold->has_expires_ms(); });
-  if (moving == holds.end()) return;
-  Hold& window = **moving;
+  pb::Slots& slots = slots_of(retention, run);
   const bool is_active = !run.has_suspended_at();
   const History& history = history_of(inputs.histories, run.id());
   const Step newest = newest_or_first(run, history);
+  const Step oldest = slots.has_oldest_recent() ? Step{slots.oldest_recent()} : newest;
+  if (slots.has_end() && oldest.value >= slots.end()) return;
 
   if (run.replay().has_first_frame()) {
-    return window.set_first(std::min(newest, step_in_replay(run, {run.replay().first_frame()})).value);
+    return slots.set_oldest_recent(std::min(newest, step_in_replay(run, {run.replay().first_frame()})).value);
   }
-  if (run.has_replay()) return window.set_first(newest.value);  // No client can ask for its earlier steps.
-  const bool had_notice = window.notice_ms() > 0;
-  if (had_notice && (is_active ? !has_room : window.first() < newest.value)) {
-    Hold& promised = *retention.add_holds() = window;
-    if (is_active) promised.set_first(std::max(window.first(), std::min(inputs.of(run).oldest_owed, newest).value));
-    promised.set_last(newest.value);
-    promised.set_expires_ms(inputs.clock_ms + window.notice_ms());
-    window.clear_notice_ms();
+  if (run.has_replay()) return slots.set_oldest_recent(newest.value);  // No client can ask for its earlier steps.
+  const bool had_notice = !slots.recent_lack_notice();
+  if (had_notice && (is_active ? !has_room : oldest < newest)) {
+    const Step first = is_active ? std::max(oldest, std::min(inputs.of(run).oldest_owed, newest)) : oldest;
+    Hold& promised = *retention.add_holds() = hold_on_steps(Hold::RECENT, run.id(), {first, newest}, 0);
+    promised.set_notice_ms(retention.notice_ms());
+    promised.set_expires_ms(inputs.clock_ms + promised.notice_ms());
+    slots.set_recent_lack_notice(true);
   }
   Step first = is_active ? inputs.of(run).oldest_owed : newest;
-  if (window.notice_ms() == 0) {
+  if (slots.recent_lack_notice()) {
     const bool is_crowded = inputs.disks.crowded || inputs.disks.fullest_share > kReadersShare;
     first = std::max(first, wants_steps(run, history) && !is_crowded ? oldest_step_to_pin(history, newest) : newest);
-    const Step oldest_owed = std::max(Step{window.first()}, is_active ? inputs.of(run).oldest_owed : Step{});
+    const Step oldest_owed = std::max(oldest, is_active ? inputs.of(run).oldest_owed : Step{});
     if (!had_notice) owe_recent_steps(retention, inputs, run.id(), oldest_owed, std::min(first, newest));
   }
-  window.set_first(std::max(window.first(), std::min(first, newest).value));
+  slots.set_oldest_recent(std::max(oldest, std::min(first, newest)).value);
   // The promised steps go one by one, as they would have. The pool's clock alone is not enough: it stops in an outage.
   for (Hold* promised : holds_of(retention, run.id(), Hold::RECENT)) {
     if (!promised->has_expires_ms()) continue;
@@ -94,10 +93,9 @@ void review_recent_steps(pb::Retention& retention, const RetentionInputs& inputs
   // Waiting for the earlier promises to run out keeps the list short when disks hover about the limit.
   const bool has_promises = std::ranges::count(holds_of(retention, run.id(), Hold::RECENT), true,
                                                [](const Hold* hold) { return hold->has_expires_ms(); }) > 0;
-  const bool gets_notice = !is_active || (has_room && !has_promises);
-  if (gets_notice) window.set_notice_ms(milliseconds_in(inputs.timing.retention));
-  is_active ? window.clear_last() : window.set_last(newest.value);
-  if (is_active && window.notice_ms() == 0) retention.set_lacks_recent_steps(true);
+  if (!is_active || (has_room && !has_promises)) slots.clear_recent_lack_notice();
+  is_active ? slots.clear_newest_recent() : slots.set_newest_recent(newest.value);
+  if (slots.recent_lack_notice()) retention.set_lacks_recent_steps(true);
 }
 
 // The same goes for the kept steps. While there is room, one that is thinned out stays for Timing::retention more.
@@ -105,24 +103,25 @@ void review_notice(pb::Retention& retention, const RetentionInputs& inputs, cons
   const Step end = history_of(inputs.histories, run.id()).end();
   const std::vector<Hold*> unpinned = holds_of(retention, run.id(), Hold::UNPINNED);
   const bool has_promises = std::ranges::any_of(unpinned, [](const Hold* hold) { return hold->stride() > 0; });
-  for (Hold* kept : holds_of(retention, run.id(), Hold::KEPT)) {
-    if (has_room && !has_promises) kept->set_notice_ms(milliseconds_in(inputs.timing.retention));
-    if (has_room || kept->notice_ms() == 0 || end == Step{}) continue;
-    Hold& promised = *retention.add_holds() = *kept;
+  pb::Slots& slots = slots_of(retention, run);
+  if (has_room && !has_promises) slots.clear_kept_lack_notice();
+  if (has_room || slots.kept_lack_notice() || end == Step{}) return;
+  for (const Hold& kept : holds_in_slots(retention, run)) {
+    if (kept.reason() != Hold::KEPT || kept.first() >= end.value) continue;
+    Hold& promised = *retention.add_holds() = kept;
     promised.set_reason(Hold::UNPINNED);
-    promised.set_last(std::min(range_of(*kept).last, end - 1).value);
-    promised.set_expires_ms(inputs.clock_ms + kept->notice_ms());
-    kept->clear_notice_ms();
+    promised.set_last(std::min(range_of(kept).last, end - 1).value);
+    promised.set_expires_ms(inputs.clock_ms + kept.notice_ms());
   }
+  slots.set_kept_lack_notice(true);
 }
 
 void review_recovery(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   const std::optional<Step> whole = inputs.of(run).recovery_step;
   if (!whole) return;
-  erase_holds(retention, [&](const Hold& hold) { return hold.run() == run.id() && hold.reason() == Hold::RECOVERY; });
-  if (*whole >= newest_or_first(run, history_of(inputs.histories, run.id()))) return;
-  Hold& hold = *retention.add_holds() = hold_on_step(Hold::RECOVERY, run.id(), *whole, 0);
-  hold.clear_last();
+  const bool is_behind = *whole < newest_or_first(run, history_of(inputs.histories, run.id()));
+  pb::Slots& slots = slots_of(retention, run);
+  is_behind ? slots.set_recovering_from(whole->value) : slots.clear_recovering_from();
 }
 
 // A new checkpoint is begun when the last is old. The last goes only when the new one has all the copies that
@@ -150,61 +149,51 @@ void review_checkpoints(pb::Retention& retention, const RetentionInputs& inputs,
 }
 
 // A status may have listed the step a moment ago. Steps that go within a few seconds share an entry.
-void owe_thinned_step(pb::Retention& retention, const RetentionInputs& inputs, const Hold& kept, Step step) {
+void owe_thinned_step(pb::Retention& retention, const RetentionInputs& inputs, RunId run, Step step, uint64_t stride) {
   const uint64_t expires_ms = expiry_after(inputs.timing.retention, inputs);
   for (Hold& owed : *retention.mutable_owed()) {
-    const bool is_alike = owed.reason() == Hold::KEPT && owed.run() == kept.run() && owed.stride() == kept.stride();
+    const bool is_alike = owed.reason() == Hold::KEPT && owed.run() == run && owed.stride() == stride;
     if (is_alike && owed.expires_ms() >= expires_ms && owed.last() < step.value) return owed.set_last(step.value);
   }
-  Hold& owed = *retention.add_owed() = hold_on_step(Hold::KEPT, kept.run(), step, 0);
-  owed.set_stride(kept.stride());
+  Hold& owed = *retention.add_owed() = hold_on_step(Hold::KEPT, run, step, 0);
+  owed.set_stride(stride);
   owed.set_expires_ms(expires_ms + milliseconds_in(kRecomputedStepStays));
 }
 
-// Drops one kept step. At first one hold covers every k-th step. Then one covers every 2k-th, and another every k-th
-// from some step on, whose start moves forward. When it has passed the newest step, k doubles and this begins again.
+// Drops one kept step: the oldest odd one where they lie densest. When none is left there, the stride has doubled.
 void drop_one_kept_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, Step end) {
-  const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::KEPT);
-  Hold& fine = **std::ranges::min_element(holds, {}, &Hold::stride);
-  fine.set_stride(range_of(fine).stride);  // A stride of 0 means 1.
-  // Each change of the run's schedule has left a stretch of steps with holds of its own.
-  const auto is_of_stretch = [last = range_of(fine).last](const Hold* hold) { return range_of(*hold).last == last; };
-  if (std::ranges::count_if(holds, is_of_stretch) == 1) (*retention.add_holds() = fine).set_stride(2 * fine.stride());
-  const std::vector<Step> steps = steps_of(fine, end);
-  const auto odd = std::ranges::find_if(steps, [&](Step step) { return step.value % (2 * fine.stride()) != 0; });
-  if (odd == steps.end()) {
-    return erase_holds(retention, [&, stride = fine.stride()](const Hold& hold) {
-      return hold.run() == run.id() && hold.reason() == Hold::KEPT && hold.stride() == stride && is_of_stretch(&hold);
-    });
-  }
-  fine.set_first(odd->value + 1);
-  if (fine.notice_ms() == 0) return owe_thinned_step(retention, inputs, fine, *odd);
-  Hold& notice = *retention.add_holds() = hold_on_step(Hold::UNPINNED, run.id(), *odd, copies_of(run));
-  notice.set_expires_ms(inputs.clock_ms + fine.notice_ms());
+  pb::Slots& slots = slots_of(retention, run);
+  const StepRange fine = std::ranges::min(kept_ranges(run, slots), {}, &StepRange::stride);
+  const uint64_t multiples_before = fine.first.value / fine.stride + (fine.first.value % fine.stride == 0 ? 0 : 1);
+  const Step odd{(multiples_before | 1) * fine.stride};
+  if (odd >= end || !fine.contains(odd)) return thin_out(slots, fine.first, fine.last);
+  thin_out(slots, fine.first, odd);
+  if (slots.kept_lack_notice()) return owe_thinned_step(retention, inputs, run.id(), odd, fine.stride);
+  Hold& notice = *retention.add_holds() = hold_on_step(Hold::UNPINNED, run.id(), odd, copies_of(run));
+  notice.set_expires_ms(inputs.clock_ms + retention.notice_ms());
 }
 
 // Drops as few kept steps as will let a waiting run go on, and none if even all of them would not. What a drop frees is
 // an estimate, so there is no second drop until the run has shown with a commit that the first one helped.
 void drop_kept_steps_for_room(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   const Step end = end_of_stored_steps(inputs, run);
-  const auto has_dropped_in_vain = [&](const Hold* hold) { return hold->dropped_at_end() == end.value; };
-  if (std::ranges::any_of(holds_of(retention, run.id(), Hold::KEPT), has_dropped_in_vain)) return;
+  if (slots_of(retention, run).dropped_at_end() == end.value) return;
   const double goal = least_bytes_of_lasting_steps(retention, inputs, run) - inputs.disks.excess_bytes;
   if (inputs.disks.excess_bytes <= 0 || goal < 0) return;
   pb::Retention draft = retention;
   for (int i = 0; least_bytes_of_lasting_steps(draft, inputs, run) > goal; ++i) {
-    if (i == kMaxDropsAtOnce || count_kept_steps(draft, run.id(), end) <= 1) return;
+    if (i == kMaxDropsAtOnce || count_kept_steps(kept_ranges(draft, run), end) <= 1) return;
     drop_one_kept_step(draft, inputs, run, end);
   }
-  for (Hold* hold : holds_of(draft, run.id(), Hold::KEPT)) hold->set_dropped_at_end(end.value);
+  slots_of(draft, run).set_dropped_at_end(end.value);
   retention = std::move(draft);
 }
 
 // The disks of a part of the pool may be smaller or fuller than the rest. So while servers are away, the room that was
 // found with them still counts. Once the others lack room, it counts for as long as a run would wait for room before it
 // gave up a kept step.
-Hold::Allowance next_allowance(Hold::Allowance last, uint64_t steps_that_fit, uint64_t kept,
-                               const RetentionInputs& inputs) {
+pb::Slots::Allowance next_allowance(pb::Slots::Allowance last, uint64_t steps_that_fit, uint64_t kept,
+                                    const RetentionInputs& inputs) {
   const bool fits = kept <= steps_that_fit;
   const bool have_left_for_good = count_voting(inputs.config) < last.servers();
   if (inputs.disks.servers < last.servers() && !(fits && have_left_for_good)) {
@@ -215,7 +204,7 @@ Hold::Allowance next_allowance(Hold::Allowance last, uint64_t steps_that_fit, ui
     if (!last.has_fewer_since_ms()) last.set_fewer_since_ms(inputs.clock_ms);
     if (inputs.clock_ms < last.fewer_since_ms() + 2 * milliseconds_in(inputs.timing.retention)) return last;
   }
-  Hold::Allowance allowance;
+  pb::Slots::Allowance allowance;
   allowance.set_steps(steps_that_fit);
   allowance.set_servers(inputs.disks.servers);
   return allowance;
@@ -225,29 +214,25 @@ Hold::Allowance next_allowance(Hold::Allowance last, uint64_t steps_that_fit, ui
 // It never goes for room that a lower rank takes.
 void review_kept_steps(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   const History& history = history_of(inputs.histories, run.id());
-  const std::vector<Hold*> holds = holds_of(retention, run.id(), Hold::KEPT);
-  if (holds.empty() || history.empty()) return;
-  const Hold& last_reviewed = *std::ranges::max(holds, {}, &Hold::reviewed_end);
-  const Step reviewed_end{last_reviewed.reviewed_end()};
+  pb::Slots& slots = slots_of(retention, run);
+  const Step reviewed_end{slots.reviewed_end()};
   const Step end = std::min(std::max(end_of_stored_steps(inputs, run), reviewed_end), history.end());
-  const size_t kept = count_kept_steps(retention, run.id(), end);
-  const size_t reviewed = count_kept_steps(retention, run.id(), reviewed_end);
+  const size_t kept = count_kept_steps(kept_ranges(retention, run), end);
+  const size_t reviewed = count_kept_steps(kept_ranges(retention, run), reviewed_end);
   if (kept <= reviewed) return;
   const DiskOutlook& disks = inputs.disks;
   const double passing_share =
       PoolRoom(retention, inputs).taken_for_a_while() / std::max(static_cast<double>(disks.usable_bytes), 1.0);
   const bool is_crowded = disks.pooled_share() - passing_share > kCrowdedShare;
   size_t allowed = is_crowded ? 0 : kept_steps_that_fit(retention, inputs, run, history.newest().tally().count());
-  const Hold::Allowance allowance = next_allowance(last_reviewed.allowance(), allowed, kept, inputs);
+  const pb::Slots::Allowance allowance = next_allowance(slots.allowance(), allowed, kept, inputs);
   allowed = std::max<size_t>({allowed, allowance.steps(), reviewed, 1});
 
-  for (int i = 0; i < kMaxDropsAtOnce && count_kept_steps(retention, run.id(), end) > allowed; ++i) {
+  for (int i = 0; i < kMaxDropsAtOnce && count_kept_steps(kept_ranges(retention, run), end) > allowed; ++i) {
     drop_one_kept_step(retention, inputs, run, end);
   }
-  for (Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) {
-    hold->set_reviewed_end(end.value);
-    *hold->mutable_allowance() = allowance;
-  }
+  slots.set_reviewed_end(end.value);
+  *slots.mutable_allowance() = allowance;
 }
 
 // Uploads go first, since nothing has been promised about them. Pins cannot be renewed while the disks are full, so the
@@ -263,22 +248,32 @@ struct RunToReview {
   bool has_room_for_notice;
 };
 
-// Leaves out the runs that have come to rest or wait to begin, of which a pool may have thousands.
+// Whether a review would change nothing. A pool may have thousands of runs that have come to rest or wait to begin.
+bool is_settled(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+  if (!run.has_suspended_at()) return false;
+  const History& history = history_of(inputs.histories, run.id());
+  const pb::Slots* slots = find_slots(retention, run.id());
+  if (!slots) return run.suspended_at() == history.end().value;
+  const uint64_t newest = newest_or_first(run, history).value;
+  return slots->has_newest_recent() && slots->newest_recent() == newest && slots->oldest_recent() == newest &&
+         !slots->recent_lack_notice() && !slots->kept_lack_notice();
+}
+
+// Those of a run that is only paused stay, since they remember how many kept steps had room.
+void forget_needless_slots(pb::Retention& retention, const RetentionInputs& inputs) {
+  auto& all = *retention.mutable_slots();
+  const auto is_needless = [&](const pb::Slots& slots) {
+    const pb::Run* run = find_run(inputs.config, slots.run());
+    return !run || (run->has_last_step() && run->suspended_at() > run->last_step() && says_nothing(slots, *run));
+  };
+  all.erase(std::remove_if(all.begin(), all.end(), is_needless), all.end());
+}
+
 std::vector<RunToReview> runs_to_review(const pb::Retention& retention, const RetentionInputs& inputs) {
-  std::set<RunId> unsettled;
-  for (const Hold& hold : retention.holds()) {
-    if (hold.reason() != Hold::RECENT && hold.reason() != Hold::KEPT) continue;
-    const History& history = history_of(inputs.histories, hold.run());
-    const uint64_t newest = history.empty() ? 0 : history.newest().step();
-    const bool is_on_newest = hold.has_last() && hold.first() == newest && hold.last() == newest;
-    if (hold.notice_ms() == 0 || hold.has_expires_ms() || (hold.reason() == Hold::RECENT && !is_on_newest)) {
-      unsettled.insert(hold.run());
-    }
-  }
   const PoolRoom room(retention, inputs);
   std::vector<RunToReview> runs;
   for (const pb::Run& run : inputs.config.runs()) {
-    if (run.has_suspended_at() && !unsettled.contains(run.id())) continue;
+    if (is_settled(retention, inputs, run)) continue;
     runs.push_back(
         {&run, !run.has_suspended_at() && room.has_room_for_recent_steps(run), room.has_room_for_notice(run)});
   }
@@ -289,9 +284,7 @@ std::vector<RunToReview> runs_to_review(const pb::Retention& retention, const Re
 
 void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
   expire_holds(retention, inputs);
-  for (Hold& hold : *retention.mutable_holds()) {
-    if (hold.reason() == Hold::INITIAL) hold.set_notice_ms(milliseconds_in(inputs.timing.retention));
-  }
+  retention.set_notice_ms(milliseconds_in(inputs.timing.retention));
   if (retention.for_refused_run().expires_ms() <= inputs.clock_ms) retention.clear_for_refused_run();
   retention.clear_lacks_recent_steps();
   review_owed_steps(retention, inputs);
@@ -311,6 +304,7 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
       make_room_for_waiting_run(retention, inputs, run);
     }
   }
+  forget_needless_slots(retention, inputs);
 }
 
 void owe_steps_that_absent_servers_show(pb::Retention& retention, const RetentionInputs& inputs, RunId run) {
@@ -322,7 +316,7 @@ void owe_steps_that_absent_servers_show(pb::Retention& retention, const Retentio
   for (double age_s = 0; age_s < seconds(kTimeoutsUnnoticed * inputs.timing.suspicion) && owed.first() > 0;) {
     const pb::Commit* commit = history.find({owed.first()});
     const Step before{owed.first() - 1};
-    if (!commit || !(covers(retention, run, before) || is_owed(retention, run, before))) break;
+    if (!commit || !(is_held(inputs.config, run, before) || is_owed(retention, run, before))) break;
     age_s += commit->interval_s();
     owed.set_first(before.value);
   }
@@ -331,22 +325,25 @@ void owe_steps_that_absent_servers_show(pb::Retention& retention, const Retentio
 }
 
 std::string describe_thinning(const pb::Retention& retention, const pb::Run& run) {
+  const pb::Slots* slots = find_slots(retention, run.id());
+  if (!slots) return "";
+  const std::vector<StepRange> kept = kept_ranges(run, *slots);
   uint64_t stride = 0;
-  for (const Hold* hold : holds_of(retention, run.id(), Hold::KEPT)) {
-    if (!hold->has_last()) stride = std::max(stride, hold->stride());
+  bool has_lost_earlier_steps = false;
+  for (const StepRange& schedule : schedules_of(run, *slots)) {
+    if (schedule.last != Step{UINT64_MAX}) {
+      const Step end = schedule.last + 1;
+      has_lost_earlier_steps |=
+          count_kept_steps(kept, end) - count_kept_steps(kept, schedule.first) < count_steps_of(schedule, end);
+      continue;
+    }
+    for (const StepRange& range : kept) {
+      if (range.first >= schedule.first) stride = std::max(stride, range.stride);
+    }
   }
-  const auto was_thinned = [&](const StepRange& schedule) {
-    if (schedule.last == Step{UINT64_MAX}) return false;
-    Hold all = hold_on_step(Hold::KEPT, run.id(), schedule.first, 0);
-    all.set_last(schedule.last.value);
-    all.set_stride(schedule.stride);
-    const Step end = schedule.last + 1;
-    return count_kept_steps(retention, run.id(), end) - count_kept_steps(retention, run.id(), schedule.first) <
-           count_steps_of(all, end);
-  };
   std::string outcome = fmt::format("one step in {} is sure to stay, and not one in {}", stride, run.keep_every());
   if (stride <= run.keep_every()) {
-    if (std::ranges::none_of(schedules_of(run), was_thinned)) return "";
+    if (!has_lost_earlier_steps) return "";
     outcome = "some that an earlier --keep-every kept are gone";
   }
   return fmt::format(

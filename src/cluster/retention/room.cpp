@@ -70,40 +70,45 @@ struct Claims {
 
 // Leaves out one run, or its upload. A kept step counts once it is reviewed.
 Claims count_claims(const pb::Retention& retention, const RetentionInputs& inputs, RunId except = 0) {
-  std::map<RunId, uint64_t> announced;
-  for (const Hold& hold : retention.holds()) {
-    if (hold.reason() == Hold::INITIAL) announced[hold.run()] = hold.particles();
-  }
-  const auto particles_of = [&](RunId run) {
-    const History& history = history_of(inputs.histories, run);
-    return history.empty() ? announced[run] : particles_in(history);
+  const auto particles_of = [&](const pb::Run& run) {
+    const History& history = history_of(inputs.histories, run.id());
+    const pb::Slots* slots = history.empty() ? find_slots(retention, run.id()) : nullptr;
+    return slots ? slots->particles() : particles_in(history);
   };
-
   Claims claims;
+  const auto claim = [&](const pb::Run& run, const Hold& hold, uint64_t steps) {
+    const uint64_t particles = particles_of(run);
+    if (particles == 0) return;
+    const double bytes = static_cast<double>(steps) * bytes_of(particles, std::max(hold.copies(), copies_of(run)));
+    claims.lasting += bytes;
+    if (run.has_replay() || (hold.reason() == Hold::BRANCH && is_replay(inputs.config, hold.branch()))) {
+      claims.replays += bytes;
+    }
+  };
   for (const Hold& hold : retention.holds()) {
     if (hold.run() == except) continue;
     if (hold.reason() == Hold::UPLOAD) claims.uploads += bytes_of(hold.particles(), kCheckpointCopies);
     const pb::Run* run = hold.has_expires_ms() ? nullptr : find_run(inputs.config, hold.run());
-    if (!run || particles_of(run->id()) == 0) continue;
-    const Step end = std::min(history_of(inputs.histories, run->id()).end(), Step{hold.reviewed_end()});
-    const auto steps = static_cast<double>(hold.reason() == Hold::KEPT ? count_steps_of(hold, end) : 1);
-    const double bytes = steps * bytes_of(particles_of(run->id()), std::max(hold.copies(), copies_of(*run)));
-    claims.lasting += bytes;
-    if (run->has_replay() || (hold.reason() == Hold::BRANCH && is_replay(inputs.config, hold.branch()))) {
-      claims.replays += bytes;
-    }
+    if (run) claim(*run, hold, 1);
   }
   double logs_beside = 0;
   for (const pb::Run& run : inputs.config.runs()) {
-    if (run.id() == except || !may_advance(run, history_of(inputs.histories, run.id()))) continue;
-    const double log = least_log_bytes(run, particles_of(run.id()));
+    if (run.id() == except) continue;
+    const History& history = history_of(inputs.histories, run.id());
+    const pb::Slots* slots = find_slots(retention, run.id());
+    const Step end = slots ? std::min(history.end(), Step{slots->reviewed_end()}) : history.end();
+    for (const Hold& hold : holds_in_slots(retention, run)) {
+      claim(run, hold, hold.reason() == Hold::KEPT ? count_steps_of(range_of(hold), end) : 1);
+    }
+    if (!may_advance(run, history)) continue;
+    const double log = least_log_bytes(run, particles_of(run));
     if (has_own_share(run)) {
       logs_beside += log;
     } else {
       claims.least_logs = std::max(claims.least_logs, log);
     }
     if (!run.has_replay() && is_long(run, inputs.timing) && !has_checkpoint(retention, run.id())) {
-      claims.lasting += bytes_of_a_checkpoint(run, particles_of(run.id()));
+      claims.lasting += bytes_of_a_checkpoint(run, particles_of(run));
     }
   }
   claims.least_logs += logs_beside;
@@ -148,8 +153,9 @@ uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInpu
 
 double least_bytes_of_lasting_steps(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   const History& history = history_of(inputs.histories, run.id());
-  const std::set<Step> steps = steps_held_for(
-      retention, run.id(), {Hold::INITIAL, Hold::CHECKPOINT, Hold::KEPT, Hold::BRANCH, Hold::TRUSTED}, history.end());
+  const std::set<Step> steps =
+      steps_held_for(wanted(retention, run), {Hold::INITIAL, Hold::CHECKPOINT, Hold::KEPT, Hold::BRANCH, Hold::TRUSTED},
+                     history.end());
   const auto follows_another = [&](Step step) { return step != Step{} && steps.contains(step - 1); };
   const auto changes = static_cast<double>(std::ranges::count_if(steps, follows_another));
   const double bases = static_cast<double>(steps.size()) - changes;
@@ -187,9 +193,15 @@ RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& i
 PoolRoom::PoolRoom(const pb::Retention& retention, const RetentionInputs& inputs)
     : retention_(retention), inputs_(inputs) {
   for (const Hold& hold : retention.holds()) {
-    const Hold::Reason reason = hold.reason();
-    if (reason == Hold::INITIAL || reason == Hold::TRUSTED || reason == Hold::KEPT || is_clients_pin(hold))
-      lasting_.emplace(hold.run(), &hold);
+    if (hold.reason() == Hold::TRUSTED || is_clients_pin(hold)) lasting_.emplace(hold.run(), &hold);
+  }
+  const auto is_a_log = [](const Hold& hold) {
+    return hold.reason() == Hold::RECENT && range_of(hold).last.value > hold.first();
+  };
+  std::ranges::copy_if(retention.holds(), std::back_inserter(recent_), is_a_log);
+  for (const pb::Slots& slots : retention.slots()) {
+    const pb::Run* run = find_run(inputs.config, slots.run());
+    if (run) std::ranges::copy_if(holds_in_slots(retention, *run), std::back_inserter(recent_), is_a_log);
   }
   const Claims claims = count_claims(retention, inputs);
   double to_keep = 0;
@@ -250,12 +262,14 @@ bool PoolRoom::stays_anyway(const Hold& hold) const {
   const Step step{hold.first()};
   const bool stands_still = !wants_steps(*run, history) || (is_brief(hold) && inputs_.disks.full);
   if (stands_still && !run->has_replay() && step == newest_or_first(*run, history)) return true;
+  const auto outlasts_it = [&](const Hold& other) {
+    const bool is_sure =
+        is_brief(hold) || (other.reason() == Hold::KEPT ? !may_advance(*run, history) : !is_clients_pin(other));
+    return is_sure && other.reason() != Hold::RECENT && is_readable(other) && range_of(other).contains(step);
+  };
   const auto [first, end] = lasting_.equal_range(run->id());
-  return std::any_of(first, end, [&](const auto& entry) {
-    const bool is_sure = is_brief(hold) || (entry.second->reason() == Hold::KEPT ? !may_advance(*run, history)
-                                                                                 : !is_clients_pin(*entry.second));
-    return is_sure && range_of(*entry.second).contains(step);
-  });
+  return std::any_of(first, end, [&](const auto& entry) { return outlasts_it(*entry.second); }) ||
+         std::ranges::any_of(holds_in_slots(retention_, *run), outlasts_it);
 }
 
 double PoolRoom::taken(Rank rank, const HoldTest& test) const {
@@ -300,10 +314,10 @@ double PoolRoom::log_bytes(const pb::Run& run, uint64_t steps) const {
 
 double PoolRoom::bytes_of_recent_steps(const HoldTest& test) const {
   double bytes = 0;
-  for (const Hold& hold : retention_.holds()) {
-    if (hold.reason() != Hold::RECENT || range_of(hold).last.value <= hold.first() || (test && !test(hold))) continue;
+  for (const Hold& hold : recent_) {
+    if (test && !test(hold)) continue;
     const pb::Run* run = find_run(inputs_.config, hold.run());
-    const uint64_t steps = count_steps_of(hold, history_of(inputs_.histories, hold.run()).end());
+    const uint64_t steps = count_steps_of(range_of(hold), history_of(inputs_.histories, hold.run()).end());
     if (run && steps > 0) bytes += log_bytes(*run, steps - 1);
   }
   return bytes;
@@ -312,7 +326,8 @@ double PoolRoom::bytes_of_recent_steps(const HoldTest& test) const {
 // They are either held or owed. A new leader may not know yet how old they are.
 uint64_t PoolRoom::count_recent_steps(const pb::Run& run) const {
   const uint64_t newest = newest_or_first(run, history_of(inputs_.histories, run.id())).value;
-  uint64_t first = newest;
+  const pb::Slots* slots = find_slots(retention_, run.id());
+  uint64_t first = slots ? std::min(newest, slots->oldest_recent()) : newest;
   for (const auto* list : {&retention_.holds(), &retention_.owed()}) {
     for (const Hold& hold : *list) {
       if (hold.run() == run.id() && hold.reason() == Hold::RECENT) first = std::min(first, hold.first());
@@ -336,8 +351,8 @@ bool PoolRoom::has_room_for_recent_steps(const pb::Run& run) const {
 bool PoolRoom::has_room_for_notice(const pb::Run& run) const {
   if (run.has_suspended_at() || run.keep_every() == 0) return true;
   uint64_t stride = UINT64_MAX;
-  for (const Hold* kept : holds_of(retention_, run.id(), Hold::KEPT)) {
-    if (!kept->has_last()) stride = std::min(stride, range_of(*kept).stride);
+  for (const StepRange& kept : kept_ranges(retention_, run)) {
+    if (kept.last == Step{UINT64_MAX}) stride = kept.stride;
   }
   const uint64_t added = count_recent_steps(run) / stride;
   const double left = for_unasked_promises(run.id()) - bytes_of_recent_steps({});

@@ -82,7 +82,8 @@ class PoolRoom {
 
   const pb::Retention& retention_;
   const RetentionInputs& inputs_;
-  std::multimap<RunId, const pb::Hold*> lasting_;  // The holds on first, trusted, kept and pinned steps.
+  std::multimap<RunId, const pb::Hold*> lasting_;  // The holds on trusted and pinned steps.
+  std::vector<pb::Hold> recent_;                   // The holds on more than one recent step.
   double left_now_ = 0;                            // By the lasting steps, the uploads and the shortest logs.
   double left_for_good_ = 0;                       // The same, once the runs have all their kept steps.
   double left_for_pins_ = 0;                       // The same, beside logs of full length.

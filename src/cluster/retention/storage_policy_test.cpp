@@ -1,6 +1,8 @@
 // The pure parts of retention: the policy and the disk planner.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "cluster/catalog/config_size.h"
 #include "cluster/catalog/upgrade.h"
 #include "cluster/retention/admission.h"
@@ -26,7 +28,7 @@ class RetentionPolicyTest : public testing::Test {
     run.set_id(kRun);
     run.set_keep_every(keep_every);
     run.set_keep_bytes(room_for_steps * (kParticles + 1) * kPackedBytesPerParticle * 2);
-    add_first_holds(config, run);
+    open_slots(config, run);
   }
 
   RetentionInputs inputs() const {
@@ -129,10 +131,10 @@ TEST_F(RetentionPolicyTest, KeptStepsAreCountedWithoutBeingListed) {
     if (step == 100) {
       const pb::Run before = config.runs(0);
       config.mutable_runs(0)->set_keep_every(5);
-      change_holds(config, before, config.runs(0), {step + 1});
+      begin_new_schedule(*config.mutable_retention(), before, *config.mutable_runs(0), {step + 1});
     }
-    ASSERT_EQ(count_kept_steps(config.retention(), kRun, {step + 1}), kept().size());
-    ASSERT_EQ(newest_kept_step(config.retention(), kRun, {step + 1}), Step{kept().back()});
+    ASSERT_EQ(count_kept_steps(kept_ranges(config.retention(), config.runs(0)), {step + 1}), kept().size());
+    ASSERT_EQ(newest_kept_step(kept_ranges(config.retention(), config.runs(0)), {step + 1}), Step{kept().back()});
   }
 }
 
@@ -141,7 +143,7 @@ TEST_F(RetentionPolicyTest, ANewScheduleKeepsTheOldStepsAndBothAreThinned) {
   commit_up_to(35);
   const pb::Run before = config.runs(0);
   config.mutable_runs(0)->set_keep_every(4);
-  change_holds(config, before, config.runs(0), {36});
+  begin_new_schedule(*config.mutable_retention(), before, *config.mutable_runs(0), {36});
   commit_up_to(48);
   EXPECT_THAT(kept(), testing::UnorderedElementsAre(0, 10, 20, 30, 36, 40, 44, 48));
   commit_up_to(1030);
@@ -367,6 +369,51 @@ TEST_F(RetentionPolicyTest, AnUpgradeHoldsExactlyTheStepsThatTheOldVersionKept) 
   }
 }
 
+TEST_F(RetentionPolicyTest, AnUpgradeWantsExactlyTheStepsThatTheListedHoldsCovered) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 1000; ++trial) {
+    config.Clear();
+    pb::Run& run = *config.add_runs();
+    run.set_id(kRun);
+    run.set_keep_every(random() % 4);
+    run.set_hidden(random() % 4 == 0);
+    std::vector<pb::Hold> listed;
+    if (random() % 4 > 0) listed.push_back(hold_on_step(pb::Hold::INITIAL, kRun, {0}, 2));
+    if (!run.hidden()) listed.push_back(hold_on_steps(pb::Hold::RECENT, kRun, {{90}, {95}}, 0));
+    for (uint64_t left = random() % 4; left > 0; --left) {
+      StepRange range{{random() % 2 == 0 ? 0 : random() % 60}};
+      range.stride = trial % 2 == 0 ? std::max<uint64_t>(run.keep_every(), 1) << random() % 3 : 1 + random() % 9;
+      if (run.hidden() || random() % 2 == 0) range.last = range.first + random() % 50;
+      listed.push_back(hold_on_steps(pb::Hold::KEPT, kRun, range, 2));
+    }
+    config.mutable_retention()->mutable_holds()->Add(listed.begin(), listed.end());
+    config = upgrade_config(upgrade_config(config, {}), {});
+    ASSERT_EQ(config.retention().holds_size(), 0);
+    for (Step step; step < Step{150}; step = step + 1) {
+      const auto covered_it = [&](const pb::Hold& hold) { return range_of(hold).contains(step); };
+      ASSERT_EQ(is_held(config, kRun, step), std::ranges::any_of(listed, covered_it)) << trial << " " << step.value;
+    }
+  }
+}
+
+TEST_F(RetentionPolicyTest, AFinishedRunNeedsNoEntryAndGoesOnFromItsLastStep) {
+  start(10, 0);
+  pb::Run& run = *config.mutable_runs(0);
+  run.set_last_step(105);
+  commit_up_to(105);
+  slots_of(*config.mutable_retention(), run).clear_first_step_awaits_copies();
+  run.set_suspended_at(106);
+  RetentionInputs later = inputs();
+  for (int review = 0; review < 2; ++review, later.clock_ms += 60'000) review_holds(*config.mutable_retention(), later);
+  EXPECT_EQ(config.retention().slots_size() + config.retention().holds_size(), 0);
+  for (const bool is_extended : {false, true}) {
+    if (is_extended) wake_run(config, run);
+    for (uint64_t step = 0; step <= 105; ++step)
+      EXPECT_EQ(is_held(config, kRun, {step}), step % 10 == 0 || step == 105);
+    EXPECT_EQ(is_held(config, kRun, {106}), is_extended);
+  }
+}
+
 TEST_F(RetentionPolicyTest, KeptStepsDoNotGiveWayToPins) {
   start(10, 100);
   set_room_for_steps(100);
@@ -393,7 +440,7 @@ TEST_F(RetentionPolicyTest, KeptStepsDoNotGiveWayToAReplay) {
   replay.set_id(kRun + 1);
   replay.set_suspended_at(0);
   replay.mutable_replay()->set_run(kRun);
-  add_first_holds(config, replay, kParticles);
+  open_slots(config, replay, kParticles);
   commit_up_to(10 * (fit - 1));
   EXPECT_EQ(kept().size(), fit);
 }
@@ -597,7 +644,7 @@ TEST_F(AdmissionTest, ALongRunNeedsRoomForThreeCopiesOfItsFirstStepAndOfACheckpo
 
 TEST_F(AdmissionTest, ARunThatWaitsForItsTurnCounts) {
   set_room_for_copies(12.5);
-  add_first_holds(config, *config.add_runs() = from_a_file(1, 10), kParticles);
+  open_slots(config, *config.add_runs() = from_a_file(1, 10), kParticles);
   EXPECT_FALSE(admits(from_a_file(2, 10)));
   set_room_for_copies(13.5);
   EXPECT_TRUE(admits(from_a_file(2, 10)));

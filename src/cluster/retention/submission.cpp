@@ -162,7 +162,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
       hold.set_branch(run.id());
     }
   }
-  add_first_holds(config, run, particles_of(run));
+  open_slots(config, run, particles_of(run));
 
   std::string message = fmt::format("Run {} is added.", run.name());
   RetentionInputs sure = inputs;

@@ -97,7 +97,7 @@ class Day {
     pb::Run& run = *config_.add_runs();
     run.set_id(kRun);
     run.set_keep_every(100);
-    add_first_holds(config_, run);
+    open_slots(config_, run);
     for (const Share& share : kShares) {
       machines_[servers_.size()] = std::to_string(servers_.size());
       servers_.emplace_back(share, disk_gib << 30);

@@ -37,9 +37,8 @@ net::TreeTargets targets_of(const PoolView& view, Audience audience) {
 }
 
 bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& step) {
-  const auto& holds = view.config->retention().holds();
-  return std::any_of(holds.begin(), holds.end(), [&](const pb::Hold& hold) {
-    return hold.run() == step.run && hold.reason() == reason && range_of(hold).contains(step.step);
+  return std::ranges::any_of(wanted(*view.config, step.run), [&](const pb::Hold& hold) {
+    return hold.reason() == reason && range_of(hold).contains(step.step);
   });
 }
 

@@ -39,7 +39,8 @@ void Publisher::notice_view() {
   if (view_->leader != view_->self || !view_->caught_up) return;
   const PoolView view = view_->for_run(active_run(*view_->config).id());
   if (view.history().empty() || view.run().has_replay()) return;
-  const std::optional<Step> kept = newest_kept_step(view.config->retention(), view.selected, view.history().end());
+  const std::optional<Step> kept =
+      newest_kept_step(kept_ranges(view.config->retention(), view.run()), view.history().end());
   if (!kept || latest_.is_always_newest(view.selected)) return;
   const StepKey newest{view.selected, *kept};
   if (std::exchange(newest_kept_, newest) != newest) publish(newest, next_kept_);

@@ -31,7 +31,7 @@ class TestEngines : public net::TestPool {
     constexpr size_t kLabSize = 10;
     config->add_runs()->set_id(SampleRun::kRun);
     *config->mutable_runs(0)->mutable_physics() = to_wire(sample.physics());
-    add_first_holds(*config, config->runs(0));
+    open_slots(*config, config->runs(0));
     for (size_t i = 0; i < servers; ++i) {
       config->add_members()->mutable_server()->set_name(std::to_string(i));
       plan_->parents[id(i)] = i == 0 ? 0 : id(0);
