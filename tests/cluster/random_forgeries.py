@@ -92,13 +92,13 @@ class Forger:
         """Returns the commits that go with the configuration."""
         config = self.leader.config
         commits = [commit for run_id in self.invented_ids for commit in self.invent_run(run_id)]
-        for hold in config.retention.holds:
-            self.mutate(hold, 0.15)
+        for entry in *config.retention.holds, *config.retention.slots:
+            self.mutate(entry, 0.15)
         for _ in range(self.chance.randrange(8)):
             step = self.chance.choice([0, KEEP_EVERY])
             self.mutate(config.retention.holds.add(run=self.chance.choice(self.run_ids), reason=self.chance.choice(REASONS),
                                                    first=step, last=step if self.happens(0.5) else None), 0.3)
-        self.mutate(config.retention, 0.3, all_but(config.retention, "holds"))
+        self.mutate(config.retention, 0.3, all_but(config.retention, "holds", "slots"))
         self.mutate(config, 0.3, UNSIGNED_IN_A_CONFIG)
         self.mutate(self.leader.run, 0.2, UNSIGNED_IN_A_RUN)
         return commits

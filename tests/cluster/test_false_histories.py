@@ -7,8 +7,9 @@ import time
 
 import pytest
 
-from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, HostileMember, links_to, pb, pool_with_hostile_lab,
-                             require_whole_pool, revoke_and_require_recovery, server_id, tree_request)
+from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, HostileMember, drop_holds, links_to, pb,
+                             pool_with_hostile_lab, require_whole_pool, revoke_and_require_recovery, server_id,
+                             tree_request)
 from support.hostile_leader import HostileLeader, give_e_a_false_history, hostile_leader
 from support.pool import ask
 from support.program import evolve_digests, wait_until
@@ -38,7 +39,7 @@ def test_commits_far_ahead_cost_no_kept_step_and_a_branch_goes_on(tmp_path):
         wait_until(lambda: labs.states().get("f") == "working", "the newcomer to work")
         with links_to(labs, HONEST + "f", handlers={}) as links:
             leader, far = HostileLeader(links), 2**40
-            leader.config.retention.ClearField("holds")
+            drop_holds(leader.config)
             leader.config.retention.holds.add(reason="CHECKPOINT", run=leader.run.id, first=far, last=far, complete=True)
             commits = [leader.false_commit(far + ahead) for ahead in range(COMMITS_BETWEEN_THINNINGS + 1)]
             leader.commit(commits, history_end=commits[-1].step + 1)

@@ -4,8 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, links_to, pb, pool_with_hostile_lab, require_whole_pool,
-                             revoke_and_require_recovery, server_id, sign_enrolment, tree_response)
+from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, drop_holds, links_to, pb, pool_with_hostile_lab,
+                             require_whole_pool, revoke_and_require_recovery, server_id, sign_enrolment, tree_response)
 from support.program import driftwell, wait_until
 
 HUGE_REVISION = 2**62
@@ -32,7 +32,7 @@ def invented_members(config):
 
 
 def no_holds(config):
-    config.retention.ClearField("holds")
+    drop_holds(config)
 
 
 FORGERIES = [no_runs, stronger_gravity, invented_members]
@@ -197,7 +197,7 @@ def test_a_leader_that_has_every_step_deleted(tmp_path):
     driftwell("evolve", "--ic", IC, "--steps", 0, "--out", ic)
     with pool_with_hostile_lab(tmp_path, True, ic=ic) as labs:
         with links_to(labs) as links:
-            wait_until(lambda: any(hold.complete for hold in ask_for_config(links).config.retention.holds),
+            wait_until(lambda: not ask_for_config(links).config.retention.slots[0].first_step_awaits_copies,
                        "the first step to have all of its copies")
             run = ask_for_config(links).config.runs[0].id
             false_commit = {"run": run, "step": 0, "epoch": 2**60, "tally": {"count": 1}}

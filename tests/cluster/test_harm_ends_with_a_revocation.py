@@ -5,7 +5,8 @@ import time
 
 import pytest
 
-from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, links_to, pool_with_hostile_lab, require_whole_pool
+from support.hostile import (HONEST, HOSTILE, IC, KEEP_EVERY, drop_holds, links_to, pool_with_hostile_lab,
+                             require_whole_pool)
 from support.hostile_leader import HostileLeader, hostile_leader, show_replacement_as_done
 from support.pool import ask
 from support.program import driftwell, evolve_digests, wait_until
@@ -46,9 +47,7 @@ def read_digest(labs, run, step):
 # ---- Replacements ----
 
 def drop_its_holds(leader, old, _):
-    holds = [hold for hold in leader.config.retention.holds if hold.run != old.id]
-    leader.config.retention.ClearField("holds")
-    leader.config.retention.holds.extend(holds)
+    drop_holds(leader.config, old.id)
     return []
 
 
@@ -147,7 +146,7 @@ def test_pins_come_back_unless_their_owner_has_released_them(labs):
         wait_until(lambda: labs.request("a", f"/v1/steps/{step}/pin?seconds=3600", b"").status == 200, "a pin")
     assert ask(f"{labs.servers['b'].url}/v1/steps/{released}/pin", labs.token, None, 30, method="DELETE").status == 200
     with hostile_leader(labs) as leader:
-        leader.config.retention.ClearField("holds")
+        drop_holds(leader.config)
         leader.commit()
     assert "Restored 2 pins" in revoke(labs)
     wait_until(lambda: pinned() == [unkept, LAST], "the pins")
@@ -213,7 +212,7 @@ def test_a_paused_run_gets_its_true_steps_and_their_pins_back(tmp_path):
         wait_until(lambda: labs.request("a", f"/v1/steps/{step}/pin?seconds=3600", b"").status == 200, "a pin")
         with hostile_leader(labs) as leader:
             time.sleep(1)
-            leader.config.retention.ClearField("holds")
+            drop_holds(leader.config)
             leader.commit([leader.false_commit(leader.end + 500)], history_end=leader.end + 501)
         assert "had false commits" in revoke(labs)
         wait_until(is_pinned, "the pin")

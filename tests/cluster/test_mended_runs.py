@@ -3,7 +3,7 @@
 import os
 import time
 
-from support.hostile import HONEST, HOSTILE, IC, pool_with_hostile_lab
+from support.hostile import HONEST, HOSTILE, IC, drop_holds, pool_with_hostile_lab
 from support.hostile_leader import hostile_leader
 from support.program import FAULTY_BINARY, evolve_digests, wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
@@ -20,7 +20,7 @@ def test_a_mended_run_keeps_its_place(tmp_path):
         step = get_json(labs, "/v1/runs/old/status")["step"]
         with hostile_leader(labs) as leader:
             time.sleep(1)
-            leader.config.retention.ClearField("holds")
+            drop_holds(leader.config)
             leader.run.suspended_at = step + 501
             leader.commit([leader.false_commit(step + 500)])
         labs.operate("revoke", "lab", HOSTILE)
@@ -46,7 +46,7 @@ def test_true_steps_outlast_so_many_false_commits_that_the_history_is_thinned(tm
         false = range(step + 7000, step + 8100)
         with hostile_leader(labs) as leader:
             time.sleep(1.5)
-            leader.config.retention.ClearField("holds")
+            drop_holds(leader.config)
             if leader.run.HasField("suspended_at"):
                 leader.run.suspended_at = false.stop
             leader.commit([leader.false_commit(each) for each in false], history_end=false.stop)

@@ -261,7 +261,7 @@ def test_pins_end_with_their_token(running):
     wait_until(lambda: labs.request("a", "/v1/steps/latest/pin?seconds=3600", b"", token).status == 200, "a pin")
 
     def owners():
-        return [hold.get("owner") for hold in json.loads(labs.request("a", "/v1/admin/config").body)["retention"]["holds"]]
+        return [hold.get("owner") for hold in json.loads(labs.request("a", "/v1/admin/config").body)["retention"].get("holds", [])]
 
     wait_until(lambda: "ada" in owners(), "the pin to be listed")
     labs.operate("revoke", "token", "ada")

@@ -64,7 +64,10 @@ def test_a_revocation_holds_no_step_of_an_ancestor_that_shares_none(runs):
     def runs_with_holds():
         url = runs.pool.servers[0].url + "/v1/admin/config?current=1"
         answer = wait_until(lambda: (got := signed_request(runs.pool.dir, url)).status == 200 and got, "a leader")
-        return {f"{int(hold['run']):016x}" for hold in json.loads(answer.body)["retention"]["holds"]}
+        config = json.loads(answer.body)
+        empty = {slots["run"] for slots in config["retention"].get("slots", []) if slots.get("end") == "0"}
+        listed = {hold["run"] for hold in config["retention"].get("holds", [])}
+        return {f"{int(run):016x}" for run in {run["id"] for run in config["runs"]} - empty | listed}
 
     old = runs.listed()["old"]["id"]
     runs.operate("submit", "--name", "branch", "--branch", 0, "--dt", 0.001, "--steps", 2)

@@ -32,7 +32,7 @@ def test_histories_are_compared_while_a_branch_waits_for_its_turn(tmp_path):
 
 def test_the_checkpoints_that_a_revocation_holds_outlast_a_resume(tmp_path):
     def steps_held_as(reason):
-        holds = json.loads(pool.request("/v1/admin/config").body)["retention"]["holds"]
+        holds = json.loads(pool.request("/v1/admin/config").body)["retention"].get("holds", [])
         return [int(hold["first"]) for hold in holds
                 if hold.get("reason") == reason and (reason != "CHECKPOINT" or hold.get("complete"))]
 

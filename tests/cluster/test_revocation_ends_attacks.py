@@ -266,5 +266,5 @@ def test_a_tokens_floods_pins_and_replays_end_with_it(invited):
         require_whole_pool(labs)
         assert all(401 in each.statuses for each in floodings)
     config = config_of(labs)
-    assert "mallory" not in [hold.get("owner") for hold in config["retention"]["holds"]]
+    assert "mallory" not in [hold.get("owner") for hold in config["retention"].get("holds", [])]
     assert not any(run.get("replay", {}).get("awaited_pins") for run in config["runs"])

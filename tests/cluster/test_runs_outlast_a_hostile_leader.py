@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, pool_with_hostile_lab
+from support.hostile import HONEST, HOSTILE, IC, KEEP_EVERY, drop_holds, pool_with_hostile_lab
 from support.hostile_leader import hostile_leader, show_replacement_as_done
 from support.program import wait_until
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
@@ -72,7 +72,7 @@ def finished(tmp_path):
 @pytest.mark.parametrize("step", [LAST + 1, 2**40])
 def test_a_finished_run_gets_no_further_commit(finished, step):
     with hostile_leader(finished) as leader:
-        leader.config.retention.ClearField("holds")
+        drop_holds(leader.config)
         leader.commit([leader.false_commit(step)], history_end=step + 1)
     revoke(finished)
     assert status_of(finished)["step"] == LAST

@@ -148,14 +148,11 @@ def test_a_forgery_that_is_accepted(tmp_path, forge):
 
 # ---- Holds that no honest leader makes ----
 
-def hold_on_kept_steps(leader):
-    return next(hold for hold in leader.config.retention.holds if hold.reason == pb.Hold(reason="KEPT").reason)
-
-
 def kept_steps_with_no_stride(leader):
     """Thinning these would divide by zero, on each honest leader in turn."""
-    hold = hold_on_kept_steps(leader)
-    hold.stride = hold.reviewed_end = 0
+    (slots,) = leader.config.retention.slots
+    slots.unsigned_schedules.add(reason="KEPT", stride=0)
+    slots.reviewed_end = 0
 
 
 def kept_steps_held_again_and_again(leader):
@@ -172,7 +169,7 @@ def false_kept_steps_during_a_replay(leader):
 
 def holds_on_future_steps(leader):
     holds, run = leader.config.retention.holds, leader.run.id
-    holds.add(reason="KEPT", run=run, stride=KEEP_EVERY // 2, copies=2, reviewed_end=leader.end)
+    holds.add(reason="KEPT", run=run, stride=KEEP_EVERY // 2, copies=2)
     holds.add(reason="UNPINNED", run=run, expires_ms=2**60)
     holds.add(reason=99, run=run)
     holds.add(reason="CHECKPOINT", run=run, first=2**40, last=2**40)  # No other is begun while one is under way.
@@ -191,12 +188,13 @@ def test_forged_holds_are_gone(tmp_path, forge):
         labs.advance(2 * KEEP_EVERY)
         commit_forgery(labs, forge)
         revoke_and_require_recovery(labs)
-        holds = json_format.ParseDict(get_json(labs, "/v1/admin/config")["retention"], pb.Retention()).holds
+        retention = json_format.ParseDict(get_json(labs, "/v1/admin/config")["retention"], pb.Retention())
+        holds = retention.holds
         newest = labs.status()["step"]
-        assert len([hold for hold in holds if not hold.HasField("expires_ms")]) < 10
+        assert len([hold for hold in holds if not hold.HasField("expires_ms")]) < 7
         assert [step for step in scheduled_steps(labs) if step % KEEP_EVERY] == []
-        reasons_for_future_steps = {hold.reason for hold in holds if not hold.HasField("last") or hold.last > newest}
-        assert reasons_for_future_steps == {pb.Hold(reason=reason).reason for reason in ("RECENT", "KEPT")}
+        assert [hold for hold in holds if not hold.HasField("last") or hold.last > newest] == []
+        assert not any(slots.unsigned_schedules for slots in retention.slots)
 
 
 # ---- Other forgeries ----

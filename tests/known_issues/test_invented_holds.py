@@ -15,5 +15,5 @@ def test_holds_on_single_steps_end_with_the_revocation(tmp_path):
                 leader.config.retention.holds.add(reason="TRUSTED", run=leader.run.id, first=step, last=step, copies=2)
             leader.commit()
         labs.operate("revoke", "lab", HOSTILE)
-        holds = get_json(labs, "/v1/admin/config?current=1")["retention"]["holds"]
+        holds = get_json(labs, "/v1/admin/config?current=1")["retention"].get("holds", [])
         assert [hold["first"] for hold in holds if hold.get("reason") == "TRUSTED" and 0 < int(hold.get("first", 0)) < 31] == []

@@ -317,6 +317,7 @@ void HostileMember::alter_config(pb::ClusterConfig& config) {
       config.clear_runs();
       return config.mutable_retention()->clear_holds();
     case 1:
+      for (const pb::Run& each : config.runs()) slots_of(*config.mutable_retention(), each).set_end(0);
       return config.mutable_retention()->clear_holds();
     case 2:
       return run.mutable_physics()->set_g(run.physics().g() * 1.01);

@@ -394,3 +394,14 @@ def _require_step(labs, server, step, digest):
                   env={"DRIFTWELL_TOKEN": labs.token})
         assert evolve_digests(out, 0) == [digest], f"step {step} is wrong"
         assert_same(particles, read_hdf5(out))
+
+
+def drop_holds(config, *run_ids):
+    """Forges a configuration in which no step of these runs is wanted, or none of any run."""
+    dropped = set(run_ids or (run.id for run in config.runs))
+    before = pb.Retention.FromString(config.retention.SerializeToString())
+    slots = {each.run: each for each in before.slots} | {run: pb.Slots(run=run, end=0) for run in dropped}
+    config.retention.ClearField("holds")
+    config.retention.ClearField("slots")
+    config.retention.holds.extend(hold for hold in before.holds if hold.run not in dropped)
+    config.retention.slots.extend(slots[run] for run in sorted(slots))
