@@ -50,6 +50,9 @@ class Outcome:
     count: int = None
     size: int = 0
     error: str = None
+    first_url: str = None
+    asked_step: str = None
+    first_error: str = None
     latest_at: float = None  # If it was answered about `latest`: the Unix time of that try.
 
 
@@ -195,7 +198,7 @@ class Researcher:
                 if not promise_holds:
                     continue  # The researcher thought for too long, which is not the pool's fault.
             if outcome.first_status is None:
-                outcome.first_status = outcome.status
+                outcome.first_status, outcome.first_error = outcome.status, outcome.error
             if outcome.status in (200, 400, 413):
                 return headers, body
             pause_s = float(headers.get("Retry-After", 1 if outcome.status == 429 else 0.1))
@@ -207,6 +210,8 @@ class Researcher:
 
     def _try_once(self, query, outcome, timeout_s, keeps_body):
         outcome.tries += 1
+        outcome.first_url = outcome.first_url or self._connection.url
+        outcome.asked_step = self._step
         tried_at = time.time()
         try:
             response = self._connection.send(self._target(query), query.body(), timeout_s)
@@ -336,7 +341,8 @@ class Load:
         with open(path, "w") as log:
             for each in sorted(self.outcomes, key=lambda outcome: outcome.started):
                 print(f"{each.started:.3f}", each.kind.replace(" ", "_"), each.status, each.step,
-                      f"{each.latency_s:.4f}", each.first_status, each.tries, each.count, each.size, sep="\t", file=log)
+                      f"{each.latency_s:.4f}", each.first_status, each.tries, each.count, each.size, each.first_url,
+                      each.asked_step, " ".join(str(each.first_error).split()), sep="\t", file=log)
 
 
 def percentile(ordered, percent):

@@ -104,7 +104,7 @@ BUGS = {
         ("run/local_domain.cpp", "    slice.stepper.forget_arrivals();", ""),
     ],
     "unforeseen-migrants-ignored": [
-        ("run/distribution.cpp", " && entry.second.unexpected().empty()", ""),
+        ("run/distribution.h", " && unexpected_.empty()", ""),
         ("run/distribution.cpp", "counts_[check(transfer.range())] += transfer.count();", "check(transfer.range());"),
     ],
     "uncommitted-step-shown": [
@@ -212,6 +212,7 @@ BUGS = {
     "barrier-not-awaited": [("query/answers/commands.cpp", "view.last_append >= append", "view.caught_up")],
     "barrier-without-a-majority": [
         ("cluster/consensus/read_barriers.cpp", "replicator.when_committed(answer);", "answer();"),
+        ("cluster/consensus/read_barriers.cpp", " || replicator.is_appending()", ""),
     ],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [
