@@ -16,6 +16,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md) (its forecast is replaced by slots and leases): a reserve, a window that shrinks, and kept steps that thin out evenly.
 - [Slots and leases in place of a forecast](slots-and-leases.md): fixed room for promises, and the measured rest for visitors.
+- [Computing what is wanted](computing-what-is-wanted.md): a run's own holds follow from its settings.
+- [What a day writes](bytes-written.md): logs, sorted steps and bases, and why 10 bytes are out of reach.
 - [Ranks on disk](ranks-on-disk.md) (partly replaced by slots and leases): readers get only the room that the run will not need, and a pin is confirmed by its copies.
 - [Slow disks](slow-disks.md): each server measures its own, the plan gives it less, and commits do not wait for its sync.
 

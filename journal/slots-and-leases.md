@@ -44,7 +44,7 @@ With steps of 2 s or more on 8 GiB, or of 0.7 s on 12 GiB, no query needs a repl
 
 ## What was not done
 
-**Holds and owed steps are still stored.** Computing them would remove the code that mends forged holds, but the level of thinning and the checkpoints could be forged just as well. Fifteen files of tests forge holds, and would all have to be written anew.
+**Holds and owed steps stayed in a list.** [A later change](computing-what-is-wanted.md) computes each run's own holds.
 
 **A replay is still a hidden run.** A job would store its step under the original run, as restoring replays do. But a series reads each step of a replay from the replay's own log, so readers need the hidden run anyway, and little could be deleted.
 
