@@ -49,6 +49,7 @@ set_source_files_properties(
   src/query/holder/cell_counts.cpp src/query/holder/slice_sample.cpp src/query/answers/image.cpp
   PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math;-fopenmp-simd")
 
+target_compile_options(driftwell_gravity PRIVATE -fopenmp-simd)
 if(NOT CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize)
   target_compile_options(driftwell_gravity PRIVATE -O3 -fno-trapping-math)
 endif()

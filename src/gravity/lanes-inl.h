@@ -100,6 +100,9 @@ HWY_INLINE int append(Ints values, hn::Mask<decltype(kInts)> chosen, int32_t* to
 #if HWY_TARGET == HWY_AVX2
   const int32_t* lanes = kChosenLanes[bits_of(hn::RebindMask(kFloats, chosen))].data();
   store(hn::TableLookupLanes(values, hn::SetTableIndices(kInts, lanes)), to);
+#elif HWY_TARGET <= HWY_AVX3
+  // With Highway's form, which clears the other lanes, AMD's CPUs wait for the last value of the result's register.
+  store(Ints{_mm512_mask_compress_epi32(values.raw, chosen.raw, values.raw)}, to);
 #else
   store(hn::Compress(values, chosen), to);
 #endif

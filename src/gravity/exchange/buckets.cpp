@@ -154,6 +154,7 @@ void Buckets::load_staged(const Bucket& bucket, BucketParticles& particles) cons
   int64_t *x = particles.position[0].data(), *y = particles.position[1].data(), *z = particles.position[2].data();
   float* mass = particles.mass.data();
   vectorized([=, count = own.size()] {
+#pragma omp simd
     for (size_t i = 0; i < count; ++i) {
       x[i] = corner[0] | staged[i].low_bits[0];
       y[i] = corner[1] | staged[i].low_bits[1];

@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "world/prefetch.h"
+
 namespace driftwell::fmm {
 
 // For those that lie wholly within this memory, before its first use.
@@ -59,11 +61,16 @@ class ArenaCursor {
     const size_t bytes = count * sizeof(T);
     if (rest_.size() < bytes) rest_ = {arena_->take_page(), Arena::kPageBytes};
     T* taken = reinterpret_cast<T*>(rest_.data());
+    // The memory is cold, and whoever fills it would otherwise wait for each line.
+    const std::byte* ahead = rest_.data() + std::min(kLookAhead, rest_.size() - bytes);
+    for (size_t line = 0; line < bytes; line += kCacheLineBytes) __builtin_prefetch(ahead + line, 1);
     rest_ = rest_.subspan(bytes);
     return taken;
   }
 
  private:
+  static constexpr size_t kLookAhead = 1536;
+
   Arena* arena_;
   std::span<std::byte> rest_;
 };

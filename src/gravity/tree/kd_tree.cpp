@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "gravity/simd.h"
-#include "world/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "gravity/tree/kd_tree.cpp"
@@ -110,7 +109,7 @@ class Builder {
     }
   }
 
-  void plan_cell(Cell& cell, Part part) {
+  void plan_cell(Cell& cell, Part& part) {
     const float width_for_gaps = kWidthForGaps * rules_.kernel_size[softening_];
     if (part.count <= kLanes && part.width <= width_for_gaps) return plan_leaf(cell, part);
     Interval range;
@@ -125,11 +124,9 @@ class Builder {
     std::optional<Split> split = part.width > width_for_gaps ? split_at_gap(keys, part.count, range) : std::nullopt;
     if (!split && part.count <= kLanes) return plan_leaf(cell, part);
 
-    const Part right =
-        partition(part, split ? *split : split_evenly(part, keys, range), make_part(part.level, part.count));
+    Part right = partition(part, split ? *split : split_evenly(part, keys, range), make_part(part.level, part.count));
     const size_t first_leaf = memory_.leaves.size();
     Cell* children = tree_.cells.take<Cell>(2);
-    prefetch(std::span(children, 2));  // Fresh memory, which is written only when all is planned.
     plan_cell(children[0], part);
     plan_cell(children[1], right);
     plan_parent(cell, children, first_leaf);
