@@ -59,7 +59,8 @@ class Packet {
   // Fills in the masks of these sources. With D the distance, or the core's size if that is more, a lane accepts if
   //   r_t + r_s < angle D   and   m (r_t + spread_s)^4 <= tolerance D^6.
   template <bool kMixed>
-  HWY_NOINLINE void judge(const Sources sources, int begin, int end) const {
+  HWY_NOINLINE void judge(const Sources& queue, int begin, int end) const {
+    const Sources sources = queue;
     const float inverse_scale = 1 / scale_, angle = criteria_.angle;
     const float ratio = target_.is_upper || lane_limit_ > kLanes ? kOpeningRatio : rules_.opening_ratio_for_leaves;
     const Floats unit = all(inverse_scale), core = all(rules_.core * rules_.core), angle_squared = all(angle * angle);
@@ -73,13 +74,21 @@ class Packet {
       const Floats octupole = load(&error_factor_[lane]) * unit * unit;
       const Floats least_mass = load(&heaviest_[lane]) * all(kMinMassForCore);
       const Floats finest = load(&finest_[lane]), widest = load(&widest_[lane]);
+      const auto square_to = [&](int i) DW_STAGE {  // The columns have room beyond their end.
+        const Floats3 d = sources.separation(i, offset, inverse_scale);
+        return dot(d, d);
+      };
+      Floats next_square = square_to(begin), later_square = square_to(begin + 1);
       for (int i = begin; i < end; ++i) {
         const Cell& cell = *sources.cell[i];
         __builtin_prefetch(cell.children);  // In case it is opened.
         __builtin_prefetch(cell.children + 1);
-        const Floats3 d = sources.separation(i, offset, inverse_scale);
+        const Floats square = next_square;
+        next_square = later_square;
+        later_square = square_to(i + 2);
+        compute_now(later_square);
         const Floats pair_size = kMixed ? hn::Max(widest, all(rules_.kernel_size[cell.widest])) : widest;
-        const Floats size = pair_size * unit, square = dot(d, d), mass = all(cell.mass);
+        const Floats size = pair_size * unit, mass = all(cell.mass);
         const Floats distance2 = hn::IfThenElse(mass > least_mass, hn::Max(square, size * size * core), square);
         const Floats radii = fma(unit, cell.radius, blurred), extent = fma(unit, cell.spread, radius);
         const Floats extent2 = extent * extent;
@@ -98,8 +107,12 @@ class Packet {
         }
         note(sources.far[i], lane, accepts);
         note(sources.near[i], lane, square < size * size * newtonian);
-        note(sources.small[i], lane, opens, static_cast<int32_t>(cell.is_leaf) - 1);  // A leaf cannot be opened.
-        if (!(cell.mass > 0)) [[unlikely]]
+        note(sources.small[i], lane, opens);
+        if (kWidth < kLanes && lane + kWidth < count_) continue;
+        // The fence keeps this work in the integer units, which are idle.
+        std::atomic_signal_fence(std::memory_order_seq_cst);
+        sources.small[i] &= static_cast<int32_t>(cell.is_leaf) - 1;  // A leaf cannot be opened.
+        if (std::bit_cast<int32_t>(cell.mass) <= 0) [[unlikely]]
           sources.lanes[i] = 0;
       }
     }
@@ -128,10 +141,7 @@ class Packet {
       append_nonzero(sources.passed_list, places, passed);
       append_nonzero(sources.open_list, places, opening);
     }
-    queue.far_list = sources.far_list;
-    queue.near_list = sources.near_list;
-    queue.passed_list = sources.passed_list;
-    queue.open_list = sources.open_list;
+    queue.take_sizes_from(sources);
   }
 
   // Adds the accepted sources to the lanes' expansions.
@@ -246,8 +256,8 @@ class Packet {
     }
   }
 
-  static HWY_INLINE void note(int32_t& mask, int lane, Mask chosen, int32_t allowed = -1) {
-    const auto bits = static_cast<int32_t>(bits_of(chosen)) & allowed;
+  static HWY_INLINE void note(int32_t& mask, int lane, Mask chosen) {
+    const auto bits = static_cast<int32_t>(bits_of(chosen));
     mask = kWidth == kLanes || lane == 0 ? bits : mask | bits << lane;
   }
 

@@ -25,10 +25,36 @@ class LeafTarget {
         tolerance_(tolerance),
         error_factor_(1 / rough_two_fifths_power(kOctupoleShare * tolerance)) {}
 
-  // Puts these sources on the lists. With D the least distance to a particle, or the core's size if that is more, a
-  // source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
+  HWY_INLINE void judge(const Sources& sources, int begin, int end) const {
+    rules_.mixed ? judge_each<true>(sources, begin, end) : judge_each<false>(sources, begin, end);
+  }
+
+  // Puts judged sources on the lists.
+  HWY_INLINE void sort(Sources& queue, int begin, int end) {
+    Sources sources = queue;
+    const Ints zero = all_ints(0);
+    store(zero, sources.lanes + end);
+    Floats close_mass = load(close_mass_.data());
+    for (int i = begin; i < end; i += kWidth) {
+      const Ints places = counting_from(i);
+      const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
+      const auto refused = hn::And(massive, load(sources.far + i) > zero), accepted = hn::AndNot(refused, massive);
+      const auto inside = load(sources.near + i) > zero;
+      append_to(sources.far_list, places, hn::AndNot(inside, accepted));
+      append_to(sources.near_list, places, hn::And(inside, accepted));
+      append_to(sources.passed_list, places, hn::And(is_leaf, refused));
+      append_to(sources.open_list, places, hn::AndNot(is_leaf, refused));
+      const auto is_close = hn::Or(hn::And(inside, accepted), hn::And(is_leaf, refused));
+      close_mass += hn::BitCast(kFloats, hn::IfThenElseZero(is_close, load(sources.lanes + i)));
+    }
+    store(close_mass, close_mass_.data());
+    queue.take_sizes_from(sources);
+  }
+
+  // Fills in the masks of these sources. With D the least distance to a particle, or the core's size if that is more,
+  // a source is accepted if   r_s < angle D   and   m spread_s^3 < kOctupoleShare tolerance D^5.
   template <bool kMixed>
-  HWY_NOINLINE void judge(Sources& queue, int begin, int end) {
+  HWY_NOINLINE void judge_each(const Sources& queue, int begin, int end) const {
     const Sources sources = queue;
     const float inverse_angle = 1 / rules_.lower.angle, blur = kBlur * target_.radius * inverse_angle;
     const float least_mass = kMinMassForCore * target_.heaviest, error_factor = error_factor_;
@@ -59,7 +85,6 @@ class LeafTarget {
       sources.small[i] = cell.is_leaf;
       sources.lanes[i] = std::bit_cast<int32_t>(cell.mass);
     }
-    sort(queue, begin, end);
   }
 
   // Once all sources are judged: finds what their multipoles need to act from their exact centres.
@@ -102,7 +127,7 @@ class LeafTarget {
       }
       fast.items[fast.size++] = i;
     }
-    sources.fast_list = fast;
+    sources.fast_list.size = fast.size;
   }
 
   HWY_INLINE void finish(Sources& sources, const Expansion& expansion, LeafForces& result) {
@@ -251,30 +276,6 @@ class LeafTarget {
   static List part_of(const List& list, int first) {
     const int begin = std::min(first, list.size);
     return {list.items + begin, std::min(kLanes, list.size - begin)};
-  }
-
-  HWY_INLINE void sort(Sources& queue, int begin, int end) {
-    Sources sources = queue;
-    const Ints zero = all_ints(0);
-    store(zero, sources.lanes + end);
-    Floats close_mass = load(close_mass_.data());
-    for (int i = begin; i < end; i += kWidth) {
-      const Ints places = counting_from(i);
-      const auto massive = load(sources.lanes + i) > zero, is_leaf = load(sources.small + i) > zero;
-      const auto refused = hn::And(massive, load(sources.far + i) > zero), accepted = hn::AndNot(refused, massive);
-      const auto inside = load(sources.near + i) > zero;
-      append_to(sources.far_list, places, hn::AndNot(inside, accepted));
-      append_to(sources.near_list, places, hn::And(inside, accepted));
-      append_to(sources.passed_list, places, hn::And(is_leaf, refused));
-      append_to(sources.open_list, places, hn::AndNot(is_leaf, refused));
-      const auto is_close = hn::Or(hn::And(inside, accepted), hn::And(is_leaf, refused));
-      close_mass += hn::BitCast(kFloats, hn::IfThenElseZero(is_close, load(sources.lanes + i)));
-    }
-    store(close_mass, close_mass_.data());
-    queue.far_list = sources.far_list;
-    queue.near_list = sources.near_list;
-    queue.passed_list = sources.passed_list;
-    queue.open_list = sources.open_list;
   }
 
   static HWY_INLINE void append_to(List& list, Ints places, hn::Mask<decltype(kInts)> chosen) {

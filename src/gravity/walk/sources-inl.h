@@ -57,6 +57,14 @@ class Sources {
     for (int i = 0; i < count; ++i) queue.put(i, source_at(i), origin);
   }
 
+  // A loop fills the lists of a copy, whose sizes stay in registers.
+  HWY_INLINE void take_sizes_from(const Sources& copy) {
+    far_list.size = copy.far_list.size;
+    near_list.size = copy.near_list.size;
+    passed_list.size = copy.passed_list.size;
+    open_list.size = copy.open_list.size;
+  }
+
   // Only a source that acts as a multipole needs its remainder.
   HWY_INLINE void find_remainders(std::span<const int32_t> list, const GridVector origin) const {
     const Cell* const* cells = cell;

@@ -1,6 +1,7 @@
 #include "gravity/walk/walk.h"
 
-#include <climits>
+#include <optional>
+#include <tuple>
 
 #include "gravity/simd.h"
 #include "world/prefetch.h"
@@ -86,6 +87,20 @@ double mean_change(const Cell& leaf, const LeafForces& before, const LeafForces&
   return sum / leaf.count;
 }
 
+// Drops the forces whose slots do not fit.
+HWY_INLINE void scatter(const LeafForces& forces, const Lanes<uint32_t>& slots, std::span<Force> by_slot) {
+  alignas(64) std::array<float, 4 * kLanes> together;
+  static_assert(sizeof(Force) == 4 * sizeof(float));
+  DW_UNROLL for (int lane = 0; lane < kLanes; lane += kWidth) {
+    hn::StoreInterleaved4(load(&forces[0][lane]), load(&forces[1][lane]), load(&forces[2][lane]),
+                          load(&forces[3][lane]), kFloats, &together[4 * lane]);
+  }
+  DW_UNROLL for (int i = 0; i < kLanes; ++i) {
+    if (slots[i] < by_slot.size()) [[likely]]
+      std::memcpy(static_cast<void*>(&by_slot[slots[i]]), &together[4 * i], sizeof(Force));
+  }
+}
+
 // Estimates of the errors of a leaf's accelerations.
 struct Errors {
   Lanes<double> rounding{};
@@ -104,33 +119,54 @@ struct Errors {
   }
 };
 
+// What a target takes over from the packet in which it was a lane.
+struct ParentState {
+  Expansion expansion;
+  float tolerance = 0;
+  float pulls = 0;
+  float inner_pulls = 0;
+  float misplacement = 0;
+  int sources = 0;  // They are at the start of the queue.
+};
+
+struct LeafVisit {
+  LeafVisit(const Rules& rules, SourceColumns& columns) : sources(rules, columns) {}
+
+  Sources sources;
+  const Cell* target = nullptr;
+  ParentState parent_state;
+  std::optional<LeafTarget> leaf;
+  int judged = 0;  // Places in the queue.
+  int end = 0;
+  std::vector<const Cell*> missing;
+};
+
 class Walker {
  public:
-  Walker(const Walk& walk, WalkMemory& memory) : walk_(walk), memory_(memory), sources_(walk.rules, memory.sources) {}
+  Walker(const Walk& walk, WalkMemory& memory)
+      : walk_(walk),
+        memory_(memory),
+        sources_(walk.rules, memory.sources),
+        visits_(std::apply([&](auto&... columns) { return std::array{LeafVisit(walk.rules, columns)...}; },
+                           memory.sources_of_leaves)) {}
 
   JobResult run(const Job& job) {
-    sources_.start(static_cast<int>(job.sources.size()), job.target->centre, [&](int i) { return job.sources[i]; });
-    visit(*job.target,
-          {job.expansion, job.tolerance, job.pulls, job.inner_pulls, job.misplacement,
-           static_cast<int>(job.sources.size())},
-          0);
+    const ParentState parent_state{job.expansion,   job.tolerance,    job.pulls,
+                                   job.inner_pulls, job.misplacement, static_cast<int>(job.sources.size())};
+    Sources& sources = job.target->is_leaf ? visits_[0].sources : sources_;
+    sources.start(parent_state.sources, job.target->centre, [&](int i) { return job.sources[i]; });
+    if (job.target->is_leaf) {
+      visits_[0].target = job.target;
+      visits_[0].parent_state = parent_state;
+      waiting_leaves_ = 1;
+    } else {
+      visit_packet(*job.target, parent_state, 0);
+    }
+    visit_waiting_leaves();
     return std::move(result_);
   }
 
  private:
-  struct ParentState {
-    const Expansion& expansion;
-    float tolerance;
-    float pulls;
-    float inner_pulls;
-    float misplacement;
-    int sources;  // They are at the start of the queue.
-  };
-
-  void visit(const Cell& target, const ParentState& parent_state, size_t depth) {
-    target.is_leaf ? visit_leaf(target, parent_state) : visit_packet(target, parent_state, depth);
-  }
-
   void visit_packet(const Cell& target, const ParentState& parent_state, size_t depth) {
     if (depth == memory_.deferred_lists.size()) memory_.deferred_lists.emplace_back();
     DeferredList& deferred_list = memory_.deferred_lists[depth];
@@ -142,69 +178,112 @@ class Walker {
       walk_.rules.mixed ? packet.judge<true>(sources_, begin, end) : packet.judge<false>(sources_, begin, end);
       packet.sort(sources_, begin, end);
       begin = end;
-      end = open(target, end);
+      end = sources_.open(end, target.centre, missing_, walk_.observer);
     }
-    if (!missing_.empty()) return stall(target, parent_state);
+    if (!missing_.empty())
+      return result_.stalled.push_back({job_for(target, parent_state, sources_), std::exchange(missing_, {})});
 
     if (walk_.observer != nullptr) report(packet);
     result_.cost += kTestCost * end + kFarM2LCost * sources_.far_list.size + kNearM2LCost * sources_.near_list.size;
     packet.expand(sources_, deferred_list);
     const int passed = bequeath(deferred_list);
     for (int lane = 0; lane < packet.count(); ++lane) {
-      Expansion expansion;
-      expansion.scale = packet.scale();
-      DW_UNROLL for (int k = 0; k < kTerms; ++k) expansion.terms[k] = deferred_list.terms[k][lane];
-      const ParentState share{expansion,
-                              packet.tolerance(lane),
-                              std::max(parent_state.pulls, packet.pulls(lane)),
-                              parent_state.inner_pulls + packet.inner_pulls(lane),
-                              parent_state.misplacement + packet.misplacement(lane),
-                              claim(deferred_list, passed, lane, packet.cell(lane))};
-      if (target.is_upper) {
-        result_.spawned.push_back(job_for(packet.cell(lane), share));
+      const Cell& cell = packet.cell(lane);
+      const auto hand_down = [&](ParentState& share, Sources& sources) DW_STAGE {
+        share.expansion.scale = packet.scale();
+        DW_UNROLL for (int k = 0; k < kTerms; ++k) share.expansion.terms[k] = deferred_list.terms[k][lane];
+        share.tolerance = packet.tolerance(lane);
+        share.pulls = std::max(parent_state.pulls, packet.pulls(lane));
+        share.inner_pulls = parent_state.inner_pulls + packet.inner_pulls(lane);
+        share.misplacement = parent_state.misplacement + packet.misplacement(lane);
+        share.sources = claim(deferred_list, passed, lane, cell, sources);
+      };
+      if (cell.is_leaf && !target.is_upper) {
+        prefetch(std::span(cell.leaf, 1));
+        LeafVisit& visit = visits_[waiting_leaves_++];
+        visit.target = &cell;
+        hand_down(visit.parent_state, visit.sources);
+        if (waiting_leaves_ == kLeavesAbreast) visit_waiting_leaves();
       } else {
-        if (lane + 1 < packet.count() && packet.cell(lane + 1).is_leaf)
-          prefetch(std::span(packet.cell(lane + 1).leaf, 1));
-        visit(packet.cell(lane), share, depth + 1);
+        ParentState share;
+        hand_down(share, sources_);
+        target.is_upper ? result_.spawned.push_back(job_for(cell, share, sources_))
+                        : visit_packet(cell, share, depth + 1);
       }
     }
   }
 
-  void visit_leaf(const Cell& target, const ParentState& parent_state) {
-    for (const uint32_t slot : target.leaf->slot)
-      __builtin_prefetch(walk_.forces.data() + (slot < walk_.forces.size() ? slot : 0), 1);
-    LeafTarget leaf(walk_.rules, target, parent_state.tolerance);
-    const int end = choose_sources(leaf, target, parent_state.sources);
-    if (walk_.observer != nullptr) report(target);
-    leaf.pick_pairs(sources_, missing_);
-    if (!missing_.empty()) {
-      sources_.open_list.size = 0;
-      return stall(target, parent_state);
+  HWY_NOINLINE void visit_waiting_leaves() {
+    const std::span<LeafVisit> visits(visits_.data(), std::exchange(waiting_leaves_, 0));
+    for (LeafVisit& visit : visits) {
+      visit.leaf.emplace(walk_.rules, *visit.target, visit.parent_state.tolerance);
+      visit.judged = 0;
+      visit.end = visit.parent_state.sources;
     }
+    std::array<LeafVisit*, kLeavesAbreast> unsettled;
+    for (size_t i = 0; i < visits.size(); ++i) unsettled[i] = &visits[i];
+    for (std::span<LeafVisit*> rest(unsettled.data(), visits.size()); !rest.empty();) {
+      for (LeafVisit* visit : rest) visit->leaf->judge(visit->sources, visit->judged, visit->end);
+      for (LeafVisit* visit : rest) visit->leaf->sort(visit->sources, visit->judged, visit->end);
+      size_t count = 0;
+      for (LeafVisit* visit : rest) {
+        unsettled[count] = visit;
+        count += visit->sources.open_list.size > 0 ? 1 : 0;
+      }
+      rest = rest.first(count);
+      for (LeafVisit* visit : rest) {
+        visit->judged = visit->end;
+        visit->end = visit->sources.open(visit->end, visit->target->centre, visit->missing, walk_.observer);
+      }
+    }
+    for (LeafVisit& visit : visits) {
+      visit.leaf->find_remainders(visit.sources);
+      if (walk_.observer != nullptr) report(*visit.target, visit.sources);
+      visit.leaf->pick_pairs(visit.sources, visit.missing);
+    }
+    for (LeafVisit& visit : visits) {
+      if (visit.missing.empty()) [[likely]] {
+        finish_leaf(visit);
+      } else {
+        visit.sources.open_list.size = 0;
+        result_.stalled.push_back(
+            {job_for(*visit.target, visit.parent_state, visit.sources), std::exchange(visit.missing, {})});
+      }
+    }
+  }
+
+  HWY_INLINE void finish_leaf(LeafVisit& visit) {
+    const Cell& target = *visit.target;
+    const ParentState& parent_state = visit.parent_state;
+    Sources& sources = visit.sources;
+    LeafTarget& leaf = *visit.leaf;
+    const std::span<Force> all_forces = walk_.forces;
+    for (const uint32_t slot : target.leaf->slot)
+      __builtin_prefetch(all_forces.data() + (slot < all_forces.size() ? slot : 0), 1);
     LeafForces forces;
-    leaf.finish(sources_, parent_state.expansion, forces);
+    leaf.finish(sources, parent_state.expansion, forces);
     float pulls = parent_state.pulls;
     Errors errors;
     const float bound = std::max(pulls, parent_state.inner_pulls + leaf.bound_of_inner_pulls());
     const bool may_cancel =
         !walk_.rules.keeps_remainders || !all_exceed(target, forces, 1.01F * bound / walk_.rules.most_cancellation);
     if (may_cancel) {
-      const float fast_pulls = leaf.inner_pulls_of_fast_pairs(sources_);
-      const float inner_pulls = parent_state.inner_pulls + fast_pulls + leaf.inner_pulls(sources_, sources_.near_list) +
-                                leaf.inner_pulls(sources_, sources_.open_list);
+      const float fast_pulls = leaf.inner_pulls_of_fast_pairs(sources);
+      const float inner_pulls = parent_state.inner_pulls + fast_pulls + leaf.inner_pulls(sources, sources.near_list) +
+                                leaf.inner_pulls(sources, sources.open_list);
       if (walk_.rules.keeps_remainders) {
         pulls = std::max(pulls, inner_pulls);
       } else {
         const auto unseen = static_cast<float>(kRoundingOfATerm * inner_pulls + kErrorOfFastPairs * fast_pulls);
-        errors.misplacement = leaf.misplacement(sources_);
+        errors.misplacement = leaf.misplacement(sources);
         for (float& error : errors.misplacement) error += parent_state.misplacement + unseen;
       }
     }
-    double cost = kLeafCost + end_leaf(target, end);
+    double cost = kLeafCost + end_leaf(target, visit.end, sources);
     const bool pulls_cancel = may_cancel && needs_own_walk(walk_.rules, target, forces, pulls);
     const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
     if (pulls_cancel) [[unlikely]] {
-      Job job = job_for(target, parent_state);
+      Job job = job_for(target, parent_state, sources);
       cost += refine(target, pulls, forces, errors);
       bool has_doubt = false;
       for (int i = 0; i < target.count; ++i) {
@@ -217,10 +296,12 @@ class Walker {
       if (!missing_.empty()) return result_.stalled.push_back({std::move(job), std::exchange(missing_, {}), true});
     }
     result_.cost += cost;
+    scatter(forces, target.leaf->slot, all_forces);
+    if (!walk_.rules.is_too_soft && !pulls_cancel && walk_.rules.keeps_remainders) [[likely]]
+      return;
     for (int i = 0; i < target.count; ++i) {
       const uint32_t slot = target.leaf->slot[i];
-      if (slot >= walk_.forces.size()) continue;
-      walk_.forces[slot] = {{forces[0][i], forces[1][i], forces[2][i]}, forces[3][i]};
+      if (slot >= all_forces.size()) continue;
       if (walk_.rules.is_too_soft || (pulls_cancel && is_doubtful(i)) ||
           (!walk_.rules.keeps_remainders && errors.is_misplaced(target, forces, i, walk_.rules.accuracy)))
         result_.doubtful.push_back(slot);
@@ -229,21 +310,22 @@ class Walker {
 
   // Takes the first `end` sources of the queue down to those that act on the leaf. Returns the new end.
   // Gives up once that is over `most`.
-  HWY_INLINE int choose_sources(LeafTarget& leaf, const Cell& target, int end, int most = INT_MAX) {
+  HWY_INLINE int choose_sources(LeafTarget& leaf, const Cell& target, int end, int most) {
     for (int begin = 0; begin < end && end <= most;) {
-      walk_.rules.mixed ? leaf.judge<true>(sources_, begin, end) : leaf.judge<false>(sources_, begin, end);
+      leaf.judge(sources_, begin, end);
+      leaf.sort(sources_, begin, end);
       begin = end;
-      end = open(target, end);
+      end = sources_.open(end, target.centre, missing_, walk_.observer);
     }
     leaf.find_remainders(sources_);
     return end;
   }
 
   // Frees the list of exact pairs for the next target. Returns the cost of the leaf's sources.
-  double end_leaf(const Cell& target, int end) {
-    return kTestCost * end + kFarM2PCost * sources_.far_list.size + kNearM2PCost * sources_.near_list.size +
-           cost_of_pairs(walk_.rules, target) * sources_.fast_list.size +
-           kExactPairsCost * std::exchange(sources_.open_list.size, 0);
+  double end_leaf(const Cell& target, int end, Sources& sources) const {
+    return kTestCost * end + kFarM2PCost * sources.far_list.size + kNearM2PCost * sources.near_list.size +
+           cost_of_pairs(walk_.rules, target) * sources.fast_list.size +
+           kExactPairsCost * std::exchange(sources.open_list.size, 0);
   }
 
   // Where the pulls on a leaf all but cancel, errors that are small beside each pull are large beside their sum, and
@@ -289,7 +371,7 @@ class Walker {
       cost += kTestCost * end;
       return false;
     }
-    if (walk_.observer != nullptr) report_opened_leaves();
+    if (walk_.observer != nullptr) report_opened_leaves(sources_);
     leaf.pick_pairs(sources_, missing_);
     if (missing_.empty()) {
       errors.rounding = leaf.sum_in_doubles(sources_, forces);
@@ -300,7 +382,7 @@ class Walker {
       for (double& error : errors.rounding) error = std::max(error, hidden) * kRoundingOfATerm;
       if (!rules.keeps_remainders) errors.misplacement = leaf.misplacement(sources_);
     }
-    cost += end_leaf(target, end);
+    cost += end_leaf(target, end, sources_);
     return true;
   }
 
@@ -327,10 +409,6 @@ class Walker {
     return kDirectPairsCost * static_cast<double>(leaves.size());
   }
 
-  HWY_INLINE int open(const Cell& target, int end) {
-    return sources_.open(end, target.centre, missing_, walk_.observer);
-  }
-
   // Moves the passed sources out of the queue, which the lanes are about to use. Returns their number.
   int bequeath(DeferredList& deferred_list) const {
     const int count = sources_.passed_list.size;
@@ -347,28 +425,26 @@ class Walker {
   }
 
   // Puts one lane's part of a deferred list at the start of the queue. Returns its size.
-  HWY_INLINE int claim(const DeferredList& deferred_list, int count, int lane, const Cell& target) {
-    List places{sources_.far_list.items, 0};
+  static HWY_INLINE int claim(const DeferredList& deferred_list, int count, int lane, const Cell& target,
+                              Sources& sources) {
+    sources.reserve(count);
+    List places{sources.far_list.items, 0};
     const int32_t* lanes = deferred_list.lanes.data();
     for (int i = 0; i < count; i += kWidth)
       append_nonzero(places, counting_from(i), load(lanes + i) & all_ints(1 << lane));
     const Cell* const* from = deferred_list.cell.data();
-    sources_.start(places.size, target.centre, [=](int i) { return from[places.items[i]]; });
+    sources.start(places.size, target.centre, [=](int i) { return from[places.items[i]]; });
     return places.size;
   }
 
-  Job job_for(const Cell& target, const ParentState& parent_state) const {
+  static Job job_for(const Cell& target, const ParentState& parent_state, const Sources& sources) {
     return {&target,
-            {sources_.cell, sources_.cell + parent_state.sources},
+            {sources.cell, sources.cell + parent_state.sources},
             parent_state.expansion,
             parent_state.tolerance,
             parent_state.pulls,
             parent_state.inner_pulls,
             parent_state.misplacement};
-  }
-
-  void stall(const Cell& target, const ParentState& parent_state) {
-    result_.stalled.push_back({job_for(target, parent_state), std::exchange(missing_, {})});
   }
 
   void report(const Packet& packet) const {
@@ -382,21 +458,23 @@ class Walker {
     }
   }
 
-  void report(const Cell& leaf) const {
-    for (const std::span<const int32_t> list : {sources_.far_list, sources_.near_list, sources_.passed_list}) {
-      for (const int32_t i : list) walk_.observer->met(leaf, *sources_.cell[i]);
+  void report(const Cell& leaf, const Sources& sources) const {
+    for (const std::span<const int32_t> list : {sources.far_list, sources.near_list, sources.passed_list}) {
+      for (const int32_t i : list) walk_.observer->met(leaf, *sources.cell[i]);
     }
-    report_opened_leaves();
+    report_opened_leaves(sources);
   }
 
-  void report_opened_leaves() const {
-    for (const int32_t i : std::span<const int32_t>(sources_.passed_list)) walk_.observer->opened(*sources_.cell[i]);
+  void report_opened_leaves(const Sources& sources) const {
+    for (const int32_t i : std::span<const int32_t>(sources.passed_list)) walk_.observer->opened(*sources.cell[i]);
   }
 
   const Walk& walk_;
   WalkMemory& memory_;
-  Sources sources_;
+  Sources sources_;  // Of a packet, or of a leaf that walks alone.
   std::vector<const Cell*> missing_;
+  std::array<LeafVisit, kLeavesAbreast> visits_;
+  size_t waiting_leaves_ = 0;
   JobResult result_;
 };
 

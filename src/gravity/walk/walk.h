@@ -82,9 +82,14 @@ struct DeferredList {
   std::vector<int32_t> lanes;
 };
 
+// So many leaves of a packet go through each stage of their walk together. One alone would keep waiting for the results
+// of its last stage, since its lists are short.
+constexpr int kLeavesAbreast = 4;
+
 // One thread's working memory.
 struct WalkMemory {
   SourceColumns sources;
+  std::array<SourceColumns, kLeavesAbreast> sources_of_leaves;
   std::deque<DeferredList> deferred_lists;  // By depth.
 };
 
