@@ -104,6 +104,23 @@ class BitReader {
     read_ += width;
     return word & ((uint64_t{1} << width) - 1);
   }
+  // The same as a `get` for each of the first `count`, with one check of the end for all.
+  template <size_t kMaxCount>
+  void get_each(std::array<uint64_t, kMaxCount>& values, int count, int width) {
+    const size_t start = read_, end = start + static_cast<size_t>(count) * width;
+    if (width > 56 || end / 8 + sizeof(uint64_t) > bytes_.size()) [[unlikely]] {
+      for (int i = 0; i < count; ++i) values[i] = get(width);
+      return;
+    }
+    const char* bytes = bytes_.data();
+    size_t bit = start;
+    for (int i = 0; i < count; ++i, bit += width) {
+      uint64_t word;
+      std::memcpy(&word, bytes + bit / 8, sizeof word);
+      values[i] = word >> bit % 8 & ((uint64_t{1} << width) - 1);
+    }
+    read_ = end;
+  }
   bool get_flag() { return get(1) != 0; }
   float get_float(int width = 32) { return std::bit_cast<float>(static_cast<uint32_t>(get(width)) << (32 - width)); }
   uint64_t get_number() { return get(static_cast<int>(get(6)) + 1); }

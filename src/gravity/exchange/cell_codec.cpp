@@ -76,15 +76,21 @@ void get_particles(BitReader& reader, bool keeps_remainder, TreeMemory& memory, 
   leaf.keeps_remainder = keeps_remainder;
   leaf.slot.fill(kNoSlot);
   const GridVector corner = reader.get_position();
+  std::array<Lanes<uint64_t>, 3> offsets;
   for (int axis = 0; axis < 3; ++axis) {
     const auto width = static_cast<int>(reader.get(kWidthBits));
     if (width > 64) throw DataError("a leaf is {} bits wide", width);
-    Lanes<int64_t>& position = leaf.position[axis];
-    for (int i = 0; i < leaf.count; ++i) position[i] = static_cast<int64_t>(corner[axis] + reader.get(width));
-    std::fill(position.begin() + leaf.count, position.end(), position[0]);
+    Lanes<uint64_t>& offset = offsets[axis];
+    reader.get_each(offset, leaf.count, width);
+    std::fill(offset.begin() + leaf.count, offset.end(), offset[0]);
   }
   leaf.mass = get_masses(reader, leaf.count);
-  vectorized([&] { make_leaf(leaf, memory, place); });
+  for (int axis = 0; axis < 3; ++axis) {
+    DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
+      leaf.position[axis][i] = static_cast<int64_t>(corner[axis] + offsets[axis][i]);
+    }
+  }
+  make_leaf(leaf, memory, place);
   if (reader.get_flag())
     place->lost_mass = new (memory.leaves.take<Lanes<float>>()) Lanes<float>(get_masses(reader, leaf.count));
 }
@@ -139,7 +145,7 @@ void put_foreign(BitWriter& writer, const Cell& cell, const Prefix& name) {
 void SubtreeReader::get(Cell* place, int depth) {
   if (depth > kDeepestTree) throw DataError("a tree is too deep");
   const auto form = static_cast<Form>(reader.get(kFormBits));
-  if (form == Form::leaf) return get_particles(reader, keeps_remainders, memory, place);
+  if (form == Form::leaf) return vectorized([&] { get_particles(reader, keeps_remainders, memory, place); });
   if (form == Form::inner) {
     const float radius = reader.get_float(kSizeBits);
     Cell* children = memory.cells.take<Cell>(2);

@@ -2,7 +2,7 @@
 
 #include <tbb/parallel_for.h>
 
-#include "world/vectorized.h"
+#include <tuple>
 
 namespace driftwell::fmm {
 namespace {
@@ -10,20 +10,11 @@ namespace {
 // Fitted to trade bytes against follow-up requests: see journal/remote-cells.md.
 constexpr float kToleranceMargin = 0.6F;
 
-constexpr float kLaneInset = 0.5F;          // A lane's centre is at least this many of its radii inside its bucket.
 constexpr float kLaneShareOfBucket = 0.6F;  // The radius of a bucket's largest lanes, over its own.
 
 constexpr float kShareWorthOpening = 0.5F;  // Of the pull of the whole world.
 
 constexpr int kKindBits = 2;
-
-constexpr auto kLaneBits = [] {
-  Lanes<uint32_t> bits{};
-  for (int i = 0; i < kLanes; ++i) bits[i] = 1U << i;
-  return bits;
-}();
-
-inline float greater(float a, float b) { return a > b ? a : b; }
 
 // The tolerance that the walk will find, from a very rough tree sum.
 class ToleranceGuess {
@@ -161,15 +152,17 @@ Target describe_leaf(const Cell& leaf, float tolerance) {
 }
 
 CellSelector::CellSelector(const Rules& rules, std::span<const Target> targets)
-    : rules_(rules), blocks_((targets.size() + kLanes - 1) / kLanes), stack_(blocks_.size()) {
-  if (!targets.empty()) origin_ = targets[targets.size() / 2].centre;
+    : targets_{rules}, stack_((targets.size() + kLanes - 1) / kLanes) {
+  targets_.blocks.resize(stack_.size());
+  if (!targets.empty()) targets_.origin = targets[targets.size() / 2].centre;
   for (size_t i = 0; i < targets.size(); ++i) {
     const Target& target = targets[i];
-    Block& block = blocks_[i / kLanes];
+    TargetBlock& block = targets_.blocks[i / kLanes];
     const size_t lane = i % kLanes;
     stack_[i / kLanes] = {static_cast<uint32_t>(i / kLanes), (2U << lane) - 1};
     for (int axis = 0; axis < 3; ++axis) {
-      block.centre[axis][lane] = from_origin(target.centre)[axis];
+      std::tie(block.centre[axis][lane], block.centre_remainder[axis][lane]) =
+          targets_.from_origin(target.centre, axis);
       block.low[axis][lane] = QuantizedBox::unit(target.radius) * target.quantized_box.low[axis];
       block.high[axis][lane] = QuantizedBox::unit(target.radius) * target.quantized_box.high[axis];
     }
@@ -180,70 +173,20 @@ CellSelector::CellSelector(const Rules& rules, std::span<const Target> targets)
     block.largest_lane[lane] =
         target.kind == Target::Kind::lane ? -1 : (is_bucket ? kLaneShareOfBucket : 1) * target.radius;
     block.opening_ratio[lane] = is_bucket ? rules.opening_ratio_for_leaves : kOpeningRatio;
-    block.angle[lane] = is_bucket ? rules.lower.angle : rules.upper.angle;
+    const float angle = is_bucket ? rules.lower.angle : rules.upper.angle;
+    block.angle_squared[lane] = angle * angle;
   }
 }
 
-std::array<double, 3> CellSelector::from_origin(const GridVector& position) const {
-  std::array<double, 3> offset;
-  for (int axis = 0; axis < 3; ++axis) {
-    offset[axis] = static_cast<double>((position[axis] >> 1) - (origin_[axis] >> 1)) * (2.0 * kGridStep);
-  }
-  return offset;
+CellSelector::Openers CellSelector::openers_from(size_t begin, const Cell& cell, Openers parents) {
+  const size_t most = parents.end - parents.begin;
+  if (stack_.size() < begin + most) stack_.resize(2 * (begin + most));
+  return {begin, begin + keep_openers(targets_, cell, {stack_.data() + parents.begin, most}, stack_.data() + begin)};
 }
 
-// The walk's own test, in units of the cell's size so that nothing that matters overflows. It has no branches, and so
-// the compiler can vectorise it.
-inline uint32_t CellSelector::lanes_that_open(const Block& block, const Cell& cell,
-                                              const std::array<double, 3>& centre) const {
-  const float size = std::max(cell.radius, rules_.core * rules_.kernel_size[cell.finest]), unit = 1 / size;
-  const float core = rules_.core * rules_.kernel_size[cell.finest] * unit;
-  const float radius = cell.radius * unit, spread = cell.spread * unit, weight = cell.mass * unit * unit;
-  const float error_size = cell.error_size * unit * unit, upper_angle = rules_.upper.angle;
-  const float unmixed_from =
-      cell.finest == cell.widest ? -INFINITY : rules_.clearance * rules_.kernel_size[cell.widest] * unit + radius;
-  const float inner_radius = cell.is_leaf ? 0 : radius;  // Only particles open a leaf.
-
-  uint32_t lanes = 0;
-  for (int i = 0; i < kLanes; ++i) {
-    const auto refuses = [&](float lane, float distance2, float angle) {
-      const float radii = lane + radius, extent2 = (lane + spread) * (lane + spread);
-      return (radii * radii >= angle * angle * distance2) | (error_size > block.error_factor[i] * distance2) |
-             (weight * extent2 * extent2 > block.tolerance[i] * distance2 * distance2 * distance2);
-    };
-    float to_centre2 = 0, to_box2 = 0;
-    DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
-      const auto d = static_cast<float>(centre[axis] - block.centre[axis][i]);
-      const float outside = greater(greater(block.low[axis][i] - d, d - block.high[axis][i]), 0) * unit;
-      to_centre2 += d * unit * d * unit;
-      to_box2 += outside * outside;
-    }
-    const float own = block.radius[i] * unit;
-    const bool as_lane =
-        (own < kOpeningRatio * inner_radius) & refuses(own, greater(to_centre2, core * core), upper_angle);
-    // The largest lane inside the target that would rather open this cell than be opened.
-    const float lane = -greater(-block.opening_ratio[i] * inner_radius, -block.largest_lane[i] * unit);
-    const float distance = greater(std::sqrt(to_box2) + kLaneInset * lane, core);
-    const bool within =
-        (lane >= 0) & ((distance < unmixed_from + lane) | refuses(lane, distance * distance, block.angle[i]));
-    lanes |= (as_lane | within) ? kLaneBits[i] : 0;
-  }
-  return lanes;
-}
-
-CellSelector::Openers CellSelector::openers(const Cell& cell, Openers parents) {
-  Openers result{parents.end, parents.end};
-  if (parents.empty() || !(cell.mass > 0)) return result;
-  if (stack_.size() < 2 * parents.end) stack_.resize(2 * parents.end);
-  vectorized([&] {
-    const std::array<double, 3> centre = from_origin(cell.centre);
-    for (size_t i = parents.begin; i < parents.end; ++i) {
-      const Live live{stack_[i].block, stack_[i].lanes & lanes_that_open(blocks_[stack_[i].block], cell, centre)};
-      stack_[result.end] = live;
-      result.end += live.lanes != 0;
-    }
-  });
-  return result;
+std::array<CellSelector::Openers, 2> CellSelector::openers_of_children(const Cell& cell, Openers parents) {
+  const Openers second = openers_from(parents.end, cell.children[1], parents);
+  return {openers_from(second.end, cell.children[0], parents), second};
 }
 
 void CellSelector::mark(Openers openers, std::vector<bool>& flags) const {

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "gravity/exchange/target_blocks.h"
 #include "gravity/exchange/top_tree.h"
 #include "gravity/rules.h"
 
@@ -57,32 +58,19 @@ class CellSelector {
 
   CellSelector(const Rules& rules, std::span<const Target> targets);
 
-  Openers everyone() const { return {0, blocks_.size()}; }
+  Openers everyone() const { return {0, targets_.blocks.size()}; }
   // Those of `parents` that open this cell. Ends the life of all Openers that came after `parents`.
-  Openers openers(const Cell& cell, Openers parents);
+  Openers openers(const Cell& cell, Openers parents) { return openers_from(parents.end, cell, parents); }
+  // The same for both children of a cell, in less time than one after the other. Those of the first come last.
+  std::array<Openers, 2> openers_of_children(const Cell& cell, Openers parents);
   // Sets the flags of these targets.
   void mark(Openers openers, std::vector<bool>& flags) const;
 
  private:
-  struct Block {
-    std::array<Lanes<double>, 3> centre;  // From `origin_`.
-    std::array<Lanes<float>, 3> low, high;
-    Lanes<float> radius, tolerance, error_factor;
-    Lanes<float> largest_lane;  // Inside it. Negative if only the target itself counts.
-    Lanes<float> opening_ratio, angle;
-  };
-  struct Live {
-    uint32_t block;
-    uint32_t lanes;
-  };
+  Openers openers_from(size_t begin, const Cell& cell, Openers parents);
 
-  std::array<double, 3> from_origin(const GridVector& position) const;
-  uint32_t lanes_that_open(const Block& block, const Cell& cell, const std::array<double, 3>& centre) const;
-
-  const Rules& rules_;
-  GridVector origin_{};
-  std::vector<Block> blocks_;
-  std::vector<Live> stack_;
+  TargetBlocks targets_;
+  std::vector<LiveBlock> stack_;
 };
 
 }  // namespace driftwell::fmm

@@ -67,24 +67,26 @@ class PartWriter {
   PartWriter(const Rules& rules, const TopTree* top, std::span<const Target> targets)
       : top_(top), cell_selector_(rules, targets) {}
 
-  void add(const Cell& cell, int levels) { add(cell, levels, cell_selector_.everyone()); }
+  void add(const Cell& cell, int levels) { add(cell, levels, cell_selector_.openers(cell, cell_selector_.everyone())); }
 
   BitWriter writer;
   std::vector<const Cell*> lent;
 
  private:
-  void add(const Cell& cell, int levels, CellSelector::Openers parents) {
+  void add(const Cell& cell, int levels, CellSelector::Openers openers) {
     if (cell.owner != 0) return put_foreign(writer, cell, top_->node_of(cell)->name);
-    if (!cell.is_stub()) cell.is_leaf ? prefetch(std::span(cell.leaf, 1)) : prefetch(std::span(cell.children, 2));
-    const CellSelector::Openers openers = cell_selector_.openers(cell, parents);
     if (levels <= 0 && openers.empty()) {
       lent.push_back(&cell);
       return put_stub(writer, cell);
     }
     put_opened(writer, cell);
     if (cell.is_leaf) return;
-    add(cell.children[0], levels - 1, openers);
-    add(cell.children[1], levels - 1, openers);
+    for (const Cell& child : std::span(cell.children, 2)) {
+      if (!child.is_stub()) child.is_leaf ? prefetch(std::span(child.leaf, 1)) : prefetch(std::span(child.children, 2));
+    }
+    const auto [of_first, of_second] = cell_selector_.openers_of_children(cell, openers);
+    add(cell.children[0], levels - 1, of_first);
+    add(cell.children[1], levels - 1, of_second);
   }
 
   const TopTree* top_;  // Not needed below published nodes.

@@ -1,0 +1,109 @@
+#include "gravity/exchange/target_blocks.h"
+
+#include "gravity/simd.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "gravity/exchange/target_blocks.cpp"
+#include <hwy/foreach_target.h>
+
+#include "gravity/lanes-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace driftwell::fmm::HWY_NAMESPACE {
+namespace {
+
+constexpr float kLaneInset = 0.5F;  // A lane's centre is at least this many of its radii inside its bucket.
+
+// The walk's own test, in units of about the cell's size so that nothing that matters overflows.
+class OpeningTest {
+ public:
+  HWY_INLINE OpeningTest(const TargetBlocks& targets, const Cell& cell) {
+    const Rules& rules = targets.rules;
+    const float core = rules.core * rules.kernel_size[cell.finest];
+    unit_ = rough_inverse(std::max(cell.radius, core));
+    core_ = core * unit_;
+    radius_ = cell.radius * unit_;
+    inner_radius_ = radius_ * static_cast<float>(!cell.is_leaf);  // Only particles open a leaf.
+    spread_ = cell.spread * unit_;
+    weight_ = cell.mass * unit_ * unit_;
+    error_size_ = cell.error_size * unit_ * unit_;
+    upper_angle_squared_ = rules.upper.angle * rules.upper.angle;
+    if (cell.finest != cell.widest) unmixed_from_ = rules.clearance * rules.kernel_size[cell.widest] * unit_ + radius_;
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) centre_[axis] = targets.from_origin(cell.centre, axis);
+  }
+
+  HWY_INLINE uint32_t lanes_that_open(const TargetBlock& block, int first) const {
+    const Floats unit = all(unit_), zero = all(0);
+    const auto refuses = [&](Floats lane, Floats distance2, Floats angle_squared) __attribute__((always_inline)) {
+      const Floats radii = lane + all(radius_), extent = lane + all(spread_), extent2 = extent * extent;
+      return hn::Or(
+          hn::Or(angle_squared * distance2 <= radii * radii,
+                 load(&block.error_factor[first]) * distance2 < all(error_size_)),
+          (load(&block.tolerance[first]) * distance2) * distance2 * distance2 < all(weight_) * extent2 * extent2);
+    };
+    Floats to_centre2 = zero, to_box2 = zero;
+    DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+      const Floats d = (all(centre_[axis].first) - load(&block.centre[axis][first])) +
+                       (all(centre_[axis].second) - load(&block.centre_remainder[axis][first]));
+      const Floats nearest = hn::Min(hn::Max(d, load(&block.low[axis][first])), load(&block.high[axis][first]));
+      const Floats outside = (d - nearest) * unit;
+      to_centre2 = hn::MulAdd(d * unit, d * unit, to_centre2);
+      to_box2 = hn::MulAdd(outside, outside, to_box2);
+    }
+    const Floats own = load(&block.radius[first]) * unit;
+    const Mask as_lane = hn::And(own < all(kOpeningRatio * inner_radius_),
+                                 refuses(own, hn::Max(to_centre2, all(core_ * core_)), all(upper_angle_squared_)));
+    // The largest lane inside the target that would rather open this cell than be opened.
+    const Floats lane =
+        hn::Min(load(&block.opening_ratio[first]) * all(inner_radius_), load(&block.largest_lane[first]) * unit);
+    const Floats distance = hn::Max(hn::Sqrt(to_box2) + all(kLaneInset) * lane, all(core_));
+    const Mask within = hn::Or(distance < all(unmixed_from_) + lane,
+                               refuses(lane, distance * distance, load(&block.angle_squared[first])));
+    return bits_of(hn::Or(as_lane, hn::And(zero <= lane, within))) << first;
+  }
+
+ private:
+  // A power of two, which takes no division.
+  static float rough_inverse(float size) {
+    constexpr uint32_t kExponent = 0x7f800000, kTwiceTheBias = 0x7f000000;
+    return std::bit_cast<float>(kTwiceTheBias - (std::bit_cast<uint32_t>(size) & kExponent));
+  }
+
+  std::array<std::pair<float, float>, 3> centre_;
+  float unit_, core_, radius_, inner_radius_, spread_, weight_, error_size_, upper_angle_squared_;
+  float unmixed_from_ = -INFINITY;
+};
+
+}  // namespace
+
+size_t keep_openers_here(const TargetBlocks& targets, const Cell& cell, std::span<const LiveBlock> candidates,
+                         LiveBlock* openers) {
+  const OpeningTest test(targets, cell);
+  const TargetBlock* blocks = targets.blocks.data();
+  size_t count = 0;
+  for (const LiveBlock candidate : candidates) {
+    uint32_t lanes = 0;
+    for (int first = 0; first < kLanes; first += kWidth) lanes |= test.lanes_that_open(blocks[candidate.block], first);
+    lanes &= candidate.lanes;
+    openers[count] = {candidate.block, lanes};
+    count += lanes != 0 ? 1 : 0;
+  }
+  return count;
+}
+
+}  // namespace driftwell::fmm::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace driftwell::fmm {
+
+HWY_EXPORT(keep_openers_here);
+
+size_t keep_openers(const TargetBlocks& targets, const Cell& cell, std::span<const LiveBlock> candidates,
+                    LiveBlock* openers) {
+  if (candidates.empty() || !(cell.mass > 0)) return 0;
+  return HWY_DYNAMIC_DISPATCH(keep_openers_here)(targets, cell, candidates, openers);
+}
+
+}  // namespace driftwell::fmm
+#endif

@@ -1,0 +1,42 @@
+// The test of CellSelector, with neighbouring targets in the SIMD lanes. It only predicts, so its rounding may differ
+// between CPUs.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "gravity/rules.h"
+
+namespace driftwell::fmm {
+
+struct alignas(64) TargetBlock {
+  std::array<Lanes<float>, 3> centre, centre_remainder;  // See TargetBlocks::from_origin.
+  std::array<Lanes<float>, 3> low, high;
+  Lanes<float> radius, tolerance, error_factor;
+  Lanes<float> largest_lane;  // Inside it. Negative if only the target itself counts.
+  Lanes<float> opening_ratio, angle_squared;
+};
+
+struct TargetBlocks {
+  const Rules& rules;
+  GridVector origin{};
+  std::vector<TargetBlock> blocks;
+
+  // A float, and what its rounding has lost.
+  std::pair<float, float> from_origin(const GridVector& position, int axis) const {
+    const double offset = static_cast<double>((position[axis] >> 1) - (origin[axis] >> 1)) * (2.0 * kGridStep);
+    const auto rounded = static_cast<float>(offset);
+    return {rounded, static_cast<float>(offset - rounded)};
+  }
+};
+
+struct LiveBlock {
+  uint32_t block;
+  uint32_t lanes;
+};
+
+// Writes those of the candidates that would open the cell, and returns how many blocks that took.
+size_t keep_openers(const TargetBlocks& targets, const Cell& cell, std::span<const LiveBlock> candidates,
+                    LiveBlock* openers);
+
+}  // namespace driftwell::fmm
