@@ -14,12 +14,27 @@ namespace {
 using hilbert::unsigned_coordinate;
 using Corner = std::array<uint64_t, 3>;
 
-// Sets the three bits of `level` in a key where they are zero. They may straddle two words.
+// Sets the bits of a key from those of `level` on, where they are zero. They may straddle two words.
+template <int kBits = 3>
 void set_rank(Key& key, int level, uint64_t rank) {
   const int word = 3 * level / 64, offset = 3 * level % 64;
-  key.words[word] |= rank << 61 >> offset;
-  if (offset > 61) key.words[word + 1] |= rank << (125 - offset);
+  key.words[word] |= rank << (64 - kBits) >> offset;
+  if (offset > 64 - kBits) key.words[word + 1] |= rank << (128 - kBits - offset);
 }
+
+// Two levels of hilbert::kChild at once: by two bits of each axis, and then by the state.
+constexpr auto kGrandchild = [] {
+  std::array<std::array<hilbert::Child, std::bit_ceil<size_t>(hilbert::kStates)>, 64> table{};
+  for (unsigned bits = 0; bits < table.size(); ++bits) {
+    const auto octant = [](unsigned of) { return (of & 1) | (of >> 1 & 2) | (of >> 2 & 4); };
+    for (unsigned state = 0; state < hilbert::kStates; ++state) {
+      const hilbert::Child child = hilbert::kChild[state][octant(bits >> 1)];
+      const hilbert::Child grandchild = hilbert::kChild[child.state][octant(bits)];
+      table[bits][state] = {static_cast<uint8_t>(child.rank << 3 | grandchild.rank), grandchild.state};
+    }
+  }
+  return table;
+}();
 
 unsigned get_rank(const Key& key, int level) {
   const int word = 3 * level / 64, offset = 3 * level % 64;
@@ -195,11 +210,12 @@ std::vector<Cuts::Stray> suspects(const Cuts& cuts, const Particles& particles, 
 Key key_of(const GridVector& position, uint64_t id) {
   Key key{{0, 0, 0, id}};
   uint8_t state = hilbert::kRootState;
-#pragma GCC unroll 64
-  for (int level = 0; level < hilbert::kLevels; ++level) {
-    const hilbert::Child child = hilbert::kChild[state][hilbert::octant(position, level)];
-    set_rank(key, level, child.rank);
-    state = child.state;
+#pragma GCC unroll 32
+  for (int level = 0; level < hilbert::kLevels; level += 2) {
+    const auto bits = [&](int axis) { return (unsigned_coordinate(position[axis]) >> (62 - level) & 3) << 2 * axis; };
+    const hilbert::Child grandchild = kGrandchild[bits(0) | bits(1) | bits(2)][state];
+    set_rank<6>(key, level, grandchild.rank);
+    state = grandchild.state;
   }
   return key;
 }
