@@ -43,6 +43,11 @@ struct alignas(64) Leaf {
 
 // A leaf so large that its offsets are rounded.
 struct WideLeaf : Leaf {
+  std::array<Lanes<int8_t>, 3> lost_steps;
+};
+
+// One so large that a byte does not hold what they have lost.
+struct HugeLeaf : Leaf {
   std::array<Lanes<int64_t>, 3> position;
 };
 

@@ -22,6 +22,7 @@ struct alignas(64) LeafParticles {
 
 // Below this radius, a float holds every offset exactly.
 constexpr float kWideRadius = 0x1p24F * kGridStep;
+constexpr float kHugeRadius = 0x1p30F * kGridStep;
 
 namespace detail {
 
@@ -46,11 +47,11 @@ inline bool is_narrow(const std::array<Lanes<int64_t>, 3>& position) {
   DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
     // Halved, the differences cannot overflow.
     const auto span = [&](int axis) {
-      return static_cast<uint64_t>((position[axis][i] >> 1) - (position[axis][0] >> 1)) + (1 << 27);
+      return static_cast<uint64_t>((position[axis][i] >> 1) - (position[axis][0] >> 1)) + (1 << 28);
     };
     spans |= span(0) | span(1) | span(2);
   }
-  return spans < 1 << 28;
+  return spans < 1 << 29;
 }
 
 template <bool kNarrow>
@@ -87,6 +88,18 @@ void fill_leaf(const LeafParticles& particles, const Lanes<float>& weight, Leaf&
   leaf.slot = particles.slot;
 }
 
+inline std::array<Lanes<int8_t>, 3> steps_lost_by(const Leaf& leaf, const Cell& cell, const LeafParticles& particles) {
+  std::array<Lanes<int8_t>, 3> lost;
+  DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
+    const auto centre = static_cast<uint32_t>(cell.centre[axis]);
+    DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
+      const auto rounded = static_cast<uint32_t>(static_cast<int32_t>(leaf.offset[axis][i] / kGridStep));
+      lost[axis][i] = static_cast<int8_t>(static_cast<uint32_t>(particles.position[axis][i]) - centre - rounded);
+    }
+  }
+  return lost;
+}
+
 }  // namespace detail
 
 inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* place) {
@@ -106,7 +119,7 @@ inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* 
   Lanes<float> weight;
   DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) weight[i] = shares[i] / total;
 
-  Leaf& leaf = *new (memory.leaves.take<Leaf>()) Leaf;
+  Leaf leaf;
   is_narrow(particles.position) ? fill_leaf<true>(particles, weight, leaf, cell)
                                 : fill_leaf<false>(particles, weight, leaf, cell);
   std::array<Lanes<float>, 3> from_centre_of_mass = leaf.offset;
@@ -123,15 +136,23 @@ inline void make_leaf(const LeafParticles& particles, TreeMemory& memory, void* 
   Lanes<float> square;
   DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) square[i] = d[0][i] * d[0][i] + d[1][i] * d[1][i] + d[2][i] * d[2][i];
   set_radius(cell, std::sqrt(largest(square)));
-  cell.leaf = &leaf;
-  if (cell.radius >= kWideRadius) cell.leaf = new (memory.leaves.take<WideLeaf>()) WideLeaf{leaf, particles.position};
+  if (cell.radius >= kHugeRadius) {
+    cell.leaf = new (memory.leaves.take<HugeLeaf>()) HugeLeaf{leaf, particles.position};
+  } else if (cell.radius >= kWideRadius) {
+    cell.leaf = new (memory.leaves.take<WideLeaf>()) WideLeaf{leaf, steps_lost_by(leaf, cell, particles)};
+  } else {
+    cell.leaf = new (memory.leaves.take<Leaf>()) Leaf(leaf);
+  }
 }
 
 inline Lanes<int64_t> exact_positions(const Cell& cell, int axis) {
-  if (cell.radius >= kWideRadius) return static_cast<const WideLeaf*>(cell.leaf)->position[axis];
+  if (cell.radius >= kHugeRadius) return static_cast<const HugeLeaf*>(cell.leaf)->position[axis];
+  static constexpr Lanes<int8_t> kNone{};
+  const Lanes<int8_t>& lost =
+      cell.radius >= kWideRadius ? static_cast<const WideLeaf*>(cell.leaf)->lost_steps[axis] : kNone;
   Lanes<int64_t> position;
   DW_VECTOR_LOOP for (int i = 0; i < kLanes; ++i) {
-    position[i] = cell.centre[axis] + static_cast<int32_t>(cell.leaf->offset[axis][i] / kGridStep);
+    position[i] = cell.centre[axis] + (static_cast<int32_t>(cell.leaf->offset[axis][i] / kGridStep) + lost[i]);
   }
   return position;
 }
