@@ -96,9 +96,10 @@ struct Gravity::Memory {
   fmm::Workspace workspace;
 };
 
-Gravity::Gravity(const Physics& physics) : memory_(new Memory{fmm::Rules(physics)}) {
+Gravity::Gravity(const Physics& physics, const std::atomic<bool>* has_mail) : memory_(new Memory{fmm::Rules(physics)}) {
   limit_simd_from_environment();
   memory_->workspace.hooks = memory_->hooks.get();
+  memory_->workspace.has_mail = has_mail;
 }
 
 Gravity::~Gravity() = default;

@@ -7,6 +7,7 @@
 // walks the tree, and fetches deeper cells from the servers near it.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <optional>
@@ -178,7 +179,8 @@ bool audit(const Physics& physics, ByteView sample);
 // with hole substeps, its passes take the black holes for tracers, which `compute_forces` never does.
 class Gravity {
  public:
-  explicit Gravity(const Physics& physics);
+  // Any thread may raise `has_mail`, and a turn of the walk then soon ends.
+  explicit Gravity(const Physics& physics, const std::atomic<bool>* has_mail = nullptr);
   ~Gravity();
 
   // There is one forecast for each range, and they must be the same on all servers. One earlier pass may still exist,

@@ -20,6 +20,24 @@ constexpr size_t kLongerTurnsAlone = 32;     // With no cell messages to answer.
 constexpr uint64_t kTargetsForPruning = 32;  // About this many regions describe a server to other groups.
 // A hedged walk has no other work with which to fill the wait for follow-ups (journal/hedged-walks.md).
 constexpr float kToleranceOfAHedgedWalk = 0.4F;
+constexpr size_t kBytesOfBriefReplies = 100'000;
+
+size_t bytes_of(std::span<const RemoteCells::Received> messages) {
+  size_t bytes = 0;
+  for (const RemoteCells::Received& message : messages) bytes += message.bytes.size();
+  return bytes;
+}
+
+// Leaves long replies for the next turn if there are requests, whose answers then travel while the replies are read.
+std::vector<RemoteCells::Received> take_urgent(std::vector<RemoteCells::Received>& messages) {
+  const auto is_reply = [](const RemoteCells::Received& one) { return kind_of(one.bytes) == Message::reply; };
+  const auto requests = std::stable_partition(messages.begin(), messages.end(), is_reply);
+  if (requests == messages.end() || bytes_of({messages.begin(), requests}) <= kBytesOfBriefReplies)
+    return std::exchange(messages, {});
+  std::vector<RemoteCells::Received> taken(std::make_move_iterator(requests), std::make_move_iterator(messages.end()));
+  messages.erase(requests, messages.end());
+  return taken;
+}
 
 }  // namespace
 
@@ -205,8 +223,9 @@ ForcePass::Output Pass::plant_top_tree() {
 ForcePass::Output Pass::walk() {
   Output output;
   if (!cell_messages_.empty()) {
-    for (const RemoteCells::Received& received : cell_messages_) message_bytes_ += received.bytes.size();
-    remote_->receive(std::exchange(cell_messages_, {}), output.cell_messages);
+    const std::vector<RemoteCells::Received> messages = take_urgent(cell_messages_);
+    message_bytes_ += bytes_of(messages);
+    remote_->receive(messages, output.cell_messages);
     work_queue_->wake();
   }
   const bool a_peer_is_waiting = !output.cell_messages.empty();
@@ -214,7 +233,7 @@ ForcePass::Output Pass::walk() {
   remote_->send_requests(output.cell_messages);
   for (const CellMessage& sent : output.cell_messages) message_bytes_ += sent.bytes.size();
   delegations_->race_last_hedged_walk();
-  output.more = work_queue_->has_work();
+  output.more = work_queue_->has_work() || (!cell_messages_.empty() && !work_queue_->finished());
   if (work_queue_->finished()) finish();
   return output;
 }

@@ -1,12 +1,15 @@
 #include "gravity/work_queue.h"
 
+#include <optional>
+
 #include "gravity/pass_hooks.h"
 #include "gravity/threads.h"
 
 namespace driftwell::fmm {
 namespace {
 
-constexpr size_t kUpperJobWeight = 400;  // A packet above the buckets takes as long as this many particles.
+constexpr size_t kUpperJobWeight = 400;         // A packet above the buckets takes as long as this many particles.
+constexpr size_t kLeastParticlesInTurn = 6000;  // For each thread, about 1 ms. Starting a turn takes a tenth of that.
 
 }  // namespace
 
@@ -66,15 +69,33 @@ std::vector<uint32_t> WorkQueue::walked_branch_nodes() const {
 }
 
 void WorkQueue::work(size_t particles, RemoteCells& remote) {
-  for (size_t done = 0; done < particles && has_work();) {
-    const std::vector<Task> batch = take_batch(particles - done);
-    std::vector<JobResult> results(batch.size());
-    deal(batch.size(), [&](size_t i) { results[i] = run(batch[i]); });
+  const size_t least = std::min(particles, kLeastParticlesInTurn * thread_count());
+  std::atomic<bool> must_ask = false;
+  const auto is_cut_short = [&] { return must_ask || (workspace_.has_mail != nullptr && *workspace_.has_mail); };
+  for (size_t done = 0; done < particles && has_work() && (done < least || !is_cut_short());) {
+    std::vector<Task> batch = take_batch(particles - done);
+    size_t certain = 0;
+    for (const Task& task : batch) certain += std::exchange(done, done + weight(task)) < least ? 1 : 0;
+    std::vector<std::optional<JobResult>> results(batch.size());
+    deal(batch.size(), [&](size_t i) {
+      if (i >= certain && is_cut_short()) return;
+      for (const StalledJob& stalled : results[i].emplace(run(batch[i])).stalled) {
+        if (stalled.is_refining || stalled.job.target->is_upper) must_ask = true;
+      }
+    });
+    for (size_t i = batch.size(); i-- > 0;) {
+      if (!results[i]) put_back(std::move(batch[i]));
+    }
     for (size_t i = 0; i < batch.size(); ++i) {
-      done += weight(batch[i]);
-      file(batch[i], std::move(results[i]), remote);
+      if (results[i]) file(batch[i], std::move(*results[i]), remote);
     }
   }
+}
+
+void WorkQueue::put_back(Task task) {
+  if (task.job.target->is_upper) return upper_.push_back(std::move(task));
+  ready_.push_back(std::move(task));
+  in_order_ = ready_.size();
 }
 
 size_t WorkQueue::weight(const Task& task) {

@@ -17,7 +17,8 @@ class WorkQueue {
             Workspace& workspace);
   WorkQueue(const WorkQueue&) = delete;
 
-  // Runs jobs of about this many particles in all, and asks for what they miss.
+  // Runs jobs of about this many particles in all, and asks for what they miss. Stops sooner if mail has come, or if
+  // a job has missed cells and may well miss more once it has them.
   void work(size_t particles, RemoteCells& remote);
   // Looks for stalled jobs whose cells have come.
   void wake();
@@ -44,6 +45,7 @@ class WorkQueue {
 
   static size_t weight(const Task& task);
   std::vector<Task> take_batch(size_t particles);
+  void put_back(Task task);
   JobResult run(const Task& task) const;
   void file(const Task& task, JobResult result, RemoteCells& remote);
   void add(Job job);

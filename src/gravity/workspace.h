@@ -44,6 +44,7 @@ struct Workspace {
 
   WalkObserver* observer = nullptr;  // For proofs.
   PassHooks* hooks = nullptr;
+  const std::atomic<bool>* has_mail = nullptr;
   // A finished pass keeps its tree while the next one is built, as a slower server may still ask for its cells.
   std::array<Arena, 2> arenas;
   std::array<bool, 2> in_use{};

@@ -79,7 +79,7 @@ void LocalDomain::adopt_run(const pb::Run& run) {
     free_hedged_walks_memory();
     targets_.clear();
     physics_ = physics;
-    gravity_ = std::make_unique<Gravity>(physics_);
+    gravity_ = std::make_unique<Gravity>(physics_, &has_mail_);
   }
   run_ = run;
 }
@@ -201,7 +201,7 @@ void LocalDomain::free_passes() {
   DW_CHECK(!pass_);
   finished_pass_.reset();
   free_hedged_walks_memory();
-  gravity_ = std::make_unique<Gravity>(physics_);
+  gravity_ = std::make_unique<Gravity>(physics_, &has_mail_);
   fit_hot_slices();
 }
 
@@ -482,7 +482,7 @@ HedgedWalkTurn LocalDomain::begin_hedged_walk(const Assignment& assignment, cons
       hot_.get(physics_, request.slice(), assignment.previous_version, HotSlices::Use::hedged_walk);
   if (!slice) return {.result = pb::WalkResult()};
 
-  if (!hedged_walks_gravity_) hedged_walks_gravity_ = std::make_unique<Gravity>(physics_);
+  if (!hedged_walks_gravity_) hedged_walks_gravity_ = std::make_unique<Gravity>(physics_, &has_mail_);
   const Layout& layout = *assignment.layout;
   const size_t range = layout.find(request.slice()) - layout.plan->slices.data();
   try {

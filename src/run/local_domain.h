@@ -82,6 +82,8 @@ class LocalDomain {
 
   // Any thread. They get the memory that the owned particles leave.
   HotSlices& hot_slices() { return hot_; }
+  // Any thread. Mail cuts a turn of a walk short.
+  void set_has_mail(bool has_mail) { has_mail_ = has_mail; }
 
   // Sets up the owned slices at the version that an epoch starts from. `generate` makes them from the run's model.
   // Otherwise only the backups in `fills` lack them.
@@ -192,6 +194,7 @@ class LocalDomain {
   uint32_t substeps_ = 0;               // The finished leapfrog steps of the step that is under way.
   Version last_copied_;
   BlackHoleFollower black_holes_;
+  std::atomic<bool> has_mail_ = false;
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
   std::set<Route> arrived_;     // In that pass.

@@ -199,6 +199,7 @@ void StepRunner::receive(ServerId from, pb::StepMessage message) {
     }
     if (finished_pass_ && round < finished_pass_->round) return;  // A late reply that nobody needs.
     if (context_.inboxes.size() > kMaxOpenRounds) throw DataError("too many messages came out of turn");
+    if (message.has_cells() || message.has_hedge()) context_.domain.set_has_mail(true);
     context_.inboxes[round].add(from, std::move(message), clock_.now());
   });
 }
@@ -226,6 +227,7 @@ void StepRunner::schedule() {
 void StepRunner::run(Job job) {
   DW_CHECK(!is_computing_);
   is_computing_ = true;
+  context_.domain.set_has_mail(false);
   context_.meter.charge_wait(awaited_);
   // The top is taken as soon as it has come, so a job before that only fills a wait.
   task_ && task_->awaits_summaries() ? replicator_.idle() : replicator_.busy();
