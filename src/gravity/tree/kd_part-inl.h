@@ -61,16 +61,6 @@ HWY_INLINE Ints one_more_if(hn::Mask<decltype(kInts)> chosen, Ints counts) {
 }
 
 HWY_INLINE int count_below(const int32_t* keys, int count, int32_t pivot) {
-  if (count > 8 * kWidth) {  // The sum across the lanes then costs less than the counts of all masks.
-    Ints even = all_ints(0), odd = all_ints(0);
-    int i = 0;
-    for (; i + kWidth < count; i += 2 * kWidth) {
-      even = one_more_if(load(keys + i) < all_ints(pivot), even);
-      odd = one_more_if(load(keys + i + kWidth) < all_ints(pivot), odd);
-    }
-    if (i < count) even = one_more_if(load(keys + i) < all_ints(pivot), even);
-    return hn::GetLane(hn::SumOfLanes(kInts, even + odd));
-  }
   size_t below = 0;
   for (int i = 0; i < count; i += kWidth) below += hn::CountTrue(kInts, load(keys + i) < all_ints(pivot));
   return static_cast<int>(below);

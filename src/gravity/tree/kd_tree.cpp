@@ -271,19 +271,17 @@ class Builder {
     for (const KdMemory::PlannedParent& plan : memory_.parents) make_parent(plan.children, plan.cell);
     for (const KdMemory::PlannedParent& plan : memory_.parents) {
       Floats farthest = all(0);
-      const GridVector origin = plan.cell->centre;
       for (size_t i = plan.first_leaf; i < plan.end_leaf; ++i) {
         const Cell& leaf = *memory_.leaves[i].cell;
-        const Float3 centre = separation(origin, leaf.centre);
+        const Float3 centre = separation(plan.cell->centre, leaf.centre);
         for (int lane = 0; lane < kLanes; lane += kWidth) {
           Floats3 d = load(leaf.leaf->offset, lane);
           DW_UNROLL for (int axis = 0; axis < 3; ++axis) d[axis] += all(centre[axis]);
           farthest = hn::Max(farthest, dot(d, d));
         }
       }
-      plan.cell->radius = hn::GetLane(hn::MaxOfLanes(kFloats, farthest));  // Still squared.
+      set_radius(*plan.cell, std::sqrt(hn::GetLane(hn::MaxOfLanes(kFloats, farthest))));
     }
-    for (const KdMemory::PlannedParent& plan : memory_.parents) set_radius(*plan.cell, std::sqrt(plan.cell->radius));
   }
 
   const Rules& rules_;

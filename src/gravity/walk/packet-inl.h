@@ -154,10 +154,10 @@ class Packet {
     for (int lane = 0; lane < count_; lane += kWidth) {
       Terms terms;
       DW_UNROLL for (int k = 0; k < kTerms; ++k) terms[k] = load(&deferred_list.terms[k][lane]);
-      if (const List far = far_sources_of(lane, sources); far.size > 0) {
+      if (sources.far_list.size > 0) {
         const Receivers receivers = receivers_at(lane, far_is_exact);
-        rules_.has_lean_multipoles() ? NewtonianM2L<true>(rules_, receivers, sources).add(far, terms)
-                                     : NewtonianM2L<false>(rules_, receivers, sources).add(far, terms);
+        rules_.has_lean_multipoles() ? NewtonianM2L<true>(rules_, receivers, sources).add(sources.far_list, terms)
+                                     : NewtonianM2L<false>(rules_, receivers, sources).add(sources.far_list, terms);
       }
       if (sources.near_list.size > 0) {
         const Receivers receivers = receivers_at(lane, near_is_exact);
@@ -183,18 +183,6 @@ class Packet {
       for (int axis = 0; axis < 3; ++axis)
         lost_[axis][lane] = lost_steps(target_.centre[axis], cell_[lane]->centre[axis]) * kGridStep;
     }
-  }
-
-  // Those that some lane of this vector accepts. The others would only add zeros.
-  HWY_INLINE List far_sources_of(int lane, const Sources& sources) const {
-    if (count_ <= kWidth) return sources.far_list;
-    List own{sources.fast_list.items, 0};  // Only leaves use that list.
-    const int32_t* masks = sources.far;
-    for (const int32_t i : std::span<const int32_t>(sources.far_list)) {
-      own.items[own.size] = i;
-      own.size += (masks[i] >> lane & ((1 << kWidth) - 1)) != 0 ? 1 : 0;
-    }
-    return own;
   }
 
   HWY_INLINE Receivers receivers_at(int lane, bool is_exact) const {
