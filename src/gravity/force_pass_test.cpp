@@ -175,6 +175,28 @@ TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWherePullsCancel) {
   }
 }
 
+// Only runs of this size share the second walk, and spare their nuclei one.
+TEST(ForcePass, WeakFieldsInALargeRunAreCheapAndKeepTheirBits) {
+  const Physics physics = menagerie_physics();
+  const Particles particles = World(12).shell(160'000, 1, 20'000).halo(40'000, 0, 150).halo(4000, 1, 1, 9e4).particles;
+  const auto cost_with = [&](uint32_t version) {
+    Physics versioned = physics;
+    versioned.version = version;
+    SimulatedPass alone(versioned, particles, random_decomposition(particles, 1, 1, 1));
+    alone.run({});
+    return std::pair(alone.servers()[0].pass->cost_so_far(), alone.forces());
+  };
+  const auto [cost, expected] = cost_with(10);
+  EXPECT_LT(cost, 0.6 * cost_with(9).first);
+  limit_simd("avx2");
+  SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, 60, 9, 9));
+  simulated_pass.run(shuffled(9));
+  limit_simd("avx512");
+  ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
+  for (const SimulatedPass::Server& server : simulated_pass.servers())
+    EXPECT_TRUE(audit(physics, server.pass->audit_sample(1, 1)));
+}
+
 // Tracers in the middle of masses that lie in opposite pairs sum the pulls of all particles, in doubles.
 TEST(ForcePass, GivesTheSameBitsAndPassesAuditsWhereFloatsGiveOut) {
   World world(10);

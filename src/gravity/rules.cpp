@@ -112,6 +112,7 @@ constexpr double kSmallRun = 200'000;
 constexpr uint64_t kFewBodies = 256;
 
 constexpr float kWiderAngle = 0.95F / 0.9F;  // See Rules::has_shortcuts.
+constexpr double kShareInANucleus = 1e-3;    // The accuracy sets no limit beyond the 99.9th percentile.
 
 // From this many grid steps, half a step changes a pull by less than the fast pair force is off.
 constexpr float kFarFromRounding = 0x1p14F;
@@ -175,6 +176,7 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
   rules.has_shortcuts &= smallness >= 1 && !precise;
   if (rules.has_shortcuts) rules.lower.angle *= kWiderAngle;
+  if (rules.has_shortcuts) rules.most_in_a_nucleus = kShareInANucleus * static_cast<double>(count);
   const auto share = static_cast<float>(std::clamp(smallness, min_share_for_small_runs, 1.0));
   rules.upper.tolerance *= share;
   rules.lower.tolerance *= share;

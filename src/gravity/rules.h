@@ -86,7 +86,8 @@ struct Rules {
   // Whether that goes by the leaf's weakest acceleration, and not by their mean. At the edge of a hollow the field
   // falls to nothing within one leaf.
   bool heeds_weakest_field;
-  int most_cells;  // That such a walk may meet.
+  double most_in_a_nucleus = 0;  // If only so many particles around one point have a weak field, they get no such walk.
+  int most_cells;                // That such a walk may meet.
   // Whether a leaf that is still in doubt after those walks sums the pulls of all particles, in double precision.
   bool may_sum_directly;
   bool sums_whole_masses;  // Whether that sum adds what the masses have lost as floats.

@@ -132,7 +132,7 @@ void WorkQueue::file(const Task& task, JobResult result, RemoteCells& remote) {
   if (!task.job.target->is_upper) costs_[task.bucket] += result.cost;
   doubtful_.insert(doubtful_.end(), result.doubtful.begin(), result.doubtful.end());
   for (const Refinement& refinement : result.refinements) {
-    const Target target = describe_leaf(*refinement.leaf, refinement.tolerance);
+    const Target target = describe_leaf(*refinement.target, refinement.tolerance);
     Target& finest = workspace_.refined_buckets.try_emplace(name_of(task.bucket), target).first->second;
     if (target.tolerance < finest.tolerance) finest = target;
   }

@@ -14,9 +14,9 @@ namespace driftwell::fmm::HWY_NAMESPACE {
 
 class Packet {
  public:
-  Packet(const Walk& walk, const Cell& target)
-      : rules_(walk.rules),
-        criteria_(walk.rules.criteria_for(target)),
+  Packet(const Walk& walk, const Rules& rules, const Cell& target)
+      : rules_(rules),
+        criteria_(rules.criteria_for(target)),
         target_(target),
         scale_(std::max(target.radius, kMinScale)),
         lane_limit_(target.count > kLanes * kLanes ? kLanes * kLanes : kLanes) {
@@ -54,6 +54,12 @@ class Packet {
     }
     for (int lane = 0; lane < kLanes; ++lane)
       error_factor_[lane] = 1 / rough_two_fifths_power(criteria_.octupole_share * tolerance_[lane]);
+  }
+
+  // In place of those that `inherit` has set.
+  void impose_tolerance(float tolerance) {
+    tolerance_.fill(tolerance);
+    error_factor_.fill(1 / rough_two_fifths_power(kOctupoleShare * tolerance));
   }
 
   // Fills in the masks of these sources. With D the distance, or the core's size if that is more, a lane accepts if

@@ -184,16 +184,25 @@ HWY_NOINLINE inline void add_exact_pairs(const Rules& rules, const Cell& target,
   const float size = rules.kernel_size[std::max(target.widest, source.widest)];
   const Float3 offset = separation(source.centre, target.centre);
   const bool coarse = target.radius + source.radius >= kWideRadius;
+  const bool fits_32_bits = norm(offset) + target.radius + source.radius < kHugeRadius;
   std::array<Lanes<int64_t>, 3> to, from;
+  std::array<Lanes<int32_t>, 3> low_bits;
   for (int axis = 0; coarse && axis < 3; ++axis) {
     to[axis] = exact_positions(target, axis);
     from[axis] = exact_positions(source, axis);
+    for (int i = 0; i < kLanes; ++i) low_bits[axis][i] = static_cast<int32_t>(to[axis][i]);
   }
   for (int j = 0; j < source.count; ++j) {
     Floats3 d;
     DW_UNROLL for (int axis = 0; axis < 3; ++axis) {
-      d[axis] = coarse ? load(&detail::offsets_from<false>(from[axis][j], to[axis])[lane])
-                       : load(&target.leaf->offset[axis][lane]) + all(offset[axis] - source.leaf->offset[axis][j]);
+      if (!coarse) {
+        d[axis] = load(&target.leaf->offset[axis][lane]) + all(offset[axis] - source.leaf->offset[axis][j]);
+      } else if (fits_32_bits) {
+        const Ints steps = load(&low_bits[axis][lane]) - all_ints(static_cast<int32_t>(from[axis][j]));
+        d[axis] = hn::ConvertTo(kFloats, steps) * all(kGridStep);
+      } else {
+        d[axis] = load(&detail::offsets_from<false>(from[axis][j], to[axis])[lane]);
+      }
     }
     const Radial radial = soften(rules, d, all(size));
     const Mask itself = mask_of(source.leaf == target.leaf ? 1U << j >> lane : 0);

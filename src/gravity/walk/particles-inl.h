@@ -222,8 +222,25 @@ class LeafTarget {
     return hn::GetLane(sum);
   }
 
-  // No less than that sum over all the lists, since no pull inside a kernel is over twice a mass over its size squared.
-  // Its rounding depends on the width of a vector, so it may only spare work.
+  // A rough sum of the sizes of the pulls of all chosen sources. Those inside the spline count more, as the fast kernel
+  // errs more there.
+  float weighted_pulls(const Sources& sources) const {
+    constexpr float kWeightInside = 5;
+    float sum = 0;
+    for (const std::span<const int32_t> list : {sources.far_list, sources.near_list, sources.passed_list}) {
+      for (const int32_t i : list) {
+        const Cell& cell = *sources.cell[i];
+        const float x = sources.place[i][0], y = sources.place[i][1], z = sources.place[i][2];
+        const float square = x * x + y * y + z * z, size = rules_.kernel_size[std::max(target_.widest, cell.widest)];
+        const float pull = cell.mass / (square + cell.variance / kLanes + kSplineAsPlummer * size * size);
+        sum += square + cell.variance < size * size ? kWeightInside * pull : pull;
+      }
+    }
+    return sum;
+  }
+
+  // No less than the sum of `inner_pulls` over all the lists, since no pull inside a kernel is over twice a mass over
+  // its size squared. Its rounding depends on the width of a vector, so it may only spare work.
   float bound_of_inner_pulls() const {
     const float mass = hn::GetLane(hn::SumOfLanes(kFloats, load(close_mass_.data())));
     const float size = rules_.kernel_size[target_.widest];

@@ -1,5 +1,7 @@
 #include "gravity/walk/walk.h"
 
+#include <climits>
+#include <map>
 #include <optional>
 #include <tuple>
 
@@ -40,7 +42,12 @@ constexpr float kMildCancellation = 32;  // With pulls of up to this many times 
 // terms, and that from its multipoles, over its tolerance.
 constexpr double kRoundingOfATerm = 0x1p-23;
 constexpr double kErrorOverTolerance = 12;
-constexpr double kErrorOfFastPairs = 1e-4;  // Over the sum of the sizes of their pulls.
+constexpr double kErrorOfFastPairs = 1e-4;           // Over the sum of the sizes of their pulls.
+constexpr int kFewestToShowANucleus = 6;             // The pairs of fewer particles have too few directions.
+constexpr float kLeastInnerShareInANucleus = 0.05F;  // Of the pulls, from inside the softening.
+constexpr float kWidestNucleus = 3;                  // In kernel sizes.
+// A shared walk sums in floats, whose rounding is about this share of the sum of the pulls.
+constexpr float kRoundingOfASharedWalk = 0x1p-18F;
 
 double length_at(const LeafForces& forces, int i) {
   const double x = forces[0][i], y = forces[1][i], z = forces[2][i];
@@ -74,6 +81,34 @@ HWY_INLINE bool all_exceed(const Cell& leaf, const LeafForces& forces, float lea
 HWY_INLINE bool needs_own_walk(const Rules& rules, const Cell& leaf, const LeafForces& forces, float pulls) {
   if (all_exceed(leaf, forces, 1.01F * pulls / rules.most_cancellation)) return false;
   return pulls > rules.most_cancellation * (rules.heeds_weakest_field ? weakest_field : typical_field)(leaf, forces);
+}
+
+// The least rate, over all pairs of a leaf's particles, at which the field draws them together as they part.
+double least_stiffness(const Cell& leaf, const LeafForces& forces) {
+  double least = INFINITY;
+  for (int i = 0; i < leaf.count; ++i) {
+    for (int j = 0; j < i; ++j) {
+      double inward = 0, square = 0;
+      for (int axis = 0; axis < 3; ++axis) {
+        const double apart = leaf.leaf->offset[axis][i] - leaf.leaf->offset[axis][j];
+        inward += apart * (forces[axis][j] - forces[axis][i]);
+        square += apart * apart;
+      }
+      least = std::min(least, inward > 0 ? inward / square : 0);
+    }
+  }
+  return least;
+}
+
+// The field vanishes at the centre of every galaxy, but grows in all directions from there. So only a few particles
+// have a weak one, and their errors are no larger than their neighbours'. See journal/weak-fields-in-large-runs.md.
+HWY_NOINLINE bool is_in_a_nucleus(const Rules& rules, const Cell& leaf, const LeafForces& forces, float pulls,
+                                  float inner_pulls) {
+  if (leaf.count < kFewestToShowANucleus || inner_pulls < kLeastInnerShareInANucleus * pulls) return false;
+  const double weak_radius = pulls / rules.most_cancellation / least_stiffness(leaf, forces);
+  const double radii = weak_radius / leaf.radius;
+  return weak_radius < kWidestNucleus * rules.kernel_size[leaf.widest] &&
+         leaf.count * radii * radii * radii < rules.most_in_a_nucleus;
 }
 
 // The mean of the relative changes of the accelerations.
@@ -127,6 +162,18 @@ struct ParentState {
   float inner_pulls = 0;
   float misplacement = 0;
   int sources = 0;  // They are at the start of the queue.
+  Route route;
+};
+
+enum class Outcome { done, lacks_cells, too_many_cells };
+
+// One packet of a bucket's second walk. It has all its lanes, so it is the same whichever leaves have asked for it.
+struct SharedPacket {
+  Outcome outcome = Outcome::done;
+  Lanes<const Cell*> cells{};
+  float scale = 0;
+  int passed = 0;
+  DeferredList deferred_list;
 };
 
 struct LeafVisit {
@@ -152,7 +199,8 @@ class Walker {
 
   JobResult run(const Job& job) {
     const ParentState parent_state{job.expansion,   job.tolerance,    job.pulls,
-                                   job.inner_pulls, job.misplacement, static_cast<int>(job.sources.size())};
+                                   job.inner_pulls, job.misplacement, static_cast<int>(job.sources.size()),
+                                   job.route};
     Sources& sources = job.target->is_leaf ? visits_[0].sources : sources_;
     sources.start(parent_state.sources, job.target->centre, [&](int i) { return job.sources[i]; });
     if (job.target->is_leaf) {
@@ -163,28 +211,26 @@ class Walker {
       visit_packet(*job.target, parent_state, 0);
     }
     visit_waiting_leaves();
-    return std::move(result_);
+    if (missing_in_shared_walks_.empty()) return std::move(result_);
+    // The job stays whole, so that its leaves still share their walks when the cells have come.
+    StalledJob whole{job, std::move(missing_in_shared_walks_), true};
+    for (const StalledJob& part : result_.stalled)
+      whole.missing.insert(whole.missing.end(), part.missing.begin(), part.missing.end());
+    return {.stalled = {std::move(whole)}};
   }
 
  private:
   void visit_packet(const Cell& target, const ParentState& parent_state, size_t depth) {
     if (depth == memory_.deferred_lists.size()) memory_.deferred_lists.emplace_back();
     DeferredList& deferred_list = memory_.deferred_lists[depth];
-    Packet packet(walk_, target);
+    Packet packet(walk_, walk_.rules, target);
     packet.inherit(parent_state.expansion, sources_, parent_state.sources, deferred_list);
-    std::fill_n(sources_.lanes, parent_state.sources, (1 << packet.count()) - 1);
-    int end = parent_state.sources;
-    for (int begin = 0; begin < end;) {
-      walk_.rules.mixed ? packet.judge<true>(sources_, begin, end) : packet.judge<false>(sources_, begin, end);
-      packet.sort(sources_, begin, end);
-      begin = end;
-      end = sources_.open(end, target.centre, missing_, walk_.observer);
-    }
+    const int end = choose_sources(packet, target, parent_state.sources, INT_MAX);
     if (!missing_.empty())
       return result_.stalled.push_back({job_for(target, parent_state, sources_), std::exchange(missing_, {})});
 
     if (walk_.observer != nullptr) report(packet);
-    result_.cost += kTestCost * end + kFarM2LCost * sources_.far_list.size + kNearM2LCost * sources_.near_list.size;
+    result_.cost += cost_of_packet(end);
     packet.expand(sources_, deferred_list);
     const int passed = bequeath(deferred_list);
     for (int lane = 0; lane < packet.count(); ++lane) {
@@ -196,6 +242,7 @@ class Walker {
         share.pulls = std::max(parent_state.pulls, packet.pulls(lane));
         share.inner_pulls = parent_state.inner_pulls + packet.inner_pulls(lane);
         share.misplacement = parent_state.misplacement + packet.misplacement(lane);
+        share.route = parent_state.route.through(target, lane);
         share.sources = claim(deferred_list, passed, lane, cell, sources);
       };
       if (cell.is_leaf && !target.is_upper) {
@@ -262,15 +309,15 @@ class Walker {
       __builtin_prefetch(all_forces.data() + (slot < all_forces.size() ? slot : 0), 1);
     LeafForces forces;
     leaf.finish(sources, parent_state.expansion, forces);
-    float pulls = parent_state.pulls;
+    float pulls = parent_state.pulls, inner_pulls = 0;
     Errors errors;
     const float bound = std::max(pulls, parent_state.inner_pulls + leaf.bound_of_inner_pulls());
     const bool may_cancel =
         !walk_.rules.keeps_remainders || !all_exceed(target, forces, 1.01F * bound / walk_.rules.most_cancellation);
     if (may_cancel) {
       const float fast_pulls = leaf.inner_pulls_of_fast_pairs(sources);
-      const float inner_pulls = parent_state.inner_pulls + fast_pulls + leaf.inner_pulls(sources, sources.near_list) +
-                                leaf.inner_pulls(sources, sources.open_list);
+      inner_pulls = parent_state.inner_pulls + fast_pulls + leaf.inner_pulls(sources, sources.near_list) +
+                    leaf.inner_pulls(sources, sources.open_list);
       if (walk_.rules.keeps_remainders) {
         pulls = std::max(pulls, inner_pulls);
       } else {
@@ -280,9 +327,11 @@ class Walker {
       }
     }
     double cost = kLeafCost + end_leaf(target, visit.end, sources);
-    const bool pulls_cancel = may_cancel && needs_own_walk(walk_.rules, target, forces, pulls);
+    const bool walks_alone = may_cancel && needs_own_walk(walk_.rules, target, forces, pulls) &&
+                             !is_in_a_nucleus(walk_.rules, target, forces, pulls, inner_pulls) &&
+                             !refine_with_bucket(target, parent_state.route, pulls, forces);
     const auto is_doubtful = [&](int i) { return errors.is_doubtful(forces, i, walk_.rules.accuracy); };
-    if (pulls_cancel) [[unlikely]] {
+    if (walks_alone) [[unlikely]] {
       Job job = job_for(target, parent_state, sources);
       cost += refine(target, pulls, forces, errors);
       bool has_doubt = false;
@@ -297,12 +346,12 @@ class Walker {
     }
     result_.cost += cost;
     scatter(forces, target.leaf->slot, all_forces);
-    if (!walk_.rules.is_too_soft && !pulls_cancel && walk_.rules.keeps_remainders) [[likely]]
+    if (!walk_.rules.is_too_soft && !walks_alone && walk_.rules.keeps_remainders) [[likely]]
       return;
     for (int i = 0; i < target.count; ++i) {
       const uint32_t slot = target.leaf->slot[i];
       if (slot >= all_forces.size()) continue;
-      if (walk_.rules.is_too_soft || (pulls_cancel && is_doubtful(i)) ||
+      if (walk_.rules.is_too_soft || (walks_alone && is_doubtful(i)) ||
           (!walk_.rules.keeps_remainders && errors.is_misplaced(target, forces, i, walk_.rules.accuracy)))
         result_.doubtful.push_back(slot);
     }
@@ -321,11 +370,106 @@ class Walker {
     return end;
   }
 
+  // The same for a packet.
+  HWY_INLINE int choose_sources(const Packet& packet, const Cell& target, int end, int most) {
+    std::fill_n(sources_.lanes, end, (1 << packet.count()) - 1);
+    for (int begin = 0; begin < end && end <= most;) {
+      walk_.rules.mixed ? packet.judge<true>(sources_, begin, end) : packet.judge<false>(sources_, begin, end);
+      packet.sort(sources_, begin, end);
+      begin = end;
+      end = sources_.open(end, target.centre, missing_, walk_.observer);
+    }
+    return end;
+  }
+
   // Frees the list of exact pairs for the next target. Returns the cost of the leaf's sources.
   double end_leaf(const Cell& target, int end, Sources& sources) const {
     return kTestCost * end + kFarM2PCost * sources.far_list.size + kNearM2PCost * sources.near_list.size +
            cost_of_pairs(walk_.rules, target) * sources.fast_list.size +
            kExactPairsCost * std::exchange(sources.open_list.size, 0);
+  }
+
+  // In a large run, thousands of neighbouring leaves may need a second walk. So they share one for their bucket, as far
+  // as floats allow. Returns false if the leaf must walk alone after all.
+  HWY_NOINLINE bool refine_with_bucket(const Cell& target, Route route, float pulls, LeafForces& forces) {
+    Rules rules = walk_.rules;
+    const float allowed = rules.accuracy * typical_field(target, forces);
+    if (!rules.has_shortcuts || (rules.plummer && rules.mixed) || route.lanes <= 1 ||
+        !(allowed > kRoundingOfASharedWalk * pulls)) {
+      return false;
+    }
+    rules.precise = true;
+    const float tolerance = std::ldexp(1.F, std::ilogb(kRefinement * allowed));  // So that neighbours agree.
+    ParentState state;
+    const Outcome outcome = descend(rules, route, tolerance, state);
+    if (outcome != Outcome::done) return outcome == Outcome::lacks_cells;
+
+    LeafTarget leaf(rules, target, tolerance);
+    const int end = choose_sources(leaf, target, state.sources, rules.most_cells);
+    if (walk_.observer != nullptr) report_opened_leaves(sources_);
+    rules.has_shortcuts = false;
+    rules.precise = !(kErrorOfFastPairs * leaf.weighted_pulls(sources_) < allowed / 2);  // The leaf refers to these.
+    leaf.pick_pairs(sources_, missing_);
+    const Outcome own_outcome = outcome_of_choice(end);
+    LeafForces finer;
+    if (own_outcome == Outcome::done) leaf.finish(sources_, state.expansion, finer);
+    result_.cost += end_leaf(target, end, sources_);
+    if (own_outcome != Outcome::done) return own_outcome == Outcome::lacks_cells;
+    if (rules.accuracy * typical_field(target, finer) < allowed / 2) return false;
+    std::copy_n(finer.begin(), 3, forces.begin());
+    return true;
+  }
+
+  // Gives what a target inherits in its bucket's second walk, and puts its sources at the start of the queue.
+  Outcome descend(const Rules& rules, Route route, float tolerance, ParentState& state) {
+    if (route.lanes == 1) {
+      sources_.start(state.sources = 1, route.bucket->centre, [&](int) { return &walk_.root; });
+      return Outcome::done;
+    }
+    const SharedPacket& above = shared_packet(rules, {route.bucket, route.lanes / kLanes}, tolerance);
+    if (above.outcome != Outcome::done) return above.outcome;
+    const auto lane = static_cast<int>(route.lanes % kLanes);
+    state.expansion.scale = above.scale;
+    for (int k = 0; k < kTerms; ++k) state.expansion.terms[k] = above.deferred_list.terms[k][lane];
+    state.sources = claim(above.deferred_list, above.passed, lane, *above.cells[lane], sources_);
+    return above.outcome;
+  }
+
+  HWY_NOINLINE const SharedPacket& shared_packet(const Rules& rules, Route route, float tolerance) {
+    const auto [entry, is_new] = shared_packets_.try_emplace({route.lanes, tolerance});
+    SharedPacket& shared = entry->second;
+    if (!is_new) return shared;
+    ParentState state;
+    shared.outcome = descend(rules, route, tolerance, state);
+    if (shared.outcome != Outcome::done) return shared;
+    const Cell& target = route.lanes == 1
+                             ? *route.bucket
+                             : *shared_packets_.at({route.lanes / kLanes, tolerance}).cells[route.lanes % kLanes];
+    Packet packet(walk_, rules, target);
+    packet.inherit(state.expansion, sources_, 0, shared.deferred_list);
+    packet.impose_tolerance(tolerance);
+    const int end = choose_sources(packet, target, state.sources, rules.most_cells);
+    result_.cost += cost_of_packet(end);
+    shared.outcome = outcome_of_choice(end);
+    if (shared.outcome != Outcome::done) return shared;
+    packet.expand(sources_, shared.deferred_list);
+    shared.passed = bequeath(shared.deferred_list);
+    shared.scale = packet.scale();
+    for (int lane = 0; lane < packet.count(); ++lane) shared.cells[lane] = &packet.cell(lane);
+    if (route.lanes == 1) result_.refinements.push_back({&target, tolerance});
+    return shared;
+  }
+
+  // Missing cells could only add to too many, so every server gives up alike.
+  Outcome outcome_of_choice(int end) {
+    const std::vector<const Cell*> missing = std::exchange(missing_, {});
+    if (end > walk_.rules.most_cells) return Outcome::too_many_cells;
+    missing_in_shared_walks_.insert(missing_in_shared_walks_.end(), missing.begin(), missing.end());
+    return missing.empty() ? Outcome::done : Outcome::lacks_cells;
+  }
+
+  double cost_of_packet(int end) const {
+    return kTestCost * end + kFarM2LCost * sources_.far_list.size + kNearM2LCost * sources_.near_list.size;
   }
 
   // Where the pulls on a leaf all but cancel, errors that are small beside each pull are large beside their sum, and
@@ -444,7 +588,8 @@ class Walker {
             parent_state.tolerance,
             parent_state.pulls,
             parent_state.inner_pulls,
-            parent_state.misplacement};
+            parent_state.misplacement,
+            parent_state.route};
   }
 
   void report(const Packet& packet) const {
@@ -475,6 +620,8 @@ class Walker {
   std::vector<const Cell*> missing_;
   std::array<LeafVisit, kLeavesAbreast> visits_;
   size_t waiting_leaves_ = 0;
+  std::map<std::pair<uint64_t, float>, SharedPacket> shared_packets_;  // By Route::lanes and tolerance.
+  std::vector<const Cell*> missing_in_shared_walks_;
   JobResult result_;
 };
 

@@ -15,6 +15,18 @@
 
 namespace driftwell::fmm {
 
+// How to get from a bucket to a target inside it.
+struct Route {
+  const Cell* bucket = nullptr;  // Null for a bucket and the cells above it.
+  uint64_t lanes = 1;            // A one, and then four bits for each packet on the way. 0 if they do not fit.
+
+  Route through(const Cell& target, int lane) const {
+    if (target.is_upper) return {};
+    return {bucket != nullptr ? bucket : &target,
+            lanes == 0 || lanes > UINT64_MAX / kLanes ? 0 : lanes * kLanes + lane};
+  }
+};
+
 // All that is needed to finish the forces within one cell. Jobs may run in any order, on any thread, more than once.
 struct Job {
   const Cell* target = nullptr;
@@ -24,6 +36,7 @@ struct Job {
   float pulls = 0;         // A rough lower bound of the sum of the sizes of all pulls on each of its particles.
   float inner_pulls = 0;   // The sum of those that are in the expansion and come from inside the softening.
   float misplacement = 0;  // The error in acceleration that the expansion may have from rounded centres.
+  Route route;
 };
 
 // A job that could not start, because these cells have to be opened and are hollow.
@@ -33,9 +46,9 @@ struct StalledJob {
   bool is_refining = false;  // A leaf's own walk of the whole tree wants them.
 };
 
-// A leaf has walked the whole tree alone, with this tolerance.
+// A leaf, or a bucket for its leaves, has walked the whole tree again with this tolerance.
 struct Refinement {
-  const Cell* leaf;
+  const Cell* target;
   float tolerance;
 };
 
