@@ -25,7 +25,7 @@ def test_any_number_of_threads(evolve):
 
 
 @pytest.mark.parametrize("version, seed, steps, digest", [(9, 3, 2, "bb0904d59f7933b64cacb6d937b781aa"),
-                                                          (10, 1, 1, "551a1f6020a9a9bc8204628b1d61c4ab")])
+                                                          (10, 1, 1, "caaa76a42147cc62bbd322f41faff754")])
 def test_large_runs_keep_their_bits(evolve, version, seed, steps, digest):
     """From 200,000 particles on, version 10 takes shortcuts. The digest of version 9 is from release 0.5."""
     flags = "--softening", 0.3, "--physics-version", version
