@@ -16,6 +16,8 @@ constexpr double kCostBetweenWalks = 70;
 constexpr double kCostOfHosting = 200;
 // and what an owner pays for help, mostly in bytes.
 constexpr double kCostOfDelegating = 55;
+// The helper is also sent each of the slice's arrivals whole. Unpriced, that came to 30 MB after a moved cut.
+constexpr double kCostOfSendingAnArrival = 500;
 // To select, code and carry a byte of cells, at either end.
 constexpr double kCostOfACellByte = 8;
 

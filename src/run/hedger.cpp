@@ -101,8 +101,7 @@ std::optional<Delegation> Hedger::choose_by_pace() {
   std::vector<WalkGauge::Slice> own;
   for (const WalkGauge::Slice& slice : context_.gauge.slices()) {
     if (helpers_.contains(slice.id) || settled_.contains(slice.id)) {
-      own_end_s -=
-          outlook.pace_s * (slice.left() - (settled_.contains(slice.id) ? 0 : kCostOfDelegating * slice.count));
+      own_end_s -= outlook.pace_s * (slice.left() - (settled_.contains(slice.id) ? 0 : slice.cost_of_delegating()));
     } else {
       walk_s += outlook.pace_s * slice.left();
       own.push_back(slice);
@@ -119,8 +118,8 @@ std::optional<Delegation> Hedger::choose_by_pace() {
     for (const WalkGauge::Slice& slice : own) {
       if (std::ranges::count(terms.slices(), slice.id) == 0) continue;
       const double slice_s = outlook.pace_s * slice.left();
-      const double price_s = outlook.pace_s * kCostOfDelegating * slice.count;
-      const double cost = slice.cost + kCostOfHosting * slice.count;
+      const double price_s = outlook.pace_s * slice.cost_of_delegating();
+      const double cost = slice.cost + kCostOfHosting * slice.count + kCostOfSendingAnArrival * slice.arrivals;
       const double waits_s =
           kRoundTripsOfAHedgedWalk * terms.round_trip_s() + kShareOfStepThatHedgedWalksWait * terms.step_s();
       const double due_s = walk_s - price_s - waits_s;

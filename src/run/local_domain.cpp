@@ -427,6 +427,12 @@ std::vector<uint64_t> LocalDomain::arrive(const Assignment& assignment, const Sh
   return counts;
 }
 
+std::map<SliceId, uint64_t> LocalDomain::arrivals() const {
+  std::map<SliceId, uint64_t> counts;
+  for (const auto& [id, slice] : slices_) counts[id] = slice.arrivals;
+  return counts;
+}
+
 bool LocalDomain::build_early() {
   is_pass_early_ = true;
   return pass_->build_early();

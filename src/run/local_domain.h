@@ -99,6 +99,8 @@ class LocalDomain {
   // record has the same bytes whoever computes it and whoever sent them.
   std::vector<uint64_t> arrive(const Assignment& assignment, const SharedBatches& batches,
                                std::vector<RangeForecast> ranges);
+  // Those that the last call has put into each slice.
+  std::map<SliceId, uint64_t> arrivals() const;
   // See ForcePass::build_early. The next `arrive` must have the same batches and more, and keeps what it can of this.
   bool build_early();
   PassTurn advance_pass(CellMessages messages);

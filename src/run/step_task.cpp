@@ -159,9 +159,13 @@ std::optional<Job> StepTask::take_in_migrants() {
   return make_job(
       "migrate",
       [&domain = context_.domain, assignment = assignment_, batches = std::move(*batches),
-       ranges = std::move(forecast_->ranges)] { return domain.arrive(*assignment, batches, ranges); },
-      [this](std::vector<uint64_t> counts) {
-        counts_ = std::move(counts);
+       ranges = std::move(forecast_->ranges)] {
+        std::vector<uint64_t> counts = domain.arrive(*assignment, batches, ranges);
+        return std::pair(std::move(counts), domain.arrivals());
+      },
+      [this](std::pair<std::vector<uint64_t>, std::map<SliceId, uint64_t>> result) {
+        counts_ = std::move(result.first);
+        context_.gauge.set_arrivals(std::move(result.second));
         pass_has_work_ = true;
         early_build_ = EarlyBuild::not_begun;
         stage_ = Stage::build;

@@ -18,8 +18,8 @@ void WalkGauge::add_turn(const std::vector<SliceId>& slices, const ForcePass::Pr
   for (size_t i = 0; i < slices.size(); ++i) {
     const auto [count, done] = progress.ranges[i];
     const auto known = costs_of_one_.find(slices[i]);
-    slices_.push_back(
-        {slices[i], count, count * (known == costs_of_one_.end() ? mean_cost_of_one_ : known->second), done});
+    slices_.push_back({slices[i], count, count * (known == costs_of_one_.end() ? mean_cost_of_one_ : known->second),
+                       done, static_cast<double>(arrivals_[slices[i]])});
     cost_ += slices_.back().cost;
     count_ += count;
     work += done;

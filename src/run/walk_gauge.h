@@ -24,10 +24,13 @@ class WalkGauge {
     double count = 0;
     double cost = 0;  // Of its whole walk, judged by the last pass.
     double done = 0;
+    double arrivals = 0;
 
     double left() const { return done < cost ? cost - done : 0; }
+    double cost_of_delegating() const { return kCostOfDelegating * count + kCostOfSendingAnArrival * arrivals; }
   };
 
+  void set_arrivals(std::map<SliceId, uint64_t> arrivals) { arrivals_ = std::move(arrivals); }
   // A turn of the walk over these slices has taken this long.
   void add_turn(const std::vector<SliceId>& slices, const ForcePass::Progress& progress, double busy_s);
   // The slices have cost this much in all, whoever walked them.
@@ -48,6 +51,7 @@ class WalkGauge {
   double left() const;
 
   std::vector<Slice> slices_;
+  std::map<SliceId, uint64_t> arrivals_;
   std::map<SliceId, double> costs_of_one_;           // What a particle cost in the last pass, by slice,
   double mean_cost_of_one_ = kUsualCostOfAParticle;  // and in all.
   double cost_ = 0;

@@ -23,6 +23,14 @@ WalkGauge after_one_walk() {
   return gauge;
 }
 
+TEST(WalkGauge, ASliceOfArrivalsCostsMoreToDelegateThanToWalk) {
+  WalkGauge gauge;
+  gauge.set_arrivals({{1, 1000}, {2, 50'000}});
+  gauge.add_turn({1, 2}, {.ranges = {{100'000, 0}, {100'000, 0}}}, 0.01);
+  EXPECT_LT(2 * gauge.slices()[0].cost_of_delegating(), gauge.slices()[0].left());
+  EXPECT_GT(gauge.slices()[1].cost_of_delegating(), gauge.slices()[1].left());
+}
+
 TEST(WalkGauge, TellsTheBalancerWhatAHelpedSliceWouldHaveTakenHere) {
   WalkGauge gauge = after_one_walk();
   EXPECT_EQ(gauge.take_spared_s(), 0);
