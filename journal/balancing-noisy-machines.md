@@ -60,3 +60,5 @@ That rule cannot win in the simulator, where they are no noisier than others, bu
 We adopted the changes because the real day's losses are those that they address: it had 19 steps with large moves, and slow servers that stayed the slowest for four steps.
 
 In 6f0f7aca's day on 80 machines, that strength was about right. At the 99th percentile, servers with a whole core were busy for 1.84 times the mean, and throttled ones for 1.75 times.
+
+Once queries gave way, it was no longer right, and [the rule was removed](who-is-last.md).
