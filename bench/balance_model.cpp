@@ -331,6 +331,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   dear_healthy.jitter = dear_healthy.wander = dear_healthy.crowding = 0.1;
   ModelSettings crowded = noisy;
   crowded.working_day_speeds = false;
+  ModelSettings heavy = crowded;
+  heavy.particles_each = 4.4e6;
   ModelSettings drifting = real;
   drifting.drift = noisy.drift;
   const auto day = [](Trial& pool) { return working_day(pool, 600); };
@@ -342,6 +344,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
           {"dear-third", dear_healthy, third_slows},
           {"drifting-day", drifting, day},
           {"crowded", crowded, start},
+          {"heavy", heavy, start},
+          {"heavy-outages", heavy, [](Trial& pool) { return outages(pool, false); }},
           {"mixed", mixed, start},
           {"third", real, third_slows},
           {"start", real, start},

@@ -90,6 +90,7 @@ class Overlay {
   // Only `active` members forward packets and have their links kept warm. Until the first call, all members are active.
   // Links to the `neighbours` are kept warm too.
   void set_active(const std::vector<ServerId>& active, std::vector<ServerId> neighbours);
+  bool is_active(ServerId server) const;
   // A server that fails the test may not forward packets or make calls, and its channels are ignored. It may probe,
   // respond to calls and send datagrams, which is enough to join. Until the first call, every server passes.
   void require_enrolment(std::function<bool(ServerId)> is_enrolled) { is_enrolled_ = std::move(is_enrolled); }
@@ -98,6 +99,8 @@ class Overlay {
 
   // Never blocks. A packet for this server itself arrives later, like any other.
   Passage send(ServerId to, Lane lane, pb::Frame frame, SharedBytes body = nullptr, SendOptions how = {});
+  // Opens links to these peers now, as far as there is room, since they are about to be sent much.
+  void expect_bulk(const std::vector<ServerId>& peers);
   // Whether a packet that its receiver has missed may still be on its way, so that it should not be sent again yet.
   bool may_still_arrive(const Passage& passage) const;
   // Sets the one handler for a kind of frame. If the handler throws DataError, the packet is counted as bad.
@@ -136,7 +139,7 @@ class Overlay {
   bool is_held_back() const { return network_.is_held_back(); }
 
  private:
-  // Exists while the transport is likely to hold a connection, or to be dialling. These count toward kMaxLinks.
+  // Exists while the transport is likely to hold a connection, or to be dialling. These count toward the limit.
   struct Link {
     Instant used{};
     Instant heard{};
@@ -164,8 +167,8 @@ class Overlay {
   bool senders_are_allowed(ServerId hop, const pb::Frame& frame) const;
   void take_probe_reply(ServerId from, const pb::Probe& probe);
 
+  size_t link_limit() const;
   ServerId dial(ServerId to, bool awaits_answer);
-  bool is_active(ServerId server) const;
   bool is_broken(ServerId server) const;
   bool is_closed(ServerId server) const;
   bool can_forward(ServerId server) const;
