@@ -344,6 +344,24 @@ TEST(Balancer, OneStepShowsThatAServerHasBeenThrottled) {
   EXPECT_LT(pool.owned(id_of(pool, 7)), 0.65 * owned);
 }
 
+TEST(Balancer, ThrottledServersDoTheirFullShareInANoisyPool) {
+  PoolModel pool({.servers = 40, .jitter = 0.2, .landscape = Landscape::flat, .working_day_speeds = true});
+  run(pool, 60);
+  std::map<double, double> owned, servers;
+  for (const ModelServer& server : pool.servers()) {
+    owned[server.speed] += pool.owned(server.traits.id);
+    ++servers[server.speed];
+  }
+  EXPECT_GT(owned[0.5] / servers[0.5], 0.42 * owned[1] / servers[1]);
+}
+
+TEST(Balancer, LoansSetOffFewCopies) {
+  PoolModel pool({.servers = 40, .wander = 0.1, .jitter = 0.1, .crowding = 0.15});
+  run(pool, 50);
+  const ModelStep mean = run(pool, 60);
+  EXPECT_LT(mean.copied, 0.3 * mean.promoted);
+}
+
 // After six steps the first large move is under way, and after 60 the loans follow the speeds.
 TEST(Balancer, ANewEpochMovesNoCutsAndMakesOnlyUrgentLoans) {
   for (const int steps : {6, 60}) {
@@ -520,6 +538,15 @@ TEST(Balancer, RespectsLimitsOnMemoryAndDisk) {
   EXPECT_LE(pool.held(id_of(pool, 4)), 1'500'000);
 }
 
+TEST(Balancer, ALargePoolStillBalancesOnTightDisks) {
+  const auto settled_step = [](uint64_t disk_bytes) {
+    PoolModel pool({.servers = 40, .labs = 4, .particles_each = 4.4e6, .speed_spread = 2, .disk_bytes = disk_bytes});
+    run(pool, 40);
+    return run(pool, 20).time_s;
+  };
+  EXPECT_LT(settled_step(7'500'000'000), 1.03 * settled_step(0));
+}
+
 TEST(Balancer, AVerySlowServerKeepsParticlesIfTheOthersLackTheMemory) {
   constexpr uint64_t kRoom = 560'000;
   PoolModel pool({.servers = 40, .labs = 4, .particles_each = 5e5});
@@ -592,6 +619,16 @@ TEST(Balancer, FollowsAMovingHotRegion) {
   run(pool, 20);
   EXPECT_LT(run(pool, 60).time_s, 1.25);
   EXPECT_LT(pool.plan().slices.size(), 32U * 16);
+}
+
+TEST(Balancer, LendsACentreThatMovesTooFastToBeDealtOut) {
+  PoolModel pool({.servers = 20, .landscape = Landscape::flat});
+  pool.servers()[7].speed = 0.4;
+  run(pool, 40);
+  pool.add_nucleus(id_of(pool, 7), 0.8);
+  const double unrelieved = run(pool, 2).time_s;
+  run(pool, 2);
+  EXPECT_LT(run(pool, 8).time_s, 0.8 * unrelieved);
 }
 
 TEST(Balancer, TheFixedSplitStandsStill) {

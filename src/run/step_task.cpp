@@ -70,6 +70,16 @@ bool StepTask::has_cell_messages() const {
   return stage_ >= Stage::walk && inbox != context_.inboxes.end() && !inbox->second.cell_messages.empty();
 }
 
+bool StepTask::is_behind_its_neighbours() const {
+  if ((stage_ != Stage::drift && stage_ < Stage::walk) || context_.migrant_senders < kFewestNeighboursToBeLate) {
+    return false;
+  }
+  return std::ranges::any_of(context_.inboxes, [&](const auto& entry) {
+    return entry.first >= round_ && static_cast<double>(entry.second.migrants.size()) >=
+                                        kShareAheadOfALateServer * static_cast<double>(context_.migrant_senders);
+  });
+}
+
 StepOutput StepTask::take_output() {
   DW_CHECK(stage_ == Stage::done);
   return std::move(output_);
@@ -145,12 +155,17 @@ void StepTask::send_migrants(Departures departures, std::optional<Forecast> fore
 std::optional<Job> StepTask::take_in_migrants() {
   std::optional<SharedBatches> batches = migrants_->collect(round_, forecast_->senders);
   if (!batches) return std::nullopt;
+  context_.migrant_senders = forecast_->senders.size();
   return make_job(
       "migrate",
       [&domain = context_.domain, assignment = assignment_, batches = std::move(*batches),
-       ranges = std::move(forecast_->ranges)] { return domain.arrive(*assignment, batches, ranges); },
-      [this](std::vector<uint64_t> counts) {
-        counts_ = std::move(counts);
+       ranges = std::move(forecast_->ranges)] {
+        std::vector<uint64_t> counts = domain.arrive(*assignment, batches, ranges);
+        return std::pair(std::move(counts), domain.arrivals());
+      },
+      [this](std::pair<std::vector<uint64_t>, std::map<SliceId, uint64_t>> result) {
+        counts_ = std::move(result.first);
+        context_.gauge.set_arrivals(std::move(result.second));
         pass_has_work_ = true;
         early_build_ = EarlyBuild::not_begun;
         stage_ = Stage::build;
