@@ -16,6 +16,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md) (its forecast is replaced by slots and leases): a reserve, a window that shrinks, and kept steps that thin out evenly.
 - [Slots and leases in place of a forecast](slots-and-leases.md): fixed room for promises, and the measured rest for visitors.
+- [Computing what is wanted](computing-what-is-wanted.md): a run's own holds follow from its settings.
+- [What a day writes](bytes-written.md): logs, sorted steps and bases, and why 10 bytes are out of reach.
 - [Ranks on disk](ranks-on-disk.md) (partly replaced by slots and leases): readers get only the room that the run will not need, and a pin is confirmed by its copies.
 - [Slow disks](slow-disks.md): each server measures its own, the plan gives it less, and commits do not wait for its sync.
 
@@ -73,6 +75,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
 - [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
+- [Who is last in a calm step](who-is-last.md): what the logs of real machines show, and the little that a balancer or a hedge can do about it.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
