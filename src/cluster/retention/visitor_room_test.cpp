@@ -153,7 +153,7 @@ class Day {
     next_report_s_ = now_s() + 2;
 
     pb::ClusterConfig holds_alone;
-    *holds_alone.mutable_retention() = config_.retention();
+    for (const pb::Hold& hold : wanted(config_)) *holds_alone.mutable_retention()->add_holds() = hold;
     Retention retention = store_retention(holds_alone, {kRun, newest_});
     retention.runs[kRun].physics.emplace();
     for (ServerId id = 0; id < servers_.size(); ++id) {
