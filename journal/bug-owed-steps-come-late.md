@@ -11,4 +11,16 @@ By the guide, a token that is owed 512 steps at once gets a 429 for the next. Th
 **What was tried.** Owed steps are themselves the fix for [a shown step that was gone for good](bugs/shown-step-is-gone.md). That entry has the two ways to keep the promise in full.
 A status could show only steps that stay, and would then lag by up to 45 s. Or the run could slow down for its readers, which another promise forbids. Neither was built.
 
+**Waypoints.** Most of the wait was distance: the nearest stored step was the newest, 15 to 30 s of computing away. Now a run without room for its recent steps leaves one behind every 7 s, for 45 s, if three slots are free.
+There was no room for those in a run's first 45 s, since its first few seconds had been promised and had taken it all. So a run now gets a third of that room at once, and the rest as its recent steps grow older.
+
+On four disks of 40 MB, a client asked three times for a step that had been shown 20 s before. The two builds ran side by side, on two cores that other programs also used.
+
+| | The three waits |
+|---|---|
+| Before | Over 62 s, 57 s and 56 s |
+| With waypoints | 4 s, 18 s and 2 s |
+
+The bug stays open, since disks with no three free slots get no waypoints, and a busy pool can still need over 20 s. `RetentionPolicyTest.AnOwedRecentStepLiesSecondsFromAStoredOneIfTheDisksHaveRoom` checks the spacing.
+
 **The test.** `tests/known_issues/test_owed_steps_come_late.py`, which is expected to fail.

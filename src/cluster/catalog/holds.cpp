@@ -14,7 +14,7 @@ bool is_pin_on(const pb::Hold& hold, RunId run, Step step, const std::string& ow
 
 }  // namespace
 
-const uint64_t kMaxKeptSteps = 10'000;
+const uint64_t kMaxKeptSteps = 100'000;
 
 Rank rank_of(const pb::Hold& hold) {
   switch (hold.reason()) {

@@ -37,10 +37,8 @@ const pb::Commit* History::find(Step step) const {
   const auto chunk = std::partition_point(chunks_.begin(), chunks_.end(),
                                           [&](const auto& c) { return c->back()->step() < step.value; });
   if (chunk == chunks_.end()) return nullptr;
-  for (const auto& commit : **chunk) {
-    if (commit->step() == step.value) return commit.get();
-  }
-  return nullptr;
+  const auto commit = std::ranges::partition_point(**chunk, [&](const auto& c) { return c->step() < step.value; });
+  return (*commit)->step() == step.value ? commit->get() : nullptr;
 }
 
 std::vector<const pb::Commit*> History::since(Step step) const {
@@ -109,6 +107,7 @@ void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool kee
   const uint64_t whole_from = last - std::min(last, kRecentSteps);
   const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
   History thinned;
+  std::shared_ptr<Chunk> open;
   for (const auto& chunk : chunks_) {
     for (auto commit : *chunk) {
       const uint64_t step = commit->step();
@@ -119,7 +118,8 @@ void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool kee
         bare->clear_costs();
         commit = std::move(bare);
       }
-      thinned.push(std::move(commit));
+      if (!open || open->size() == kChunkCommits) thinned.chunks_.push_back(open = std::make_shared<Chunk>());
+      open->push_back(std::move(commit));
     }
   }
   *this = std::move(thinned);

@@ -29,7 +29,7 @@ void InventoryLedger::track(const WantedSteps& wanted) {
 size_t InventoryLedger::steps_at_once() const {
   // A large pool rests long between inventories, so it asks about more, or a sweep would take too long.
   const size_t for_slow_links = kServerStepsOfAnInventory / std::max<size_t>(servers_.size(), 1);
-  const size_t most = std::max(for_slow_links, 4 * kMinStepsOfAnInventory);
+  const size_t most = std::max({for_slow_links, 4 * kMinStepsOfAnInventory, count_steps() / kInventoriesOfALongSweep});
   return std::max(most >> halvings_, kMinStepsOfAnInventory);
 }
 

@@ -42,6 +42,7 @@ class InventoryLedger {
   RepairPlan summary() const;
   LossSurvey losses() const;
   uint64_t unchecked_steps() const;
+  size_t count_steps() const { return findings_.size(); }
   // Whether the summary speaks for every step that was wanted when the last were chosen.
   bool knows_all() const;
   bool is_sweeping() const;

@@ -324,21 +324,23 @@ RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inven
 
 void list_holdings(const Store& store, const google::protobuf::RepeatedPtrField<pb::Hold>& holds,
                    pb::NodeStatus& status) {
-  Retention asked;
-  for (const pb::Hold& hold : holds) asked.runs[hold.run()].held.push_back(range_of(hold));
-  for (const auto& run : asked.runs) {
-    for (const Version& version : store.versions(run.first)) {
-      if (!asked.holds(version.run, version.step)) continue;
-      pb::Holding& holding = *status.add_holdings();
-      *holding.mutable_version() = to_wire(version);
-      for (const SliceInfo& info : store.slices(version)) {
-        holding.add_slices(info.slice);
-        holding.add_counts(info.tally.count);
-        holding.add_digests_low(info.tally.state.low);
-        holding.add_digests_high(info.tally.state.high);
-        holding.add_copied_in(info.copied_in.value);
-        holding.add_has_base(store.has_base(info.slice, version));
-      }
+  std::set<Version> asked;
+  for (const pb::Hold& hold : holds) {
+    const StepRange range = range_of(hold);
+    for (const Version& version : store.versions(hold.run(), range.first, range.last)) {
+      if (range.contains(version.step)) asked.insert(version);
+    }
+  }
+  for (const Version& version : asked) {
+    pb::Holding& holding = *status.add_holdings();
+    *holding.mutable_version() = to_wire(version);
+    for (const SliceInfo& info : store.slices(version)) {
+      holding.add_slices(info.slice);
+      holding.add_counts(info.tally.count);
+      holding.add_digests_low(info.tally.state.low);
+      holding.add_digests_high(info.tally.state.high);
+      holding.add_copied_in(info.copied_in.value);
+      holding.add_has_base(store.has_base(info.slice, version));
     }
   }
 }

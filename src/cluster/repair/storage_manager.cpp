@@ -195,7 +195,8 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
 
 Duration StorageManager::rest() const {
   return std::max(parts_.context.options.timing.suspicion / 2, inventory_took_) +
-         kInventoryRestPerServer * parts_.replicator.config().members_size();
+         kInventoryRestPerServer * parts_.replicator.config().members_size() +
+         kInventoryRestPerStep * static_cast<int64_t>(parts_.ledger.count_steps());
 }
 
 void StorageManager::take_inventory() {

@@ -116,6 +116,24 @@ void review_notice(pb::Retention& retention, const RetentionInputs& inputs, cons
   slots.set_kept_lack_notice(true);
 }
 
+// An owed step is recomputed from the nearest stored one. So a run that cannot keep all of its recent steps leaves one
+// behind every few seconds, as far as visitors could.
+void leave_waypoint(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
+  const History& history = history_of(inputs.histories, run.id());
+  if (run.hidden() || history.empty() || !slots_of(retention, run).recent_lack_notice()) return;
+  const Step newest = history.end() - 1;
+  std::vector<StepRange> stored{{Step{run.first_step()}, Step{run.first_step()}}};
+  for (const Hold& hold : wanted(retention, run)) {
+    if (hold.has_last() || hold.reason() == Hold::KEPT) stored.push_back(range_of(hold));
+  }
+  const uint64_t since = newest.value - newest_kept_step(stored, history.end()).value_or(newest).value;
+  const double since_s = static_cast<double>(since) * history.typical_step_s();
+  if (since < kMinStepsBetweenWaypoints || since_s < seconds(kTimeBetweenWaypoints)) return;
+  if (PoolRoom(retention, inputs).free_slots(run.id()) < kFreeSlotsForAWaypoint) return;
+  Hold& waypoint = *retention.add_holds() = hold_on_step(Hold::UNPINNED, run.id(), newest, 0);
+  waypoint.set_expires_ms(expiry_after(inputs.timing.retention, inputs));
+}
+
 void review_recovery(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   const std::optional<Step> whole = inputs.of(run).recovery_step;
   if (!whole) return;
@@ -293,6 +311,7 @@ void review_holds(pb::Retention& retention, const RetentionInputs& inputs) {
     review_recent_steps(retention, inputs, run, each.has_room_for_recent_steps);
     review_notice(retention, inputs, run, each.has_room_for_notice);
     if (run.has_suspended_at()) continue;
+    leave_waypoint(retention, inputs, run);
     review_recovery(retention, inputs, run);
     review_checkpoints(retention, inputs, run);
     // The steps that were under way when a run was paused, stopped or deleted push out no old one. The operator has
@@ -347,7 +366,8 @@ std::string describe_thinning(const pb::Retention& retention, const pb::Run& run
     outcome = "some that an earlier --keep-every kept are gone";
   }
   return fmt::format(
-      "The kept steps of run {} outgrew their disk space or the limit of {}, and are being thinned out evenly: {}",
+      "The kept steps of run {} outgrew their disk space, the servers' memory or the limit of {}, and are being "
+      "thinned out evenly: {}",
       run.name(), kMaxKeptSteps, outcome);
 }
 

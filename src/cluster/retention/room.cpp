@@ -148,7 +148,12 @@ uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInpu
   const double room = kLastingShare * static_cast<double>(inputs.disks.usable_bytes);
   auto budget = static_cast<uint64_t>(std::max(room - taken, 0.0));
   if (run.keep_bytes() > 0) budget = std::min(budget, run.keep_bytes());
-  return std::clamp<uint64_t>(budget / bytes_of_a_step(particles, copies_of(run)), 1, kMaxKeptSteps);
+  uint64_t most = kMaxKeptSteps;
+  for (const pb::MemberEntry& member : inputs.config.members()) {
+    const uint64_t memory = member.server().is_guest() ? 0 : member.server().memory_bytes();
+    if (memory > 0) most = std::clamp(memory / kMemoryBytesForAKeptStep, kKeptStepsInAnyMemory, most);
+  }
+  return std::clamp<uint64_t>(budget / bytes_of_a_step(particles, copies_of(run)), 1, most);
 }
 
 double least_bytes_of_lasting_steps(const pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
@@ -342,10 +347,18 @@ double PoolRoom::for_unasked_promises(RunId run) const {
   return std::max(left_for_good_ - margin - taken_by_pins() - kMinServedSteps * step_bytes(run), step_bytes(run));
 }
 
-// Side runs share the room, so what the others hold counts too.
+// Side runs share the room, so what the others hold counts too. Steps that are promised in vain keep their room for
+// Timing::retention. So a run gets a third of it at once, and the rest as its recent steps grow older.
 bool PoolRoom::has_room_for_recent_steps(const pb::Run& run) const {
+  if (inputs_.disks.tight) return false;
   const double of_others = bytes_of_recent_steps([&](const Hold& hold) { return hold.run() != run.id(); });
-  return !inputs_.disks.tight && of_others + log_bytes(run, count_recent_steps(run)) <= for_unasked_promises(run.id());
+  const double room = for_unasked_promises(run.id()) - of_others;
+  const History& history = history_of(inputs_.histories, run.id());
+  const uint64_t steps = count_recent_steps(run);
+  const uint64_t to_come = run.last_step() - std::min(run.last_step(), history.end().value);
+  const bool fits_to_its_end = run.has_last_step() && log_bytes(run, steps) + log_bytes(run, to_come) <= room;
+  const double age = static_cast<double>(steps) * history.typical_step_s() / seconds(inputs_.timing.retention);
+  return log_bytes(run, steps) <= room * (fits_to_its_end ? 1 : std::min(age + 1.0 / 3, 1.0));
 }
 
 bool PoolRoom::has_room_for_notice(const pb::Run& run) const {

@@ -69,6 +69,9 @@ constexpr double kSlowDiskBusyShare = 0.35;
 constexpr double kSlowSyncS = 0.03;
 
 // ---- Limits on holds. ----
+// A kept step takes 2 kB of every server's memory. Beyond the first of them, they may take a sixteenth of the smallest.
+constexpr uint64_t kKeptStepsInAnyMemory = 10'000;
+constexpr uint64_t kMemoryBytesForAKeptStep = uint64_t{16} * 2000;
 // Whatever a leader holds, every server keeps the commits of at least this many of a run's kept steps, evenly spaced.
 constexpr uint64_t kKeptStepsOfAFloor = 1000;
 // A small run may have many brief pins, as its steps are short and need little room.
@@ -114,6 +117,11 @@ constexpr std::chrono::seconds kFailedReplayStays = std::chrono::hours(1);
 // waiting requests to come back, and then needs a brief pin like any other.
 constexpr std::chrono::seconds kOwedAfterARequest(35);
 constexpr std::chrono::seconds kRecomputedStepStays(5);
+// Owed recent steps get a stored one between them after this much computing, and no sooner than its log would take the
+// room of four. That step, and a replay beside it, must fit.
+constexpr std::chrono::seconds kTimeBetweenWaypoints(7);
+constexpr uint64_t kMinStepsBetweenWaypoints = 48;
+constexpr double kFreeSlotsForAWaypoint = 3;
 
 // ---- Restoring lost steps (journal/restoring-lost-steps.md). ----
 // Absent servers get this many times Timing::wait_for_holders to return, which is three minutes: enough for a reboot.
@@ -140,5 +148,8 @@ constexpr size_t kMinStepsOfAnInventory = 24;
 constexpr size_t kMovesOfAnInventory = 12;
 // The leader rests this long for each server between two inventories, even while repairs are under way.
 constexpr std::chrono::milliseconds kInventoryRestPerServer(10);
+// And this long for each wanted step, since it lists them all. So a sweep over very many steps takes larger pages.
+constexpr std::chrono::microseconds kInventoryRestPerStep(50);
+constexpr size_t kInventoriesOfALongSweep = 128;
 
 }  // namespace driftwell

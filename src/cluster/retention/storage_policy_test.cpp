@@ -124,6 +124,40 @@ TEST_F(RetentionPolicyTest, ThousandsOfStepsAreKeptInALargePoolIfTheyFit) {
   EXPECT_EQ(histories[kRun].since({}).size(), 9001);
 }
 
+TEST_F(RetentionPolicyTest, OverTenThousandStepsAreKeptIfEveryMemberHasTheMemory) {
+  disks.usable_bytes = uint64_t{1} << 40;
+  start(1, 0);
+  for (const auto& [megabytes, steps] : {std::pair(8000, 100'000), std::pair(1600, 50'000), std::pair(100, 10'000)}) {
+    config.add_members()->mutable_server()->set_memory_bytes(uint64_t{1'000'000} * megabytes);
+    EXPECT_EQ(kept_steps_that_fit(config.retention(), inputs(), config.runs(0), kParticles), steps);
+  }
+}
+
+TEST_F(RetentionPolicyTest, AnOwedRecentStepLiesSecondsFromAStoredOneIfTheDisksHaveRoom) {
+  constexpr uint64_t kStepsASecond = 20;
+  start(0, 0);
+  set_room_for_steps(28);
+  disks_report = true;
+  for (uint64_t now = 0; now < 90 * kStepsASecond; ++now) {
+    pb::Commit commit;
+    commit.set_step(now);
+    commit.set_interval_s(1.0 / kStepsASecond);
+    commit.mutable_tally()->set_count(particles);
+    histories[kRun].add(commit);
+    RetentionInputs given = inputs();
+    given.clock_ms = 1000 * now / kStepsASecond;
+    given.oldest_owed = {now - std::min(now, 45 * kStepsASecond)};
+    review_holds(*config.mutable_retention(), given);
+    if (now % 50 != 0) continue;
+    report_disks();
+    ASSERT_LE(disks.used_share, kReadersShare);
+    for (uint64_t step = now - std::min(now, 35 * kStepsASecond), gap = 0; step <= now; ++step) {
+      gap = is_held(config, kRun, {step}) ? 0 : gap + 1;
+      ASSERT_LE(gap, 8 * kStepsASecond) << step << " at " << now;
+    }
+  }
+}
+
 TEST_F(RetentionPolicyTest, KeptStepsAreCountedWithoutBeingListed) {
   start(3, 7);
   for (uint64_t step = 0; step < 400; ++step) {

@@ -61,7 +61,7 @@ void merge_answers(const net::TreeTask& task, const std::vector<SharedBytes>& an
 
 // The first commit of `before` that `now` has with another digest, or that lies beyond its end.
 std::optional<Step> first_taken_back(const History& before, const History& now) {
-  if (before.empty() || (!now.empty() && &before.newest() == &now.newest())) return std::nullopt;
+  if (before.empty() || &before.newest() == now.find(before.end() - 1)) return std::nullopt;
   const std::vector<const pb::Commit*> commits = now.since({});
   auto same = commits.begin();
   for (const pb::Commit* old : before.since({})) {
