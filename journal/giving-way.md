@@ -36,7 +36,7 @@ The hedge comes after 0.35 s, and no sooner, since the routes need 0.3 s to avoi
 
 ## Giving way
 
-We had planned that the step would tell its server when it is late. We dropped that, and [added it later](who-is-last.md). A server cannot know that it will be the last until it is, and an early one has idle time anyway.
+We had planned that the step would tell its server when it is late. We dropped that, and [a later trial of it](who-is-last.md) gained nothing. A server cannot know that it will be the last until it is, and an early one has idle time anyway.
 So every job of the step has the right of way. The threads of low priority stop at calls of `give_way`, which lie in the loops over chunks and blocks.
 [An earlier trial](priority-of-queries.md) only delayed the start of a piece, and gained nothing.
 

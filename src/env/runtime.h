@@ -80,9 +80,6 @@ class Executor {
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
   virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;
-  // The pool may be waiting for this server. So for this long, wide queries and all work for which nobody waits stand
-  // still while the step computes. Each call replaces the last.
-  virtual void hurry(Duration) {}
   // The CPU time that all threads of this process have used so far. Any thread.
   virtual Duration process_cpu_time() const = 0;
 };

@@ -182,7 +182,6 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads, double others_share
     : clock_(clock),
       pool_(std::make_unique<ComputePool>(threads)),
       gate_(clock, std::max(others_share * threads, static_cast<double>(available_cores()) - threads)) {
-  for (const Queue queue : {Queue::wide_queries, Queue::answering}) waiters_[static_cast<size_t>(queue)].is_wide = true;
   start(Queue::compute, "compute", kComputeNiceness);
   threads_[static_cast<size_t>(Queue::compute)]->submit([this] { gate_.watch_this_thread(); });
   start(Queue::plan, "plan", 0);

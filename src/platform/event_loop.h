@@ -77,7 +77,6 @@ class ThreadWorkers final : public Executor {
   }
   void cpu_probe(Duration span, std::function<void(double)> done) override;
   Duration process_cpu_time() const override;
-  void hurry(Duration span) override { gate_.hurry(span); }
 
  private:
   class ComputePool;

@@ -37,7 +37,7 @@ Duration RightOfWay::next_turn(bool is_awaited, Duration last_turn, Duration use
 
 bool RightOfWay::may_run(bool is_awaited, Duration turn, Duration step_cpu, Instant now) const {
   if (!competes(step_cpu)) return true;
-  return step_cpu >= turn && (is_awaited || (unrelieved(now) >= kLongestPause && !hurries(step_cpu, now)));
+  return step_cpu >= turn && (is_awaited || unrelieved(now) >= kLongestPause);
 }
 
 void StepGate::watch_this_thread() {
@@ -63,11 +63,6 @@ void StepGate::step_job_ended() {
   step_waits_.notify_all();
 }
 
-void StepGate::hurry(Duration span) {
-  const std::lock_guard lock(mutex_);
-  rule_.hurry_until(clock_.now() + span);
-}
-
 void StepGate::open() {
   is_open_ = true;
   step_waits_.notify_all();
@@ -90,7 +85,7 @@ void StepGate::pass(Waiter& waiter) {
     const bool is_awaited = waiter.precedence != Precedence::none;
     return rule_.may_run(is_awaited, is_awaited ? waiter.turn : turn, step_time, clock_.now());
   };
-  while (!is_open_ && (!may_run() || (waiter.is_wide && rule_.hurries(step_time, clock_.now())))) {
+  while (!is_open_ && !may_run()) {
     const bool has_timed_out = step_waits_.wait_for(lock, kLookAgainAfter) == std::cv_status::timeout;
     lock.unlock();
     const Duration before = std::exchange(step_time, step_cpu());

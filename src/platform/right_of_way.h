@@ -8,7 +8,6 @@
 // - While it computes, one for which a client waits is held to a share of the CPU time that the step really gets.
 //   Its work may be urgent, though, and is then not held at all.
 // - The others wait for the step's next wait. If it has long left them no time, they take turns at one such share.
-// - While it hurries, those and the threads of wide queries get nothing.
 #pragma once
 
 #include <atomic>
@@ -35,8 +34,6 @@ class RightOfWay {
   void set_computing(bool is_computing, Instant now);
   // Whether other work now takes CPU time from the step.
   bool competes(Duration step_cpu) const { return is_computing_ && stands_at_ != step_cpu; }
-  void hurry_until(Instant end) { hurry_ends_ = end; }
-  bool hurries(Duration step_cpu, Instant now) const { return now < hurry_ends_ && competes(step_cpu); }
   // A thread has taken that much CPU time from the step. Returns its next turn. Turns are values of `step_cpu`.
   Duration next_turn(bool is_awaited, Duration last_turn, Duration used, Duration step_cpu);
   // The step's thread has stood at that value for a while, so it is blocked and the CPU is free.
@@ -50,7 +47,6 @@ class RightOfWay {
   const double step_per_other_;
   bool is_computing_ = false;
   Instant changed_{};
-  Instant hurry_ends_{};
   Duration unrelieved_{};   // At `changed_`: the computing that the step's waits have not made up for.
   Duration shared_turn_{};  // The last that was given to a thread for which nobody waits.
   std::optional<Duration> stands_at_;
@@ -66,7 +62,6 @@ class StepGate {
     Instant checked{};
     Duration cpu_time{};         // At that check,
     bool was_computing = false;  // and whether the step computed then.
-    bool is_wide = false;
   };
 
   // With a `share` of 1 or more, no thread ever waits.
@@ -76,7 +71,6 @@ class StepGate {
   void watch_this_thread();
   void step_job_began();
   void step_job_ended();
-  void hurry(Duration span);
   // On the waiter's own thread. Returns when it may go on.
   void pass(Waiter& waiter);
   // No thread waits from now on.

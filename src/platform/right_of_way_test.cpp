@@ -73,18 +73,6 @@ TEST_F(RightOfWayTest, AwaitedWorkDoesNotPayForOtherWorkThatCouldNotStop) {
   EXPECT_GE(threads[0].taken, 100ms);
 }
 
-TEST_F(RightOfWayTest, AHurryStopsOtherWorkUntilItEndsOrTheStepWaits) {
-  threads.resize(1);
-  compute(3s);
-  const Duration taken = threads[0].taken;
-  rule.hurry_until(now + 1s);
-  EXPECT_FALSE(rule.hurries(step_cpu, now));
-  compute(1s);
-  EXPECT_EQ(threads[0].taken, taken);
-  compute(1s);
-  EXPECT_GE(threads[0].taken, taken + 90ms);
-}
-
 TEST_F(RightOfWayTest, AStepThatIsBlockedHoldsUpNothing) {
   rule.set_computing(true, now);
   const Duration turn = rule.next_turn(true, {}, 1s, step_cpu);

@@ -41,13 +41,6 @@ constexpr double kWaitOfAnEarlyServer = 0.15;
 // not.
 constexpr Duration kLongestWaitForAHolder = std::chrono::milliseconds(50);
 
-// A server is late once this share of its neighbours have sent it their next migrants before it has sent its own. Until
-// its tree is published, wide queries and background work then stand still, for at most so long. With fewer neighbours
-// every server would be late much of the time (journal/who-is-last.md).
-constexpr double kShareAheadOfALateServer = 0.7;
-constexpr size_t kFewestNeighboursToBeLate = 6;
-constexpr Duration kLongestHurry = std::chrono::milliseconds(1500);
-
 // The balancer is told of a server's waits for cells as if they were work, up to this share of its busy time. In a
 // galaxy's core they are 0.2 in every step. Longer ones come from a slow peer (journal/what-faults-cost.md).
 constexpr double kMaxWaitInALoad = 0.25;

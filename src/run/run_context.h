@@ -29,7 +29,6 @@ struct RunContext {
   // What one leapfrog step leaves for the next:
   SharedDistribution distribution;             // Null unless this server was a worker in it.
   std::map<ServerId, uint64_t> migrants_sent;  // How many went to each server.
-  size_t migrant_senders = 0;
   Bytes own_targets;
   SharedLayout black_holes_known_to;  // Its workers know where all black holes are. Null unless this is one.
   std::map<ServerId, SharedBytes> peers_targets;  // The latest from each server of another group.

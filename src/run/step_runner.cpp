@@ -35,8 +35,8 @@ bool is_scrambled(const pb::Run& run) { return run.balance_mode() == static_cast
 
 Hedging hedging_of(const pb::Run& run) { return is_scrambled(run) ? Hedging::at_random : Hedging::when_late; }
 
-void log_costs(Step step, uint64_t particles, Duration late_time, const pb::Costs& costs) {
-  std::string details = fmt::format(" late_s={:.3f}", seconds(late_time));
+void log_costs(Step step, uint64_t particles, const pb::Costs& costs) {
+  std::string details;
   for (const auto& [phase, time_s] : costs.seconds()) details += fmt::format(" {}_s={:.3f}", phase, time_s);
   for (const auto& [purpose, bytes] : costs.bytes()) details += fmt::format(" {}_kB={}", purpose, bytes / 1000);
   spdlog::debug("Step {}: busy for {:.4f} s, with {:.4f} s of CPU; particles={}{}", step.value, costs.mean_busy_s(),
@@ -213,18 +213,7 @@ std::optional<StepRunner::Progress> StepRunner::progress() const {
   return Progress{context_.meter.busy_s() + context_.meter.uncharged_s(), task_ ? task_->cost_so_far() : 0};
 }
 
-// A late server hurries until it has published its next tree, for which the whole pool waits.
-void StepRunner::review_lateness() {
-  if (!task_) return;
-  const bool is_late = !task_->awaits_summaries() && (late_since_ || task_->is_behind_its_neighbours());
-  if (queue_ != Queue::compute || is_late == late_since_.has_value()) return;
-  executor_.hurry(is_late ? kLongestHurry : Duration::zero());
-  if (late_since_) late_time_ += clock_.now() - *late_since_;
-  late_since_ = is_late ? std::optional(clock_.now()) : std::nullopt;
-}
-
 void StepRunner::schedule() {
-  review_lateness();
   std::optional<Job> job = next_job();
   if (job) return run(std::move(*job));
 
@@ -444,8 +433,7 @@ void StepRunner::end_step(StepOutput output, std::optional<pb::Report> loads) {
   *stored.mutable_tally() = to_wire(output.tally);
   pb::Costs& costs = *stored.mutable_costs() = context_.meter.take();
   context_.host.step_ended(task_ ? task_->cost_so_far() : 0, costs);
-  if (spdlog::should_log(spdlog::level::debug)) log_costs(step_, output.tally.count, late_time_, costs);
-  late_time_ = {};
+  if (spdlog::should_log(spdlog::level::debug)) log_costs(step_, output.tally.count, costs);
   costs.set_slowest_server(context_.self);
   costs.set_most_particles(output.tally.count);
   for (const SliceLoad& load : output.loads) costs.set_migrants(costs.migrants() + load.migrants);

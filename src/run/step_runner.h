@@ -88,7 +88,6 @@ class StepRunner {
   // The same, and then starts the next job if there is one and none is running.
   template <class Action>
   void handle(const Action& action);
-  void review_lateness();
   void schedule();
   void run(Job job);
   std::optional<Job> next_job();
@@ -135,8 +134,6 @@ class StepRunner {
   std::optional<StepTask> task_;  // For `step_`, once it can begin.
   std::optional<FinishedPass> finished_pass_;
   std::optional<Round> hedged_round_;  // The last in which `hedger_` and `helper_` began.
-  std::optional<Instant> late_since_;
-  Duration late_time_{};  // Before this step's trees.
   uint32_t passes_without_audit_ = 0;
   std::map<Step, Unstored> unstored_;
   Lifetime lifetime_;

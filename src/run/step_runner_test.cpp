@@ -46,7 +46,6 @@ class SmallPool {
     float planned_count = 0;
     Physics physics = test_physics();
     bool hedges_at_random = false;
-    ServerId slow_server = 0;
     // May change a message of a hedged walk on its way, and returns whether it arrives.
     std::function<bool(pb::Hedge&)> meddle = [](pb::Hedge&) { return true; };
   };
@@ -102,7 +101,6 @@ class SmallPool {
   std::map<std::pair<Step, ServerId>, Bytes> diagnostics;
   std::map<std::string, int> events;
   std::set<Round> rounds;
-  std::map<ServerId, std::vector<Duration>> hurries;
   uint64_t largest_batch = 0;
   std::optional<uint64_t> no_room_for;
 
@@ -128,14 +126,11 @@ class SmallPool {
     Duration thread_cpu_time() const override { return {}; }
     void after(Duration delay, Task task) override { pool_.events_.emplace(now() + delay, std::move(task)); }
     void submit(Queue queue, Task job, Task done) override {
-      if (id_ == pool_.options_.slow_server)
-        queues_[queue] = std::max(queues_[queue], now()) + std::chrono::seconds(10);
       pool_.in_order(queues_[queue], [job = std::move(job), done = std::move(done)] { job(), done(); });
     }
     bool is_busy(Queue) const override { return false; }
     void cpu_probe(Duration, std::function<void(double)>) override {}
     Duration process_cpu_time() const override { return {}; }
-    void hurry(Duration span) override { pool_.hurries[id_].push_back(span); }
 
     void send(std::span<const ServerId> to, pb::StepMessage message) override {
       if (message.has_hedge() && !pool_.options_.meddle(*message.mutable_hedge())) return;
@@ -265,17 +260,6 @@ TEST(StepRunner, NeedsOneRoundInEveryStepButTheFirst) {
     EXPECT_EQ(pool.tallies, expected);
     EXPECT_THAT(pool.rounds, testing::ElementsAre(Round{{1}, 0}, Round{{1}, 1}, Round{{2}}, Round{{3}}, Round{{4}}));
   }
-}
-
-TEST(StepRunner, ALateServerHurriesUntilItsNextTreeIsPublished) {
-  const Particles particles = random_particles(20'000, 1);
-  const std::vector plans(5, plan_for(particles, {1, 2, 3, 4, 5, 6, 7, 8}, 8));
-  const SmallPool pool(particles, plans, {.reach_margin = 1000, .slow_server = 3});
-  EXPECT_THAT(pool.hurries.at(3),
-              testing::ElementsAre(kLongestHurry, Duration(), kLongestHurry, Duration(), kLongestHurry, Duration()));
-  size_t calls = 0;
-  for (const auto& [server, spans] : pool.hurries) calls += spans.size();
-  EXPECT_LE(calls, 3 * pool.hurries.at(3).size());
 }
 
 TEST(StepRunner, BuildsBeforeTheLastMigrantsAndWritesTheSameRecordsWhoeverIsLast) {

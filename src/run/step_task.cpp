@@ -70,16 +70,6 @@ bool StepTask::has_cell_messages() const {
   return stage_ >= Stage::walk && inbox != context_.inboxes.end() && !inbox->second.cell_messages.empty();
 }
 
-bool StepTask::is_behind_its_neighbours() const {
-  if ((stage_ != Stage::drift && stage_ < Stage::walk) || context_.migrant_senders < kFewestNeighboursToBeLate) {
-    return false;
-  }
-  return std::ranges::any_of(context_.inboxes, [&](const auto& entry) {
-    return entry.first >= round_ && static_cast<double>(entry.second.migrants.size()) >=
-                                        kShareAheadOfALateServer * static_cast<double>(context_.migrant_senders);
-  });
-}
-
 StepOutput StepTask::take_output() {
   DW_CHECK(stage_ == Stage::done);
   return std::move(output_);
@@ -155,7 +145,6 @@ void StepTask::send_migrants(Departures departures, std::optional<Forecast> fore
 std::optional<Job> StepTask::take_in_migrants() {
   std::optional<SharedBatches> batches = migrants_->collect(round_, forecast_->senders);
   if (!batches) return std::nullopt;
-  context_.migrant_senders = forecast_->senders.size();
   return make_job(
       "migrate",
       [&domain = context_.domain, assignment = assignment_, batches = std::move(*batches),

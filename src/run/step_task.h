@@ -54,8 +54,6 @@ class StepTask {
   uint32_t substep() const { return substep_; }
   // Other workers may be waiting for its next job.
   bool has_cell_messages() const;
-  // Most of them have sent their next migrants, and this server has not.
-  bool is_behind_its_neighbours() const;
   // Slices have been delegated, settled or recalled.
   void wake_pass() { pass_has_work_ = true; }
   // The round of a force pass that has been kicked since the last call, if there is one.
