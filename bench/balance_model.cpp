@@ -296,6 +296,8 @@ std::vector<Case> cases(const ModelSettings& quiet) {
   real.landscape = Landscape::galaxies;
   ModelSettings even = real;
   even.speed_spread = 1;
+  even.surface_ns = 60;
+  even.step_ns = 30;
   ModelSettings unequal = quiet;
   unequal.speed_spread = 1.6;
   ModelSettings shared = unequal;

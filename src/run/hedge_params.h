@@ -31,8 +31,10 @@ constexpr double kWeightOfTheLastWalk = 0.3;
 constexpr double kLeastCostWorthHedging = 2e7;
 // A backup makes its first offer once it has done this share of its own walk.
 constexpr double kShareWalkedBeforeOffers = 0.3;
-// An owner is late if it would end after most of its backups by this share of their step.
-constexpr double kLateness = 0.75;
+// An owner is late if it would end after most of its backups by the first share of their step. It then asks for help
+// until it is within the second. With only the second, most requests were needless (journal/who-is-last.md).
+constexpr double kLateness = 1.15;
+constexpr double kBearableLateness = 0.75;
 // A helper may become later than most by this share of what its owner is. So it is not the last itself if it slows a
 // little. It gives its hedged walk up if it would pass that limit by this share of its step.
 constexpr double kShareOfLatenessPassedOn = 0.4;

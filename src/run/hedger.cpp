@@ -108,7 +108,8 @@ std::optional<Delegation> Hedger::choose_by_pace() {
     }
   }
   const Outlook usual = usual_outlook();
-  if (own_end_s <= usual.end_s + kLateness * usual.step_s) return std::nullopt;
+  const double lateness = helpers_.empty() && settled_.empty() ? kLateness : kBearableLateness;
+  if (own_end_s <= usual.end_s + lateness * usual.step_s) return std::nullopt;
   const double latest_end_s = std::lerp(std::max(usual.end_s, 0.0), own_end_s, kShareOfLatenessPassedOn);
 
   std::optional<Delegation> best;
