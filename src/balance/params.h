@@ -84,11 +84,6 @@ inline constexpr double kStarvedShare = 1.0 / 3;
 // A newcomer with a full share would hold the pool up for several steps if it were slow. So it is assumed to be.
 inline constexpr double kNewcomerSpeed = 0.3;
 static_assert(kNewcomerSpeed > kRestingSpeed);
-// A small domain has more surface and messages for its work, so its owner seems slower than it is. A newcomer's speed is
-// therefore measured afresh whenever its work has grown by this factor, until it has not for so many steps.
-inline constexpr double kNewcomersGrowth = 1.12;
-inline constexpr int kNewcomersSteps = 16;
-inline constexpr double kNewcomersCredit = 0.25;
 inline constexpr double kMaxResting = 0.07;  // Of the pool's whole speed.
 // A trial delays the whole pool and wins back only a few servers, so a larger pool holds trials less often.
 inline constexpr uint64_t kRestStepsPerServer = 2;

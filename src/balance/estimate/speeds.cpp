@@ -85,25 +85,11 @@ void Speeds::observe(const std::vector<Sample>& samples) {
   // The spread of a normal distribution is 1.48 times its median error. Two servers are too few to measure it.
   if (errors.size() > 2) pool_noise_ += kPoolGain * (1.48 * median(errors, 0) - pool_noise_);
 
-  std::vector<double> times;
   for (const Sample& sample : samples) {
-    const auto known = records_.find(sample.server);
-    if (known != records_.end() && known->second.newcomers_work == 0) times.push_back(sample.busy_s);
-  }
-  const double usual_s = median(times, 0);
-  for (const Sample& sample : samples) {
-    double speed = sample.work / sample.busy_s / std::exp(common_error);
+    const double speed = sample.work / sample.busy_s / std::exp(common_error);
     // The first step of a run is mostly spent on moving particles to their slices.
     const bool disturbed = steps_ == 1 || sample.moving_work > kDisturbedShare * sample.work;
-    const auto [entry, is_new] = records_.try_emplace(sample.server);
-    Record& record = entry->second;
-    const double work = sample.work - sample.moving_work;
-    if (record.samples >= kNewcomersSteps || record.rests) record.newcomers_work = 0;
-    if (is_new ? steps_ > 1 : record.newcomers_work > 0 && work > kNewcomersGrowth * record.newcomers_work) {
-      record.newcomers_work = work;
-      record.samples = 0;
-    }
-    if (record.newcomers_work > 0) speed *= std::pow(std::max(usual_s / sample.busy_s, 1.0), kNewcomersCredit);
+    Record& record = records_[sample.server];
     if (record.samples > 0) {
       if (speed < kAlarmingSpeed * record.mean) record.stalled_until = steps_ + kStallSteps;
       const bool may_be_throttled = !disturbed && sample.cpu_s > 0 && speed >= kAlarmingSpeed * record.mean;
@@ -111,7 +97,7 @@ void Speeds::observe(const std::vector<Sample>& samples) {
         update(record, speed, disturbed);
       }
     } else {
-      record = {.mean = speed, .samples = disturbed ? 0 : 1, .cores = record.cores, .rests = record.rests, .newcomers_work = record.newcomers_work};
+      record = {.mean = speed, .samples = disturbed ? 0 : 1, .cores = record.cores, .rests = record.rests};
     }
     record.cores = {record.cores[1], sample.cpu_s > 0 ? sample.cpu_s / sample.busy_s : HUGE_VAL};
     record.unmeasured_plans = 0;

@@ -75,7 +75,6 @@ class Speeds {
     std::array<double, 2> cores{HUGE_VAL, HUGE_VAL};  // Its CPU time over its busy time, in its last two steps.
     uint64_t unmeasured_plans = 1;                    // Made since it was last measured.
     bool rests = false;
-    double newcomers_work = 0;  // With which the mean began, or 0 if it is no newcomer.
   };
 
   // A least-squares fit, over all servers and the last steps, of how far a step is from the mean against the swing that
