@@ -44,5 +44,21 @@ These are single runs of `bench/lending.py`, on a quiet virtual machine with 32 
 | `guests --particles 4e6`: eight guests join eight servers, each on one core | 171 steps a minute before. 194 in the first minute (1.13 times), and 246 in the second (1.44) | 1.7 times within a minute: **missed** |
 | `upload`: `submit` of 4 million particles to 12 servers, three times each | 2.50 s, and 2.43 s with one of four labs frozen (0.97 times) | At most 1.2 times |
 
-The cause of the miss is not known. In the balancer's model of that pool, guests give 1.74 to 1.86 times from the 20th step on, and permanent newcomers about the same. So the rule for backups is probably not to blame.
-The real pool was not timed with permanent newcomers, nor with 16 servers from the start. The second would show how much a step of 0.35 s can gain at all.
+## Why doubling gained so little
+
+**The trial was too small.** It left each server 250,000 particles, an eighth of what the design gives it. We repeated it at 6f5a030f with debug logs, once for each row.
+
+| Particles, and who joins eight servers | Steps a minute before | Times that in the first minute | From 40 to 60 s | From 60 to 90 s |
+|---|---|---|---|---|
+| 4 million, eight guests | 210 | 0.96 | 1.01 | 1.09 |
+| 4 million, nobody | 236 | 0.85 | 0.82 | 0.92 |
+| **16 million, eight guests** | 43 | **1.79** | 2.03 | 2.06 |
+| 16 million, nobody | 63 | 0.92 | 0.94 | 1.12 |
+
+In the small pool the guests had their full share within 20 s, and all servers ended together. But with half the particles a member still sent 2.2 MB of cells in place of 2.4, to twice as many peers, and its CPU time fell only from 0.25 to 0.21 s.
+The machine or the run also slowed by a tenth or more meanwhile, as the second row shows. `bench/lending.py` now has two million particles a server by default.
+
+**The 1.79 is one run, and probably flatters us.** The same pool made 43 and 63 steps a minute in two runs, so that machine's speed wanders, and no doubling truly gives over 2. Against 63, the doubled pool's 88 steps would be only 1.4 times.
+
+In the large pool the guests had 60% of their share after 15 steps, and all of it after 55. A small domain costs more for each particle, so its owner seems slow. We tried measuring a growing newcomer afresh, and crediting it for its idle time (73d6d34b).
+In the balancer's model of eight and eight servers, over 24 seeds, the step went from 1.243 of the ideal to 1.245 and 1.258. With 40 and 40 it gained 1 to 3% on four seeds. We left it out.

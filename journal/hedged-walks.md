@@ -71,6 +71,13 @@ on which they have been timed only in virtual time. That was once for each cell,
 | The same, if half a step counts as late | 1.05 | 1.02 | 306, 268 |
 | Slowness to the power of 2.2, and bursts of queries | 1.40 | 1.28 | 396, 358 |
 
+[A later day with queries](who-is-last.md) showed no gain either, and says why.
+
+## Faults
+
+Scrambled runs hedge at random. The simulator crashes or pauses a helper just after it has taken a slice in, and lets helpers compute wrongly.
+The fault harness does the same to real processes under query load, with `campaign.py helpers --audit-share 0`. There a helper stops itself in the middle of its walk, so that the fault cannot miss it.
+
 ## Not built
 
 - **Hedging the tree.** A backup would need the slice's migrants, and the owner's neighbours its borders.

@@ -30,10 +30,28 @@ Each is a mean of the four seeds on which we also chose, and differences under 0
 |---|---|
 | Throttled servers get their full share. They had four fifths, which had [won before queries gave way](balancing-noisy-machines.md) | 1.353 to 1.300 of the ideal step on 80 servers. A replay of the logs gives 4% too |
 | In a turbulent pool a loan does not count when backups are judged, and a copy must gain more. A third of all takeovers had set off a copy of 8 to 28 MB | On 40 servers, copies fall from 0.95 to 0.49% of the particles a step, and in a healthy pool from 0.41 to 0.09%. The step gains under 1% |
-| A late server holds its wide queries and background work | See the last section |
+| An owner must be later before it asks for help ([below](#a-day-with-two-switches)) | Not timed |
 | The price of a hedged walk includes the slice's arrivals. On 600 machines, throttled servers had sent up to 31 MB for hedges in one step | Not timed |
 
 We first spared copies in every pool. A quiet one then recovered more slowly when a third of its servers slowed, since those kept too many backups.
+
+## A day with two switches
+
+The next day on 80 machines (4f15cdde) had the other three changes. **It took 3.94 ideal steps in place of 4.08, but the slowest server's part stayed at 1.55.** The machines were others, and separate days differ by a tenth, so a gain of 4% can be neither seen nor excluded.
+The three kinds of server were busy for 1.67, 1.47 and 1.38 s, and a whole core was the busiest in 120 of 168 steps. A replay finds nothing more to gain from larger shares for the throttled ones. In a step, 5.4 servers sent whole slices, where 8.0 had.
+
+In that day we switched two things on and off by step, independently. The errors are standard errors over 157 calm steps of 2.61 s.
+
+| Switch | The step, s | The median server's kick, s | Verdict |
+|---|---|---|---|
+| A server *hurries* once 70% of its neighbours have sent their next migrants. Wide queries and background work then stand still until its tree is published, for 1.5 s at most (1aa9eb7e) | +0.10 ± 0.06 | +0.02 ± 0.02 | Reverted |
+| Hedged walks | 0.00 ± 0.06 | +0.08 ± 0.02 | Made rarer |
+
+**We had expected the hurry to gain 3 to 4%.** It found the right servers: five in a step, among them the last in 93% of the steps. But not even the time from the last kick to the next top fell, which changed by 0.00 ± 0.04 s.
+Probably little of what slows such a server is in those threads, and what is put off falls into its next walk.
+
+Hedging had not been timed under queries before. There were 27 requests in a step, of which 17 were used, although only three servers ended after 1.5 times the median. Few came from owners that asked for several slices.
+So an owner must now be late by 1.15 steps before its first request, and then asks until it is within 0.75 as before. If the sum of all hedges gained nothing, the most urgent should gain something. That is reasoning, and no measurement.
 
 ## A centre that moves
 
