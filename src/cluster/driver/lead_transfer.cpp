@@ -33,7 +33,7 @@ void LeadTransfer::review_own_speed() {
     lead_.participants().at(context_.self).set_cpu_share(static_cast<float>(own_speed_.cpu_share()));
     if (yield_if_slow(lead_.participants(), lead_.number())) return lead_.retire();
     // If leading itself takes the core, it would take the successor's too.
-    const bool has_cpu = context_.options.self.threads() <= 1 && own_speed_.cpu_share() >= kShareOfAStraggler;
+    const bool has_cpu = context_.options.self.threads() <= 1 && !own_speed_.is_starved();
     if (has_cpu || !own_speed_.detector().has_slowed()) return;
     spdlog::warn("This server has turned very slow, and lets another lead");
     context_.event("slow leader stepped down");

@@ -17,8 +17,10 @@ class OwnSpeed {
   void tick();
   // Of a core, when this server last measured that, or 0 if it never has.
   double cpu_share() const { return cpu_share_; }
-  // Traffic can take half of a sound core for a while, so it takes a worse probe than that, or so many in a row.
-  bool surely_lacks_a_core(unsigned probes) const { return cpu_share_ < kShareOfAStraggler || low_probes_ >= probes; }
+  // Traffic and queries have taken two thirds of the sound core of a leader of 600 servers for a while.
+  bool is_starved() const { return cpu_share_ < 0.2; }
+  // It takes such a probe, or so many low ones in a row.
+  bool surely_lacks_a_core(unsigned probes) const { return is_starved() || low_probes_ >= probes; }
   // Whether its share is far less than it usually gets.
   bool has_lost_cpu() const { return detector_.has_lost_cpu(cpu_share_); }
   StragglerDetector& detector() { return detector_; }
