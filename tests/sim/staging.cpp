@@ -777,6 +777,30 @@ class Stage : Actors {
     require_promised_gap(cut, 5s);
   }
 
+  void fade_a_lab() {
+    require_promised_gap([&](Host& host) { fade(host.server.lab()); }, 5s);
+  }
+
+  void fade_the_leaders_lab() {
+    require_promised_gap([&](Host&) { fade(leader().server.lab()); }, 5s);
+  }
+
+  // The cut reaches the other labs' machines one by one.
+  void fade(const std::string& name) {
+    HostSet lab;
+    for (const Host& host : world.hosts) {
+      if (host.server.lab() == name) lab.insert(host.id);
+    }
+    for (const Host& host : world.hosts) {
+      if (lab.contains(host.id)) continue;
+      world.timeline.after(world.timeline.chance.between(0s, 4s), [&fabric = world.fabric, lab, id = host.id] {
+        fabric.cut({{id}, lab});
+        fabric.cut({lab, {id}});
+      });
+    }
+    world.timeline.run(4s);
+  }
+
   // A disk hangs for ever longer. Each hang must cost the pool as little as the first.
   void hang_again_and_again() {
     advance(run_, 5);
@@ -1447,6 +1471,14 @@ void keep_true_time(Scenario& scenario) {
   scenario.timing.retention = 8s;
 }
 
+void form_four_labs(Scenario& scenario) {
+  keep_true_time(scenario);
+  for (size_t i = 0; i < scenario.servers.size(); ++i) {
+    scenario.servers[i].set_lab(fmt::format("lab{}", i % 4));
+    scenario.servers[i].set_machine(fmt::format("m{}", i));
+  }
+}
+
 void wait_as_a_large_pool(Scenario& scenario) {
   keep_true_time(scenario);
   scenario.timing.suspicion = least_suspicion_timeout(scenario.timing.suspicion, 600);
@@ -1587,6 +1619,8 @@ const std::map<std::string, Situation>& situations() {
       {"spinning-thread", {&Stage::spin_for_good, keep_true_time}},
       {"hang-in-a-large-pool", {&Stage::pause_a_worker, wait_as_a_large_pool}},
       {"dead-links-inside-a-lab", {&Stage::cut_links_inside_a_lab, keep_true_time}},
+      {"fading-lab", {&Stage::fade_a_lab, form_four_labs}},
+      {"fading-leaders-lab", {&Stage::fade_the_leaders_lab, form_four_labs}},
       {"hangs-again", {&Stage::hang_again_and_again, keep_true_time}},
       {"long-writes", {&Stage::block_all_writes_for_long}},
       {"hangs-in-a-storm", {&Stage::hang_in_a_storm}},
