@@ -1,6 +1,7 @@
 // One server's part in answering researchers: it takes their requests, and serves its slices to the other servers.
-// It learns of steps from PoolView alone, so it cannot see one that is not committed. docs/api.md describes the routes.
-// engine/ reads the pool's steps, holder/ works on this server's slices, and answers/ has a part for each route.
+// It learns of steps from PoolView alone, so it cannot see one that is not committed. docs/reference/api.md describes
+// the routes. engine/ reads the pool's steps, holder/ works on this server's slices, and answers/ has a part for each
+// route.
 #pragma once
 
 #include <filesystem>
@@ -25,6 +26,7 @@ struct QueryConfig {
   unsigned threads = 1;                   // The server's compute threads,
   double cpu_share = 0.1;                 // and the share of them that queries may take while the step computes.
   uint64_t memory_bytes = 512U << 20;     // For slices and answers that are kept in memory.
+  uint64_t spare_memory_bytes = 0;        // For more slices, as far as the account of the memory allows.
   std::filesystem::path scratch_folder;   // Large answers are put together here. Made when needed.
   std::filesystem::path snapshot_folder;  // This server's files of scheduled snapshots. Made when needed.
   std::filesystem::path digests_folder;   // Made when needed.

@@ -121,6 +121,77 @@ TEST(Hedging, ASmallQueryDoesNotWaitBehindThePublisher) {
   EXPECT_LT(timed.took, 20ms);
 }
 
+TEST(Hedging, AQueryDoesNotWaitForOneOfTheStepsJobsForEachSlice) {
+  constexpr Duration kJob = 500ms;
+  TestEngines* running = nullptr;
+  const auto copy_between_jobs = [&](SliceId slice, const Version& version, const auto& done) {
+    const SliceCopy copy = [=] { return running->hosts[slice].store.load(running->sample.physics(), slice, version); };
+    running->after(kJob - running->now() % kJob, [=] { done(copy); });
+  };
+  TestEngines pool(3, kParticles, {.copy_slice = copy_between_jobs});
+  running = &pool;
+  StepMaps maps;
+  for (uint64_t step = 1; step <= 3; ++step) {
+    pool.step();
+    pool.show(0, 3);
+    maps.push_back(pool.locate(0, step).value().front());
+  }
+  int parts = 0;
+  const net::Handle scan = pool.hosts[0].engine.scan(
+      {maps, picking(), parts_touched(maps, {})},
+      [&](const auto& outcome) { parts = std::get<pb::PartialResult>(outcome).picked_size(); });
+  pool.run(kJob + 50ms);
+  EXPECT_EQ(parts, 9);
+}
+
+TEST(Hedging, SortingIsAwaitedOnceItsStepHasBecomeTheLatest) {
+  TestEngines* running = nullptr;
+  const auto copy = [&](SliceId, const Version&, const auto& done) {
+    running->after({}, [=] { done([] { return SliceState(); }); });
+  };
+  TestEngines pool(3, kParticles, {.copy_slice = copy});
+  running = &pool;
+  pool.step();
+  pool.show(0, 3);
+  pool.hosts[1].executor.job_time = 1h;
+  pool.hosts[1].executor.is_computing = true;
+  pb::QueryTask publishing;
+  publishing.set_publish(true);
+  publishing.set_urgency(pb::QueryTask::WIDE);
+  const StepMaps maps = pool.locate(0, 1).value();
+  const net::Handle published = pool.hosts[0].engine.scan({maps, publishing, parts_touched(maps, {})}, [](auto) {});
+  pool.run(2s);
+  EXPECT_EQ(pool.hosts[1].executor.precedence[Queue::indexing], Precedence::none);
+  pool.run(1s);
+  EXPECT_EQ(pool.hosts[1].executor.precedence[Queue::indexing], Precedence::share);
+}
+
+// After a restart, an owner no longer knows that it computed its slices, so it is in the place of a backup.
+TEST(Hedging, AHolderDoesNotReplayWhatTheOtherHasReadyUnlessThatOneIsStuck) {
+  TestEngines pool(3, 180'000);
+  pool.step();
+  pool.show(0, 3);
+  const Tally whole = ask(pool, picking(), 1).found;
+  pb::StepMap map = *pool.locate(0, 1).value().front();
+  map.mutable_slices(1)->mutable_holders()->SwapElements(0, 1);
+  const StepMaps maps{std::make_shared<const pb::StepMap>(map)};
+  const auto found_within = [&](Duration time) {
+    Tally found;
+    const net::Handle scan =
+        pool.hosts[0].engine.scan({maps, picking(), parts_touched(maps, {})}, [&](const auto& outcome) {
+          for (const auto& part : std::get<pb::PartialResult>(outcome).picked())
+            found += tally(unpack(part.particles()));
+        });
+    pool.run(time);
+    return found;
+  };
+  occupy(pool.hosts[2], WorkClass::preparing);
+  EXPECT_EQ(found_within(50ms), whole);
+  pool.run(10s);
+  pool.hosts[1].executor.job_time = 1h;
+  EXPECT_EQ(found_within(300ms), whole);
+}
+
 TEST(Hedging, ABackupReplaysALargeSliceForAStuckOwnerButNotForABusyOne) {
   TestEngines pool(3, 180'000);
   pool.step();
