@@ -123,6 +123,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Recovering a large pool](recovering-a-large-pool.md): roll calls and hellos keep to links that are warm.
 - [Labs that allow only outgoing connections](labs-behind-firewalls.md): a link that has never worked keeps a detour, and is no fault.
 - [A lab that fades away](fading-labs.md): a cut that arrives machine by machine takes the whole lab out at once.
+- [Scaling to 2,000 servers](scaling-to-2000-servers.md): what would have broken with 4.4 billion particles, and how peers and bytes grow.
 - [False alarms](false-alarms.md): why a slow server fell silent, and a simulator that shows where a large pool loses its time.
 - [Who may work](who-may-work.md): servers and labs are judged by the delays that they cause, and return after a probation.
 

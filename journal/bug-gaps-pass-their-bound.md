@@ -14,9 +14,18 @@ One worker's fault should cost at most two steps and 2 s, and that of the leader
 
 On real machines a lab whose links failed one by one also passed the bound ([the measurements](../bench/records/earlier/fault-campaigns.md#gaps-between-commits)). The simulator's fading labs met it in all eight seeds that were tried, so this case is open and has no test.
 
-**A hang at the start of a large run also passes the bound, and is open.** Sound servers fall silent for seconds while they generate their particles, which cost five epochs on 80 machines.
-So a silent server is now waited for up to 15 s at first, and that patience fades over 20 steps. The promise has not changed, and this breaks it. Servers that stay responsive while they generate would need no such patience.
+**A hang at the start of a large run is fixed.** Sound servers go unheard for seconds while all send their first copies, so we had made everyone wait up to 15 s, for 20 steps.
+Now the waiting server asks eight witnesses, chosen first among those that exchange slices with the silent one. It goes on waiting only if one of them has had an answer or is still computing, or if under half of them reply.
+The time in which the others compute is free, since the bound allows for that step. Before the first commit the whole patience remains.
+
+| A server of 40 hangs, in `driftwell_day`, where the bound is 5 s | The longest gap before | With witnesses |
+|---|---|---|
+| 8 s after the submission | 13.6 s | At most 4.0 s |
+| 12 s after it | 10.3 s | 4.4 s |
+
+The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
+Dead links between servers that others can still hear are waited for as before, for up to 15 s in those first steps.
 
 **The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step of its own still costs two minutes, since loading slices is one long job.
 
-**The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`.
+**The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`, and the two tests `simulator_hang_*_into_a_large_run`.

@@ -319,6 +319,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server that started under a wrong date stayed out](start-under-a-wrong-date.md)
 - [A machine that woke from a suspend took its old view for a fresh one](suspend-kept-an-old-view-fresh.md)
 - [A `trust-disks` that was signed with a fast clock outranked later ones](trust-disks-from-the-future.md)
+- [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A server that was cut off called a valid token wrong](valid-token-called-wrong.md)
 - [One wrong clock blocked the operator's commands](wrong-clock-blocks-commands.md)
 
