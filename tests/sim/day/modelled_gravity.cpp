@@ -272,7 +272,7 @@ const std::map<uint32_t, uint64_t>& known_answers() {
 
 struct Gravity::Memory {};
 
-Gravity::Gravity(const Physics&) {}
+Gravity::Gravity(const Physics&, const std::atomic<bool>*) {}
 
 Gravity::~Gravity() = default;
 
