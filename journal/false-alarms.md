@@ -85,5 +85,6 @@ Now silence is excused for as long as those bytes take at 12 MB/s, which is 11 s
 We did not raise the suspicion timeout itself, since elections count in it and it shrinks only slowly.
 
 **Later,** servers with a tenth of a core stood still for 1.3 to 1.8 s while they answered queries. They owned no slices, so no step was waiting for them, and yet each ended an epoch. At 600 servers there are 30 of them.
-So we built a timeout for each peer after all. If steps are long, a link of which one end owns nothing gets up to two more timeouts.
-So does every link of a large pool that has no run yet, where one such server was suspected while it joined. Rests are short there too, since a second strike would keep one of 600 servers out for three minutes.
+So we built a timeout for each peer after all. If steps are long, a link of which one end owns nothing gets more time.
+That was at first up to two more timeouts. But such a server still forwards packets, and when one hung, a sound server whose acknowledgements it lost was blamed first. That made a day's longest gap, of 9.1 s. So it is now three quarters of a timeout.
+Two more timeouts remain for every link of a large pool that has no run yet, where one such server was suspected while it joined. Rests are short there too, since a second strike would keep one of 600 servers out for three minutes.

@@ -20,7 +20,7 @@ Duration grace_at_the_start(uint64_t particles_per_server, uint64_t commits, Dur
 }
 
 Duration grace_without_slices(Duration usual_step, Duration suspicion_timeout) {
-  return health::kGraceWithoutSlices * std::clamp(usual_step - suspicion_timeout, Duration{}, suspicion_timeout);
+  return std::clamp(usual_step - suspicion_timeout, Duration{}, times(health::kGraceWithoutSlices, suspicion_timeout));
 }
 
 }  // namespace driftwell

@@ -17,8 +17,8 @@ TEST(Grace, AtTheStartIsOnlyForLargeRunsAndFades) {
 
 TEST(Grace, WithoutSlicesIsOnlyForLongSteps) {
   EXPECT_EQ(grace_without_slices(1s, 1500ms), 0s);
-  EXPECT_EQ(grace_without_slices(2s, 1500ms), 1s);
-  EXPECT_EQ(grace_without_slices(60s, 1500ms), 3s);
+  EXPECT_EQ(grace_without_slices(2s, 1500ms), 500ms);
+  EXPECT_EQ(grace_without_slices(60s, 1500ms), 1125ms);
 }
 
 TEST(Grace, OnlyALargePoolWithoutARunIsForming) {

@@ -49,8 +49,9 @@ constexpr int kGraceOnAFullLink = 4;
 constexpr size_t kWitnesses = 8;
 constexpr double kInquiryBeginsBefore = 0.6, kShortestInquiry = 0.5;
 constexpr Duration kTestimonyLasts = 400ms;  // Two questions in a row.
-// At most. Servers with a tenth of a core stood still for up to 1.8 s, several times in a row.
-constexpr int kGraceWithoutSlices = 2;
+// At most. Servers with a tenth of a core stood still for up to 1.8 s, and once for 2.6 s in a pool of 600.
+constexpr double kGraceWithoutSlices = 0.75;
+constexpr int kGraceWhileForming = 2;
 // A server names the links that have stalled within this time, when it answers an election or asks to join.
 constexpr int kTroubleRemembered = 2;
 
@@ -139,6 +140,9 @@ constexpr size_t kStallsToFailProbation = 2;
 constexpr Duration kLongestProbation = 10min;
 
 static_assert(kReportDelayAfter < kWatchedSilence, "the leader should have all the evidence when an epoch must end");
+// A peer is first asked for an acknowledgement after one timeout.
+static_assert(kWatchedSilence + kGraceWithoutSlices < kUnwatchedSilence - 1,
+              "a hung forwarder must be found before those whose packets it loses are blamed");
 static_assert(kTroubleRemembered < kProbationTimeouts);
 
 }  // namespace driftwell::health

@@ -10,7 +10,7 @@ namespace driftwell {
 Duration Patience::grace_for(ServerId peer, Duration time_left, const SharedLayout& layout) {
   const pb::ClusterConfig& config = *metadata_.config();
   const Duration timeout = context_.suspicion_timeout;
-  if (is_forming(config)) return health::kGraceWithoutSlices * timeout;
+  if (is_forming(config)) return health::kGraceWhileForming * timeout;
   if (!layout) return {};
   Duration usual{};
   if (!layout->is_worker || !std::ranges::binary_search(layout->workers, peer))
