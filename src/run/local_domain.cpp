@@ -207,6 +207,7 @@ void LocalDomain::free_passes() {
 
 void LocalDomain::generate(const Assignment& assignment) {
   const Layout& layout = *assignment.layout;
+  fit_hot_slices();  // The bases of faster servers arrive meanwhile.
   const auto model = Model::parse(run_.model());
   std::vector<uint32_t> ranges(model->blocks());
   each_in_parallel(ranges.size(), [&](size_t block) {
