@@ -12,6 +12,8 @@ constexpr double kBareStepS = 0.36;
 
 // For each particle, as measured on one-core virtual machines.
 constexpr double kGenerateS = 150e-9, kRewindS = 30e-9, kLoadS = 800e-9, kHotLoadS = 45e-9;
+// Most of a load replays the changes since the last base, of which a young run has few. The rest is an estimate.
+constexpr double kChangesInAUsualLog = 48, kLoadBaseS = 200e-9;
 
 Options simulation_options(const DayOptions& options) {
   return {.servers = options.servers, .particles = kParticlesPerServer * options.servers, .calm = true, .day = true};
@@ -119,7 +121,9 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
     host.core->spend(owned * (timetable_.end() == Step{} ? kGenerateS : kRewindS));
     host.core->hold(owned);
   }
-  host.core->spend((++duties.plans > kSlicesPerServer ? kHotLoadS : kLoadS) * taken_over);
+  const double share_of_a_log = std::min(static_cast<double>(version.step.value) / kChangesInAUsualLog, 1.0);
+  const double cold_load_s = std::lerp(kLoadBaseS, kLoadS, share_of_a_log);
+  host.core->spend((++duties.plans > kSlicesPerServer ? kHotLoadS : cold_load_s) * taken_over);
 }
 
 void Day::take_kick(ServerId server) {
