@@ -16,6 +16,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [One list of holds](holds.md): seven ways to keep a step became one, and a pool holds many runs.
 - [Planning disk space](planning-disk-space.md) (its forecast is replaced by slots and leases): a reserve, a window that shrinks, and kept steps that thin out evenly.
 - [Slots and leases in place of a forecast](slots-and-leases.md): fixed room for promises, and the measured rest for visitors.
+- [Computing what is wanted](computing-what-is-wanted.md): a run's own holds follow from its settings.
+- [What a day writes](bytes-written.md): logs, sorted steps and bases, and why 10 bytes are out of reach.
 - [Ranks on disk](ranks-on-disk.md) (partly replaced by slots and leases): readers get only the room that the run will not need, and a pin is confirmed by its copies.
 - [Slow disks](slow-disks.md): each server measures its own, the plan gives it less, and commits do not wait for its sync.
 
@@ -123,6 +125,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Recovering a large pool](recovering-a-large-pool.md): roll calls and hellos keep to links that are warm.
 - [Labs that allow only outgoing connections](labs-behind-firewalls.md): a link that has never worked keeps a detour, and is no fault.
 - [A lab that fades away](fading-labs.md): a cut that arrives machine by machine takes the whole lab out at once.
+- [Scaling to 2,000 servers](scaling-to-2000-servers.md): what would have broken with 4.4 billion particles, and how peers and bytes grow.
 - [False alarms](false-alarms.md): why a slow server fell silent, and a simulator that shows where a large pool loses its time.
 - [Who may work](who-may-work.md): servers and labs are judged by the delays that they cause, and return after a probation.
 
