@@ -196,7 +196,6 @@ class Server {
                              ? config_.memory_bytes / kQueryShareOfLimit
                              : std::min(available_memory_bytes() / kQueryShareOfMachine, kMaxQueryMemoryBytes);
     if (config_.memory_bytes == 0) query.spare_memory_bytes = query.memory_bytes / 2;
-    if (std::getenv("DRIFTWELL_LOG_ALONE") != nullptr) query.small_run_particles_per_server = 1e18;
     if (config_.query_share) query.cpu_share = *config_.query_share;
     return query;
   }
