@@ -502,3 +502,5 @@ The reviewer wrote none of these. The verdicts are from reading unless they say 
 | ef50fe70 | `AFullListTakesOnlyAReplacement` fills most of its list with copies, and expects "4001 runs" in its last refusal | As strict. The 4,000th run is still submitted and the next refused, one replacement is taken and a second is not. The message gives the true count, which includes the run that awaits its replacement |
 | 96ba00d8 | `test_forked_workers_get_their_own_answers` forks from a thread of its own | **Looser, and since mended.** Each thread has its own connection, so the children inherited none. With the old bug planted, the test failed in three of six runs before, and in none of six after. The forking thread now asks a question first. Then four of six runs failed and one hung |
 | 01e91ce1 | A test reads 5 bytes of a cache file, and not 100 | Justified, since reads are padded. The refusal of another file's contents is asserted as before |
+
+The reviewer's own changes were read by someone else. 403eece6 plants a bug whole again, c2cd8d3e makes a test able to fail again, and 048dda55 adds checks of catalogues. None accepts more.

@@ -86,3 +86,8 @@ They are gone. [The record](../bench/records/timings.md#the-working-day-on-80-ma
 - **Most of the gain is again in the stalls.** The calm step went from 4.4 to 3.4 ideal steps, and is now five sixths of the day.
 - **One query in a hundred still fails.** 72 of the 103 began with a 503, nearly all while two or more servers were away. The delay in repairing visited steps may add to that.
 - Two machines were lost after eb82e7a's day had ended, so its bare step is that of the other 78.
+
+## The fifth question
+
+The balancer now gives throttled servers their full shares, and a late server holds back its wide queries. Both rest on what bytes cost on real machines, which one machine does not show.
+**What does each gain, and does a start stay clean now that patience needs a witness?** The same pool rehearses the scripts for [1,000 machines](a-thousand-machines.md).
