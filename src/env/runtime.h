@@ -41,7 +41,7 @@ enum class Queue {
   indexing,       // Laying slices out for queries.
   side,           // The first of kSideQueues. Each is to one side run what `compute` is to the active run.
 };
-constexpr size_t kSideQueues = 16;
+constexpr size_t kSideQueues = 64;
 constexpr size_t kQueues = static_cast<size_t>(Queue::side) + kSideQueues;
 inline Queue side_queue(size_t index) { return static_cast<Queue>(static_cast<size_t>(Queue::side) + index); }
 

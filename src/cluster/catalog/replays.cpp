@@ -9,10 +9,6 @@ namespace driftwell {
 namespace {
 
 constexpr uint64_t kPaceSteps = 31;
-// A replay's messages and writes cost the run time too. With these shares it loses less than two thirds of its pace to
-// lost steps, and less than a fifth to other replays (journal/runs-side-by-side.md).
-constexpr double kShareOfRestoring = 0.5, kShareOfClients = 0.1, kShareOfRechecks = 0.04;
-constexpr double kIdleShare = 0.2;  // Of a step, in which a server waits for others.
 
 }  // namespace
 
@@ -200,14 +196,6 @@ std::set<std::pair<RunId, Step>> steps_in_demand(const pb::ClusterConfig& config
     if (const auto step = better_start(run, histories, lost)) wanted.emplace(run.replay().run(), *step);
   }
   return wanted;
-}
-
-double share_of_its_kind(const pb::Run& replay) {
-  return is_restoring(replay) ? kShareOfRestoring : is_for_recheck(replay) ? kShareOfRechecks : kShareOfClients;
-}
-
-double slowdown_beside_a_run(bool is_restoring) {
-  return 1 / (kIdleShare + (1 - kIdleShare) * (is_restoring ? kShareOfRestoring : kShareOfClients));
 }
 
 bool is_awaited(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, Step step) {

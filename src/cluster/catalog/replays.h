@@ -85,10 +85,5 @@ std::set<std::pair<RunId, Step>> steps_in_demand(const pb::ClusterConfig& config
 
 // About what the inventories and the loading cost, which another replay would need.
 constexpr std::chrono::seconds kTimeToBeginAReplay(3);
-// The share of the cores that the replays of this one's kind have between them while a run advances. They also get the
-// time in which the run waits.
-double share_of_its_kind(const pb::Run& replay);
-// How much longer than in the run a replay's steps are expected to take meanwhile.
-double slowdown_beside_a_run(bool is_restoring);
 
 }  // namespace driftwell

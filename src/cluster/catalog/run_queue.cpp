@@ -6,89 +6,13 @@
 #include <cmath>
 
 #include "base/bytes.h"
-#include "cluster/catalog/holds.h"
-#include "cluster/catalog/replays.h"
+#include "cluster/catalog/replay_queue.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/submitters.h"
 
 namespace driftwell {
 namespace {
-
-bool can_work(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
-  const History& history = history_of(histories, run.id());
-  return wants_steps(run, history) && !is_being_branched(config, run.id()) &&
-         !is_being_restored(config, run.id(), newest_or_first(run, history));
-}
-
-// Whether the replay has yet to reach a step without which a run or a branch cannot go on.
-bool holds_up_a_run(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& replay) {
-  const pb::Run* holder = is_restoring(replay) ? find_run(config, replay.replay().restores()) : nullptr;
-  return holder && std::ranges::any_of(replay.replay().lost_steps(), [&](uint64_t step) {
-           return !has_reached(replay, histories, {step}) && is_awaited(config, histories, *holder, {step});
-         });
-}
-
-std::set<std::pair<RunId, Step>> steps_being_restored(const pb::ClusterConfig& config) {
-  std::set<std::pair<RunId, Step>> steps;
-  for (const pb::Run& run : config.runs()) {
-    if (run.replay().stage() == pb::Replay::FAILED) continue;
-    for (const uint64_t step : run.replay().lost_steps()) steps.emplace(run.replay().restores(), Step{step});
-  }
-  return steps;
-}
-
-// A replay does not compute a stretch that is being restored anyway. It starts again from the restored step.
-bool waits_for_a_better_start(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run,
-                              const std::set<std::pair<RunId, Step>>& being_restored) {
-  const std::optional<Step> start = better_start(run, histories, being_restored);
-  const pb::Run* restoring = start ? find_restoring_replay(config, run.replay().run(), *start) : nullptr;
-  return restoring &&
-         steps_to_reach(*restoring, histories, *start) <= steps_between({run.replay().from_step()}, *start);
-}
-
-// The replays that can work, the most urgent first: those that hold up a run, then those with a step that is in demand,
-// and among equals the one that has the fewest steps to go.
-std::vector<const pb::Run*> queue_of_replays(const pb::ClusterConfig& config, const Histories& histories) {
-  const auto being_restored = steps_being_restored(config);
-  const auto in_demand = steps_in_demand(config, histories, being_restored);
-  std::map<std::tuple<bool, bool, uint64_t, size_t>, const pb::Run*> ranked;
-  for (const pb::Run& run : config.runs()) {
-    if (!run.has_replay() || !is_side_run(run) || !can_work(config, histories, run)) continue;
-    if (waits_for_a_better_start(config, histories, run, being_restored)) continue;
-    const auto& lost = run.replay().lost_steps();
-    const auto wanted = std::ranges::find_if(lost, [&](uint64_t step) {
-      return in_demand.contains({run.replay().restores(), {step}}) && !has_reached(run, histories, {step});
-    });
-    const uint64_t steps =
-        wanted != lost.end() ? steps_to_reach(run, histories, {*wanted}) : steps_left(run, histories);
-    const std::tuple rank(!holds_up_a_run(config, histories, run), wanted == lost.end(), steps, ranked.size());
-    ranked[rank] = &run;
-  }
-  std::vector<const pb::Run*> queue;
-  for (const auto& entry : ranked) queue.push_back(entry.second);
-  return queue;
-}
-
-struct Claim {
-  const pb::Run* run;
-  double share;
-};
-
-// Two replays of each kind advance: the most urgent, and the oldest, which newer ones could otherwise hold back for
-// ever.
-template <class IsOfKind>
-void add_claims(std::vector<const pb::Run*> queue, const std::set<RunId>& blocked, IsOfKind is_of_kind,
-                std::vector<Claim>& claims) {
-  constexpr double kPartOfTheOldest = 0.2;
-  std::erase_if(queue, [&](const pb::Run* run) { return !is_of_kind(*run) || blocked.contains(run->id()); });
-  if (queue.empty()) return;
-  const pb::Run* oldest =
-      std::ranges::min(queue, {}, [](const pb::Run* run) { return run->replay().stage_began_ms(); });
-  const double share = share_of_its_kind(*oldest);
-  if (oldest != queue.front()) claims.push_back({queue.front(), share * (1 - kPartOfTheOldest)});
-  claims.push_back({oldest, oldest == queue.front() ? share : share * kPartOfTheOldest});
-}
 
 // A party is a submitter, a suite of the operator's, or any other run by itself.
 auto party_of(const pb::Run& run) {
@@ -121,6 +45,11 @@ std::vector<const pb::Run*> queue_of_shared_runs(const pb::ClusterConfig& config
 
 }  // namespace
 
+size_t places_for_shared_runs(const pb::ClusterConfig& config) {
+  constexpr size_t kPlacesOfASmallPool = 10;
+  return std::clamp<size_t>(config.members_size() / 2, kPlacesOfASmallPool, kSideQueues - kMaxAdvancingReplays);
+}
+
 RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, bool frees_memory) {
   const pb::Run& active = active_run(config);
   std::vector<RunId> queue;
@@ -149,33 +78,31 @@ void activate_run(pb::ClusterConfig& config, const Histories& histories, RunId i
 SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& histories, const std::set<RunId>& blocked,
                             const std::function<std::string(uint64_t particles)>& lack_of_memory,
                             bool replays_go_first) {
-  const std::vector<const pb::Run*> replays = queue_of_replays(config, histories);
   SideChoice choice;
-  std::vector<Claim> claims;
-  add_claims(replays, blocked, is_restoring, claims);
+  std::vector<ClaimOnCores> claims;
   for (const RunId id : blocked) {
     const pb::Run* run = find_run(config, id);
     if (run && can_work(config, histories, *run)) choice.shares[id] = run->share();
   }
   // A run that cannot fit beside the active one takes no place.
   const uint64_t active_particles = particles_of(config, histories, active_run(config));
+  const size_t places = places_for_shared_runs(config);
   size_t shared = 0;
   for (const pb::Run* run : queue_of_shared_runs(config, histories)) {
     if (blocked.contains(run->id())) continue;
-    if (shared < kMaxSharedRuns && claims.size() < 4 * kMaxSharedRuns) {
+    if (shared < places && claims.size() < 4 * places) {
       shared += lack_of_memory(active_particles + particles_of(config, histories, *run)).empty() ? 1 : 0;
       claims.push_back({run, run->share()});
     } else if (!is_one_of_many(*run)) {
       choice.crowded_out[run->id()] = fmt::format("{} runs have a share of the pool, which is the most", shared);
     }
   }
-  add_claims(
-      replays, blocked, [](const pb::Run& run) { return !is_restoring(run) && !is_for_recheck(run); }, claims);
-  add_claims(replays, blocked, is_for_recheck, claims);
-  std::stable_partition(claims.begin(), claims.end(),
-                        [](const Claim& claim) { return claim.run->submitter().empty(); });
-  if (replays_go_first)
-    std::stable_partition(claims.begin(), claims.end(), [](const Claim& claim) { return claim.run->hidden(); });
+  std::ranges::copy(choose_replays(config, histories, blocked), std::back_inserter(claims));
+  // Memory goes to lost steps, to the operator's runs, to the other replays, and then to submitters' runs.
+  std::ranges::stable_sort(claims, {}, [&](const ClaimOnCores& claim) {
+    if (!claim.run->has_replay()) return claim.run->submitter().empty() ? 1 : 3;
+    return replays_go_first || purpose_of(*claim.run) == ReplayPurpose::lost_step ? 0 : 2;
+  });
 
   bool has_room_for_a_replay = false;
   uint64_t particles = active_particles;
@@ -232,7 +159,8 @@ std::string why_queued(const pb::ClusterConfig& config, const Histories& histori
     if (other.id() == run.id()) break;
     earlier += party_of(other) == party_of(run) && wants_steps(other, history_of(histories, other.id())) ? 1 : 0;
   }
-  if (earlier == 0) return fmt::format("it waits for one of the {} places beside the pool's run", kMaxSharedRuns);
+  if (earlier == 0)
+    return fmt::format("it waits for one of the {} places beside the pool's run", places_for_shared_runs(config));
   return fmt::format("it waits for its turn behind {} earlier runs of {}", earlier,
                      run.submitter().empty() ? "its suite" : run.submitter());
 }

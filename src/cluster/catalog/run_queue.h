@@ -10,7 +10,8 @@
 
 namespace driftwell {
 
-constexpr size_t kMaxSharedRuns = kSideQueues - 6;  // Each kind of replay needs two queues.
+// How many side runs may advance at once, apart from the replays.
+size_t places_for_shared_runs(const pb::ClusterConfig& config);
 
 // The run that should be active, or 0 for none. The active run stays so while it wants steps, unless it is `blocked`.
 // Then the others follow in the order of their submission. With `frees_memory`, no run stays active without work.

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "cluster/catalog/holds.h"
-#include "cluster/catalog/replays.h"
+#include "cluster/catalog/replay_queue.h"
 
 namespace driftwell {
 namespace {

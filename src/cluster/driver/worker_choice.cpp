@@ -9,6 +9,7 @@
 #include "cluster/catalog/run_queue.h"
 #include "cluster/consensus/succession.h"
 #include "cluster/driver/reservations.h"
+#include "cluster/retention/storage_params.h"
 
 namespace driftwell {
 namespace {
@@ -287,7 +288,7 @@ void WorkerChoice::reserve(const pb::Run& run, std::vector<ServerTraits>& able) 
       reservations_.contains(id) ? reservations_.at(id).servers : lead_.epoch()->stints.at(run.id()).workers;
   const std::set<ServerId> servers = pick(able, claim.servers, present, id);
   const uint64_t of_active_run = lead_.epoch()->recovery_point.particles;
-  const bool fits = fits_on(servers, run, id == 0 ? kMaxSharedRuns : 2);
+  const bool fits = fits_on(servers, run, id == 0 ? places_for_shared_runs(lead_.config()) : 2);
   if ((!fits && id != 0) ||
       !can_do_without(lead_.participants(), servers, active_run(lead_.config()), 2 * of_active_run))
     return void(reservations_.erase(id));
@@ -296,7 +297,6 @@ void WorkerChoice::reserve(const pb::Run& run, std::vector<ServerTraits>& able) 
   std::erase_if(able, [&](const ServerTraits& server) { return !servers.contains(server.id); });
 }
 
-// A replay is short, and stays where its run has left the slices.
 std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const WorkerSet& all) {
   std::set<ServerId> everyone;
   std::vector<ServerTraits> able;
@@ -305,9 +305,10 @@ std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const Worker
     everyone.insert(server.id);
     if (!server.draining) able.push_back(server);
   }
-  if (run.hidden()) return everyone;
+  // The room for a replay's steps was counted on all the disks.
+  if (run.hidden() && (disks_.outlook().tight || disks_.outlook().fullest_share > kLastingShare)) return everyone;
   const size_t all_able = able.size();
-  reserve(run, able);
+  if (!run.hidden()) reserve(run, able);
   const uint64_t particles = particles_of(lead_.config(), metadata_.histories(), run);
   const size_t count = std::max<size_t>(all.copies, useful_servers(particles * context_.options.particle_weight));
   std::set<ServerId> few = pick(able, count, lead_.epoch()->stints.at(run.id()).workers, run.id());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "cluster/catalog/replay_queue.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/retention/storage_params.h"
 

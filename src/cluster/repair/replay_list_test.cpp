@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/catalog/replay_queue.h"
 #include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_list.h"
 #include "cluster/repair/holdings.h"

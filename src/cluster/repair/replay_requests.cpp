@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/replay_queue.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/repair/lost_steps.h"
 #include "cluster/repair/repair_plan.h"
@@ -186,8 +187,8 @@ pb::Reply pin_and_restore(pb::ClusterConfig& config, const RetentionInputs& know
     const double step_s =
         history_of(known.histories, route ? route->run->id() : earlier->replay().run()).typical_step_s();
     const uint64_t steps = route ? route->length() : steps_left(*earlier, known.histories);
-    const double wait_s =
-        seconds(kWaitForSource) + 2 * slowdown_beside_a_run(true) * step_s * static_cast<double>(steps);
+    const double wait_s = seconds(kWaitForSource) +
+                          2 * slowdown_beside_a_run(ReplayPurpose::lost_step) * step_s * static_cast<double>(steps);
     pin.set_seconds(static_cast<uint32_t>(std::min(pin.seconds() + wait_s, seconds(kLongestPin))));
   }
   pb::Reply reply = reply_to_pin(*config.mutable_retention(), known, holder, pin);

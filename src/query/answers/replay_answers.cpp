@@ -3,6 +3,7 @@
 
 #include <cmath>
 
+#include "cluster/catalog/replay_queue.h"
 #include "cluster/catalog/replays.h"
 #include "query/answers/parameters.h"
 #include "query/digests/run_record.h"
@@ -37,7 +38,7 @@ Json progress_json(const PoolView& view, Step step) {
     return !run.has_replay() && wants_steps(run, history_of(view.histories, run.id()));
   });
   const double seconds = seconds_for_steps(*replay, view.histories, left) *
-                         (shares_the_pool ? slowdown_beside_a_run(is_restoring(*replay)) : 1);
+                         (shares_the_pool ? slowdown_beside_a_run(purpose_of(*replay)) : 1);
   json.update({{"stage", "computing"}, {"estimated_s", std::ceil(seconds)}});
   return json;
 }
