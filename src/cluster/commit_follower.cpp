@@ -19,11 +19,14 @@ void CommitFollower::committed(const pb::Append& append) {
   if (append.median_date() > 0) told_median_date_.emplace(append.median_date(), context_.now());
   const pb::ClusterConfig& config = *metadata_.config();
   const std::map<RunId, Step> ends = history_ends(append, config);
+  // Every epoch begins with a new configuration, and only a new one raises the floor.
+  const bool is_new = std::exchange(retained_, metadata_.config()) != metadata_.config();
   parts_.publisher.take_commit(append.number(), ends);
   parts_.retention_window.keep_only(ends, context_.now());
   for (const auto& [run, end] : ends)
     parts_.retention_window.shown(run, history_of(parts_.publisher.draft().histories, run), context_.now());
-  retain(config, from_wire(append.stored()));
+  const Version stored = from_wire(append.stored());
+  is_new ? retain(config, stored) : parts_.store_worker.retain_with(stored);
   if (append.has_stored() && append.stored().step() + 1 >= append.history_end()) session()->clear_blocked_reason();
   publish();
 }

@@ -42,6 +42,7 @@ class CommitFollower {
   Context& context_ = parts_.context;
   MetadataLog& metadata_ = parts_.metadata;
   const Roles& roles_ = parts_.roles;
+  SharedConfig retained_;
   std::optional<std::pair<int64_t, Instant>> told_median_date_;  // With the time at which it came.
 };
 

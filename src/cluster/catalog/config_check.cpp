@@ -87,6 +87,15 @@ std::string check_runs(const Config& committed, const Config& next, Signatures& 
   });
 }
 
+std::string check_added_run(const Config& committed, const pb::Run& run, Signatures& signatures) {
+  return objection_of([&] {
+    const CheckBasis past(committed, signatures);
+    require(!is_oversized(committed.retention()), "it is too large");
+    require_ordered_run(past, run);
+    require_not_deleted(past, run);
+  });
+}
+
 std::string check_planned_run(const Config& committed, const pb::Run& run, const pb::Run& replayed,
                               Signatures& signatures) {
   return objection_of([&] { require_ordered_settings({committed, signatures}, run, replayed); });

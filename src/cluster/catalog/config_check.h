@@ -16,6 +16,8 @@ std::string check_config(const pb::ClusterConfig& committed, const pb::ClusterCo
 
 // The part of that check which is about runs. `next` need not have members or notes.
 std::string check_runs(const pb::ClusterConfig& committed, const pb::ClusterConfig& next, Signatures& signatures);
+// The same for a submission that changes nothing but to add this run to the list.
+std::string check_added_run(const pb::ClusterConfig& committed, const pb::Run& run, Signatures& signatures);
 // The part which is about one run, for a plan that comes before its configuration. `replayed` is the run that a replay
 // recomputes, or an empty one.
 std::string check_planned_run(const pb::ClusterConfig& committed, const pb::Run& run, const pb::Run& replayed,

@@ -64,34 +64,42 @@ bool has_only_a_replays_settings(const pb::Run& run) {
 // A signed command that names no run was meant for the default one, which could have been any.
 bool is_about(const pb::Command& command, RunId run) { return command.run() == 0 || command.run() == run; }
 
+bool are_distinct(std::vector<uint64_t> values) {
+  std::ranges::sort(values);
+  return std::ranges::adjacent_find(values) == values.end();
+}
+
 class RunRules {
  public:
   explicit RunRules(const CheckBasis& past) : past_(past) {}
 
   void check_runs(const Config& next) const {
-    const std::map<RunId, Step> in_use = ends_of_use(next);
-    std::set<RunId> earlier;
-    std::set<uint64_t> numbers;
+    const std::map<RunId, Step> needed = needed_ends(next);
+    std::set<RunId> earlier_ancestors;
+    std::vector<uint64_t> ids;
+    std::vector<uint64_t> numbers;
     for (const pb::Run& run : next.runs()) {
-      require(run.id() != 0 && !run.has_block() && !earlier.contains(run.id()), "run {:?} has no ID of its own",
-              run.name());
+      const bool is_in_use = !run.hidden() || needed.contains(run.id());
       const bool is_as_committed = !past_.allows_unsigned && !run.hidden() && find_run(old_, run.id()) == &run;
-      if (!is_as_committed) check_run(run, in_use.contains(run.id()));
-      if (!in_use.contains(run.id())) check_unused_run(run, next);
+      if (!is_as_committed) check_run(run, is_in_use);
+      if (!is_in_use) check_unused_run(run, next);
       // The leader ends a replay whose run has gone.
       const pb::Run* replayed = run.has_replay() ? find_run(next, run.replay().run()) : nullptr;
       if (replayed) check_replay(run, *replayed);
-      if (in_use.contains(run.id()) && run.parent() != 0) {
-        require(earlier.contains(run.parent()), "the parent of run {:?} is missing", run.name());
+      if (is_in_use && run.parent() != 0) {
+        require(earlier_ancestors.contains(run.parent()), "the parent of run {:?} is missing", run.name());
       }
-      require(!run.has_submission() || run.number() == 0 || numbers.insert(run.number()).second,
-              "run {:?} has no number of its own", run.name());
-      earlier.insert(run.id());
+      if (needed.contains(run.id())) earlier_ancestors.insert(run.id());
+      ids.push_back(run.id());
+      if (run.has_submission() && run.number() != 0) numbers.push_back(run.number());
     }
+    require(are_distinct(std::move(ids)), "a run has no ID of its own");
+    require(are_distinct(std::move(numbers)), "a run has no number of its own");
   }
 
   // `is_in_use` is false for a replay, and for what is left of a run or a replay that has gone.
   void check_run(const pb::Run& run, bool is_in_use) const {
+    require(run.id() != 0 && !run.has_block(), "run {:?} has no ID of its own", run.name());
     from_wire(run.physics());
     require(!run.has_replay() || (!is_in_use && !run.has_submission()), "run {:?} passes for a replay", run.name());
     require(!run.hidden() || run.replaces() == 0, "the hidden run {:?} would replace another", run.name());
@@ -141,7 +149,8 @@ class RunRules {
 
   // Returns the run as it was committed, or null if there is nothing to compare it with.
   const pb::Run* check_unchanged(const pb::Run& run) const {
-    const pb::Run* old = old_runs_.contains(run.id()) && !past_.allows_unsigned ? find_run(old_, run.id()) : nullptr;
+    const pb::Run* old = past_.allows_unsigned ? nullptr : find_run(old_, run.id());
+    if (old && old->hidden() && !old_needed_.contains(run.id())) old = nullptr;
     require(!old || (!run.has_replay() && are_equal(settings_of(run), settings_of(*old)) &&
                      are_equal(run.submission(), old->submission()) && run.number() == old->number()),
             "the settings of run {:?} have changed", run.name());
@@ -203,7 +212,7 @@ class RunRules {
 
   const CheckBasis& past_;
   const Config& old_ = past_.committed;
-  const std::map<RunId, Step> old_runs_ = ends_of_use(old_);  // Those that are in use.
+  const std::map<RunId, Step> old_needed_ = needed_ends(old_);
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "cluster/catalog/run_order.h"
+#include "dynamics/model.h"
 #include "proto/trust.pb.h"
 
 namespace driftwell {
@@ -146,6 +147,13 @@ bool is_blocked(const pb::ClusterConfig& config, RunId run) {
 const pb::Tally* tally_of(const pb::Run& run, const History& history, Step step) {
   if (const pb::Commit* commit = history.find(step)) return &commit->tally();
   return step.value == run.first_step() && run.has_initial() ? &run.initial() : nullptr;
+}
+
+// Setting up a model takes a while, and a submission asks about its own many times.
+uint64_t particles_of_model(const std::string& model) {
+  thread_local std::optional<std::pair<std::string, uint64_t>> last;
+  if (!last || last->first != model) last = std::pair(model, Model::parse(model)->count());
+  return last->second;
 }
 
 uint64_t particles_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {

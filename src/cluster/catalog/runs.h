@@ -73,6 +73,8 @@ bool is_blocked(const pb::ClusterConfig& config, RunId run);
 // What the step's slices must add up to: by its commit, or by the submission if it is the run's first. Null if unknown.
 const pb::Tally* tally_of(const pb::Run& run, const History& history, Step step);
 
+// Throws InputError if the model is senseless.
+uint64_t particles_of_model(const std::string& model);
 // How many particles the run has, even if it has not begun. 0 if that is not known.
 uint64_t particles_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
 

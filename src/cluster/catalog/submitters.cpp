@@ -4,11 +4,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <unordered_map>
 
 #include "base/errors.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/snapshot_schedule.h"
-#include "dynamics/model.h"
 
 namespace driftwell {
 namespace {
@@ -54,6 +54,10 @@ std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& 
     if (note.first.starts_with(kTokenNote) && limits_of(config, note.first.substr(kTokenNote.size())))
       all[note.first.substr(kTokenNote.size())];
   }
+  std::unordered_map<RunId, uint64_t> announced;  // `particles_of` would search the holds for each run that waits.
+  for (const pb::Hold& hold : config.retention().holds()) {
+    if (hold.particles() > 0) announced[hold.run()] = hold.particles();
+  }
   for (const pb::Run& run : config.runs()) {
     if (run.submitter().empty()) continue;
     // A hidden run keeps steps if it can be brought back, or has branches.
@@ -62,7 +66,8 @@ std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& 
     SubmittedRuns& own = all[run.submitter()];
     own.count += run.hidden() ? 0 : 1;
     own.unfinished += wants_steps(run, history_of(histories, run.id())) ? 1 : 0;
-    own.disk_bytes += disk_bytes_of(run, particles_of(config, histories, run));
+    own.disk_bytes +=
+        disk_bytes_of(run, announced.contains(run.id()) ? announced[run.id()] : particles_of(config, histories, run));
   }
   return all;
 }
@@ -70,7 +75,7 @@ std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& 
 uint64_t particles_submitted(const pb::ClusterConfig& config, const Histories& histories, const pb::Command& command) {
   if (command.has_expect_run()) return command.particles();
   const pb::Run& run = command.submit().run();
-  if (!run.model().empty()) return Model::parse(run.model())->count();
+  if (!run.model().empty()) return particles_of_model(run.model());
   const pb::Run* parent = run.has_initial() ? nullptr : find_run(config, run.parent());
   return particles_of(config, histories, parent ? *parent : run);
 }

@@ -170,6 +170,7 @@ std::string CommandRunner::hold_to_limits(pb::Command& command) const try {
 // A command that is valid by itself may have been overtaken, by a later one or by the revocation of its signer.
 pb::Reply CommandRunner::amend_as_others_allow(const pb::Command& command) {
   if (!is_order_about_a_run(command) && !command.has_note()) return amend(command);
+  if (command.has_submit() && !command.submit().replace()) return add_as_others_allow(command);
   const SharedConfig& known = metadata_.config();
   const SharedConfig before = unabridged(abridged(lead_.config(), blocks_of(known)), known);
   pb::Reply reply = amend(command);
@@ -178,6 +179,25 @@ pb::Reply CommandRunner::amend_as_others_allow(const pb::Command& command) {
   if (why.empty()) return reply;
   lead_.replicator().amend() = *before;
   return refuse(why);
+}
+
+// Such orders come by the thousand. They only append a run to the list, so the rest of it need not be compared.
+pb::Reply CommandRunner::add_as_others_allow(const pb::Command& submission) {
+  pb::ClusterConfig& draft = lead_.replicator().amend();
+  pb::Retention retention = draft.retention();
+  const int runs = draft.runs_size();
+  const uint64_t submitted = draft.runs_submitted();
+  pb::Reply reply = amend(submission);
+  if (draft.runs_size() == runs) return reply;
+  std::unique_ptr<pb::Run> added(draft.mutable_runs()->ReleaseLast());
+  DW_CHECK(draft.runs_size() == runs && added->replaces() == 0);
+  if (const std::string why = check_added_run(draft, *added, context_.signatures); !why.empty()) {
+    *draft.mutable_retention() = std::move(retention);
+    draft.set_runs_submitted(submitted);
+    return refuse(why);
+  }
+  draft.mutable_runs()->AddAllocated(added.release());
+  return reply;
 }
 
 pb::Reply CommandRunner::write_note(const pb::Command::Note& note) {
@@ -222,7 +242,8 @@ std::string CommandRunner::rebuild_config() {
 pb::Reply CommandRunner::amend(const pb::Command& command) {
   LogReplicator& replicator = lead_.replicator();
   const RetentionInputs inputs = lead_.epoch()->storage->inputs();
-  pb::Retention retention = lead_.config().retention();
+  pb::Retention retention;
+  if (command.has_unpin() || command.has_replay() || command.has_expect_run()) retention = lead_.config().retention();
   switch (command.kind_case()) {
     case pb::Command::kPin:
     case pb::Command::kSetState:

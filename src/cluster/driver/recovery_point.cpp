@@ -8,16 +8,16 @@
 #include "cluster/catalog/guests.h"
 #include "cluster/repair/store_worker.h"
 #include "cluster/retention/storage_params.h"
-#include "dynamics/model.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
 // Setting up a model takes a while, so it is the last resort.
-uint64_t count_of(const pb::Run& run, const History& history) {
+uint64_t count_of(const pb::ClusterConfig& config, const pb::Run& run, const History& history) {
   if (!history.empty()) return from_wire(history.newest().tally()).count;
-  return run.model().empty() ? from_wire(run.initial()).count : Model::parse(run.model())->count();
+  const uint64_t announced = particles_of(config, {}, run);
+  return announced > 0 || run.model().empty() ? announced : particles_of_model(run.model());
 }
 
 // The absent holders of the slices that nobody present has, or if the plan does not tell, everyone who is absent.
@@ -94,7 +94,7 @@ RecoveryPoint choose_recovery_point(const pb::ClusterConfig& config, const pb::R
                                      std::move(full)};
     return recovery_point;
   }
-  recovery_point.particles = count_of(run, history);
+  recovery_point.particles = count_of(config, run, history);
   if (std::string lack = lack_of_memory(recovery_point.particles, present, draining); !lack.empty()) {
     recovery_point.lacks_memory = true;
     recovery_point.blocked_reason = {std::move(lack), missed_servers(config, newest, present, {})};

@@ -20,6 +20,8 @@ namespace {
 using Hold = pb::Hold;
 using Presence = Leaving::Presence;
 
+constexpr std::chrono::milliseconds kReviewRestPerRun(1);  // See journal/thousands-of-runs.md.
+
 bool stores_any_from(const auto& newest_stored, const std::map<RunId, Step>& first_steps) {
   return std::ranges::any_of(first_steps, [&](const auto& first) {
     const auto newest = newest_stored.find(first.first);
@@ -75,6 +77,12 @@ void StorageManager::review_holds() {
   LogReplicator& replicator = parts_.replicator;
   // A revocation may suspend the epoch's run while its steps are under way. They need its holds until the epoch ends.
   if (replicator.opening_run() != 0 && active_run(replicator.config()).id() == 0) return;
+  // Each review reads all holds, and each change sends them to every server. A later review only holds more for longer.
+  const Duration rest = kReviewRestPerRun * replicator.config().runs_size();
+  const bool may_rest =
+      rest > parts_.context.options.timing.suspicion / 8 && !replicator.is_amended() && !parts_.disks.outlook().tight;
+  if (may_rest && parts_.context.now() < last_review_ + rest) return;
+  last_review_ = parts_.context.now();
   for (const pb::Alert& alert : review_rechecks([&]() -> pb::ClusterConfig& { return replicator.amend(); }, inputs())) {
     replicator.set_alert(alert.key(), alert.text(), alert.run());
   }

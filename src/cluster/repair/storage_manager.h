@@ -85,6 +85,7 @@ class StorageManager {
   uint64_t inventory_began_ms_ = 0;  // Of the newest, by the pool's clock.
   std::map<ServerId, LeavingServer> leaving_;
   Instant next_review_{};
+  Instant last_review_{};
   Instant next_disk_reports_{};
   Instant next_inventory_{};
   Instant last_inventory_{};

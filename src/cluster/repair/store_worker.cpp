@@ -163,14 +163,18 @@ pb::DiskReport StoreWorker::disk_report() const {
 }
 
 void StoreWorker::retain(Retention retention) {
-  if (std::exchange(committed_, retention.committed.step) != retention.committed.step) {
-    last_commit_or_refusal_ = context_.now();
-  }
+  const Version committed = retention.committed;
   retained_runs_.clear();
   for (const auto& [run, of_run] : retention.runs) {
     if (of_run.physics) retained_runs_.insert(run);
   }
   context_.store.retain(std::move(retention));
+  retain_with(committed);
+}
+
+void StoreWorker::retain_with(const Version& committed) {
+  if (std::exchange(committed_, committed.step) != committed.step) last_commit_or_refusal_ = context_.now();
+  context_.store.retain_with(committed);
   has_garbage_ = true;
   next_background_job();
 }

@@ -32,6 +32,8 @@ class StoreWorker {
 
   // From now on, everything else is deleted. It must come from a committed configuration.
   void retain(Retention retention);
+  // For a commit that has left the configuration as it was.
+  void retain_with(const Version& committed);
 
   // Replaces the orders that are left. Throws DataError.
   void take_orders(const pb::ClusterConfig& config, const pb::RepairOrders& orders);

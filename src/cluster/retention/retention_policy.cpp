@@ -271,9 +271,10 @@ std::vector<RunToReview> runs_to_review(const pb::Retention& retention, const Re
     const History& history = history_of(inputs.histories, hold.run());
     const uint64_t newest = history.empty() ? 0 : history.newest().step();
     const bool is_on_newest = hold.has_last() && hold.first() == newest && hold.last() == newest;
-    if (hold.notice_ms() == 0 || hold.has_expires_ms() || (hold.reason() == Hold::RECENT && !is_on_newest)) {
-      unsettled.insert(hold.run());
-    }
+    const bool is_settled = hold.has_expires_ms()
+                                ? hold.notice_ms() == 0  // It only has to run out.
+                                : hold.notice_ms() > 0 && (hold.reason() == Hold::KEPT || is_on_newest);
+    if (!is_settled) unsettled.insert(hold.run());
   }
   const PoolRoom room(retention, inputs);
   std::vector<RunToReview> runs;

@@ -13,7 +13,6 @@
 #include "cluster/retention/hold_restoration.h"
 #include "cluster/retention/retention_policy.h"
 #include "cluster/retention/room.h"
-#include "dynamics/model.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -29,7 +28,7 @@ constexpr int kMaxDeletedRuns = 499;
 std::string flaw_of(const pb::Run& run) {
   try {
     require_physics_version(from_wire(run.physics()).version);
-    if (!run.model().empty()) Model::parse(run.model());
+    if (!run.model().empty()) particles_of_model(run.model());
   } catch (const Error& error) {
     return error.what();
   }
@@ -80,7 +79,7 @@ std::string find_first_step(const pb::ClusterConfig& config, const Histories& hi
 }
 
 uint64_t particles_of(const pb::Run& run) {
-  return run.model().empty() ? run.initial().count() : Model::parse(run.model())->count();
+  return run.model().empty() ? run.initial().count() : particles_of_model(run.model());
 }
 
 bool has_false_commits(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
