@@ -87,6 +87,10 @@ class Pool:
             return self.ask("status")["replays"]
         return []
 
+    def await_steps(self, count: int) -> None:
+        goal = len(self.shown) + count
+        wait_until(lambda: len(self.shown) >= goal)
+
     def gaps(self, since: float) -> list[float]:
         return [later - earlier for earlier, later in itertools.pairwise(self.shown) if later > since]
 
@@ -140,24 +144,27 @@ def replay(options: argparse.Namespace) -> dict[str, float]:
 
 
 def restoration(options: argparse.Namespace) -> dict[str, float]:
-    """Two servers lose their slices. The pool needs at least five."""
+    """Servers of two labs lose their slices, one lab after the other, so that the newest step survives."""
     with started(options, CORES, "--keep-every", "25") as pool:
         time.sleep(3 * options.seconds)
         alone = pool.step_s(2 * options.seconds)
-        # The copies of a slice are in different labs.
-        losers = list({server["lab"]: (server, core) for server, core in zip(pool.servers(), CORES)}.values())[-2:]
-        for server, _ in losers:
-            os.kill(server["pid"], signal.SIGKILL)
-        time.sleep(0.5)
+        losers = []
+        for lab in sorted({server["lab"] for server in pool.servers()})[-2:]:
+            of_lab = [(server, core) for server, core in zip(pool.servers(), CORES) if server["lab"] == lab]
+            for server, core in of_lab[:max(1, len(CORES) // 8)]:
+                os.kill(server["pid"], signal.SIGKILL)
+                losers.append((server, core))
+            pool.await_steps(5)
         for server, core in losers:
             shutil.rmtree(Path(server["dir"], "store"))
             command = ["taskset", "-c", str(core), *server["command"]]
             pool.restarted.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-        goal = len(pool.shown) + 5
-        wait_until(lambda: len(pool.shown) > goal and pool.replays())
+        wait_until(pool.replays)
+        pool.await_steps(5)
         began = time.monotonic()
         beside = pool.step_s(3 * options.seconds, pool.replays)
-        return {"step_s": alone, "pace_lost": 1 - alone / beside, "longest_gap_steps": max(pool.gaps(began)) / alone}
+        return {"step_s": alone, "pace_lost": 1 - alone / beside, "longest_gap_steps": max(pool.gaps(began)) / alone,
+                "measured_s": time.monotonic() - began}
 
 
 def two_runs(options: argparse.Namespace) -> dict[str, float]:
@@ -229,13 +236,22 @@ def finished_runs(options: argparse.Namespace) -> dict[str, float]:
                 "making_s": making_s}
 
 
+def kept_steps(options: argparse.Namespace) -> dict[str, float]:
+    """A run with very short steps keeps them all. Its steps 9,000 to 10,000 are compared with 200 to 1,200."""
+    with started(argparse.Namespace(program=options.program, ic="plummer:n=24000"), CORES, "--keep-every", "1") as pool:
+        while len(pool.shown) <= 10_000:
+            pool.await_steps(100)
+        early, late = pool.shown[1200] - pool.shown[200], pool.shown[10_000] - pool.shown[9000]
+        return {"step_ms": early, "pace_lost": 1 - early / late}
+
+
 def explain(options: argparse.Namespace, run: str, costs: dict[str, float]) -> None:
     if options.costs:
         print(json.dumps({"run": run, **costs}), flush=True)
 
 
 def main() -> None:
-    cases = {case.__name__: case for case in (replay, restoration, two_runs, suite, finished_runs)}
+    cases = {case.__name__: case for case in (replay, restoration, two_runs, suite, finished_runs, kept_steps)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program")
     parser.add_argument("cases", nargs="+", choices=cases)
