@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "cluster/catalog/replay_queue.h"
+#include "cluster/catalog/replays.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/submitters.h"

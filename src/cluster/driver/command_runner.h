@@ -34,6 +34,7 @@ class CommandRunner {
   void carry_out(const pb::Request& request, bool has_fresh_disk_reports);
   std::string hold_to_limits(pb::Command& command) const;
   pb::Reply amend_as_others_allow(const pb::Command& command);
+  pb::Reply add_as_others_allow(const pb::Command& submission);
   pb::Reply write_note(const pb::Command::Note& note);
   pb::Reply amend(const pb::Command& command);
   pb::Reply amend_run(const pb::Command& command);
