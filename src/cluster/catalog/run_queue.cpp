@@ -25,7 +25,7 @@ auto party_of(const pb::Run& run) {
 // them advance even if there are more of them than places.
 std::vector<const pb::Run*> queue_of_shared_runs(const pb::ClusterConfig& config, const Histories& histories) {
   constexpr uint64_t kTurnMs = 120'000;
-  const int most_of_a_party = std::max(3, config.members_size() / 4);  // Small runs then cover all the servers.
+  const int most_of_a_party = std::max(3, config.members_size() / 2);  // Small runs then cover all the servers.
   std::map<decltype(party_of(pb::Run())), int> places;
   std::map<std::tuple<int, uint64_t, size_t>, const pb::Run*> ranked;
   for (const pb::Run& run : config.runs()) {
@@ -48,7 +48,7 @@ std::vector<const pb::Run*> queue_of_shared_runs(const pb::ClusterConfig& config
 
 size_t places_for_shared_runs(const pb::ClusterConfig& config) {
   constexpr size_t kPlacesOfASmallPool = 10;
-  return std::clamp<size_t>(config.members_size() / 2, kPlacesOfASmallPool, kSideQueues - kMaxAdvancingReplays);
+  return std::clamp<size_t>(config.members_size(), kPlacesOfASmallPool, kSideQueues - kMaxAdvancingReplays);
 }
 
 RunId choose_run(const pb::ClusterConfig& config, const Histories& histories, bool blocked, bool frees_memory) {

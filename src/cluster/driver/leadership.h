@@ -17,6 +17,8 @@ namespace driftwell {
 struct Stint {
   std::set<ServerId> servers;  // Of a side run. The active run has all participants.
   std::set<ServerId> workers;  // Those of them that are to have slices.
+  WorkerSet worker_set;        // As last chosen.
+  Instant next_choice{};
   std::shared_ptr<Planner> planner;
   std::optional<uint32_t> number;                // See pb::Message. Absent until its start has been found.
   std::unique_ptr<StepCoordinator> coordinator;  // Null until its first plan has been announced, or without steps.

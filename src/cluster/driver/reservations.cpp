@@ -12,6 +12,16 @@ size_t useful_servers(uint64_t particles) {
   return std::max<size_t>(kMinServersOfARun, particles / kParticlesWorthAServer);
 }
 
+size_t part_of_servers(const pb::ClusterConfig& config, const pb::Run& run, size_t able, size_t present) {
+  if (!is_one_of_many(run)) return able;
+  const auto is_beside_it = [&](const pb::Run& other) {
+    return !other.has_suspended_at() && is_one_of_many(other) && other.id() != run.id();
+  };
+  const auto others = static_cast<size_t>(std::ranges::count_if(config.runs(), is_beside_it));
+  const size_t part = (able + others) / (1 + others);
+  return part < 2 * present && present < 2 * part ? present : part;
+}
+
 std::map<RunId, ServerClaim> claims_on_servers(const pb::ClusterConfig& config, const Histories& histories,
                                                const std::vector<ServerTraits>& able, uint64_t particle_weight) {
   constexpr double kStepsWorthMoving = 100;  // Of the active run. Moving a slice and back costs the bytes of about 40.

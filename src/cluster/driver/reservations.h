@@ -12,6 +12,9 @@ constexpr size_t kMinServersOfARun = 4;
 
 // With more servers than this, a further one adds more waiting than it takes work away.
 size_t useful_servers(uint64_t particles);
+// The runs of suites and submitters divide the `able` servers between them, since splitting a run costs CPU time. One
+// that is under way keeps its `present` number until that is wrong by a factor of two.
+size_t part_of_servers(const pb::ClusterConfig& config, const pb::Run& run, size_t able, size_t present);
 
 // The runs of all suites and submitters share the reservation 0. Any other run's has its ID.
 inline RunId reservation_of(const pb::Run& run) { return is_one_of_many(run) ? 0 : run.id(); }

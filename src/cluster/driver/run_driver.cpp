@@ -163,7 +163,7 @@ void RunDriver::announce(const RecoveryPoint& point, const Version& start, Plann
   const auto coordinate = [&] {
     if (!point.steps) return;
     const auto next_worker_set = [this](const Plan& current) {
-      return is_active() ? parts_.workers.next_worker_set(current) : parts_.workers.worker_set_of_stint(run());
+      return is_active() ? parts_.workers.next_worker_set(current) : recent_worker_set();
     };
     stint().coordinator = std::make_unique<StepCoordinator>(
         StepCoordinator::Parts{context_, parts_.metadata, session, lead_.replicator(), lead_.participants(), planner_,
@@ -171,6 +171,16 @@ void RunDriver::announce(const RecoveryPoint& point, const Version& start, Plann
         start, std::move(planned), point.adopted);
   };
   is_active() ? lead_.begin_to_run(start, planned.plan, coordinate) : coordinate();
+}
+
+// Choosing takes time in proportion to the pool, and dozens of small runs may each plan many steps a second.
+const WorkerSet& RunDriver::recent_worker_set() {
+  constexpr std::chrono::milliseconds kRestPerServer(2);
+  if (context_.now() >= stint().next_choice) {
+    stint().worker_set = parts_.workers.worker_set_of_stint(run());
+    stint().next_choice = context_.now() + kRestPerServer * lead_.config().members_size();
+  }
+  return stint().worker_set;
 }
 
 void RunDriver::drive(bool is_wanted) {

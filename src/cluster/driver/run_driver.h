@@ -60,6 +60,7 @@ class RunDriver {
   void note(const RecoveryPoint& point);
   void plan(const RecoveryPoint& point);
   void announce(const RecoveryPoint& point, const Version& start, Planned planned);
+  const WorkerSet& recent_worker_set();
   void review_stall(const StepCoordinator& coordinator);
   void end_stint();
 

@@ -310,9 +310,14 @@ std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const Worker
   const size_t all_able = able.size();
   if (!run.hidden()) reserve(run, able);
   const uint64_t particles = particles_of(lead_.config(), metadata_.histories(), run);
-  const size_t count = std::max<size_t>(all.copies, useful_servers(particles * context_.options.particle_weight));
-  std::set<ServerId> few = pick(able, count, lead_.epoch()->stints.at(run.id()).workers, run.id());
-  return few.size() < all_able && fits_on(few, run, 2) ? few : everyone;
+  const size_t useful = useful_servers(particles * context_.options.particle_weight);
+  const Stint& stint = lead_.epoch()->stints.at(run.id());
+  const size_t part = part_of_servers(lead_.config(), run, able.size(), stint.number ? stint.workers.size() : 0);
+  for (const size_t count : {std::min(part, useful), useful}) {
+    std::set<ServerId> few = pick(able, std::max<size_t>(all.copies, count), stint.workers, run.id());
+    if (few.size() < all_able && fits_on(few, run, 2)) return few;
+  }
+  return everyone;
 }
 
 // The stint's servers. If the run needs others, the stint ends with the step that is being planned.
