@@ -35,8 +35,9 @@ struct ServerTraits {
   // The CPU time a step, summed over its threads, that it spends on other duties such as queries. Count only time that
   // is not part of ServerLoad::busy_s. The plan leaves that much time free.
   double other_cpu_s = 0;
-  double cpu_share = 0;   // Of a core, by its last CPU probe before the epoch opened, or 0.
-  bool is_guest = false;  // Every slice must also have a holder that is none.
+  double cpu_share = 0;        // Of a core, by its last CPU probe before the epoch opened, or 0.
+  bool is_guest = false;       // Every slice must also have a holder that is none.
+  bool only_backs_up = false;  // Unless the others cannot do without it.
 };
 
 // The servers that can take part now.

@@ -36,6 +36,7 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& spee
     worker.voter = server.voter;
     worker.draining = server.draining;
     worker.is_guest = server.is_guest;
+    if (server.only_backs_up) worker.fitness = Fitness::resting;
     worker.slow_disk = server.store_limit_bytes > 0;
     const double in_memory = particles_in(static_cast<double>(server.memory_bytes), kMemoryBytesOwned);
     if (!worker.draining && worker.fitness == Fitness::fit) room_of_the_fit += in_memory;

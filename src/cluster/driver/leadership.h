@@ -17,6 +17,7 @@ namespace driftwell {
 struct Stint {
   std::set<ServerId> servers;  // Of a side run. The active run has all participants.
   std::set<ServerId> workers;  // Those of them that are to have slices.
+  std::set<ServerId> owners;   // Those of these that compute. Empty if all do.
   WorkerSet worker_set;        // As last chosen.
   Instant next_choice{};
   std::shared_ptr<Planner> planner;

@@ -263,6 +263,7 @@ std::set<ServerId> WorkerChoice::pick(std::vector<ServerTraits> able, size_t cou
   std::map<ServerId, size_t> load{{context_.self, 1}};
   for (const auto& entry : lead_.epoch()->stints) {
     for (const ServerId server : entry.second.workers) load[server] += 2;
+    for (const ServerId server : entry.second.owners) load[server] += 16;  // Computing costs far more than storing.
   }
   std::ranges::sort(able, {}, [&](const ServerTraits& server) {
     return std::tuple(!present.contains(server.id), load[server.id], (server.id ^ run) * kGoldenRatio);
@@ -311,11 +312,15 @@ std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const Worker
   if (!run.hidden()) reserve(run, able);
   const uint64_t particles = particles_of(lead_.config(), metadata_.histories(), run);
   const size_t useful = useful_servers(particles * context_.options.particle_weight);
-  const Stint& stint = lead_.epoch()->stints.at(run.id());
-  const size_t part = part_of_servers(lead_.config(), run, able.size(), stint.number ? stint.workers.size() : 0);
-  for (const size_t count : {std::min(part, useful), useful}) {
+  Stint& stint = lead_.epoch()->stints.at(run.id());
+  const std::set<ServerId> owners = std::exchange(stint.owners, {});
+  for (const size_t count :
+       {std::min(part_of_servers(lead_.config(), run, able.size(), owners.size()), useful), useful}) {
     std::set<ServerId> few = pick(able, std::max<size_t>(all.copies, count), stint.workers, run.id());
-    if (few.size() < all_able && fits_on(few, run, 2)) return few;
+    if (few.size() >= all_able || !fits_on(few, run, 2)) continue;
+    std::erase_if(able, [&](const ServerTraits& server) { return !few.contains(server.id); });
+    stint.owners = pick(able, count, owners, run.id());
+    return few;
   }
   return everyone;
 }
@@ -329,7 +334,10 @@ WorkerSet WorkerChoice::worker_set_of_stint(const pb::Run& run) {
   const bool may_all_stay = std::ranges::all_of(own.servers, std::bind_front(&WorkerChoice::may_take_part, this));
   if (own.coordinator && (lacks_some || !may_all_stay)) own.coordinator->hold();
   std::erase_if(worker_set.servers, [&](const ServerTraits& server) { return !own.servers.contains(server.id); });
-  for (ServerTraits& server : worker_set.servers) server.draining |= !lacks_some && !wanted.contains(server.id);
+  for (ServerTraits& server : worker_set.servers) {
+    server.draining |= !lacks_some && !wanted.contains(server.id);
+    server.only_backs_up = !lacks_some && is_one_of_many(run) && !own.owners.empty() && !own.owners.contains(server.id);
+  }
   // The active run has the first claim on memory, and the earlier stints the next.
   const uint64_t weight = context_.options.particle_weight;
   for (const auto& [other_id, other] : lead_.epoch()->stints) {
