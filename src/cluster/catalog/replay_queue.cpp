@@ -9,15 +9,13 @@ namespace driftwell {
 namespace {
 
 // A replay's messages and writes cost the run time too. With these shares it loses less than two thirds of its pace to
-// promised steps, and less than a fifth to other replays (journal/runs-side-by-side.md).
-constexpr double kShareOfPromises = 0.5, kShareOfRequests = 0.1, kShareOfRechecks = 0.04;
+// lost steps, and less than a fifth to other replays (journal/runs-side-by-side.md).
+constexpr double kShareOfLostSteps = 0.5, kShareOfRequests = 0.1, kShareOfRechecks = 0.04;
 constexpr double kPartOfTheOldest = 0.2;
 constexpr double kIdleShare = 0.2;  // Of a step, in which a server waits for others.
 
-bool keeps_a_promise(ReplayPurpose purpose) { return purpose <= ReplayPurpose::owed_step; }
-
 double share_for(ReplayPurpose purpose) {
-  if (keeps_a_promise(purpose)) return kShareOfPromises;
+  if (purpose == ReplayPurpose::lost_step) return kShareOfLostSteps;
   return purpose == ReplayPurpose::request ? kShareOfRequests : kShareOfRechecks;
 }
 
@@ -74,8 +72,7 @@ std::vector<const pb::Run*> queue_of_replays(const pb::ClusterConfig& config, co
 
 ReplayPurpose purpose_of(const pb::Run& replay) {
   if (is_restoring(replay)) return ReplayPurpose::lost_step;
-  if (is_for_recheck(replay)) return ReplayPurpose::recheck;
-  return replay.replay().owed_to().empty() ? ReplayPurpose::request : ReplayPurpose::owed_step;
+  return is_for_recheck(replay) ? ReplayPurpose::recheck : ReplayPurpose::request;
 }
 
 bool can_work(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
@@ -92,11 +89,9 @@ std::vector<ClaimOnCores> choose_replays(const pb::ClusterConfig& config, const 
   for (const pb::Run* replay : queue_of_replays(config, histories)) {
     if (!blocked.contains(replay->id())) waiting[purpose_of(*replay)].push_back(replay);
   }
-  const bool divides_promises =
-      waiting.contains(ReplayPurpose::lost_step) && waiting.contains(ReplayPurpose::owed_step);
   std::vector<ClaimOnCores> claims;
   for (const auto& [purpose, queue] : waiting) {
-    const double share = share_for(purpose) / (keeps_a_promise(purpose) && divides_promises ? 2 : 1);
+    const double share = share_for(purpose);
     const pb::Run* oldest =
         std::ranges::min(queue, {}, [](const pb::Run* run) { return run->replay().stage_began_ms(); });
     if (oldest != queue.front()) claims.push_back({queue.front(), share * (1 - kPartOfTheOldest)});

@@ -8,12 +8,11 @@ namespace driftwell {
 // Each purpose has places of its own, so that none can keep another waiting.
 enum class ReplayPurpose {
   lost_step,
-  owed_step,
-  request,  // Of a client, a series or a scheduled snapshot.
+  request,  // Of a client, a series, a query for an owed step, or a scheduled snapshot.
   recheck,
 };
 ReplayPurpose purpose_of(const pb::Run& replay);
-constexpr size_t kMaxAdvancingReplays = 8;  // Two for each purpose.
+constexpr size_t kMaxAdvancingReplays = 6;  // Two for each purpose.
 
 // Whether the run or replay wants steps, and is not waiting for the step from which it would go on.
 bool can_work(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
