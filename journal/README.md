@@ -1,8 +1,8 @@
 # The journal
 
 One entry for each design decision: the problem, the options with their figures, the choice, and the wrong guesses. An
-entry's figures are those of its day. [The documents](../docs/architecture.md) describe the system as it is now, and
-[performance.md](../docs/performance.md) has its current figures.
+entry's figures are those of its day. [The manual](../docs/README.md) describes the system as it is now, and
+[performance.md](../docs/concepts/performance.md) has its current figures.
 
 Some entries cite *the design study* or *the prototype*. These are measurements and a throwaway program that were made
 before this code was written, and are not in the repository.
@@ -73,6 +73,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The packets of a step](packets-of-a-step.md): what they are for, and which could go.
 - [Hedged walks](hedged-walks.md): backups walk the slices of a late owner.
 - [The busiest server's bytes](the-busiest-server.md): it owns the most particles, so a large pool has a ceiling on those.
+- [Who is last in a calm step](who-is-last.md): what the logs of real machines show, and the little that a balancer or a hedge can do about it.
 - [Adopting finished steps](adopting-finished-steps.md): a new epoch commits what the last one had computed.
 - [When a slow server gives up a step](reporting-a-straggler.md): it judges by its speed, and not by the length of the step.
 - [What grew in a long run](what-grows.md): old steps go whoever leads, and slices that churn get more bases.
@@ -206,7 +207,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 ## Open bugs
 
-The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
+The [known issues](../docs/known-issues.md) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)

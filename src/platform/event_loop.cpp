@@ -28,8 +28,8 @@ namespace {
 // another program uses too. journal/priority-of-queries.md has the figures.
 constexpr int kComputeNiceness = 5;
 constexpr int kBackgroundNiceness = 15;
-// The gate holds these threads to their share. Niceness only bounds what they take between two of its checks.
-constexpr int kGatedNiceness = 10;
+// The gate holds these threads to their share. Urgent work, which it lets pass, gets two fifths of a busy core.
+constexpr int kGatedNiceness = 7;
 
 // Each level of niceness takes a fifth off a thread's weight. No computing may rank with the loop.
 int niceness_for(double weight) {
@@ -182,6 +182,7 @@ ThreadWorkers::ThreadWorkers(Clock& clock, unsigned threads, double others_share
     : clock_(clock),
       pool_(std::make_unique<ComputePool>(threads)),
       gate_(clock, std::max(others_share * threads, static_cast<double>(available_cores()) - threads)) {
+  for (const Queue queue : {Queue::wide_queries, Queue::answering}) waiters_[static_cast<size_t>(queue)].is_wide = true;
   start(Queue::compute, "compute", kComputeNiceness);
   threads_[static_cast<size_t>(Queue::compute)]->submit([this] { gate_.watch_this_thread(); });
   start(Queue::plan, "plan", 0);

@@ -9,8 +9,6 @@
 #include "cluster/catalog/runs.h"
 #include "cluster/consensus/log_replicator.h"
 #include "cluster/consensus/log_text.h"
-#include "cluster/health/grace.h"
-#include "cluster/health/params.h"
 
 namespace driftwell {
 namespace {
@@ -31,6 +29,16 @@ bool has_old_revision(const pb::Append& append, const SharedConfig& config, cons
   if (!append.has_update() || append.update().revision() > known.revision()) return false;
   return append.update().revision() < known.revision() ||
          !MessageDifferencer::Equals(append.update().retention(), known.retention());
+}
+
+// A run begins by sending them every particle, which would otherwise pass through the gateways.
+std::vector<ServerId> own_backups(const Layout& layout) {
+  std::vector<ServerId> backups;
+  for (const size_t range : layout.owned) {
+    const std::vector<ServerId>& of_slice = layout.plan->slices[range].backups;
+    backups.insert(backups.end(), of_slice.begin(), of_slice.end());
+  }
+  return backups;
 }
 
 // A step is also late if the server's own queries and messages have taken its core. That is over sooner than a new
@@ -104,6 +112,7 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
   if (message.has_append()) return take_append(from, std::move(*message.mutable_append()));
   if (message.has_committed()) return mark_committed(message.committed(), true);
   if (!accept("a plan", from, objection_to(message.step_plan().start()))) return;
+  if (message.has_record() && !message.record().has_parent()) patience_.note_whole_slice();
   // No stint begins until all of its servers know of it, so one that is not known has ended.
   const uint32_t stint = message.stint();
   if (stints_.contains(stint)) stints_.at(stint)->take(from, std::move(message), std::move(payload));
@@ -123,6 +132,7 @@ bool Session::follow_plan(const pb::StepPlan& step_plan, const Layout& layout, c
   if (before != &layout) watch_neighbours();
   if (before) return true;
   const pb::StepPlan::Start& start = step_plan.start();
+  if (Epoch{start.version().epoch()} == epoch_) parts_.context.net.overlay.expect_bulk(own_backups(layout));
   opened_ = parts_.context.now();
   blocked_reason_ = {start.waiting(), {start.waiting_for().begin(), start.waiting_for().end()}};
   return true;
@@ -223,7 +233,7 @@ void Session::take_append(ServerId from, pb::Append append) {
   disk.set_cpu_ms(parts_.context.executor.process_cpu_time() / std::chrono::milliseconds(1));
   const bool is_excused = std::ranges::count(append.excused(), parts_.context.self) > 0;
   const auto& on_config = parts_.context.options.on_appended_config;
-  if (append.has_config() && on_config) on_config(append.config());
+  if (config && on_config) on_config(*config);
   uncommitted_ = std::move(append);
   parts_.metadata.save(lifetime_.guard([this, acked, is_excused] {
     handlers_.accepted();
@@ -296,20 +306,8 @@ void Session::fail_in(uint32_t stint, const std::exception_ptr& failure) {
   complain(std::move(failure_report));
 }
 
-Duration Session::grace_for(ServerId peer) const {
-  const MetadataLog& metadata = parts_.metadata;
-  const Duration timeout = parts_.context.suspicion_timeout;
-  if (is_forming(*metadata.config())) return health::kGraceWithoutSlices * timeout;
-  if (!active_->worker()) return {};
-  const Layout& layout = *active_->layouts().rbegin()->second;
-  Duration grace{};
-  if (!layout.is_worker || !std::ranges::binary_search(layout.workers, peer))
-    grace = grace_without_slices(parts_.step_pace.usual().value_or(Duration{}), timeout);
-  const uint64_t commits = metadata.history().end().value;
-  if (commits >= health::kStepsOfAStart || layout.workers.empty()) return grace;
-  const uint64_t particles = parts_.context.options.particle_weight *
-                             particles_of(*metadata.config(), metadata.histories(), active_run(*metadata.config()));
-  return std::max(grace, grace_at_the_start(particles / layout.workers.size(), commits, timeout));
+Duration Session::grace_for(ServerId peer, Duration time_left) {
+  return patience_.grace_for(peer, time_left, active_->worker() ? active_->layouts().rbegin()->second : nullptr);
 }
 
 void Session::report_delays(bool was_paused) {
