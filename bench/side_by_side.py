@@ -11,6 +11,7 @@ import os
 import resource
 import shutil
 import signal
+import statistics
 import subprocess
 import tempfile
 import threading
@@ -37,6 +38,7 @@ class Pool:
     def __init__(self, program: str, folder: Path, flags: list[str]) -> None:
         self.program, self.folder = program, folder
         self.shown: list[float] = []
+        self.next_report = 0.0
         self.restarted: list[subprocess.Popen[bytes]] = []
         command = [program, "run", "--dir", str(folder), "--name", "live", "--threads", "1", "--json", "--stay", *flags]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
@@ -67,13 +69,16 @@ class Pool:
         command = [self.program, "submit", "--pool", self.servers()[0]["url"], "--name", name, *map(str, flags)]
         return subprocess.Popen(command, stderr=subprocess.DEVNULL, env={**os.environ, "DRIFTWELL_KEY": f"{token}.key"})
 
-    def unfinished_runs(self) -> int:
-        return sum(submitter["unfinished_runs"] for submitter in self.ask("status")["submitters"])
-
-    def cpu_s(self) -> float:
-        """Of all the servers."""
-        stats = [Path(f"/proc/{server['pid']}/stat").read_text().split() for server in self.servers()]
-        return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+    def is_busy_with(self, submitting: "list[subprocess.Popen[bytes]]") -> bool:
+        """Whether these commands or their runs are unfinished. It prints the progress every ten seconds."""
+        statuses = [command.poll() for command in submitting]
+        assert not any(statuses), "a submission has failed"
+        submitters = self.ask("status")["submitters"]
+        runs, unfinished = (sum(submitter[key] for submitter in submitters) for key in ("runs", "unfinished_runs"))
+        if time.monotonic() > self.next_report:
+            self.next_report = time.monotonic() + 10
+            print(f"{runs - unfinished} of {runs} runs have ended", file=sys.stderr)
+        return None in statuses or unfinished > 0
 
     def costs(self, run: str = "live") -> dict[str, float]:
         """Means over the last steps."""
@@ -117,6 +122,14 @@ def started(options: argparse.Namespace, cores: list[int], *flags: str) -> Itera
             for process in pool.process, *pool.restarted:
                 process.terminate()
                 process.wait()
+
+
+@contextmanager
+def twins(options: argparse.Namespace, *flags_of_first: str) -> Iterator[tuple[Pool, Pool]]:
+    """Two pools with half of the cores each."""
+    half = len(CORES) // 2
+    with started(options, CORES[half:]) as second, started(options, CORES[:half], *flags_of_first) as first:
+        yield first, second
 
 
 def replay(options: argparse.Namespace) -> dict[str, float]:
@@ -169,7 +182,7 @@ def restoration(options: argparse.Namespace) -> dict[str, float]:
 
 def two_runs(options: argparse.Namespace) -> dict[str, float]:
     """Two separate pools run at once too, since a core is slower while its neighbours are busy."""
-    with started(options, CORES[:len(CORES) // 2]) as pool, started(options, CORES[len(CORES) // 2:]):
+    with twins(options) as (pool, _):
         time.sleep(options.seconds)
         alone = pool.step_s(2 * options.seconds)
         explain(options, "half", pool.costs())
@@ -197,52 +210,53 @@ def suite(options: argparse.Namespace) -> dict[str, float]:
         before = pool.step_s(options.seconds)
         began = time.monotonic()
         submitting = pool.submit_as_researcher("ada", *flags, "--vary", f"seed=1..{options.suite_runs}")
-        beside = pool.step_s(3600, lambda: submitting.poll() is None or pool.unfinished_runs())
+        beside = pool.step_s(3600, lambda: pool.is_busy_with([submitting]))
         suite_s, longest = time.monotonic() - began, max(pool.gaps(began))
-        assert submitting.wait() == 0
         explain(options, "small", pool.costs(f"ada-seed-{options.suite_runs // 2}"))
         time.sleep(options.seconds)
         alone = (before + pool.step_s(options.seconds)) / 2
         return {"step_s": alone, "pace_lost": 1 - alone / beside, "longest_gap_steps": longest / alone,
-                "suite_s": suite_s, "over_evolve": suite_s / evolve_s}
+                "suite_s": suite_s, "evolve_s": evolve_s, "over_evolve": suite_s / evolve_s}
 
 
 def finished_runs(options: argparse.Namespace) -> dict[str, float]:
-    """The live run is paused while they are made, so that its steps are as hard afterwards as before."""
-    with started(options, CORES) as pool:
-        def measure() -> tuple[float, float]:
+    """A twin without those runs shows how the machine's speed drifts. Both are paused while the runs are made."""
+    with twins(options) as (pool, twin):
+        def step_over_twins() -> float:
             time.sleep(options.seconds)
-            began, cpu_s = time.monotonic(), pool.cpu_s()
-            step_s = pool.step_s(2 * options.seconds)
-            return step_s, (pool.cpu_s() - cpu_s) / (time.monotonic() - began) * step_s
+            began = time.monotonic()
+            return pool.step_s(3 * options.seconds) / statistics.mean(twin.gaps(began))
 
         def order(command: str) -> None:
-            subprocess.run([pool.program, command, "--pool", pool.folder], check=True, capture_output=True)
+            for each in pool, twin:
+                subprocess.run([each.program, command, "--pool", each.folder], check=True, capture_output=True)
 
-        alone, cpu_alone = measure()
+        before = step_over_twins()
         order("pause")
         began = time.monotonic()
         flags = ["--ic", "plummer:n=1000", "--steps", 2, "--vary", f"seed=1..{options.finished_runs // 10}"]
-        for submitting in [pool.submit_as_researcher(f"user{number}", *flags) for number in range(10)]:
-            assert submitting.wait() == 0
-        while pool.unfinished_runs():
+        submitting = [pool.submit_as_researcher(f"user{number}", *flags) for number in range(10)]
+        while pool.is_busy_with(submitting):
             time.sleep(1)
         making_s = time.monotonic() - began
-        assert pool.submit_as_researcher("latecomer", "--ic", "plummer:n=1000", "--steps", 1).wait() == 0
         order("resume")
         time.sleep(RETENTION_S)
-        beside, cpu_beside = measure()
-        return {"step_s": alone, "pace_lost": 1 - alone / beside, "cpu_added": cpu_beside / cpu_alone - 1,
+        after = step_over_twins()
+        return {"servers": len(pool.servers()), "step_s": twin.step_s(options.seconds), "pace_lost": 1 - before / after,
                 "making_s": making_s}
 
 
 def kept_steps(options: argparse.Namespace) -> dict[str, float]:
-    """A run with very short steps keeps them all. Its steps 9,000 to 10,000 are compared with 200 to 1,200."""
-    with started(argparse.Namespace(program=options.program, ic="plummer:n=24000"), CORES, "--keep-every", "1") as pool:
+    """A run with very short steps keeps them all. Its steps 9,000 to 10,000 are compared with 200 to 1,200, by how many
+    steps a twin that keeps none has made meanwhile."""
+    with twins(argparse.Namespace(program=options.program, ic="plummer:n=4000"), "--keep-every", "1") as (pool, twin):
         while len(pool.shown) <= 10_000:
-            pool.await_steps(100)
-        early, late = pool.shown[1200] - pool.shown[200], pool.shown[10_000] - pool.shown[9000]
-        return {"step_ms": early, "pace_lost": 1 - early / late}
+            pool.await_steps(500)
+            print(f"{len(pool.shown)} steps, and {len(twin.shown)} of the twin", file=sys.stderr)
+        early, late = (sum(pool.shown[first] < shown <= pool.shown[first + 1000] for shown in twin.shown)
+                       for first in (200, 9000))
+        return {"servers": len(pool.servers()), "step_ms": pool.shown[1200] - pool.shown[200],
+                "pace_lost": 1 - early / late}
 
 
 def explain(options: argparse.Namespace, run: str, costs: dict[str, float]) -> None:

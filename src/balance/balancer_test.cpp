@@ -52,6 +52,16 @@ bool has_duties(const Plan& plan, ServerId server) {
          std::any_of(plan.parents.begin(), plan.parents.end(), [&](auto& link) { return link.second == server; });
 }
 
+TEST(Balancer, AServerThatOnlyBacksUpHasEveryCopyAndOwnsNothing) {
+  PoolModel pool({.servers = 2, .labs = 2});
+  pool.servers()[1].traits.only_backs_up = true;
+  run(pool, 30);
+  for (const SlicePlan& slice : pool.plan().slices) {
+    EXPECT_EQ(slice.owner, id_of(pool, 0));
+    EXPECT_TRUE(holds(slice, id_of(pool, 1)));
+  }
+}
+
 TEST(Balancer, UnequalServersFinishTogetherAndThenLittleMoves) {
   PoolModel pool({.servers = 36, .labs = 4, .speed_spread = 3});
   run(pool, 50);

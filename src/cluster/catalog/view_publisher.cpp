@@ -26,6 +26,7 @@ void ViewPublisher::take_commit(uint64_t append_number, const std::map<RunId, St
     draft_.sightings.try_emplace(run);
   }
   draft_.histories = std::move(histories);
+  draft_.selected = default_run(*draft_.config, draft_.histories).id();
   std::erase_if(draft_.sightings, [&](const auto& entry) { return !ends.contains(entry.first); });
 }
 
@@ -59,7 +60,7 @@ void ViewPublisher::publish(Status status) {
   if (status.plan) draft_.plan = std::move(status.plan);
   draft_.last_heard = std::max(draft_.last_heard, status.last_heard);
   note_sightings();
-  draft_.selected = default_run(*draft_.config, draft_.histories).id();
+  if (!draft_.caught_up) draft_.selected = default_run(*draft_.config, {}).id();
   draft_.waiting = std::move(status.blocked_reason.why);
   draft_.waiting_for = std::move(status.blocked_reason.servers);
 

@@ -340,6 +340,23 @@ TEST_F(ConfigCheckTest, ADeletedParentStaysAsItIsForItsBranch) {
   EXPECT_THAT(check_change([](Config& next) { next.mutable_runs(0)->set_hidden(false); }), HasSubstr("is back"));
 }
 
+TEST_F(ConfigCheckTest, AnAddedRunIsJudgedAsTheWholeConfigurationWouldBe) {
+  const auto check_both = [&](const std::function<void(pb::Run&)>& change) {
+    Config next = config_;
+    pb::Run& run = submit(next, kSecond);
+    change(run);
+    const std::string why = check_added_run(config_, run, signatures_);
+    EXPECT_EQ(why, check(config_, next));
+    return why;
+  };
+  EXPECT_EQ(check_both([](pb::Run&) {}), "");
+  EXPECT_NE(check_both([](pb::Run& run) { run.set_keep_every(1); }), "");
+  EXPECT_NE(check_both([](pb::Run& run) { run.set_block(1); }), "");
+  EXPECT_NE(check_both([](pb::Run& run) { run.clear_submission(); }), "");
+  (*config_.mutable_deletions())[kSecond] = deletion_of(kSecond);
+  EXPECT_THAT(check_both([](pb::Run&) {}), HasSubstr("is back"));
+}
+
 TEST_F(ConfigCheckTest, AReplayAndAPlanFollowFromTheirRun) {
   const pb::Run& run = config_.runs(0);
   pb::Run replay;
