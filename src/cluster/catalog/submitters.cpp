@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <unordered_map>
 
 #include "base/errors.h"
 #include "cluster/catalog/runs.h"
@@ -54,10 +53,6 @@ std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& 
     if (note.first.starts_with(kTokenNote) && limits_of(config, note.first.substr(kTokenNote.size())))
       all[note.first.substr(kTokenNote.size())];
   }
-  std::unordered_map<RunId, uint64_t> announced;  // `particles_of` would search the holds for each run that waits.
-  for (const pb::Hold& hold : config.retention().holds()) {
-    if (hold.particles() > 0) announced[hold.run()] = hold.particles();
-  }
   for (const pb::Run& run : config.runs()) {
     if (run.submitter().empty()) continue;
     // A hidden run keeps steps if it can be brought back, or has branches.
@@ -66,8 +61,7 @@ std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& 
     SubmittedRuns& own = all[run.submitter()];
     own.count += run.hidden() ? 0 : 1;
     own.unfinished += wants_steps(run, history_of(histories, run.id())) ? 1 : 0;
-    own.disk_bytes +=
-        disk_bytes_of(run, announced.contains(run.id()) ? announced[run.id()] : particles_of(config, histories, run));
+    own.disk_bytes += disk_bytes_of(run, particles_of(config, histories, run));
   }
   return all;
 }
