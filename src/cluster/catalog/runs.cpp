@@ -167,7 +167,7 @@ uint64_t particles_of(const pb::ClusterConfig& config, const Histories& historie
 bool wants_steps(const pb::Run& run, const History& history) {
   if (run.id() == 0 || is_deleted(run) || run.state() == pb::Run::FAILED) return false;
   if (history.empty()) return run.state() != pb::Run::STOPPED;
-  return run.state() == pb::Run::RUNNING && (!run.has_last_step() || history.newest().step() < run.last_step());
+  return run.state() == pb::Run::RUNNING && (!run.has_last_step() || history.end().value <= run.last_step());
 }
 
 }  // namespace driftwell

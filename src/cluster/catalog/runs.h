@@ -80,7 +80,7 @@ uint64_t particles_of(const pb::ClusterConfig& config, const Histories& historie
 
 // The run's newest committed step, or else its first.
 inline Step newest_or_first(const pb::Run& run, const History& history) {
-  return {history.empty() ? run.first_step() : history.newest().step()};
+  return history.empty() ? Step{run.first_step()} : history.end() - 1;
 }
 
 }  // namespace driftwell

@@ -68,6 +68,7 @@ History History::before(Step step) const {
   for (const auto& chunk : chunks_) {
     if (chunk->back()->step() < step.value) {
       earlier.chunks_.push_back(chunk);
+      earlier.end_ = {chunk->back()->step() + 1};
       continue;
     }
     for (const auto& commit : *chunk) {
@@ -98,6 +99,7 @@ void History::push(std::shared_ptr<const pb::Commit> commit) {
     last = *chunks_.back();
     chunks_.pop_back();
   }
+  end_ = {commit->step() + 1};
   last.push_back(std::move(commit));
   chunks_.push_back(std::make_shared<const Chunk>(std::move(last)));
 }

@@ -24,7 +24,7 @@ class History {
   // The median time between the last few commits, or 0 if there are none.
   double typical_step_s() const;
   // The first step whose commit is not known.
-  Step end() const { return empty() ? Step{} : Step{newest().step() + 1}; }
+  Step end() const { return empty() ? Step{} : end_; }
   History before(Step step) const;
 
   // Ignores a commit that is not newer than all the others, unless it is a later epoch's and has another digest. Then
@@ -40,6 +40,7 @@ class History {
   void push(std::shared_ptr<const pb::Commit> commit);
 
   std::vector<std::shared_ptr<const Chunk>> chunks_;  // None is empty.
+  Step end_;  // Loops over thousands of runs ask for it, and must not have to reach the commit.
 };
 
 // Whether these steps, which rise, lack commits that thinning would have kept. No honest leader skips a step.
