@@ -11,6 +11,7 @@
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/submitters.h"
+#include "cluster/catalog/wanted.h"
 
 namespace driftwell {
 namespace {
