@@ -125,6 +125,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Recovering a large pool](recovering-a-large-pool.md): roll calls and hellos keep to links that are warm.
 - [Labs that allow only outgoing connections](labs-behind-firewalls.md): a link that has never worked keeps a detour, and is no fault.
 - [A lab that fades away](fading-labs.md): a cut that arrives machine by machine takes the whole lab out at once.
+- [Scaling to 2,000 servers](scaling-to-2000-servers.md): what would have broken with 4.4 billion particles, and how peers and bytes grow.
 - [False alarms](false-alarms.md): why a slow server fell silent, and a simulator that shows where a large pool loses its time.
 - [Who may work](who-may-work.md): servers and labs are judged by the delays that they cause, and return after a probation.
 
@@ -139,6 +140,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
 - [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
 - [What researchers cost a server](what-researchers-cost.md): why steps were made readable again and again, cache files, and faster sorts and scans.
+- [Why queries wait](why-queries-wait.md): the causes on 80 and 600 machines, slack and overdue work, when visited steps are repaired, and the log alone.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
