@@ -41,7 +41,7 @@ enum class Queue {
   indexing,       // Laying slices out for queries.
   side,           // The first of kSideQueues. Each is to one side run what `compute` is to the active run.
 };
-constexpr size_t kSideQueues = 16;
+constexpr size_t kSideQueues = 64;
 constexpr size_t kQueues = static_cast<size_t>(Queue::side) + kSideQueues;
 inline Queue side_queue(size_t index) { return static_cast<Queue>(static_cast<size_t>(Queue::side) + index); }
 
@@ -80,9 +80,6 @@ class Executor {
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
   virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;
-  // The pool may be waiting for this server. So for this long, wide queries and all work for which nobody waits stand
-  // still while the step computes. Each call replaces the last.
-  virtual void hurry(Duration) {}
   // The CPU time that all threads of this process have used so far. Any thread.
   virtual Duration process_cpu_time() const = 0;
 };

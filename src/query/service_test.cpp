@@ -40,7 +40,7 @@ class QueryServiceTest : public testing::Test {
     run.set_id(SampleRun::kRun);
     run.set_name("first");
     *run.mutable_physics() = to_wire(sample.physics());
-    add_first_holds(config, run);
+    open_slots(config, run);
     config.add_members()->mutable_server()->set_name("only");
     pool.announce();
     commit(sample.bases());
@@ -112,6 +112,7 @@ class QueryServiceTest : public testing::Test {
 
   void hold_only(uint64_t step) {
     config.mutable_retention()->clear_holds();
+    slots_of(*config.mutable_retention(), config.runs(0)).set_end(0);
     *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, SampleRun::kRun, {step}, 2);
   }
 
@@ -143,13 +144,37 @@ class QueryServiceTest : public testing::Test {
   const std::vector<Route> routes = service.routes();
 };
 
+TEST_F(QueryServiceTest, AProfileGoesOnlyToTheSlicesThatItsLastShellTouches) {
+  hold_only(0);
+  show();
+  executor.job_time = 10s;
+  const auto far = ask("/v1/steps/0/profile", {.method = "GET", .parameters = {{"centre", "1e7,0,0"}, {"rmax", "1"}}});
+  const auto near = ask("/v1/steps/0/profile", {.method = "GET", .parameters = {{"centre", "0,0,0"}, {"rmax", "1"}}});
+  pool.run(500ms);
+  EXPECT_EQ(far->status, 200);
+  EXPECT_EQ(near->status, 0);
+}
+
+TEST_F(QueryServiceTest, AQueryThatWaitsForAnEpochToOpenGoesOnAsSoonAsItHas) {
+  hold_only(0);
+  show();
+  link = Link::leader_is_silent;
+  pool.run(1500ms);
+  const auto response = ask("/v1/steps/0/sums");
+  pool.run(1s);
+  EXPECT_EQ(response->status, 0);
+  hear_leader();
+  pool.run(100ms);
+  EXPECT_EQ(response->status, 200);
+}
+
 TEST_F(QueryServiceTest, AServerWithAnOldViewGivesNoFinalRefusal) {
   commit(sample.step());
   commit(sample.step());
   hold_only(2);
   show();
   // Unknown to the server, step 1 is stored again, step 3 is committed, and a run is added.
-  add_first_holds(config, config.runs(0));
+  open_slots(config, config.runs(0));
   commit(sample.step());
   config.add_runs()->set_id(SampleRun::kRun + 1);
   config.mutable_runs(1)->set_name("second");

@@ -79,9 +79,8 @@ void RunDriver::weigh(const Search& search, const pb::Poll::Question& question, 
   const auto is_let_go = [&](const pb::SliceInfo& slice) {
     const Step step{slice.version().step()};
     return step + 1 < parts_.metadata.history(id_).end() &&
-           std::ranges::none_of(lead_.config().retention().holds(), [&](const pb::Hold& hold) {
-             return hold.run() == id_ && range_of(hold).contains(step);
-           });
+           std::ranges::none_of(wanted(lead_.config(), id_),
+                                [&](const pb::Hold& hold) { return range_of(hold).contains(step); });
   };
   for (auto& entry : present) {
     auto& slices = *entry.second.mutable_slices();
@@ -163,7 +162,7 @@ void RunDriver::announce(const RecoveryPoint& point, const Version& start, Plann
   const auto coordinate = [&] {
     if (!point.steps) return;
     const auto next_worker_set = [this](const Plan& current) {
-      return is_active() ? parts_.workers.next_worker_set(current) : parts_.workers.worker_set_of_stint(run());
+      return is_active() ? parts_.workers.next_worker_set(current) : recent_worker_set();
     };
     stint().coordinator = std::make_unique<StepCoordinator>(
         StepCoordinator::Parts{context_, parts_.metadata, session, lead_.replicator(), lead_.participants(), planner_,
@@ -171,6 +170,16 @@ void RunDriver::announce(const RecoveryPoint& point, const Version& start, Plann
         start, std::move(planned), point.adopted);
   };
   is_active() ? lead_.begin_to_run(start, planned.plan, coordinate) : coordinate();
+}
+
+// Choosing takes time in proportion to the pool, and dozens of small runs may each plan many steps a second.
+const WorkerSet& RunDriver::recent_worker_set() {
+  constexpr std::chrono::milliseconds kRestPerServer(2);
+  if (context_.now() >= stint().next_choice) {
+    stint().worker_set = parts_.workers.worker_set_of_stint(run());
+    stint().next_choice = context_.now() + kRestPerServer * lead_.config().members_size();
+  }
+  return stint().worker_set;
 }
 
 void RunDriver::drive(bool is_wanted) {

@@ -20,6 +20,8 @@ namespace {
 using Hold = pb::Hold;
 using Presence = Leaving::Presence;
 
+constexpr std::chrono::milliseconds kReviewRestPerRun(1);  // See journal/thousands-of-runs.md.
+
 bool stores_any_from(const auto& newest_stored, const std::map<RunId, Step>& first_steps) {
   return std::ranges::any_of(first_steps, [&](const auto& first) {
     const auto newest = newest_stored.find(first.first);
@@ -75,6 +77,12 @@ void StorageManager::review_holds() {
   LogReplicator& replicator = parts_.replicator;
   // A revocation may suspend the epoch's run while its steps are under way. They need its holds until the epoch ends.
   if (replicator.opening_run() != 0 && active_run(replicator.config()).id() == 0) return;
+  // Each review reads all holds, and each change sends them to every server. A later review only holds more for longer.
+  const Duration rest = kReviewRestPerRun * replicator.config().runs_size();
+  const bool may_rest =
+      rest > parts_.context.options.timing.suspicion / 8 && !replicator.is_amended() && !parts_.disks.outlook().tight;
+  if (may_rest && parts_.context.now() < last_review_ + rest) return;
+  last_review_ = parts_.context.now();
   for (const pb::Alert& alert : review_rechecks([&]() -> pb::ClusterConfig& { return replicator.amend(); }, inputs())) {
     replicator.set_alert(alert.key(), alert.text(), alert.run());
   }
@@ -133,7 +141,12 @@ void StorageManager::tick(bool stepping) {
     const bool is_stored = !parts_.metadata.history(hold.run()).empty();
     return hold.reason() == Hold::BRANCH || (is_checkpoint(hold) && !hold.complete() && is_stored);
   };
-  const bool is_urgent = std::ranges::any_of(replicator.config().retention().holds(), awaits_copies);
+  const auto is_new = [&](const pb::Slots& slots) {
+    return slots.first_step_awaits_copies() && !parts_.metadata.history(slots.run()).empty() &&
+           std::ranges::any_of(wanted(replicator.config(), slots.run()), awaits_copies);
+  };
+  const bool is_urgent = std::ranges::any_of(replicator.config().retention().holds(), awaits_copies) ||
+                         std::ranges::any_of(replicator.config().retention().slots(), is_new);
   if (now >= next_inventory_ || (is_urgent && now >= last_inventory_ + rest())) take_inventory();
 }
 
@@ -190,7 +203,8 @@ std::map<RunStep, WantedStep> StorageManager::wanted_steps() const {
 
 Duration StorageManager::rest() const {
   return std::max(parts_.context.options.timing.suspicion / 2, inventory_took_) +
-         kInventoryRestPerServer * parts_.replicator.config().members_size();
+         kInventoryRestPerServer * parts_.replicator.config().members_size() +
+         kInventoryRestPerStep * static_cast<int64_t>(parts_.ledger.count_steps());
 }
 
 void StorageManager::take_inventory() {
@@ -353,6 +367,12 @@ void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPl
     if (awaits_confirmation(hold) && plan.copies.at(step) >= 2) hold.set_copies_seen_ms(inventory_began_ms_);
     if (!is_checkpoint(hold) || hold.complete()) continue;
     hold.set_complete(true);
+    parts_.context.event("checkpoint completed");
+  }
+  for (pb::Slots& slots : *retention.mutable_slots()) {
+    const pb::Run* run = slots.first_step_awaits_copies() ? find_run(parts_.replicator.config(), slots.run()) : nullptr;
+    if (!run || slots.lacks_first_step() || !plan.complete.contains({run->id(), {run->first_step()}})) continue;
+    slots.clear_first_step_awaits_copies();
     parts_.context.event("checkpoint completed");
   }
   erase_holds(retention, [&](const Hold& hold) {

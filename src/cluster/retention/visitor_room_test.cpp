@@ -97,7 +97,7 @@ class Day {
     pb::Run& run = *config_.add_runs();
     run.set_id(kRun);
     run.set_keep_every(100);
-    add_first_holds(config_, run);
+    open_slots(config_, run);
     for (const Share& share : kShares) {
       machines_[servers_.size()] = std::to_string(servers_.size());
       servers_.emplace_back(share, disk_gib << 30);
@@ -153,7 +153,7 @@ class Day {
     next_report_s_ = now_s() + 2;
 
     pb::ClusterConfig holds_alone;
-    *holds_alone.mutable_retention() = config_.retention();
+    for (const pb::Hold& hold : wanted(config_)) *holds_alone.mutable_retention()->add_holds() = hold;
     Retention retention = store_retention(holds_alone, {kRun, newest_});
     retention.runs[kRun].physics.emplace();
     for (ServerId id = 0; id < servers_.size(); ++id) {
