@@ -41,9 +41,16 @@ enum class Queue {
   indexing,       // Laying slices out for queries.
   side,           // The first of kSideQueues. Each is to one side run what `compute` is to the active run.
 };
-constexpr size_t kSideQueues = 16;
+constexpr size_t kSideQueues = 64;
 constexpr size_t kQueues = static_cast<size_t>(Queue::side) + kSideQueues;
 inline Queue side_queue(size_t index) { return static_cast<Queue>(static_cast<size_t>(Queue::side) + index); }
+
+// What the work of a queue that gives way may take while the step computes.
+enum class Precedence {
+  none,   // It may stand still until the step next waits.
+  share,  // A client waits for it, so it gets the queries' share.
+  urgent  // Only its niceness holds it back.
+};
 
 // What a queue is doing. The two numbers mean something only by whether they change.
 struct QueueActivity {
@@ -68,15 +75,11 @@ class Executor {
   virtual void set_weight(Queue, double /*weight*/) {}
   // The CPU time that a side queue's jobs have used so far, with that of their helpers.
   virtual Duration core_time(Queue) const { return {}; }
-  // Says whether a client waits for the work of a queue that gives way to the step. If not, that work may stand still
-  // until the step next waits.
-  virtual void set_awaited(Queue, bool /*is_awaited*/) {}
+  // For a queue that gives way to the step. It holds for the job that is running, too.
+  virtual void set_precedence(Queue, Precedence) {}
   // Keeps one thread busy for about `span`, without delaying any job. Then tells `done`, on the loop, for what share of
   // that time the machine let this process run: 1 if it had at least one whole core.
   virtual void cpu_probe(Duration span, std::function<void(double share)> done) = 0;
-  // The pool may be waiting for this server. So for this long, wide queries and all work for which nobody waits stand
-  // still while the step computes. Each call replaces the last.
-  virtual void hurry(Duration) {}
   // The CPU time that all threads of this process have used so far. Any thread.
   virtual Duration process_cpu_time() const = 0;
 };

@@ -73,12 +73,14 @@ bool is_blocked(const pb::ClusterConfig& config, RunId run);
 // What the step's slices must add up to: by its commit, or by the submission if it is the run's first. Null if unknown.
 const pb::Tally* tally_of(const pb::Run& run, const History& history, Step step);
 
+// Throws InputError if the model is senseless.
+uint64_t particles_of_model(const std::string& model);
 // How many particles the run has, even if it has not begun. 0 if that is not known.
 uint64_t particles_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
 
 // The run's newest committed step, or else its first.
 inline Step newest_or_first(const pb::Run& run, const History& history) {
-  return {history.empty() ? run.first_step() : history.newest().step()};
+  return history.empty() ? Step{run.first_step()} : history.end() - 1;
 }
 
 }  // namespace driftwell
