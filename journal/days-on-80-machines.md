@@ -91,3 +91,10 @@ They are gone. [The record](../bench/records/timings.md#the-working-day-on-80-ma
 
 The balancer now gives throttled servers their full shares, and a late server holds back its wide queries. Both rest on what bytes cost on real machines, which one machine does not show.
 **What does each gain, and does a start stay clean now that patience needs a witness?** The same pool rehearses the scripts for [1,000 machines](a-thousand-machines.md).
+
+4f15cdde made 1,212 steps an hour (seed 9617), at 3.94 ideal steps, and its start was clean. Holding back the queries lost 0.10 ± 0.06 s a step, and was taken out.
+
+## The last question
+
+Every comparison so far was one pair of days, without checks of digests or answers. **Does the final code more than double eb82e7a's steps on three new days, with right digests and answers?**
+Six days in a row take an hour and a half. So three pools of 80 machines each play one pair at the same time, which uses as many core-hours.
