@@ -37,7 +37,7 @@ We first spared copies in every pool. A quiet one then recovered more slowly whe
 
 ## A day with two switches
 
-The next day on 80 machines (4f15cdde) had the other three changes. **It took 3.94 ideal steps in place of 4.08, but the slowest server's part stayed at 1.55.** The machines were others, and separate days differ by a tenth, so a gain of 4% can be neither seen nor excluded.
+The next day on 80 machines (4f15cdde) had the first two changes. **It took 3.94 ideal steps in place of 4.08, but the slowest server's part stayed at 1.55.** The machines were others, and separate days differ by a tenth, so a gain of 4% can be neither seen nor excluded.
 The three kinds of server were busy for 1.67, 1.47 and 1.38 s, and a whole core was the busiest in 120 of 168 steps. A replay finds nothing more to gain from larger shares for the throttled ones. In a step, 5.4 servers sent whole slices, where 8.0 had.
 
 In that day we switched two things on and off by step, independently. The errors are standard errors over 157 calm steps of 2.61 s.
