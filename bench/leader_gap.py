@@ -12,21 +12,18 @@ import signal
 import subprocess
 import tempfile
 import time
-import urllib.request
 from pathlib import Path
+
+from local_run import pids_and_status
 
 MODEL = "plummer:n=2000,seed=1"
 KILL_AT, LAST_STEP = 100, 300
 
 
 def kill_leader(folder: Path) -> None:
-    servers = json.loads((folder / "servers.json").read_text())
-    token = (folder / "token").read_text().strip()
-    request = urllib.request.Request(servers[0]["url"] + "/v1/status", headers={"Authorization": f"Bearer {token}"})
-    with urllib.request.urlopen(request, timeout=30) as answer:
-        status = json.load(answer)
+    pids, status = pids_and_status(folder)
     assert status["step"] < LAST_STEP - KILL_AT, "the run is too near its end to show a gap"
-    os.kill(next(server["pid"] for server in servers if server["name"] == status["leader"]), signal.SIGKILL)
+    os.kill(pids[status["leader"]], signal.SIGKILL)
 
 
 def measure(program: str, servers: int, folder: Path) -> dict[str, object]:

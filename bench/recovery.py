@@ -14,9 +14,10 @@ import statistics
 import subprocess
 import tempfile
 import time
-import urllib.request
 from pathlib import Path
 from typing import Any
+
+from local_run import pids_and_status
 
 STEPS_TO_SETTLE, STEPS_AFTER_THE_KILL = 10, 8
 
@@ -33,12 +34,8 @@ def cpu_seconds(pid: int) -> float:
 
 
 def pids_with_the_leader_last(folder: Path) -> list[int]:
-    servers = json.loads((folder / "servers.json").read_text())
-    token = (folder / "token").read_text().strip()
-    request = urllib.request.Request(servers[0]["url"] + "/v1/status", headers={"Authorization": f"Bearer {token}"})
-    with urllib.request.urlopen(request, timeout=30) as answer:
-        leader = json.load(answer)["leader"]
-    return [server["pid"] for server in sorted(servers, key=lambda server: server["name"] == leader)]
+    pids, status = pids_and_status(folder)
+    return [pids[name] for name in sorted(pids, key=lambda name: name == status["leader"])]
 
 
 def measure(program: str, options: argparse.Namespace, folder: Path) -> dict[str, object]:
