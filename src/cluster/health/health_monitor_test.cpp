@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/consensus/test_environment.h"
 #include "env/memory_disk.h"
 #include "net/test_pool.h"
 #include "query/test_executor.h"
@@ -14,15 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr int kLabs = 6;
 constexpr int kLabSize = 4;
-
-struct NoSignatures final : Signatures {
-  Order read_order(const pb::Command::SignedRequest&) override { return {}; }
-  uint32_t read_enrolment(const pb::Server&, const pb::Enrolment&, const std::string&) override { return 0; }
-  std::optional<pb::AccessRecord> read_note(const std::string&, const std::string&) override { return {}; }
-  bool has_unsigned_past() const override { return false; }
-  pb::Enrolment sign_enrolment(const pb::Server&, int64_t) override { return {}; }
-  std::vector<pb::Command::Note> notes_missing_from(const pb::ClusterConfig&) const override { return {}; }
-};
 
 // 24 servers in six labs, so a third of the pool is two labs. The leader is in lab 0.
 class HealthMonitorTest : public testing::Test {
