@@ -45,6 +45,8 @@ def add_plan_options(parser):
     group.add_argument("--warm-up-steps", type=int, default=20, help="the day starts no sooner than this step")
     for ingredient in ("speeds", "delays", "faults", "researchers"):
         group.add_argument(f"--{ingredient}", action=argparse.BooleanOptionalAction, default=True)
+    # Off by default, since the day's targets assume steady speeds, and real machines wander by themselves. Turn it on
+    # to try balancing or hedging on one machine, whose speeds are too steady. See journal/parts-of-the-day.md.
     group.add_argument("--wander", action="store_true",
                        help="let every server's speed wander as that of a virtual machine on a shared host does")
     group.add_argument("--fault-every", type=float, default=35, metavar="SECONDS")

@@ -18,6 +18,7 @@ process, so a large run is beyond them. They compare no energies, and the pool d
 **Details.** Progress is noted every 64 steps, since each note sends the configuration to all servers. Findings are copied to every run that shares the steps, so a step's standing needs only its own run's entry.
 False energies do not end a recheck, or a wrong step behind them would stay merely in doubt. A hostile leader can invent a verdict and its pause, so a revocation ends the pause and repeats the recheck.
 A replay of any kind that comes out wrong across steps that pass for sound now puts them in doubt. Before, only an alert said so.
+A step that is found wrong is exported only with `--allow-wrong`, since a file may travel on to someone who sees no warning. `recheck --cancel` gives the pool's time back to its runs.
 
 **Limits.** The leader compares the commits that the pool still has: the last 4,096, those of stored steps, and 500 to 1,000 of the older ones. Agreement at one proves the particles of all earlier steps. After a disagreement, the steps between two such commits stay in doubt.
 A recheck trusts the present leader. `driftwell verify` is the check that trusts no member.

@@ -39,6 +39,7 @@ void add_export_command(CLI::App& app) {
   command.add_option("--particles-per-file", options->particles_per_file, "Write several files, of at most this size")
       ->check(whole_number(1, INT64_MAX));
   // Off by default, since the file may travel on to someone who sees no warning. Turn it on to study the fault.
+  // There is no gain to measure. See journal/rechecks.md.
   command.add_flag("--allow-wrong", options->allow_wrong, "Write the step even if a recheck has found it wrong");
   command.callback([options] {
     if (options->forces) ::mallopt(M_MMAP_THRESHOLD, kLargeBlockBytes);

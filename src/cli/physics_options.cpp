@@ -154,6 +154,8 @@ CLI::Option* PhysicsOptions::add_to(CLI::App& command) {
   // within their type. See journal/bug-half-written-table.md.
   command.add_flag("--accept-zero-rows", choices.accept_zero_rows, "Accept a table whose last rows are all zeros")
       ->group("Physics");
+  // Unset by default, so that a file with two sets of masses is refused: either choice could give wrong masses
+  // unnoticed. Give it once you know which set is true. See journal/bugs/units-changed-in-silence.md.
   add_text("--masses-from", "header|particles", "Which masses count, if a file's MassTable and Masses differ",
            [this](const std::string& text) { choices.masses_from = parse_mass_source(text); });
   add_number("--unit-length", "CM", "Labels snapshots (default: the input's, or a kiloparsec)", choices.unit_length_cm);

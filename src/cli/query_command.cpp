@@ -236,6 +236,8 @@ void add_query_command(CLI::App& app) {
                      "Where to write; .hdf5, .npz, .npy, .png or .json. By default JSON on stdout");
   command.add_option("--steps", options->steps, "For a series: its steps, as FIRST:LAST:EVERY");
   command.add_option("--follow", options->follow, "For a series: move with galaxy=NUMBER or group=ID");
+  // Off by default, since a query should print its answer. Turn it on for a series that takes hours or follows a live
+  // run, so that no command has to stay open. There is no gain to measure. See journal/series-through-time.md.
   command.add_flag("--no-wait", options->no_wait, "For a series: only order it, and print its ID");
   command.footer(
       "Examples (docs/reference/api.md lists every parameter):\n"
