@@ -173,29 +173,35 @@ class Churn:
         shutil.rmtree(self.out / "backup") if is_empty else (self.out / "backup").rename(self.out / name)
         self.start(name)
 
-    def run(self):
-        for name in self.names:
+    @contextlib.contextmanager
+    def run_under_load(self, members, clients):
+        """Starts the pool, its run and the clients. Afterwards it writes their record, and pauses the run."""
+        for name in members:
             self.join(name, *(["--found"] if name == self.names[0] else []))
-        self.labs.wait_for_members(*self.names)
+        self.labs.wait_for_members(*members)
         self.labs.operate("submit", "--ic", self.ic, *PHYSICS, "--balance", "scrambled", "--keep-every", KEEP_EVERY,
                           "--snapshot-every", SNAPSHOT_EVERY)
         self.labs.advance()
         with concurrent.futures.ThreadPoolExecutor() as threads:
-            clients = [threads.submit(client) for client in (self.read, self.read, self.read, self.pin)]
+            running = [threads.submit(client) for client in clients]
             try:
-                self.labs.advance(KEEP_EVERY)
-                for number in range(self.rounds):
-                    if number == self.rounds - 1:
-                        self.lose_disk()
-                        self.settle()
-                    self.depart()
-                    self.settle()
+                yield
             finally:
                 self.stopping.set()
                 (self.out / "clients.jsonl").write_text("".join(json.dumps(line) + "\n" for line in self.exchanges))
-            for client in clients:
+            for client in running:
                 client.result()
         self.labs.operate("pause")
+
+    def run(self):
+        with self.run_under_load(self.names, [self.read, self.read, self.read, self.pin]):
+            self.labs.advance(KEEP_EVERY)
+            for number in range(self.rounds):
+                if number == self.rounds - 1:
+                    self.lose_disk()
+                    self.settle()
+                self.depart()
+                self.settle()
 
     def check(self):
         last = get_json(self.labs, "/v1/status?current=1")["step"]

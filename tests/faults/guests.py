@@ -7,8 +7,6 @@ The run starts from a file. The clients and the checks of their record are those
 """
 
 import argparse
-import concurrent.futures
-import json
 import re
 import shutil
 import signal
@@ -19,7 +17,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from faults import campaign  # noqa: E402
-from faults.departures import KEEP_EVERY, PHYSICS, SNAPSHOT_EVERY, Churn, note  # noqa: E402
+from faults.departures import PHYSICS, Churn, note  # noqa: E402
 from support.program import driftwell, wait_until  # noqa: E402
 from support.stored_steps import status_of, survives_loss_of_any  # noqa: E402
 
@@ -76,23 +74,9 @@ class Lending(Churn):
         self.links.heal()
 
     def run(self):
-        for name in self.permanent:
-            self.join(name, *(["--found"] if name == self.names[0] else []))
-        self.labs.wait_for_members(*self.permanent)
-        self.labs.operate("submit", "--ic", self.ic, *PHYSICS, "--balance", "scrambled", "--keep-every", KEEP_EVERY,
-                          "--snapshot-every", SNAPSHOT_EVERY)
-        self.labs.advance()
-        with concurrent.futures.ThreadPoolExecutor() as threads:
-            clients = [threads.submit(self.read) for _ in range(3)]
-            try:
-                for number in range(self.rounds):
-                    self.lend(number)
-            finally:
-                self.stopping.set()
-                (self.out / "clients.jsonl").write_text("".join(json.dumps(line) + "\n" for line in self.exchanges))
-            for client in clients:
-                client.result()
-        self.labs.operate("pause")
+        with self.run_under_load(self.permanent, [self.read] * 3):
+            for number in range(self.rounds):
+                self.lend(number)
         metrics = "".join(self.labs.request(name, "/metrics").body.decode() for name in self.permanent)
         assert "epoch opened" in metrics, "the metrics no longer name events in this way"
         losses = re.findall(SIGNS_OF_LOSS, metrics)
