@@ -204,8 +204,7 @@ void Member::follow(ServerId leader, Epoch epoch) {
                              },
                              [this](const std::exception_ptr& failure) { disk_failed(failure); },
                              [this] { refused(); }};
-  const Session::Parts parts{context_, metadata_,  backlog_,   store_worker_, domains_,
-                             auditor_, own_speed_, step_pace_, own_delays_};
+  const Session::Parts parts{context_, metadata_, backlog_, store_worker_, domains_, auditor_, own_speed_, step_pace_};
   roles_.follow(leader, [&] { return std::make_unique<Session>(parts, epoch, leader, std::move(handlers)); });
 }
 

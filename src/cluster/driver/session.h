@@ -33,7 +33,6 @@ class Session {
     Auditor& auditor;
     OwnSpeed& own_speed;
     const StepPace& step_pace;
-    const OwnDelays& own_delays;
   };
   Session(Parts parts, Epoch epoch, ServerId leader, Handlers handlers);
 
@@ -86,7 +85,7 @@ class Session {
   const ServerId leader_;
   Handlers handlers_;
   const Epoch epoch_;
-  Patience patience_{parts_.context, parts_.metadata, parts_.step_pace, parts_.own_speed.detector(), parts_.own_delays};
+  Patience patience_{parts_.context, parts_.metadata, parts_.step_pace, parts_.own_speed.detector()};
   Links links_;
   std::map<uint32_t, std::unique_ptr<RunSession>> stints_;
   RunSession* const active_;  // Stint 0. Even an epoch with no run to compute has a plan, for the sake of its tree.

@@ -42,8 +42,6 @@ constexpr int kFirstContactSilence = 6;
 constexpr double kFirstBytesPerParticle = 66;
 constexpr Duration kLongestFirstSilence = 15s;
 constexpr uint64_t kStepsOfAStart = 20;
-// A full uplink has starved one of its links for over 2 s, while it served the others.
-constexpr int kGraceOnAFullLink = 4;
 // See witnesses.h. An inquiry begins so many timeouts before a silence would be reported, and lasts for so many at
 // least.
 constexpr size_t kWitnesses = 8;

@@ -16,35 +16,18 @@ Duration Patience::grace_for(ServerId peer, Duration time_left, const SharedLayo
   if (!layout->is_worker || !std::ranges::binary_search(layout->workers, peer))
     usual = grace_without_slices(step_pace_.usual().value_or(Duration{}), timeout);
 
-  const Duration at_the_start = grace_of_the_start(*layout);
-  // A run's first copies fill the link sooner than that shows in a mean. Later, packet loss could be mistaken for this.
-  const net::Overlay& overlay = context_.net.overlay;
-  const bool has_just_filled =
-      metadata_.history().empty() &&
-      (overlay.is_congested() || overlay.health().expected_stall(peer) > Duration{} || inquiries_.contains(peer));
-  const Duration behind_a_queue =
-      has_just_filled || own_delays_.was_lately_congested() ? health::kGraceOnAFullLink * timeout : Duration{};
-  // Before the first commit there is no gap to keep short, and a new epoch would generate all particles again.
-  if (metadata_.history().empty()) usual = std::max(usual, at_the_start);
-  const Duration longest = std::max(at_the_start, behind_a_queue);
-  if (longest <= usual) return usual;
-  const bool is_starting = at_the_start > Duration{};
-  if ((is_starting && is_busy()) || time_left > times(health::kInquiryBeginsBefore, timeout)) return longest;
-  const Inquiry& inquiry = ask_about(peer, *layout->plan);
-  if (is_starting && inquiry.has_busy_witness(context_.now())) return longest;
-  return inquiry.is_confirmed(context_.now(), timeout) ? usual : longest;
-}
-
-Duration Patience::grace_of_the_start(const Layout& layout) const {
   const uint64_t commits = metadata_.history().end().value;
-  if (commits >= health::kStepsOfAStart || layout.workers.empty()) return {};
-  const pb::ClusterConfig& config = *metadata_.config();
+  if (commits >= health::kStepsOfAStart || layout->workers.empty()) return usual;
   const uint64_t particles =
       context_.options.particle_weight * particles_of(config, metadata_.histories(), active_run(config));
-  return grace_at_the_start(particles / layout.workers.size(), commits, context_.suspicion_timeout);
+  const Duration longest = grace_at_the_start(particles / layout->workers.size(), commits, timeout);
+  if (longest <= usual) return usual;
+  // Before the first commit there is no gap to keep short, and a new epoch would generate all particles again.
+  const bool is_time_to_ask = commits > 0 && !is_busy() && time_left <= times(health::kInquiryBeginsBefore, timeout);
+  return is_time_to_ask && ask_whether_silent(peer, *layout->plan) ? usual : longest;
 }
 
-const Inquiry& Patience::ask_about(ServerId peer, const Plan& plan) {
+bool Patience::ask_whether_silent(ServerId peer, const Plan& plan) {
   if (!inquiries_.contains(peer)) inquiries_.try_emplace(peer, choose_witnesses(plan, peer, context_.self));
   Inquiry& inquiry = inquiries_.at(peer);
   pb::Datagram question;
@@ -53,7 +36,7 @@ const Inquiry& Patience::ask_about(ServerId peer, const Plan& plan) {
     // The silent server may be the forwarder. Awaiting an answer makes the overlay look for another.
     context_.notify(witness, question, Lane::control, {.awaits_answer = true});
   }
-  return inquiry;
+  return inquiry.is_confirmed(context_.now(), context_.suspicion_timeout);
 }
 
 void Patience::take(ServerId from, const pb::Testimony& testimony, bool is_at_work) {

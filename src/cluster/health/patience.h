@@ -2,7 +2,6 @@
 #pragma once
 
 #include "cluster/consensus/metadata_log.h"
-#include "cluster/health/own_delays.h"
 #include "cluster/health/params.h"
 #include "cluster/health/step_pace.h"
 #include "cluster/health/stragglers.h"
@@ -14,9 +13,8 @@ namespace driftwell {
 // Used on the loop.
 class Patience {
  public:
-  Patience(Context& context, const MetadataLog& metadata, const StepPace& step_pace, const StragglerDetector& detector,
-           const OwnDelays& own_delays)
-      : context_(context), metadata_(metadata), step_pace_(step_pace), detector_(detector), own_delays_(own_delays) {}
+  Patience(Context& context, const MetadataLog& metadata, const StepPace& step_pace, const StragglerDetector& detector)
+      : context_(context), metadata_(metadata), step_pace_(step_pace), detector_(detector) {}
 
   // How much of the peer's silence does not count. Without that it would be reported after `time_left`. `layout` is
   // the active run's newest, or null if there is no such run.
@@ -26,14 +24,12 @@ class Patience {
 
  private:
   bool is_busy() const { return detector_.busy_s() > 0 || context_.now() < receiving_until_; }
-  Duration grace_of_the_start(const Layout& layout) const;
-  const Inquiry& ask_about(ServerId peer, const Plan& plan);
+  bool ask_whether_silent(ServerId peer, const Plan& plan);
 
   Context& context_;
   const MetadataLog& metadata_;
   const StepPace& step_pace_;
   const StragglerDetector& detector_;
-  const OwnDelays& own_delays_;
   std::map<ServerId, Inquiry> inquiries_;
   Instant receiving_until_{};
 };

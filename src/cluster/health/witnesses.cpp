@@ -46,13 +46,11 @@ void Inquiry::take_answer(ServerId witness, Duration silence, bool is_busy, Inst
   if (is_busy) busy_ = now;
 }
 
-bool Inquiry::has_busy_witness(Instant now) const { return now - busy_ <= health::kTestimonyLasts; }
-
 // If few witnesses answer, the trouble is probably this server's own.
 bool Inquiry::is_confirmed(Instant now, Duration suspicion_timeout) const {
   const auto is_fresh = [&](Instant when) { return now - when <= health::kTestimonyLasts; };
   const size_t answers = std::ranges::count_if(answered_, [&](const auto& entry) { return is_fresh(entry.second); });
-  return 2 * answers >= answered_.size() && now - heard_ > suspicion_timeout &&
+  return 2 * answers >= answered_.size() && !is_fresh(busy_) && now - heard_ > suspicion_timeout &&
          now - asking_since_ >= times(health::kShortestInquiry, suspicion_timeout);
 }
 

@@ -1,6 +1,6 @@
-// At the start of a large run, or behind a full uplink, a sound server can go unheard for seconds. So the server that
-// waits for it asks a few others, the witnesses, which each probe the silent one. They say whether they have had an
-// answer, and whether they are still busy with their own step, in which case waiting costs nothing.
+// At the start of a large run a sound server can go unheard for seconds (grace.h). Before that patience is cut short,
+// the server that waits asks a few others, the witnesses, which each probe the silent one. The wait goes on for as long
+// as any of them has had an answer, or is still busy with its own step, since waiting then costs nothing.
 #pragma once
 
 #include <map>
@@ -23,8 +23,6 @@ class Inquiry {
   std::vector<ServerId> due(Instant now, Duration suspicion_timeout);
   // `silence` is the time since the subject last answered the witness.
   void take_answer(ServerId witness, Duration silence, bool is_busy, Instant now);
-  bool has_busy_witness(Instant now) const;
-  // Whether no witness has had an answer for a whole timeout.
   bool is_confirmed(Instant now, Duration suspicion_timeout) const;
 
  private:

@@ -18,7 +18,7 @@ Duration time_to_confirm(const std::function<void(Inquiry&, ServerId, Duration, 
   for (; elapsed < kNever; elapsed += 50ms) {
     const Instant now = 1h + elapsed;
     for (const ServerId witness : inquiry.due(now, kTimeout)) answer(inquiry, witness, elapsed, now);
-    if (inquiry.is_confirmed(now, kTimeout) && !inquiry.has_busy_witness(now)) break;
+    if (inquiry.is_confirmed(now, kTimeout)) break;
   }
   return elapsed;
 }
