@@ -33,7 +33,9 @@ With all three, none of 36 runs had a false silence. But in one of them a sound 
 **A second attempt.** The allowance now lasts for as long as the silence does, which ends the third cause. 132ea72e also doubled the timeout of a server whose own uplink was full.
 We ran 14 pools at once on two cores of an overloaded machine, where servers stood still for up to a second. Both programs had false silences, in four pools each. That trial says little about links, and it showed no gain, so we took the longer timeout back.
 
-**Since then** the test has passed 12 runs of 12, six at a time on two cores. We do not count that as a fix. A run now waits longer for a silent server in its first 20 steps, which covers much of the test, and the first two causes remain.
+**A third attempt.** In 9c563a54 a server with a full uplink asked [witnesses](bug-gaps-pass-their-bound.md), and waited up to four more timeouts while any of them heard the silent one.
+We ran seven pools with that change beside seven without it, four times, on a few cores of an overloaded machine. Each kind had a false silence in 4 pools of 28, so we took it back.
+Six of those eight failed in the run's first three seconds. The witnesses' own links are then full too, so they may have confirmed the silence wrongly, but we did not establish that. The first two causes remain.
 
 **The tests.** `tests/known_issues/test_saturated_uplinks.py`, which is unchanged and again expected to fail, and `send_window_test.cpp`, `ASilenceCountsOnlyBeyondWhatAFullQueueExplains` and `ManyBusyLinksCountAsSlow`.
 By hand, the run also went on without a false alarm with a queue of 20 ms, with one of 1 s, and with a million particles. All trials used the congestion control BBR, since the test machine allowed no other.

@@ -12,7 +12,9 @@ One worker's fault should cost at most two steps and 2 s, and that of the leader
 | A worker hangs in a pool of 600 | Up to 0.5 s over the bound, in six seeds of ten | The suspicion timeout alone was 2.25 s, because sound machines fall silent for a second more often the more there are | Fixed. The timeout stops at 1.65 s, since a false alarm costs less than it did. It still grows if false alarms are frequent. This has not run on 600 machines |
 | The links inside a lab of eight are all dead | 29 s | The leader's own lab was blamed only for links to other labs. So its servers were left out one by one, with an epoch each | Fixed. The leader now blames its lab, and hands over. 15 of 16 seeds met the bound. In the other, no server could reach any other, so there was no majority |
 
-On real machines a lab whose links failed one by one also passed the bound ([the measurements](../bench/records/earlier/fault-campaigns.md#gaps-between-commits)). The simulator's fading labs met it in all eight seeds that were tried, so this case is open and has no test.
+On real machines a lab whose links failed one by one also passed the bound ([the measurements](../bench/records/earlier/fault-campaigns.md#gaps-between-commits)). This case is open, and no test shows it.
+The situations `fading-lab` and `fading-leaders-lab` stage that cut, which reaches the machines over 4 s, and they met the bound in all 16 seeds on 40 servers.
+On 600 machines with steps of 3 s, a cut lab cost a gap of 6.6 s and a lossy one 9.6 s, which are within the bound too. But the misses came with steps of 0.2 s, and nobody has repeated that on real machines.
 
 **A hang at the start of a large run is fixed.** Sound servers go unheard for seconds while all send their first copies, so we had made everyone wait up to 15 s, for 20 steps.
 Now the waiting server asks eight witnesses, chosen first among those that exchange slices with the silent one. It goes on waiting only if one of them has had an answer or is still computing, or if under half of them reply.

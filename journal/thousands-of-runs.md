@@ -12,5 +12,6 @@ The leader reviews the holds only of runs that have not come to rest. Only the l
 **What is left.**
 
 - Each order still costs the leader time in proportion to the number of runs, since it checksums and checks the whole draft. Ten submitters at once added 21 runs a second at 1,000 runs and 14 at 1,800, on four busy cores and not in a release build.
-- Before the review of holds was mended, that flood left the pool in an election after six minutes, at a machine load of 100. The cause is not known. A server that learns a whole configuration checks every run's signature, which is the first suspect.
+- Before the review of holds was mended, that flood left the pool in an election after six minutes, at a machine load of 100. We repeated the flood at such a load, with 3,000 runs on four servers, before orders became cheaper.
+  From about 1,700 waiting runs on, servers' loops stood still for up to 1.2 s at a time, and eight epochs ended because the leader seemed silent. Each election ended within about a second. A profile of that pool showed many passes over the list of runs, and we had wrongly suspected the signatures. So an overloaded leader explains the elections, but we did not see one that lasted.
 - Every update of the holds carries all of them, and a recovery carries one commit for each run.

@@ -66,3 +66,26 @@ All but the third have unit tests. None has been timed by itself. We first suspe
 A third day had these changes and many others, with another seed and milder faults. It took 4.08 ideal steps, with no large move, no change of leader, and no epoch without a fault.
 Epochs and their first steps still cost 13% of it, and the slowest server of a calm step 38%. The longest gaps were 12.8 s, after a power loss whose first step kept one server busy for 6.7 s,
 and 10.6 s, in which a server with a seventh of a core computed for 10 s without ending the epoch. We have not found out why it did not.
+
+## On 600 machines
+
+There the time between epochs and their first steps took 17% of the day. One epoch had no fault, and the report's two others came with late faults. We followed 20 openings through all the servers' logs.
+
+| Part of a fault's cost, where a step takes 3.2 s | Seconds |
+|---|---|
+| The lost work. It can be over a step, since a step's records leave during the next | 1.5 to 5 |
+| Noticing a hang or a power loss. A crash is noticed at once | 1.65 |
+| The prepare round | 0.4 to 1.0 |
+| Making the first plan and passing it on | 0.25 to 0.6 |
+| The slowest opening, which is nearly always from memory | 0.5 to 1.0 |
+| The first step's excess. Its last server has often taken over a slice, and sends 20 to 35 MB of copies | About 1 |
+
+No part is large but the first, and only taking over within the step would save that. We made three small changes instead.
+
+- Every opening [verified all tokens again](bugs/append-brought-no-tokens.md), which stopped the slowest servers for up to 2 s.
+- The false epoch came when the first queries left the leader a third of its core for one probe. One probe must now show under a fifth.
+- Bases that arrived while a server still generated its particles found no room in memory. They now do.
+
+A day on 80 machines with only the first of these had no false epoch, and no sound server stood still for over 0.6 s. Its faults cost 10%, and its longest gap was 9.1 s. It had another seed and many other changes, so we cannot tell what each gained.
+
+**A slow disk still delays a recovery a little.** The prepare round waits for its promise, for 1.25 timeouts at most. Three rounds beside a slow disk took 0.8 to 0.9 s, where 0.2 to 0.7 s is usual. We saw no commit that it held up.
