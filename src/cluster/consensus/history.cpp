@@ -108,7 +108,7 @@ void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool kee
   const uint64_t last = end().value;
   const uint64_t whole_from = last - std::min(last, kRecentSteps);
   const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
-  History thinned;
+  std::vector<std::shared_ptr<const Chunk>> thinned;
   std::shared_ptr<Chunk> open;
   for (const auto& chunk : chunks_) {
     for (auto commit : *chunk) {
@@ -120,11 +120,11 @@ void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool kee
         bare->clear_costs();
         commit = std::move(bare);
       }
-      if (!open || open->size() == kChunkCommits) thinned.chunks_.push_back(open = std::make_shared<Chunk>());
+      if (!open || open->size() == kChunkCommits) thinned.push_back(open = std::make_shared<Chunk>());
       open->push_back(std::move(commit));
     }
   }
-  *this = std::move(thinned);
+  chunks_ = std::move(thinned);
 }
 
 // The factors are for a history that was thinned when it was a little longer.
