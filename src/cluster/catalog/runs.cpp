@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "cluster/catalog/run_order.h"
 #include "cluster/catalog/wanted.h"
+#include "dynamics/model.h"
 #include "proto/trust.pb.h"
 
 namespace driftwell {
@@ -149,6 +150,13 @@ const pb::Tally* tally_of(const pb::Run& run, const History& history, Step step)
   return step.value == run.first_step() && run.has_initial() ? &run.initial() : nullptr;
 }
 
+// Setting up a model takes a while, and a submission asks about its own many times.
+uint64_t particles_of_model(const std::string& model) {
+  thread_local std::optional<std::pair<std::string, uint64_t>> last;
+  if (!last || last->first != model) last = std::pair(model, Model::parse(model)->count());
+  return last->second;
+}
+
 uint64_t particles_of(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   const History& history = history_of(histories, run.has_replay() ? run.replay().run() : run.id());
   if (!history.empty()) return history.newest().tally().count();
@@ -159,7 +167,7 @@ uint64_t particles_of(const pb::ClusterConfig& config, const Histories& historie
 bool wants_steps(const pb::Run& run, const History& history) {
   if (run.id() == 0 || is_deleted(run) || run.state() == pb::Run::FAILED) return false;
   if (history.empty()) return run.state() != pb::Run::STOPPED;
-  return run.state() == pb::Run::RUNNING && (!run.has_last_step() || history.newest().step() < run.last_step());
+  return run.state() == pb::Run::RUNNING && (!run.has_last_step() || history.end().value <= run.last_step());
 }
 
 }  // namespace driftwell
