@@ -45,7 +45,7 @@ A running piece becomes urgent too. A small query used to wait for seconds behin
 
 ## Smaller changes
 
-These went into the same build, so their own gains on real machines are unknown.
+Their own gains were not measured.
 
 | Cause | Change |
 |---|---|
@@ -53,7 +53,33 @@ These went into the same build, so their own gains on real machines are unknown.
 | A backup read the same log again for every step and every list of IDs, past the page cache. At 10 MB/s that took seconds each time | Queries read logs through the page cache. The scrub does not |
 | The tables of IDs took 480 of a fast server's 750 MB, which left room for two sorted steps. From the seventh minute its disk had no room for the rest | Without `--memory`, open slices get up to 512 MiB more, as far as the server's account allows |
 | An owner that had restarted replayed what its backups had made ready meanwhile | It asks them first |
-| While an epoch opened, each query sent the leader a read barrier, and got a 503 if that took over 3 s. On 600 machines that was nearly all of the 144 refusals | It waits for the opening |
+| While an epoch opened, each query sent the leader a read barrier, and got a 503 if that took over 3 s. By their times, that was nearly all of the 144 refusals on 600 machines | It waits for the opening |
+
+## What it gains, and the log alone
+
+3e60b00a has a switch that takes slack and borrowing away, and one for *the log alone*. There, no step is published or written for readers, `latest` is the newest step, and a slice is sorted into memory when a query needs it.
+We ran `bench/share_of_the_day.py` once for each, for 165 s with seed 771. It had two servers of 2.5 million particles, on two cores that they shared with the client, and no faults or delays.
+
+| | Small queries: median, 99% | Wide: median, 90%, 99% | `centres`: median, 99% | Never answered | Sorting and rebuilding | Bytes written | Steps an hour |
+|---|---|---|---|---|---|---|---|
+| The cache, with the share alone | 0.004, 0.08 s | 0.30, 7.6, 13 s | 2.0, 20 s | 0 | 4% of a core | 8.6 | 4,778 |
+| **The cache, with slack and borrowing** | 0.003, 0.09 s | 0.32, 2.6, 5.0 s | 1.3, 7.1 s | 0 | 3 to 4% | 8.4 | 4,844 |
+| The same, with disks of 150 MB/s | 0.004, 0.17 s | 0.35, 3.3, 5.3 s | 1.6, 8.7 s | 0 | 3 to 5% | 8.5 | 4,560 |
+| The log alone | 0.04 s, never | Never | Never | 24% | 12 to 25% | 7.2 | 3,382 |
+| The same, with disks of 150 MB/s | 0.03 s, never | Never | 11 s, never | 21% | 20 to 21% | 7.1 | 2,553 |
+
+The machine was busy, and a run without researchers made only 4,428 steps an hour. So the last column cannot show a loss of a tenth. The step had 84% of a core in that run, and 72% in the second row.
+The wide queries include the burst of pictures, which sets much of their tail.
+
+**The log alone lost.** With a fresh `latest`, nearly every visit has a step of its own, so sixteen times as many steps must be made readable. Its `latest` did not lag at all, against 14 s.
+It could skip the sort, but that is only a quarter of a rebuild after 48 changes. We did not try it on 80 machines, since [rebuilding a part of the slices](what-researchers-cost.md) had already ruined a day there.
+
+## Scans
+
+Scans stay five to eight times slower than reading their bytes. Their profile is flat: unpacking takes a quarter to a third, and nothing else over a fifth.
+760546e7 listed the selected particles eight at a time from a table, and put the factors of moments in order in place of their terms. We reverted it.
+In the best of three runs, a profile with kinematics went from 26.0 to 23.5 ms, rings with Fourier terms from 45 to 52, a map of velocities from 62 to 69, and pictures did not change. A second series showed no gain at all.
+Wide scans take under 3% of a full-speed core, so even the roofline would win little.
 
 ## When visited steps are repaired
 
