@@ -247,7 +247,8 @@ class RepairPlanner {
       if (inventory_.at(fullest).used_share > kTightShare && rest.machines.size() >= wanted.copies &&
           rest.labs.size() >= labs) {
         add_order({}, fullest, slice.info).set_drop(true);
-      } else if (is_served && may_copy && inventory_.at(fullest).used_share > kReadersShare &&
+      } else if ((is_served || wanted.rank == Rank::kept) && may_copy &&
+                 inventory_.at(fullest).used_share > (is_served ? kReadersShare : kTightShare) &&
                  could_drop(slice.info, fullest)) {
         movable_[fullest].push_back(slice);
       }
