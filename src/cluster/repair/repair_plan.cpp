@@ -247,8 +247,7 @@ class RepairPlanner {
       if (inventory_.at(fullest).used_share > kTightShare && rest.machines.size() >= wanted.copies &&
           rest.labs.size() >= labs) {
         add_order({}, fullest, slice.info).set_drop(true);
-      } else if ((is_served || wanted.rank == Rank::kept) && may_copy &&
-                 inventory_.at(fullest).used_share > (is_served ? kReadersShare : kTightShare) &&
+      } else if (is_served && may_copy && inventory_.at(fullest).used_share > kReadersShare &&
                  could_drop(slice.info, fullest)) {
         movable_[fullest].push_back(slice);
       }
