@@ -9,6 +9,7 @@ Without the client they reported none, and it made 197. A wait can last for up t
 
 **What was tried.** Ending the replay at the first wait never let it finish, and not beginning it left a promised step unreadable for as long as the run advanced. That is the worse bug, so the waits stay.
 
-**Since then.** With [the fix for tight disks](bugs/replay-fills-tight-disks.md) the test has passed in both of two runs. That is too few to close the bug.
+**Since then.** With [the fix for tight disks](bugs/replay-fills-tight-disks.md) the test has passed in both of two runs. It passed at the end of release 0.6 too. But an independent tester found that the run is spared there because the replay is refused: the third read got a 503 for lack of room, after one server of four was lost.
+So the test no longer stages this bug, and nothing shows that it is gone.
 
 **The test.** `tests/known_issues/test_readers_on_nearly_full_disks.py`, which is expected to fail.

@@ -14,4 +14,7 @@ The balancer gives a server at most one particle for each 1,400 bytes of its dis
 
 Moving kept steps to emptier disks would mend neither case. In the second, no other disk is in that lab. In the first, once a large server is gone, every step needs a copy on a small disk, so the pool must either wait or give up kept steps.
 
+A third attempt, 36389888, tried that anyway: repair moved kept steps off any disk that was over 60% full. In one trial of the first case, the small disks were then full in 5 of 10 looks, where they had been full in all.
+But the run made 13% fewer steps than its twin, and both stood still from about 10 s after the crash. It was undone.
+
 **The tests.** `tests/known_issues/test_small_disks_stay_full.py`, which is expected to fail.
