@@ -23,7 +23,8 @@ struct Options : ExportOptions {
 void add_export_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("export", "Write a committed step as a GADGET HDF5 snapshot");
-  command.add_option("--from", options->from, "A run's folder, or a pool's URL with its token in DRIFTWELL_TOKEN")
+  command
+      .add_option("--from,--pool", options->from, "A run's folder, or a pool's URL with its token in DRIFTWELL_TOKEN")
       ->envname("DRIFTWELL_POOL")
       ->required();
   command.add_option("--out", options->out, "The GADGET HDF5 file to write")->required()->check(hdf5_file_name());

@@ -2,6 +2,8 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "api/access_routes.h"
 #include "base/errors.h"
 #include "cli/admin/remote_pool.h"
@@ -29,7 +31,20 @@ struct Options {
   }
 };
 
+// A server is named after its host by default, so two on one host would refuse each other.
+void check_names_differ(const std::vector<Seed>& seeds) {
+  std::map<std::string, std::string> addresses;
+  for (const Seed& seed : seeds) {
+    const std::string& first = addresses.try_emplace(seed.name(), seed.address()).first->second;
+    if (first != seed.address() && Address::parse(first).host == Address::parse(seed.address()).host) {
+      throw InputError("two seeds would be called {}: write each as NAME=HOST:PORT, and give its server that --name",
+                       seed.name());
+    }
+  }
+}
+
 void found(const Options& options) {
+  check_names_differ(options.parsed_seeds());
   const PoolFolder folder = PoolFolder::found(options.pool, options.parsed_seeds());
   fmt::print(
       "Made the pool's keys in {0}. Keep that folder secret, and keep a copy.\n"

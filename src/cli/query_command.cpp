@@ -224,7 +224,8 @@ void add_query_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("query", "Ask a live pool about its particles");
   command.add_option("kind", options->kind, "What to ask for")->required()->check(CLI::IsMember(kinds));
   command.add_option("parameters", options->parameters, "The query's parameters, each as NAME=VALUE");
-  command.add_option("--from", options->from, "Any server's URL (token in DRIFTWELL_TOKEN), or a live run's folder")
+  command.add_option("--from,--pool", options->from, "Any server's URL (token in DRIFTWELL_TOKEN), or a pool's folder")
+      ->envname("DRIFTWELL_POOL")
       ->required();
   add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
   command.add_option("--step", options->step, "A step's number")->capture_default_str();

@@ -80,7 +80,8 @@ void add_record_command(CLI::App& app) {
   const auto options = std::make_shared<RecordOptions>();
   CLI::App& command = *app.add_subcommand("record", "Write a small file of a run's start, physics and digests");
   command
-      .add_option("--from", options->from, "A run's or an operator's folder, or a URL with a token in DRIFTWELL_TOKEN")
+      .add_option("--from,--pool", options->from,
+                  "A run's or an operator's folder, or a URL with a token in DRIFTWELL_TOKEN")
       ->envname("DRIFTWELL_POOL")
       ->required();
   add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");

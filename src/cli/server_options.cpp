@@ -2,6 +2,7 @@
 
 #include "cli/flags.h"
 #include "platform/machine.h"
+#include "platform/trust/credentials.h"
 
 namespace driftwell {
 namespace {
@@ -13,6 +14,15 @@ constexpr double kMinQueryShare = 0.01;  // Its slices must stay within reach of
 void check_ports(const Address& address) {
   if (address.port == 0 || address.port > UINT16_MAX - kHttpPortOffset) {
     throw InputError("a server needs {} ports in a row, which {} does not leave", kPortsPerServer, address.text());
+  }
+}
+
+// Others call a seed by its name, so they would never reach it under the default one.
+void check_default_name(const ServerConfig& config) {
+  if (!config.invitation || Credentials::exist(config.credentials_dir)) return;
+  for (const Seed& seed : config.invitation->seeds()) {
+    if (seed.address() == config.address.text() && seed.name() != config.name)
+      throw InputError("the invitation calls the seed at {0} {1}, so add --name {1}", seed.address(), seed.name());
   }
 }
 
@@ -117,7 +127,10 @@ ServerConfig ServerOptions::resolve() const {
   if (!invitation_.empty()) config.invitation = read_invitation(invitation_);
   for (const std::string& seed : seeds_) config.seeds.push_back(parse_seed(seed));
   resolve_addresses(config);
-  if (config.name.empty()) config.name = config.address.host;
+  if (config.name.empty()) {
+    config.name = config.address.host;
+    check_default_name(config);
+  }
   check_name(config.name);
   if (config.query_share && !(*config.query_share >= kMinQueryShare && *config.query_share <= 1)) {
     throw InputError("--query-share must be from {} to 1, not {}", kMinQueryShare, *config.query_share);

@@ -168,7 +168,8 @@ void add_status_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("status", "Show how far a run has come, and what each server is doing");
   command
-      .add_option("--from", options->from, "A run's or an operator's folder, or a URL with a token in DRIFTWELL_TOKEN")
+      .add_option("--from,--pool", options->from,
+                  "A run's or an operator's folder, or a URL with a token in DRIFTWELL_TOKEN")
       ->envname("DRIFTWELL_POOL")
       ->required();
   add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");

@@ -87,3 +87,14 @@ def test_hdf5_is_never_written_under_the_name_of_another_format(driftwell, start
         for name in "x.tipsy", "x.std", "x.dat", "x.hdf5.gz":
             assert_refused(driftwell(*command, "--out", tmp_path / name, check=False), "only GADGET HDF5")
             assert not (tmp_path / name).exists()
+
+
+def test_seeds_that_could_never_be_reached_by_their_names(driftwell, tmp_path):
+    pool, invitation = tmp_path / "pool", tmp_path / "invitation"
+    assert_refused(driftwell("found", "--pool", pool, "--seed", "127.0.0.1:7400", "--seed", "127.0.0.1:7410",
+                             check=False), "NAME=HOST:PORT")
+    driftwell("found", "--pool", pool, "--seed", "a=127.0.0.1:7400", "--seed", "b=127.0.0.1:7410")
+    driftwell("invite", "--pool", pool, "--lab", "east", "--hosts", "127.0.0.1", "--out", invitation)
+    for command in "doctor", "server":
+        assert_refused(driftwell(command, "--dir", tmp_path / "b", "--invitation", invitation,
+                                 "--address", "127.0.0.1:7410", check=False), "--name b")

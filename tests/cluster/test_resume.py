@@ -150,3 +150,13 @@ def test_a_pin_outlasts_a_resume_with_fewer_servers(start_pool, reference, tmp_p
     runs = Runs(resumed)
     assert [kept["step"] for kept in runs.get("run", "steps")["kept"] if kept["pinned"]] == [7]
     assert runs.export(tmp_path / "pinned.hdf5", "--step", 7) == reference(MERGER, 7)[7]
+
+
+def test_a_resumed_run_keeps_its_urls(start_pool, driftwell):
+    first = start_pool("--ic", MERGER, "--servers", 2, "--steps", 1, "--stay")
+    urls = [server.url for server in first.servers]
+    assert first.stop() == 0
+    again = start_pool("--stay")
+    assert [server.url for server in again.servers] == urls
+    assert json_lines(driftwell("status", "--pool", again.dir, "--json").stdout)[0]["n"] == 3000
+    assert json_lines(driftwell("query", "sums", env={"DRIFTWELL_POOL": str(again.dir)}).stdout)[0]["count"] == 3000

@@ -1,6 +1,7 @@
 #include "cli/local/local_pool.h"
 
 #include "base/own_program.h"
+#include "platform/http/http_client.h"
 
 namespace driftwell {
 namespace {
@@ -23,10 +24,21 @@ std::vector<std::string> command_for(const RunFolder& folder, const pb::Server& 
   return command;
 }
 
+// A copy of a folder gets other ports, or the original's clients would read from it unawares.
+std::vector<uint16_t> earlier_ports(const RunFolder& folder) try {
+  std::vector<uint16_t> ports;
+  for (const LocalServer& server : folder.read_servers()) {
+    if (server.dir == folder.server_dir(server.name)) ports.push_back(ServerUrl::parse(server.url).address.port);
+  }
+  return ports;
+} catch (const InputError&) {
+  return {};  // A run resumes without a readable list.
+}
+
 }  // namespace
 
 LocalPool::LocalPool(const RunFolder& folder, const PoolShape& shape)
-    : shape_(shape), ports_(shape.servers, kPublicPortOffset + 1) {
+    : shape_(shape), ports_(shape.servers, kPublicPortOffset + 1, earlier_ports(folder)) {
   for (size_t i = 0; i < shape.servers; ++i) {
     const Address address{kLoopback, ports_.first(i)};
     const std::string http = address.plus(kHttpPortOffset).text();

@@ -40,11 +40,16 @@ bool are_free(int first, int count) {
 
 }  // namespace
 
-PortReservation::PortReservation(size_t servers, int ports_each) {
+PortReservation::PortReservation(size_t servers, int ports_each, const std::vector<uint16_t>& earlier) {
+  std::vector<int> order;  // A block that comes twice cannot be claimed again.
+  for (const uint16_t port : earlier) {
+    if (port >= kLowestPort) order.push_back((port - kLowestPort) / kBlockPorts);
+  }
   // A random start keeps a new run off the ports of one that has just ended, whose clients may still be calling.
   const auto start = static_cast<int>(std::random_device()() % kBlocks);
-  for (int i = 0; i < kBlocks && firsts_.size() < servers; ++i) {
-    const int block = kLowestPort + (start + i) % kBlocks * kBlockPorts;
+  for (int i = 0; i < kBlocks; ++i) order.push_back(start + i);
+  for (size_t i = 0; i < order.size() && firsts_.size() < servers; ++i) {
+    const int block = kLowestPort + order[i] % kBlocks * kBlockPorts;
     Descriptor claim = claim_block(block);
     if (!claim) continue;
     for (int first = block; first + ports_each <= block + kBlockPorts && firsts_.size() < servers;

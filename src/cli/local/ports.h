@@ -11,8 +11,9 @@ namespace driftwell {
 // No other run takes these ports while this lives, even when the server that uses them is down.
 class PortReservation {
  public:
+  // `earlier` has a port of each server from the run's last start. They get the same ports again if those are free.
   // Throws Error if too few are free.
-  PortReservation(size_t servers, int ports_each);
+  PortReservation(size_t servers, int ports_each, const std::vector<uint16_t>& earlier);
 
   // The first of a server's consecutive ports.
   uint16_t first(size_t server) const { return firsts_.at(server); }
