@@ -106,3 +106,27 @@ def test_smooth_systems_have_no_satellites(start_pool, ic, count):
     groups = run.groups()
     assert len(groups.ids) == count
     assert count == 0 or groups.masses.sum() == pytest.approx(run.sums().mass, rel=0.05)
+
+
+def test_satellites_that_have_merged_are_one_group(start_pool, tmp_path):
+    rng = np.random.default_rng(6)
+    pair = blob(rng, 600, 2, 0.7, (60, 0, -4)) + blob(rng, 400, 4 / 3, 0.7, (60, 0, 4))
+    pair.velocity += (0, 220, 0)
+    world = pair + blob(rng, 6000, 100, 30)
+    pool = start_pool("--ic", write_hdf5(tmp_path / "ic.hdf5", world), "--G", Workload.G, "--softening", 0.2,
+                      "--dt", 0.001, "--substeps", 400, "--accuracy", 0.01, "--steps", 1, "--servers", 2, "--stay")
+    before, after = (connect(pool).wait(step) for step in (0, 1))
+    assert before.groups().ids.tolist() == [1, 2, 3] and len(after.groups().ids) == 2
+    own = as_snapshot(after.particles())[:len(pair)]
+    bound = satellites.unbind(own, np.inf, np.median(own.velocity, axis=0), 0.2)
+    assert after.groups().masses[1] == pytest.approx(bound.mass.sum(), rel=0.05)
+
+
+@pytest.mark.parametrize("seed, galaxy", [(103, 2), (108, 5)], ids=["ploughing through its host", "being stripped"])
+def test_a_satellite_keeps_its_own_particles_and_takes_no_others(start_pool, seed, galaxy):
+    pool = start_pool("--ic", satellites.family(seed, 10, 40_000), "--dt", 0.002, "--substeps", 150, "--accuracy", 0.01,
+                      "--steps", 1, "--servers", 2, "--stay")
+    steps = [connect(pool).wait(step) for step in (0, 1)]
+    bound, _ = satellites.remnant(*(as_snapshot(step.particles(galaxy=galaxy)) for step in steps),
+                                  satellites.FAMILY_SOFTENING)
+    assert steps[1].sums(group=galaxy).mass == pytest.approx(bound.mass.sum(), rel=0.05)

@@ -1,6 +1,9 @@
 #include "dynamics/groups/group_model.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numbers>
+#include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "base/give_way.h"
@@ -9,8 +12,7 @@
 namespace driftwell {
 namespace {
 
-constexpr double kDepthMargin = 1.3;    // The true potential is seldom deeper than the spherical one by more.
-constexpr double kClearContrast = 100;  // A satellite that is so much denser at a particle of its host has captured it.
+constexpr double kDepthMargin = 1.3;  // The true potential is seldom deeper than the spherical one by more.
 constexpr double kReachInRadii = 2.5;
 // The frame is that of the innermost members, as in dynamics/unbinding.h.
 constexpr size_t kMembersPerCore = 20;
@@ -22,6 +24,13 @@ constexpr double kSettledWithin = 0.006;
 
 using Keyed = std::pair<double, uint32_t>;
 
+// A fit spends much of its time here, and this comparison has no branch to mispredict.
+void sort_by_key(std::vector<Keyed>& keyed) {
+  boost::sort::pdqsort_branchless(keyed.begin(), keyed.end(), [](const Keyed& a, const Keyed& b) {
+    return a.first == b.first ? a.second < b.second : a.first < b.first;
+  });
+}
+
 // Within 7% of the spline's potential, and exact at 0 and far out.
 double softened_inverse(double radius, double softening) {
   const double a = radius * radius, b = softening * softening;
@@ -32,7 +41,7 @@ std::vector<Keyed> by_radius(std::span<const Body> bodies, std::span<const uint3
   std::vector<Keyed> keyed;
   keyed.reserve(members.size());
   for (const uint32_t i : members) keyed.emplace_back(std::sqrt(squared_distance(bodies[i].position, centre)), i);
-  std::ranges::sort(keyed);
+  sort_by_key(keyed);
   return keyed;
 }
 
@@ -151,6 +160,42 @@ double density_of_energy(const GroupModel& group, double energy) {
       .densities[std::lower_bound(group.energies.begin(), group.energies.end() - 1, energy) - group.energies.begin()];
 }
 
+// Where a group is densest, it also gets the rivals' particles that happen to be there. So it gives up as much of its
+// least bound mass. `bound` is sorted by energy.
+double find_edge(std::span<const Body> bodies, std::span<const double> background, std::span<const double> strongest,
+                 std::span<const Keyed> bound, const GroupModel& group) {
+  double expected = 0;
+  for (const auto& [energy, i] : bound) {
+    const double density = density_of_energy(group, energy);
+    if (density > 0) expected += bodies[i].mass * density / (density + background[i]);
+  }
+  double taken = 0;
+  for (const auto& [energy, i] : bound) {
+    if (density_of_energy(group, energy) > strongest[i]) taken += bodies[i].mass;
+    if (taken > (1 + kSettledWithin) * expected) return energy;
+  }
+  return INFINITY;
+}
+
+// The density with which it competes for the body.
+double claim_of(const GroupModel& group, const Body& body) {
+  if (!group.may_hold(body)) return 0;
+  const double energy = group.energy_of(body);
+  return energy <= group.edge ? density_of_energy(group, energy) : 0;
+}
+
+double claim_of_ancestors(const Contender& contender, const Body& earlier) {
+  double claim = 0;
+  for (const GroupModel& ancestor : contender.ancestors) claim = std::max(claim, claim_of(ancestor, earlier));
+  return claim;
+}
+
+bool is_satellite(std::span<const Contender> contenders, const GroupModel& group) {
+  return std::ranges::any_of(contenders, [&](const Contender& other) {
+    return other.model.mass > group.mass && other.model.may_hold({group.centre, group.velocity});
+  });
+}
+
 }  // namespace
 
 std::vector<Body> bodies_of(const Physics& physics, const Particles& particles) {
@@ -201,26 +246,33 @@ bool GroupModel::coincides_with(const GroupModel& other) const {
          is_within(velocity, other.velocity, dispersion, other.dispersion);
 }
 
+void GroupModel::take_potential_of(const GroupModel& other, double factor) {
+  reach = other.reach;
+  radii = other.radii;
+  potentials = other.potentials;
+  for (double& potential : potentials) potential *= factor;
+}
+
 std::optional<size_t> owner_among(std::span<const Contender> contenders, const Body& body, const Body* earlier) {
-  const auto densest_by = [&](const auto& density_of) {
-    std::pair best(0.0, contenders.size());
-    for (size_t index = 0; index < contenders.size(); ++index) {
-      if (const double density = density_of(contenders[index]); density > best.first) best = {density, index};
-    }
-    return best;
-  };
-  const std::pair now = densest_by([&](const Contender& one) { return one.model.density_at(body); });
-  if (now.first == 0 || !contenders[now.second].ancestor) return now.second;
-  const auto has_a_case = [&](const Contender& one) {
-    return one.ancestor && one.model.may_hold(body) &&
-           (one.model.mass < contenders[now.second].model.mass ||
-            kClearContrast * one.model.density_at(body) > now.first);
-  };
-  if (std::ranges::count_if(contenders, has_a_case) == 1) return now.second;
+  const size_t nobody = contenders.size();
+  size_t densest = nobody, keeper = nobody, possible_keepers = 0;
+  double highest = 0;
+  std::pair best_claims(0.0, 0.0);  // Then, and now, since two groups may share an ancestor.
+  for (size_t index = 0; index < contenders.size(); ++index) {
+    const Contender& one = contenders[index];
+    if (!one.model.may_hold(body)) continue;
+    if (!one.ancestors.empty()) ++possible_keepers;
+    const std::pair claims(earlier ? claim_of_ancestors(one, *earlier) : 0, claim_of(one.model, body));
+    if (claims.first > 0 && claims > best_claims) std::tie(best_claims, keeper) = std::pair(claims, index);
+    if (claims.second > highest) std::tie(highest, densest) = std::pair(claims.second, index);
+  }
+  if (possible_keepers == 0 || (densest != nobody && contenders[densest].ancestors.empty())) return densest;
+  const bool may_capture = densest != nobody && !is_satellite(contenders, contenders[densest].model);
+  if (may_capture && possible_keepers == 1) return densest;
   if (!earlier) return std::nullopt;
-  const std::pair then =
-      densest_by([&](const Contender& one) { return has_a_case(one) ? one.ancestor->density_at(*earlier) : 0; });
-  return then.first > 0 ? then.second : now.second;
+  if (keeper != nobody) return keeper;
+  const auto had_it = [&](const Contender& one) { return claim_of_ancestors(one, *earlier) > 0; };
+  return may_capture || std::ranges::none_of(contenders, had_it) ? densest : nobody;
 }
 
 const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group) {
@@ -254,6 +306,12 @@ Body turned_about(const GroupModel& host, const GroupModel& group, double turns)
   return {turn(group.centre, host.centre), turn(group.velocity, host.velocity)};
 }
 
+GroupModel shape_of(double G, std::span<const Body> bodies, const Vector& centre) {
+  std::vector<uint32_t> all(bodies.size());
+  std::iota(all.begin(), all.end(), 0);
+  return shape_of(G, bodies, all, centre);
+}
+
 std::optional<GroupModel> unbind_roughly(double G, std::span<const Body> bodies, std::vector<uint32_t>& members,
                                          Vector centre) {
   constexpr int kRoundsToCentre = 3;
@@ -285,7 +343,7 @@ std::optional<GroupModel> fit_group(double G, std::vector<Body> bodies, GroupMod
     for (uint32_t i = 0; i < bodies.size(); ++i) {
       if (const double energy = group.energy_of(bodies[i]); energy < 0) bound.emplace_back(energy, i);
     }
-    std::ranges::sort(bound);
+    sort_by_key(bound);
     tabulate_densities(bodies, background, bound, reach, group);
     std::vector<uint32_t> members;
     for (const auto& [energy, i] : bound) {
@@ -296,7 +354,10 @@ std::optional<GroupModel> fit_group(double G, std::vector<Body> bodies, GroupMod
     const bool has_settled =
         std::abs(next.mass - group.mass) <= kSettledWithin * group.mass &&
         std::sqrt(squared_distance(next.centre, group.centre)) <= 10 * kSettledWithin * next.core_radius;
-    if ((has_settled && round > 0) || round == kMaxRounds - 1) break;
+    if ((has_settled && round > 0) || round == kMaxRounds - 1) {
+      group.edge = find_edge(bodies, background, strongest, bound, group);
+      break;
+    }
     group = std::move(next);
   }
   return group;

@@ -38,6 +38,7 @@ struct GroupModel {
   // The mass in a unit of phase space, up to each of these rising energies. The last holds for higher ones too.
   std::vector<double> energies;
   std::vector<double> densities;
+  double edge = INFINITY;  // It leaves the particles above this energy to its rivals.
 
   double potential_at(double radius) const;
   double energy_of(const Body& body) const;
@@ -50,23 +51,29 @@ struct GroupModel {
   bool overlaps(const GroupModel& other) const;
   // Whether the two have one centre and one velocity, as far as their cores can tell.
   bool coincides_with(const GroupModel& other) const;
+  // With its reach, and deeper by that factor. The centre and the velocity stay.
+  void take_potential_of(const GroupModel& other, double factor = 1);
 };
 
-// A group that competes for particles, and the same group in a reference step, if it was there.
+// A group that competes for particles.
 struct Contender {
   GroupModel model;
-  std::optional<GroupModel> ancestor;
+  // The same group in a reference step, and those that have since merged into it. Empty if it has formed later.
+  std::vector<GroupModel> ancestors;
 };
 
-// The index of the contender to which a body belongs, or their number if it belongs to none. At the edge of a
-// satellite, its own particles mix with the host's, and `earlier` decides, which is the same particle in the reference
-// step. If that is needed and null, this returns nothing.
+// The index of the contender to which a body belongs, or their number if it belongs to none. If several may hold it,
+// it stays with the one that had `earlier`, which is the same particle in the reference step. So a satellite takes
+// nothing from its host. If `earlier` is needed and null, this returns nothing.
 std::optional<size_t> owner_among(std::span<const Contender> contenders, const Body& body, const Body* earlier);
 
 // Of the heavier groups to which this one's centre is bound, that which is densest there. Null if there is none.
 const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group);
 // The group's centre and velocity, after that part of a whole turn about the host in the plane of its orbit.
 Body turned_about(const GroupModel& host, const GroupModel& group, double turns);
+
+// A model of all these bodies about `centre`, without densities. They must have some mass.
+GroupModel shape_of(double G, std::span<const Body> bodies, const Vector& centre);
 
 // Removes the bodies that are not bound in their spherical potential about `centre`, which moves to the densest place
 // nearby. Returns a model without densities, or nothing if too few are left. All bodies need mass.

@@ -54,6 +54,22 @@ Probe probe_at(double G, std::span<const Body> bodies, uint32_t body, std::span<
   return best;
 }
 
+// Finding a probe's neighbours is costly, and in a large system nearly all probes fail. The bodies that lie `nearby` in
+// the tree's order include about half of the neighbours, so a few of them must be near and slow enough for the binding.
+bool may_have_companions(double G, const Body& body, std::span<const Body> nearby) {
+  double heaviest = 0;
+  for (const Body& other : nearby) heaviest = std::max(heaviest, other.mass);
+  const double limit = G * kCompanions * heaviest / kLeastBinding;
+  size_t possible = 0;
+  for (const Body& other : nearby) {
+    const double squared_radius =
+        std::max(squared_distance(other.position, body.position), body.softening * body.softening);
+    const double squared_speed = squared_distance(other.velocity, body.velocity);
+    possible += squared_radius * squared_speed * squared_speed <= limit * limit ? 1 : 0;
+  }
+  return possible >= kCompanions / 2;
+}
+
 class SeedSearch {
  public:
   SeedSearch(double G, std::span<const Body> bodies)
@@ -61,8 +77,13 @@ class SeedSearch {
 
   std::vector<GroupModel> run() {
     std::vector<Probe> probes;
+    std::vector<Body> in_order(bodies_.size());
+    for (size_t place = 0; place < bodies_.size(); ++place) in_order[place] = bodies_[tree_.point_at(place)];
+    const size_t nearby = std::min(kNeighbours, bodies_.size());
     for (size_t place = 0; place < bodies_.size(); place += kBodiesPerProbe) {
       give_way();
+      const size_t first = std::min(place - std::min(place, nearby / 2), bodies_.size() - nearby);
+      if (!may_have_companions(G_, in_order[place], std::span(in_order).subspan(first, nearby))) continue;
       const uint32_t body = tree_.point_at(place);
       tree_.find_nearest(bodies_[body].position, kNeighbours, nearest_);
       if (const Probe probe = probe_at(G_, bodies_, body, nearest_); probe.binding >= kLeastBinding)

@@ -20,6 +20,9 @@ constexpr size_t kMaxBlocks = 300'000;
 constexpr double kMaxMembers = 64.0 * kMaxBlocks;
 // A group that the reference step did not have gets a number from here on. All stay exact in JSON's numbers.
 constexpr uint64_t kFirstNewId = 1'000'000'000'000;
+constexpr double kStrippedBelow = 0.8;    // Of its ancestor's mass.
+constexpr double kRegrownDeeperBy = 1.3;  // A stripped satellite is far from spherical.
+constexpr int kVotesOfAMerger = 3;        // Of a group's 48 tracers.
 
 // Nothing checks another server's part in a catalogue, so none is used across a revocation.
 std::string key_of(const StepReader& reader, Step reference_step) {
@@ -46,52 +49,95 @@ uint64_t owner_of(const Catalogue& catalogue, const Body& body) {
   return best.second;
 }
 
-std::vector<uint64_t> inherit_ids(const StepReader& reader, std::span<const FoundModel> models,
-                                  const Catalogue& reference) {
+struct Descent {
+  uint64_t id = kFirstNewId;
+  std::map<uint64_t, int> votes;  // How many of its tracers each group of the reference step had.
+};
+
+std::vector<Descent> trace_descents(const StepReader& reader, std::span<const FoundModel> models,
+                                    const Catalogue& reference) {
   std::set<uint64_t> tracers;
   for (const FoundModel& found : models) tracers.insert(found.tracers.begin(), found.tracers.end());
   std::map<uint64_t, Body> earlier =
       bodies_at(reader, reference.reference_step, std::vector(tracers.begin(), tracers.end()));
-  std::vector<uint64_t> ids;
+  std::vector<Descent> descents;
   for (const FoundModel& found : models) {
     std::map<uint64_t, int> votes{{0, 0}};
-    uint64_t hash = ids.size();
+    uint64_t hash = descents.size();
     for (const uint64_t tracer : found.tracers) {
       ++votes[owner_of(reference, earlier[tracer])];
       hash = sample_hash(tracer, hash);
     }
     const uint64_t ancestor = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
-    ids.push_back(ancestor != 0 && std::ranges::count(ids, ancestor) == 0 ? ancestor
-                                                                          : kFirstNewId + hash % kFirstNewId);
+    const bool inherits = ancestor != 0 && std::ranges::count(descents, ancestor, &Descent::id) == 0;
+    descents.push_back({inherits ? ancestor : kFirstNewId + hash % kFirstNewId, std::move(votes)});
   }
-  return ids;
+  return descents;
+}
+
+// The group whose ID it has, and those that no longer exist and have given it a fair part of its particles.
+std::vector<GroupModel> ancestors_of(const Descent& descent, std::span<const Descent> all, const Catalogue& reference) {
+  std::vector<GroupModel> ancestors;
+  for (const auto& [id, votes] : descent.votes) {
+    const bool has_merged = id != 0 && votes >= kVotesOfAMerger && std::ranges::count(all, id, &Descent::id) == 0;
+    if (id == descent.id || has_merged)
+      ancestors.push_back(reference.contenders[reference.groups[id - 1].contender].model);
+  }
+  return ancestors;
+}
+
+pb::GroupErrand errand_to_measure(const Catalogue& catalogue, size_t contender) {
+  pb::GroupErrand errand;
+  errand.set_kind(pb::GroupErrand::MEASURE);
+  errand.set_reference_step(catalogue.reference_step.value);
+  for (const Contender& one : catalogue.contest_of(contender))
+    *(errand.has_model() ? errand.add_rivals() : errand.mutable_model()) = to_wire(one);
+  return errand;
+}
+
+// Much of a stripped satellite is less dense than its host, so its fitted model is too small. It is therefore unbound
+// once from all that its ancestor's potential could hold, and gets the potential of what stays.
+void regrow_stripped_models(StepReader& reader, Catalogue& catalogue) {
+  std::vector<GroupModel*> stripped;
+  std::vector<pb::GroupErrand> errands;
+  for (size_t index = 0; index < catalogue.contenders.size(); ++index) {
+    auto& [model, ancestors] = catalogue.contenders[index];
+    const auto ancestor = std::ranges::max_element(ancestors, {}, &GroupModel::mass);
+    if (ancestor == ancestors.end() || model.mass > kStrippedBelow * ancestor->mass) continue;
+    const GroupModel fitted = model;
+    model.take_potential_of(*ancestor);
+    errands.push_back(errand_to_measure(catalogue, index));
+    model = fitted;
+    stripped.push_back(&model);
+  }
+  const std::vector<pb::GroupFindings> findings = GroupErrands::run(reader, std::move(errands));
+  for (size_t index = 0; index < findings.size(); ++index) {
+    if (!findings[index].models().empty() &&
+        kRegrownDeeperBy * findings[index].models(0).mass() > stripped[index]->mass)
+      stripped[index]->take_potential_of(from_wire(findings[index].models(0)), kRegrownDeeperBy);
+  }
 }
 
 Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
   const std::vector<FoundModel> models = find_models(reader);
-  const std::vector<uint64_t> ids =
-      reference ? inherit_ids(reader, models, *reference) : std::vector(models.size(), kFirstNewId);
+  const std::vector<Descent> descents =
+      reference ? trace_descents(reader, models, *reference) : std::vector<Descent>(models.size());
   Catalogue catalogue{reference ? reference->reference_step : reader.step()};
   for (size_t index = 0; index < models.size(); ++index) {
     Contender& contender = catalogue.contenders.emplace_back(Contender{models[index].model});
-    if (ids[index] < kFirstNewId)
-      contender.ancestor = reference->contenders[reference->groups[ids[index] - 1].contender].model;
+    if (descents[index].id < kFirstNewId) contender.ancestors = ancestors_of(descents[index], descents, *reference);
   }
+
+  regrow_stripped_models(reader, catalogue);
 
   spdlog::debug("A catalogue measures {} groups", models.size());
   std::vector<pb::GroupErrand> errands(models.size());
-  for (size_t index = 0; index < models.size(); ++index) {
-    pb::GroupErrand& errand = errands[index];
-    errand.set_kind(pb::GroupErrand::MEASURE);
-    errand.set_reference_step(catalogue.reference_step.value);
-    for (const Contender& one : catalogue.contest_of(index))
-      *(errand.has_model() ? errand.add_rivals() : errand.mutable_model()) = to_wire(one);
-  }
+  for (size_t index = 0; index < models.size(); ++index) errands[index] = errand_to_measure(catalogue, index);
   std::vector<pb::GroupFindings> findings = GroupErrands::run(reader, std::move(errands));
   for (size_t index = 0; index < findings.size(); ++index) {
     if (findings[index].models().empty()) continue;
     if (findings[index].type_masses_size() != kTypes) throw DataError("the measurement of a group is malformed");
-    catalogue.groups.push_back({ids[index], index, from_wire(findings[index].models(0)), findings[index]});
+    catalogue.groups.push_back({descents[index].id, index, from_wire(findings[index].models(0)), findings[index]});
     catalogue.groups.back().findings.clear_models();
   }
   std::ranges::stable_sort(catalogue.groups, std::greater(),

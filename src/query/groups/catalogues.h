@@ -16,7 +16,7 @@ struct Catalogue {
   struct Group {
     uint64_t id = 0;
     size_t contender = 0;
-    GroupModel measured;  // Its model, with the centre, velocity, mass and half-mass radius of the bound particles.
+    GroupModel measured;  // Its model, with the centre, velocity, mass, radii and potential of the bound particles.
     pb::GroupFindings findings;
   };
 

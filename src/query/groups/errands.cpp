@@ -22,8 +22,10 @@ constexpr int kMaxUnbindingRounds = 100;
 // What a particle costs in each kind of work, in the items of StepReader::compute.
 constexpr uint64_t kItemsToSearch = 30, kItemsToFit = 50, kItemsInForce = 8;
 
-constexpr size_t kMaxErrandsOfAServer = 3;
-constexpr size_t kMaxServers = 128;  // Each takes a thread on the front server.
+// While one errand waits for its scans, another can compute. A server cannot save up its share for later.
+constexpr size_t kErrandsAtOnce = 2;
+constexpr size_t kMaxErrandsOfAServer = 3 * kErrandsAtOnce;
+constexpr size_t kMaxServers = 128;  // Nor are more errands under way, since each takes a thread here.
 constexpr Duration kErrandTimeout = 60s;
 
 pb::GroupFindings search_box(StepReader& reader, const pb::GroupErrand& errand) {
@@ -65,11 +67,17 @@ pb::Selection near_in_phase_space(const Vector& centre, double radius, const Vec
   return selection;
 }
 
+struct Contrast {
+  double with_orbit, with_side;
+  double noise;  // Of a disc's hundreds of patches, some are rich by chance, by this many standard deviations.
+};
+constexpr Contrast kContrastOfAGroup{4, 1.5, 2};
+constexpr Contrast kContrastOfASeed{2, 0, 1};  // Its centre is still rough.
+
 // By its energy, a patch of a cold disc or cloud holds itself together. But there is about as much in phase space all
 // along its orbit, or right beside it.
-bool stands_out(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals) {
+bool stands_out(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals, Contrast least) {
   constexpr int kPlacesOnOrbit = 6;
-  constexpr double kContrastWithOrbit = 4, kContrastWithSide = 1.5;
   constexpr double kRadiusInCores = 2, kSpeedInDispersions = 1.3, kLeastShareOfTopSpeed = 0.1;
   const GroupModel* host = host_among(rivals, model);
   if (!host) return true;
@@ -94,9 +102,8 @@ bool stands_out(StepReader& reader, const GroupModel& model, std::span<const Gro
   for (const Sums& sums : reader.bin_each(places, std::vector(places.size(), counting)))
     counts.push_back(static_cast<double>(sums.words[0]));
   const double on_orbit = std::accumulate(counts.begin() + 1, counts.end() - 1, 0.0) / (kPlacesOnOrbit - 1);
-  // Of a disc's hundreds of patches, some are rich by chance.
-  const double sure_count = std::max(counts.front() - 2 * std::sqrt(counts.front()), 0.0);
-  return sure_count >= kContrastWithOrbit * on_orbit && counts.front() >= kContrastWithSide * counts.back();
+  const double sure_count = std::max(counts.front() - least.noise * std::sqrt(counts.front()), 0.0);
+  return sure_count >= least.with_orbit * on_orbit && counts.front() >= least.with_side * counts.back();
 }
 
 // A model is fitted many times, so this takes one full scan where `draw_weighted_sample` may take seven.
@@ -124,6 +131,8 @@ pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contender
   GroupModel& model = contenders.front().model;
   std::vector<GroupModel> rivals;
   for (const Contender& rival : std::span(contenders).subspan(1)) rivals.push_back(rival.model);
+  // Most seeds are patches of a disc, which are not worth a fit.
+  if (model.densities.empty() && !stands_out(reader, model, rivals, kContrastOfASeed)) return {};
   const pb::Selection around = surroundings_of(model);
   const Particles sample = draw_rough_sample(reader, around);
   std::optional<GroupModel> fitted;
@@ -132,7 +141,7 @@ pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contender
   if (!fitted) return {};
   // The test takes several scans, so it is made only for a seed and for what may be the last fit.
   const bool is_tested = model.densities.empty() || !is_growing(model, *fitted);
-  if (is_tested && !stands_out(reader, *fitted, rivals)) return {};
+  if (is_tested && !stands_out(reader, *fitted, rivals, kContrastOfAGroup)) return {};
 
   model = *fitted;
   std::vector<uint64_t> shuffled = claimed_by(reader, contenders, reader.step(), sample).id;
@@ -148,8 +157,9 @@ pb::GroupFindings do_errand(StepReader& reader, const pb::GroupErrand& errand) {
   if (errand.kind() == pb::GroupErrand::SEEDS) return search_box(reader, errand);
   std::vector<Contender> contenders;
   const auto add = [&](const pb::GroupModel& message) {
-    contenders.push_back(
-        {from_wire(message), message.has_ancestor() ? std::optional(from_wire(message.ancestor())) : std::nullopt});
+    contenders.push_back({from_wire(message)});
+    for (const pb::GroupModel& ancestor : message.ancestors())
+      contenders.back().ancestors.push_back(from_wire(ancestor));
   };
   add(errand.model());
   std::ranges::for_each(errand.rivals(), add);
@@ -182,6 +192,7 @@ pb::GroupModel to_wire(const GroupModel& model) {
   message.set_core_radius(model.core_radius);
   message.set_dispersion(model.dispersion);
   message.set_reach(model.reach);
+  message.set_edge(model.edge);
   assign(message.mutable_radii(), model.radii);
   assign(message.mutable_potentials(), model.potentials);
   assign(message.mutable_energies(), model.energies);
@@ -191,7 +202,7 @@ pb::GroupModel to_wire(const GroupModel& model) {
 
 pb::GroupModel to_wire(const Contender& contender) {
   pb::GroupModel message = to_wire(contender.model);
-  if (contender.ancestor) *message.mutable_ancestor() = to_wire(*contender.ancestor);
+  for (const GroupModel& ancestor : contender.ancestors) *message.add_ancestors() = to_wire(ancestor);
   return message;
 }
 
@@ -213,7 +224,8 @@ GroupModel from_wire(const pb::GroupModel& message) {
           .radii = listed(message.radii()),
           .potentials = listed(message.potentials()),
           .energies = listed(message.energies()),
-          .densities = listed(message.densities())};
+          .densities = listed(message.densities()),
+          .edge = message.edge()};
 }
 
 pb::Selection surroundings_of(const GroupModel& model) {
@@ -292,6 +304,9 @@ Measurement measure_group(StepReader& reader, std::span<const Contender> contend
     findings.set_count(findings.count() + stands_for);
   }
   measured.half_mass_radius = half_mass_radius(reader.physics().grid, members, measured.centre, measured.mass);
+  reader.compute(kItemsInForce * members.size(), [&] {
+    measured.take_potential_of(shape_of(reader.physics().G, bodies_of(reader.physics(), members), measured.centre));
+  });
   *findings.add_models() = to_wire(measured);
   findings.set_is_exact(sample.is_whole);
   return {findings, members.id};
@@ -343,11 +358,16 @@ std::vector<pb::GroupFindings> GroupErrands::run(StepReader& reader, std::vector
     const ViewPtr view = pool.watch.view();
     net::TreeTargets others = targets_of(*view, Audience::working), chosen;
     others.erase(view->self);
-    std::ranges::sample(others, std::inserter(chosen, chosen.end()), std::min(errands.size() - 1, kMaxServers),
+    const size_t at_once = std::min(errands.size() - 1, kMaxServers);
+    std::ranges::sample(others, std::inserter(chosen, chosen.end()), at_once,
                         std::mt19937_64(pool.commands.new_run_id()));
     std::vector<Threads::Handle> threads;
     const std::shared_ptr<void> end_early(nullptr, [&](void*) { next = errands.size(); });
-    for (const auto& target : chosen) threads.push_back(pool.watch.threads().start([&] { send_to(target.first); }));
+    for (size_t turn = 0; turn < kErrandsAtOnce; ++turn) {
+      for (const auto& target : chosen) {
+        if (threads.size() < at_once) threads.push_back(pool.watch.threads().start([&] { send_to(target.first); }));
+      }
+    }
     for (size_t index = 0; index < errands.size(); index = next++) do_here(index);
   }
   std::vector<pb::GroupFindings> findings;
