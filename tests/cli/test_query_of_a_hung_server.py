@@ -26,7 +26,8 @@ def test_a_hung_server_is_left_and_a_slow_one_is_not(tmp_path):
         return json_answer({"from": "slow"})
 
     def query(name, *urls):
-        seeds = [f"--seed=127.0.0.1:{int(url.rpartition(':')[2]) - HTTP_PORT_OFFSET}" for url in urls]
+        seeds = [f"--seed=seed-{index}=127.0.0.1:{int(url.rpartition(':')[2]) - HTTP_PORT_OFFSET}"
+                 for index, url in enumerate(urls)]
         driftwell("found", "--pool", tmp_path / name, *seeds)
         return json.loads(driftwell("query", "--from", tmp_path / name, "sums", timeout_s=90).stdout)["from"]
 
