@@ -30,7 +30,7 @@ by direct summation, and keeps 100 or more in 289 cases. The constants were chos
 | The densest model, with 16 particles in a bin of energy | 20 | 30 | 1.3% |
 | The same with 6 | 23 | 26 | 1.2% |
 | Doubtful particles stay with the group that had them in the reference step, unless a satellite is 10 times as dense there | 4 | 17 | 0.75% |
-| **The same with 100** | 4 | 12 | 0.55% |
+| The same with 100, which [was replaced in turn](#a-satellite-keeps-its-own-particles) | 4 | 12 | 0.55% |
 
 The smaller bins were kept for another case: satellites of 115 particles deep in a host of 400,000 were up to 17% too heavy with 16, and up to 11% with 6.
 We had expected the present step to be enough. It is not, because a stripped satellite's density at zero energy is about that of its host, so no rule on positions and velocities can part the two there.
@@ -55,15 +55,45 @@ Now the model with the deeper potential has its way in such a clash, and the oth
 | A seed needs few neighbours that move with it | 18% fewer seeds, and no less CPU time. Dropped |
 | No lenient seeds at the sides of boxes, which now overlap | 9% fewer, and nothing lost. Kept |
 
+## A satellite keeps its own particles
+
+On new seeds, those rules left 11 of 146 masses over 5% off. Listing the particles that differed showed three causes.
+
+1. **Capture.** A heavy satellite that ploughs through its host really binds hundreds of the host's particles, at any contrast. But a study of mass loss asks what is left of its own.
+   So the contrast of 100 is gone: a particle stays with whoever had it in the reference step, and a satellite takes none from another group. Two satellites may merge, so
+   a group also inherits from any vanished group that had 3 of its 48 tracers.
+2. **Models that were too small.** Much of a remnant near its end is less dense than its host, so the fit left it out, and masses were up to 66% too light. A group that has lost a fifth of its mass is now unbound
+   once from all that its ancestor's potential could hold, and its model gets the potential of the result. Keeping the ancestor's potential would save that round, but the debris would then be missing from the host.
+3. **Interlopers in the reference step.** Where a satellite is densest, it also gets the host's particles that happen to be there. The densities say how much mass that should be, and it gives up as much at its edge.
+
+We developed these on the seeds 101 to 108, which have 293 cases.
+
+| Method | Over 5% too light | Over 5% too heavy |
+|---|---|---|
+| Before | 8 | 9 |
+| The three changes, but a satellite still takes what no rival can hold, and the edge also acts during the fits | 2 | 6 |
+| The same, with every model's potential allowed to be 1.6 times as deep, and not 1.3 | 3, of which one was not found | 6 |
+| **No such capture, the edge only for membership, and the wider margin only for stripped groups** | 2 | 3 |
+
+The worst of those five is 96% too heavy. It has swallowed another satellite, which the labelled reference cannot count. The others are within 9%.
+
 ## The result on new cases
 
-`bench/catalogue_accuracy.py 101 102 103 104 --n 40000` played no part in choosing the constants. Direct unbinding keeps 100 particles in 146 of its cases.
-The catalogue found all of them, and no ID changed. The median error of a mass was 0.5%, but **11 were over 5% off**, so the goal is not wholly met.
+The seeds 201 to 216 of `bench/catalogue_accuracy.py --n 40000` played no part in choosing the rules. Direct unbinding keeps 100 particles in 600 of their cases, and the catalogue found all.
+The median error of a mass was 0.4%, but **three were 5.6 to 7.4% too heavy**, so the goal is not wholly met. They have 117 to 185 particles, so about ten make the difference.
+On the first eight of those seeds, the earlier rules missed in 8 of 298 cases, by up to 51%, and these in 2.
 
-- Seven were too heavy, by 5 to 103%. In six, the excess is particles of other galaxies, which the labelled reference cannot count.
-- Four were too light, by 9 to 21%. Each had lost over half of its mass.
+The 32 catalogues of the other eight also listed 11 groups of 52 to 106 particles that match no satellite's nucleus. We did not check which are clumps of debris, and which are patches of the disc.
 
-The 16 catalogues also listed nine groups of 53 to 143 particles that match no satellite's nucleus. We did not check which are clumps of debris, and which are patches of the disc.
+## Making it cheaper
+
+Beside a run, a catalogue gets only the queries' share and the idle time, so its CPU time matters most. With 4 million particles, over half of its time went on the search, and a quarter on fitting 371 seeds, of which 327 ended there.
+
+- Before a probe looks for its neighbours, a few of the 64 bodies beside it in the tree's order must be near and slow enough to bind it. Hardly any in a large halo are.
+- A seed must pass a lenient form of the test of contrast before it is fitted. We first tried fitting seeds to 3,000 particles in place of 12,000. A false group of 287 appeared in that version, so we dropped that.
+- Each server has two errands at a time, since it cannot save up its share while one waits for its scans.
+
+Together they took that catalogue from 40 to 21 core-seconds, measured once each on a busy machine. We did not time them apart.
 
 ## Names
 
