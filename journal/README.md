@@ -30,6 +30,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Shortcuts for large runs](shortcuts-for-large-runs.md): rough pair kernels and wider tolerances, and why octupoles and the gap rule lost.
 - [Substeps for the near pull of black holes](hole-substeps.md): a step over three times as long at the same error, and why the holes recoil in every substep.
 - [Pipelines and lean multipoles](pipelines.md): a tenth off the step at the same accuracy, nine things that lost, and the roofline that is left.
+- [Stalls and turns](stalls-and-turns.md): where a small pool's step goes, a few per cent off the pass, and turns that end when mail comes.
+- [Weak fields in large runs](weak-fields-in-large-runs.md): why one server took 2 s a step with 1.2 billion particles, and no longer needs to.
 - [Longer time steps](longer-time-steps.md): twice the advised step keeps the profiles but not the energy, so the advice stays.
 - [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
@@ -140,6 +142,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
 - [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
 - [What researchers cost a server](what-researchers-cost.md): why steps were made readable again and again, cache files, and faster sorts and scans.
+- [Why queries wait](why-queries-wait.md): the causes on 80 and 600 machines, slack and overdue work, when visited steps are repaired, and the log alone.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.
@@ -186,6 +189,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Days on 80 machines against version 0.5.0](days-on-80-machines.md): two pairs of whole days, and what they showed that local days had not. In one, [a server ran out of memory](bugs/caches-exceed-a-small-machine.md).
 - [Working days against version 0.5.0](days-against-0-5.md): short days on one machine, with the old and the new program in turn.
 - [The working day on 600 machines](the-day-on-600-machines.md)
+- [A thousand machines](a-thousand-machines.md)
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The parts of the day](parts-of-the-day.md): where a day's time goes, and the noise of real machines on one machine.
 - [Epochs without a fault](epochs-without-a-fault.md): what the long gaps of a real day were, and why slow servers were blamed for their links.
@@ -204,6 +208,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking answers from logs, and physics version 10](checking-logs-and-version-10.md): the same check on the final code, and where `bound` and the forces missed.
 - [Checking hedges and runs side by side](checking-hedges-and-side-runs.md): the same check of hot slices, hedging, sorted steps, shares and copies of snapshots.
 - [Checking guests, series and submitters](checking-guests-series-and-submitters.md): the same check of those, of cache files and of the holes' recoil.
+- [A newcomer's trial of the manual](a-newcomers-trial.md): what stopped it, and what the design pages left out.
 - [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.
 - [A check of copies failed, although no copy was missing](a-copy-that-was-not-missing.md): what the record proves, and what it cannot show.
 - [The test of forked workers failed once](forked-workers-failed-once.md)

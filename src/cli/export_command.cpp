@@ -23,7 +23,8 @@ struct Options : ExportOptions {
 void add_export_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("export", "Write a committed step as a GADGET HDF5 snapshot");
-  command.add_option("--from", options->from, "A run's folder, or a pool's URL with its token in DRIFTWELL_TOKEN")
+  command
+      .add_option("--from,--pool", options->from, "A run's folder, or a pool's URL with its token in DRIFTWELL_TOKEN")
       ->envname("DRIFTWELL_POOL")
       ->required();
   command.add_option("--out", options->out, "The GADGET HDF5 file to write")->required()->check(hdf5_file_name());
@@ -39,6 +40,7 @@ void add_export_command(CLI::App& app) {
   command.add_option("--particles-per-file", options->particles_per_file, "Write several files, of at most this size")
       ->check(whole_number(1, INT64_MAX));
   // Off by default, since the file may travel on to someone who sees no warning. Turn it on to study the fault.
+  // There is no gain to measure. See journal/rechecks.md.
   command.add_flag("--allow-wrong", options->allow_wrong, "Write the step even if a recheck has found it wrong");
   command.callback([options] {
     if (options->forces) ::mallopt(M_MMAP_THRESHOLD, kLargeBlockBytes);

@@ -224,7 +224,8 @@ void add_query_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("query", "Ask a live pool about its particles");
   command.add_option("kind", options->kind, "What to ask for")->required()->check(CLI::IsMember(kinds));
   command.add_option("parameters", options->parameters, "The query's parameters, each as NAME=VALUE");
-  command.add_option("--from", options->from, "Any server's URL (token in DRIFTWELL_TOKEN), or a live run's folder")
+  command.add_option("--from,--pool", options->from, "Any server's URL (token in DRIFTWELL_TOKEN), or a pool's folder")
+      ->envname("DRIFTWELL_POOL")
       ->required();
   add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
   command.add_option("--step", options->step, "A step's number")->capture_default_str();
@@ -236,6 +237,8 @@ void add_query_command(CLI::App& app) {
                      "Where to write; .hdf5, .npz, .npy, .png or .json. By default JSON on stdout");
   command.add_option("--steps", options->steps, "For a series: its steps, as FIRST:LAST:EVERY");
   command.add_option("--follow", options->follow, "For a series: move with galaxy=NUMBER or group=ID");
+  // Off by default, since a query should print its answer. Turn it on for a series that takes hours or follows a live
+  // run, so that no command has to stay open. There is no gain to measure. See journal/series-through-time.md.
   command.add_flag("--no-wait", options->no_wait, "For a series: only order it, and print its ID");
   command.footer(
       "Examples (docs/reference/api.md lists every parameter):\n"

@@ -9,6 +9,7 @@
 #include "cluster/catalog/run_queue.h"
 #include "cluster/consensus/succession.h"
 #include "cluster/driver/reservations.h"
+#include "cluster/retention/storage_params.h"
 
 namespace driftwell {
 namespace {
@@ -262,6 +263,7 @@ std::set<ServerId> WorkerChoice::pick(std::vector<ServerTraits> able, size_t cou
   std::map<ServerId, size_t> load{{context_.self, 1}};
   for (const auto& entry : lead_.epoch()->stints) {
     for (const ServerId server : entry.second.workers) load[server] += 2;
+    for (const ServerId server : entry.second.owners) load[server] += 16;  // Computing costs far more than storing.
   }
   std::ranges::sort(able, {}, [&](const ServerTraits& server) {
     return std::tuple(!present.contains(server.id), load[server.id], (server.id ^ run) * kGoldenRatio);
@@ -287,7 +289,7 @@ void WorkerChoice::reserve(const pb::Run& run, std::vector<ServerTraits>& able) 
       reservations_.contains(id) ? reservations_.at(id).servers : lead_.epoch()->stints.at(run.id()).workers;
   const std::set<ServerId> servers = pick(able, claim.servers, present, id);
   const uint64_t of_active_run = lead_.epoch()->recovery_point.particles;
-  const bool fits = fits_on(servers, run, id == 0 ? kMaxSharedRuns : 2);
+  const bool fits = fits_on(servers, run, id == 0 ? places_for_shared_runs(lead_.config()) : 2);
   if ((!fits && id != 0) ||
       !can_do_without(lead_.participants(), servers, active_run(lead_.config()), 2 * of_active_run))
     return void(reservations_.erase(id));
@@ -296,7 +298,6 @@ void WorkerChoice::reserve(const pb::Run& run, std::vector<ServerTraits>& able) 
   std::erase_if(able, [&](const ServerTraits& server) { return !servers.contains(server.id); });
 }
 
-// A replay is short, and stays where its run has left the slices.
 std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const WorkerSet& all) {
   std::set<ServerId> everyone;
   std::vector<ServerTraits> able;
@@ -305,13 +306,23 @@ std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const Worker
     everyone.insert(server.id);
     if (!server.draining) able.push_back(server);
   }
-  if (run.hidden()) return everyone;
+  // The room for a replay's steps was counted on all the disks.
+  if (run.hidden() && (disks_.outlook().tight || disks_.outlook().fullest_share > kLastingShare)) return everyone;
   const size_t all_able = able.size();
-  reserve(run, able);
+  if (!run.hidden()) reserve(run, able);
   const uint64_t particles = particles_of(lead_.config(), metadata_.histories(), run);
-  const size_t count = std::max<size_t>(all.copies, useful_servers(particles * context_.options.particle_weight));
-  std::set<ServerId> few = pick(able, count, lead_.epoch()->stints.at(run.id()).workers, run.id());
-  return few.size() < all_able && fits_on(few, run, 2) ? few : everyone;
+  const size_t useful = useful_servers(particles * context_.options.particle_weight);
+  Stint& stint = lead_.epoch()->stints.at(run.id());
+  const std::set<ServerId> owners = std::exchange(stint.owners, {});
+  for (const size_t count :
+       {std::min(part_of_servers(lead_.config(), run, able.size(), owners.size()), useful), useful}) {
+    std::set<ServerId> few = pick(able, std::max<size_t>(all.copies, count), stint.workers, run.id());
+    if (few.size() >= all_able || !fits_on(few, run, 2)) continue;
+    std::erase_if(able, [&](const ServerTraits& server) { return !few.contains(server.id); });
+    stint.owners = pick(able, count, owners, run.id());
+    return few;
+  }
+  return everyone;
 }
 
 // The stint's servers. If the run needs others, the stint ends with the step that is being planned.
@@ -323,7 +334,10 @@ WorkerSet WorkerChoice::worker_set_of_stint(const pb::Run& run) {
   const bool may_all_stay = std::ranges::all_of(own.servers, std::bind_front(&WorkerChoice::may_take_part, this));
   if (own.coordinator && (lacks_some || !may_all_stay)) own.coordinator->hold();
   std::erase_if(worker_set.servers, [&](const ServerTraits& server) { return !own.servers.contains(server.id); });
-  for (ServerTraits& server : worker_set.servers) server.draining |= !lacks_some && !wanted.contains(server.id);
+  for (ServerTraits& server : worker_set.servers) {
+    server.draining |= !lacks_some && !wanted.contains(server.id);
+    server.only_backs_up = !lacks_some && is_one_of_many(run) && !own.owners.empty() && !own.owners.contains(server.id);
+  }
   // The active run has the first claim on memory, and the earlier stints the next.
   const uint64_t weight = context_.options.particle_weight;
   for (const auto& [other_id, other] : lead_.epoch()->stints) {
