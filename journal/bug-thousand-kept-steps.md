@@ -2,7 +2,7 @@
 
 **Found by.** An independent review of 951aeee.
 
-**This bug is partly open:** the limit is now 10,000, in a pool of any size.
+**This bug is partly open:** the limit is now 100,000, in a pool of any size. Servers with little memory lower it, but not below 10,000.
 
 **How it showed.** `driftwell run --steps 1300 --keep-every 1` with 100 particles kept only 1,000 steps, with 64 GB free, and said nothing. A pool of 600 servers kept only 333.
 
@@ -24,5 +24,15 @@ Half of the servers' CPU time went into the store's passes over all of its steps
 So without the limit a server would outgrow its memory, and the trial was undone. A fix must let the store look only at the steps whose holds or slices have changed, and must keep the catalog and the commits of old steps on disk. Neither has been written.
 
 The store [has since stopped](slots-and-leases.md#many-kept-steps) looking at all steps after each commit.
+
+**Raising it to 100,000.** Four more places read every kept step too often. Each commit compared two whole histories, thinning a history copied a chunk for each commit, a server went through all of its steps for each inventory, and the leader listed them all four times a second.
+The first three are gone, and the leader now rests for 50 microseconds a step between inventories. The kept steps may take a sixteenth of the smallest member's memory.
+
+Two servers then ran 100 particles and kept every step, in a build with little optimisation on two busy cores. A step took 6.5 ms of CPU at first, 6.8 ms up to 10,000 kept steps, and 6.4 to 8.0 ms from there to 55,000, where we stopped.
+Each server grew by 1.9 kB a step. **No run has reached 100,000.** The pace fell from 168 to 69 steps a second, and gaps of up to 6 s appeared, but most of that came when two more pools were started on the same cores.
+
+Those two pools had three servers and 300 particles each, and went on side by side, one with 10,000 kept steps and one with two. Over six periods of 12 s, a step took 13.6 and 14.3 ms of CPU. Their paces varied twofold, so this shows no cost but cannot resolve 5%.
+
+The faster thinning met a cached end of the history that another change had added at the same time. Together they stopped every run at step 512, until the next merge. Neither change had been tested with the other.
 
 The alert names the limit. `tests/known_issues/test_many_kept_steps.py` shows it, and is expected to fail.

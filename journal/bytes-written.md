@@ -25,4 +25,6 @@ These are the durable bytes in the [model of a day](visited-steps.md#room), whic
 
 So waiting is free on a half-full disk, and costs replays on a fuller one. We chose 100 and 40. In the ten-minute day that saved 0.1 to 0.4 bytes, within 0.1 of what 200 did, and it leaves more room for cache files.
 
+A later day on 80 machines had this change among others, and wrote 15.0 bytes. So the gain did not show there.
+
 A checkpoint writes three bases every ten minutes, which is 0.5 bytes. Putting it on a kept step would save two of them, but it would come up to twice as often and send more. That was not built.

@@ -15,6 +15,7 @@ Thinning is a number of halvings for each stretch of steps. It can only take ste
 An older pool is converted when its journal is read. The conversion guesses the halvings and then checks that they give the same steps. If they do not, as for the single steps that release 0.1 listed, the old ranges stand in for the schedule.
 A test of 1,000 random old lists compares the wanted steps before and after. It found that a deleted parent would have claimed all of its steps as recent, which no other test had noticed.
 The old and the new rule never ran side by side in the simulator. Its referees, which check the promises and the disks, judged the new one alone.
+The model of a day's visits printed the same figures under both, in all of its seven cases.
 
 ## What lost
 

@@ -54,7 +54,7 @@ A store looked at all of its steps after every commit and before every compactio
 So its garbage lags by 2 s with 10,000 steps, and not at all with a few hundred.
 
 Four servers ran 1,000 particles and kept every second step. They made 74 steps a second at step 100, and 83 with 6,000 kept steps. That is one trial of ef95b72a on two shared cores, so it shows only that the pace no longer falls severalfold.
-An earlier trial gave 140 and 30, but it lost half of its cores meanwhile and shared the rest with other tests. The limit of 10,000 stays, since the commits of kept steps are still in memory and in every newcomer's first message.
+An earlier trial gave 140 and 30, but it lost half of its cores meanwhile and shared the rest with other tests. [The limit has since been raised](bug-thousand-kept-steps.md).
 
 ## A shown step after two servers of five are lost
 
