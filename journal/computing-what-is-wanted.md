@@ -30,5 +30,5 @@ These were judged by reasoning, and not built.
 
 ## What it did not gain
 
-**It saved no lines.** The conversion of old pools takes what the simpler thinning and restoration gave back.
+**It added 300 lines to `src/cluster`.** We had expected it to save a few. The new function and the conversion of old pools take more than the simpler thinning and restoration gave back.
 A revocation must still undo forged halvings and listed holds, so `hold_restoration` stays, though shorter. `disk_planner` stays too. It has no forecast left, and is the measured limit that full and slow disks need.
