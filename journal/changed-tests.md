@@ -506,3 +506,5 @@ The reviewer wrote none of these. The verdicts are from reading unless they say 
 | 3da92a8b | Unit tests stage kept steps through slots, and two planted bugs follow | No assertion changed. `thinning-drops-the-oldest` now drops a whole range, which is easier to catch |
 | e6985d9d | The known digest of a large run of physics version 10 changed | Justified, since that version is not released. That of version 9 is unchanged |
 | 07c2d7c9 | The simulator checks that an appended configuration is whole | Stricter |
+| e62b44d4 | The simulated day charges less for loading a slice in a run's first 48 steps. A gap of 5.2 s had failed its bound of 5 s | Justified, though looser. A log at step 2 cannot hold 48 changes, and the bound and the seed are unchanged. But the new cost is an estimate. Three real pools with 500,000 particles a server met the bound after such a hang |
+| eed5d155 | `grace_test.cpp` expects shorter waits for a server without slices | As strict. The values are still exact |
