@@ -30,6 +30,8 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Shortcuts for large runs](shortcuts-for-large-runs.md): rough pair kernels and wider tolerances, and why octupoles and the gap rule lost.
 - [Substeps for the near pull of black holes](hole-substeps.md): a step over three times as long at the same error, and why the holes recoil in every substep.
 - [Pipelines and lean multipoles](pipelines.md): a tenth off the step at the same accuracy, nine things that lost, and the roofline that is left.
+- [Stalls and turns](stalls-and-turns.md): where a small pool's step goes, a few per cent off the pass, and turns that end when mail comes.
+- [Weak fields in large runs](weak-fields-in-large-runs.md): why one server took 2 s a step with 1.2 billion particles, and no longer needs to.
 - [Longer time steps](longer-time-steps.md): twice the advised step keeps the profiles but not the energy, so the advice stays.
 - [Faster with the same bits](faster-with-the-same-bits.md): 8% from branches, prefetches and loops, and why not more.
 - [The top of the tree](top-of-the-tree.md): two relay rounds let cuts fall anywhere, and keep peers few.
@@ -125,6 +127,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Recovering a large pool](recovering-a-large-pool.md): roll calls and hellos keep to links that are warm.
 - [Labs that allow only outgoing connections](labs-behind-firewalls.md): a link that has never worked keeps a detour, and is no fault.
 - [A lab that fades away](fading-labs.md): a cut that arrives machine by machine takes the whole lab out at once.
+- [Scaling to 2,000 servers](scaling-to-2000-servers.md): what would have broken with 4.4 billion particles, and how peers and bytes grow.
 - [False alarms](false-alarms.md): why a slow server fell silent, and a simulator that shows where a large pool loses its time.
 - [Who may work](who-may-work.md): servers and labs are judged by the delays that they cause, and return after a probation.
 
@@ -139,6 +142,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The priority of queries](priority-of-queries.md): niceness 15 gives much of what the idle class does, without starving them.
 - [Giving way](giving-way.md): other work stops while the step computes, small queries hedge, and why help made things worse.
 - [What researchers cost a server](what-researchers-cost.md): why steps were made readable again and again, cache files, and faster sorts and scans.
+- [Why queries wait](why-queries-wait.md): the causes on 80 and 600 machines, slack and overdue work, when visited steps are repaired, and the log alone.
 - The first release's queries: [what `latest` meant](what-latest-means.md), [finding and asking holders](finding-and-asking-holders.md)
   and [keeping them cheap](cheap-queries.md).
 - [Cheap wide queries](cheap-wide-queries.md): one computation for the pool, a fixed sample against summaries, and counts in bit planes.

@@ -8,7 +8,6 @@
 #include "base/errors.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/snapshot_schedule.h"
-#include "dynamics/model.h"
 
 namespace driftwell {
 namespace {
@@ -70,7 +69,7 @@ std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& 
 uint64_t particles_submitted(const pb::ClusterConfig& config, const Histories& histories, const pb::Command& command) {
   if (command.has_expect_run()) return command.particles();
   const pb::Run& run = command.submit().run();
-  if (!run.model().empty()) return Model::parse(run.model())->count();
+  if (!run.model().empty()) return particles_of_model(run.model());
   const pb::Run* parent = run.has_initial() ? nullptr : find_run(config, run.parent());
   return particles_of(config, histories, parent ? *parent : run);
 }
