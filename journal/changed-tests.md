@@ -510,3 +510,9 @@ The reviewer wrote none of these. The verdicts are from reading unless they say 
 | eed5d155 | `grace_test.cpp` expects shorter waits for a server without slices | As strict. The values are still exact |
 
 The reviewer's own changes were read by someone else. 403eece6 plants a bug whole again, c2cd8d3e makes a test able to fail again, and 048dda55 adds checks of catalogues. None accepts more.
+| 92c47b8a | The expected failure about kept steps asks for over 100,000 | Stricter. Its old form must now pass |
+| 7386639e | A lent centre must shorten the step by a fifth, where a test that was itself new had asked for under 1.9 s after over 2.4 s | Slightly looser. The ratio is the same, but the times have no bound of their own |
+| be33caa4 | A simulated day's longest gap no longer counts the time before the first commit | Justified, since the promise is about gaps between commits. But nothing bounds that start now, and it should have been a commit of its own |
+| 57d8a1a2 | The balancer's model charges less for two stretches with a short gap | Justified as a model. It makes the old tests slightly easier, and none of their limits changed |
+| 6fbd66ff | The tests of a late server's hurry went | Justified, since it is gone |
+| b4b5ca3a, 9c563a54, 116ab5d0, e98912f5 | Tests follow the product, and the harness strikes helpers | They accept nothing more |

@@ -19,9 +19,9 @@ def test_a_reader_does_not_make_the_run_wait_for_room(tmp_path):
         labs.servers.pop("d").kill()
         labs.operate("remove", "d", "--force")
         labs.advance(3)
-        before, end = waits(), time.monotonic() + 15
+        before, end = waits(), time.monotonic() + 45
         while time.monotonic() < end:
             step = status_of(labs)["step"]
             wait_until(lambda: status_of(labs)["oldest"] > step, "the step to leave the disks", 30)
-            labs.request("a", f"/v1/steps/{step}")
+            assert b"no room" not in labs.request("a", f"/v1/steps/{step}").body, "a refusal is no cure"
         assert waits() == before
