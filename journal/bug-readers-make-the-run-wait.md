@@ -9,6 +9,7 @@ Without the client they reported none, and it made 197. A wait can last for up t
 
 **What was tried.** Ending the replay at the first wait never let it finish, and not beginning it left a promised step unreadable for as long as the run advanced. That is the worse bug, so the waits stay.
 
-**Since then.** With [the fix for tight disks](bugs/replay-fills-tight-disks.md) the test has passed in both of two runs. That is too few to close the bug.
+**Since then.** With [the fix for tight disks](bugs/replay-fills-tight-disks.md) the test passed, but the pool had refused some of its reads for lack of room. It now reads for 45 s and accepts no such refusal.
+None of three runs showed a wait, so what is left may be only [that refusal](bug-owed-step-never-comes-back.md).
 
 **The test.** `tests/known_issues/test_readers_on_nearly_full_disks.py`, which is expected to fail.

@@ -516,3 +516,4 @@ The reviewer's own changes were read by someone else. 403eece6 plants a bug whol
 | 57d8a1a2 | The balancer's model charges less for two stretches with a short gap | Justified as a model. It makes the old tests slightly easier, and none of their limits changed |
 | 6fbd66ff | The tests of a late server's hurry went | Justified, since it is gone |
 | b4b5ca3a, 9c563a54, 116ab5d0, e98912f5 | Tests follow the product, and the harness strikes helpers | They accept nothing more |
+| 97362ef4, 0c8289e7 | Two campaigns share their set-up, and a test names its seeds | As strict. No fault, client or check changed |
