@@ -30,6 +30,13 @@ Letting several short replays share one turn would save about 6 s. That was not 
 The campaign with `--disk 100MB` and seed 213 can miss the same limit. By its log, readers' owed steps take about half of the turns there, and a slow link shortens each.
 
 Long turns were not kept, because they [break the bound on gaps](bugs/long-turns-of-restoring-replays.md). The campaign's `--balance scrambled` slows every step on purpose, and replays inherit it. We did not try exempting them, as that would only ease the test.
-A real fix lets several replays compute side by side, on different servers. That is a change of the protocol, and it has not been begun.
+
+**With runs side by side** there are no turns, and two restoring replays advance at once. The campaign with seed 213 then passed twice. That with seed 306 has not passed.
+
+- One run failed before its loss of kept steps, because the removal of a running server took over 120 s. The machine's load was about 80. We did not find the cause, and three further removals took 50 to 61 s.
+- In another, the replays of this small run used four servers each instead of all seven. Of 65 lost steps of the main run, 26 were left at the limit. It was not a release build, and its four cores were shared.
+
+That second log shows a new waste. In those 120 s, replays began 143 stints, and many made only two steps. The most urgent replay changes whenever a client reads another lost step, and each change costs a poll, four appends and a load.
+The next thing to try is to let a replay keep its place for a few seconds, or to let all restoring replays of a small run advance at once.
 
 **The test.** `tests/known_issues/test_many_lost_steps.py`, which is expected to fail. It is long, and so runs only on request.

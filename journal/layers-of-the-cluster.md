@@ -40,3 +40,6 @@ and each new class costs a header, includes and a constructor. They will fall on
 120 storms, each of the 51 staged situations, 25 hostile runs, 25 garbled ones and a drill. The first comparison
 showed eight differences, because one program was built by g++ and the other by clang. The simulator's own attacks and drills play out
 differently under the two. With the same objects of the simulator on both sides, those eight were the same too.
+
+**The rest of `Member`** was later cut to 255 lines that only pass things on. `Roles` has the changes of role, `Rejoining` the way back into an epoch, and `CommitFollower` what a commit means for the store and the view.
+The check of the configuration became one file for each rule. Twelve simulated seeds gave the same counts of events before and after. No mechanism went, so the folder grew by 399 lines.

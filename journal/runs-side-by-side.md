@@ -34,12 +34,36 @@ The larger part was the benchmark's fault: the same step took 1.26 times the CPU
 The first design was not measured that way, and other changes lie between the rows, so the gain from reserved servers is only roughly known.
 
 **A suite.** On shared cores, 60 runs of 100,000 particles cost the live run 29% of its pace, since it waits for the busiest server. So a long queue gets servers of its own too (a236b5e4; c0d057e2 has the design before).
-[The figures](../docs/concepts/performance.md#runs-side-by-side) say what has been measured since. The measurement of a restoration saw no replay begin within its two minutes, and gave no figure.
+[The figures](../docs/concepts/performance.md#runs-side-by-side) say what has been measured since.
+
+**Why a suite was slow.** We blamed the ten places and the cost of each order, but 200 runs are submitted in about 10 s. A profile showed that splitting a small run is what costs, in cells that are exchanged and in messages.
+These are CPU times for 20 steps of 100,000 particles, over that of `evolve` in the same minute. Each is one trial of nine runs on five servers of a busy machine.
+
+| Servers that compute a run | CPU time |
+|---|---|
+| Five (81abff4b) | 2.6 |
+| Two (2f48196d, 30ead544) | 2.2 and 1.6 |
+
+So the runs of a suite now divide the servers between them, and with more runs than servers each has one owner. The cost with one owner was not measured by itself.
+On 24 servers the suite still had not ended after about 150 s (30ead544). It can reserve four servers there, where a fifth would be 4.8. A pool now has a place for each member, from 10 up to 58.
+
+**The benchmark of restoring** at first saw no replay. It killed two holders at once, which probably lost the newest step too, and a run that recomputes that stores the kept steps on its way.
+With one lab after the other, the run lost 36% of its pace over 30 s, and its longest gap was 4.2 steps. Six servers were refilling their disks meanwhile.
 
 **What it costs.** A replay needs memory beside the run, where it used to take the run's. At first it simply waited if there was none. The simulator's seed 740169 showed what that means: in a pool that is over half full, no step ever comes back while the run advances.
 So one kind of turn remains, for that case alone. The leader suspends the active run for 15 s, and then leaves it alone for twice as long. Nothing about that is stored.
 
 **Rechecks now begin by themselves,** five minutes after a failed audit, since one no longer costs the run a third of its time. At 4% of the cores and the idle time, a long stretch takes several times as long as it did in the run.
 
-**What is left.** A replay is still recorded as a hidden run with an ID and slices of its own, and not as a job outside the list of runs. A change of the active run still opens an epoch, which restarts the stints.
+**Why a replay is still a hidden run.** All replays wait in one queue (`catalog/replay_queue.h`), but each has an ID, commits and slices of its own. We weighed three ways to change that, by reading the code, and built none.
+
+| Design | Why not |
+|---|---|
+| A request is a pin on the step in its own run, and is then restored like a lost step | This would delete the pins that wait in a replay, and the replays that restore replays. But an owed step would need 2.25 steps of room instead of 1.25, just when the disks are full, and one more inventory, which takes 7 s on 600 servers |
+| The same records in a list of their own | It removes no mechanism, and every loop over the runs would have to choose its lists |
+| A job is a second stint of its run, and stores its steps under that run from the start | This is the one worth building, since it needs no copies and no commits. But the store takes a run's steps to rise and its physics to be fixed, so no job could go backward. And a version could be made twice in one epoch |
+
+Owed steps briefly had the share of lost ones (6137c03b). One token's reads could then have taken half of the run's pace.
+
+**What is left.** A change of the active run still opens an epoch, which restarts the stints.
 A side run has no hot slices or hedges, and adopts no finished steps after a fault.
