@@ -189,7 +189,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Days on 80 machines against version 0.5.0](days-on-80-machines.md): two pairs of whole days, and what they showed that local days had not. In one, [a server ran out of memory](bugs/caches-exceed-a-small-machine.md).
 - [Working days against version 0.5.0](days-against-0-5.md): short days on one machine, with the old and the new program in turn.
 - [The working day on 600 machines](the-day-on-600-machines.md)
-- [A thousand machines](a-thousand-machines.md)
+- [A thousand machines](a-thousand-machines.md): 4.4 billion particles through a failure, and how the step grows with the pool.
 - [The working day on 80 machines](the-working-day-on-80-machines.md): the slowest server sets the pace, and served steps fill the disks.
 - [The parts of the day](parts-of-the-day.md): where a day's time goes, and the noise of real machines on one machine.
 - [Epochs without a fault](epochs-without-a-fault.md): what the long gaps of a real day were, and why slow servers were blamed for their links.

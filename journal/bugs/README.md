@@ -128,7 +128,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Restored founders formed a second pool](restored-founders-fork.md)
 - [A revocation made a server with an old membership lead a pool of its own](revocation-forks-the-pool.md)
 - [A revoked majority went on as a pool of its own](revoked-majority-goes-on.md)
-- [After the forced revocation of a majority, the pool did not restart by itself](revoked-seed-blocks-a-restart.md)
+- [A revoked majority left no note of its going, so the next outage needed `trust-disks`](revoked-seed-blocks-a-restart.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](revoked-seeds-block-a-restart.md)
 - [A server that had missed some enrolments could not come back](server-that-missed-enrolments.md)
 - [A server with an old configuration kept the pool from electing a leader](stale-relay-drops-answers.md)

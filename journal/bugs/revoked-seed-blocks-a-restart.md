@@ -1,4 +1,4 @@
-# After the forced revocation of a majority, the pool did not restart by itself
+# A revoked majority left no note of its going, so the next outage needed `trust-disks`
 
 **Found by.** An independent tester of elections and old disks.
 
