@@ -502,5 +502,18 @@ The reviewer wrote none of these. The verdicts are from reading unless they say 
 | ef50fe70 | `AFullListTakesOnlyAReplacement` fills most of its list with copies, and expects "4001 runs" in its last refusal | As strict. The 4,000th run is still submitted and the next refused, one replacement is taken and a second is not. The message gives the true count, which includes the run that awaits its replacement |
 | 96ba00d8 | `test_forked_workers_get_their_own_answers` forks from a thread of its own | **Looser, and since mended.** Each thread has its own connection, so the children inherited none. With the old bug planted, the test failed in three of six runs before, and in none of six after. The forking thread now asks a question first. Then four of six runs failed and one hung |
 | 01e91ce1 | A test reads 5 bytes of a cache file, and not 100 | Justified, since reads are padded. The refusal of another file's contents is asserted as before |
+| 877cdae7 | Hostile leaders forge the runs' slots, and the list of holds may be empty | As strict or stricter. Clearing the list alone would no longer attack anything. The bound on lasting holds fell by the three that are now computed |
+| 3da92a8b | Unit tests stage kept steps through slots, and two planted bugs follow | No assertion changed. `thinning-drops-the-oldest` now drops a whole range, which is easier to catch |
+| e6985d9d | The known digest of a large run of physics version 10 changed | Justified, since that version is not released. That of version 9 is unchanged |
+| 07c2d7c9 | The simulator checks that an appended configuration is whole | Stricter |
+| e62b44d4 | The simulated day charges less for loading a slice in a run's first 48 steps. A gap of 5.2 s had failed its bound of 5 s | Justified, though looser. A log at step 2 cannot hold 48 changes, and the bound and the seed are unchanged. But the new cost is an estimate. Three real pools with 500,000 particles a server met the bound after such a hang |
+| eed5d155 | `grace_test.cpp` expects shorter waits for a server without slices | As strict. The values are still exact |
 
 The reviewer's own changes were read by someone else. 403eece6 plants a bug whole again, c2cd8d3e makes a test able to fail again, and 048dda55 adds checks of catalogues. None accepts more.
+| 92c47b8a | The expected failure about kept steps asks for over 100,000 | Stricter. Its old form must now pass |
+| 7386639e | A lent centre must shorten the step by a fifth, where a test that was itself new had asked for under 1.9 s after over 2.4 s | Slightly looser. The ratio is the same, but the times have no bound of their own |
+| be33caa4 | A simulated day's longest gap no longer counts the time before the first commit | Justified, since the promise is about gaps between commits. But nothing bounds that start now, and it should have been a commit of its own |
+| 57d8a1a2 | The balancer's model charges less for two stretches with a short gap | Justified as a model. It makes the old tests slightly easier, and none of their limits changed |
+| 6fbd66ff | The tests of a late server's hurry went | Justified, since it is gone |
+| b4b5ca3a, 9c563a54, 116ab5d0, e98912f5 | Tests follow the product, and the harness strikes helpers | They accept nothing more |
+| 97362ef4, 0c8289e7 | Two campaigns share their set-up, and a test names its seeds | As strict. No fault, client or check changed |

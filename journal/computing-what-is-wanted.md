@@ -15,6 +15,7 @@ Thinning is a number of halvings for each stretch of steps. It can only take ste
 An older pool is converted when its journal is read. The conversion guesses the halvings and then checks that they give the same steps. If they do not, as for the single steps that release 0.1 listed, the old ranges stand in for the schedule.
 A test of 1,000 random old lists compares the wanted steps before and after. It found that a deleted parent would have claimed all of its steps as recent, which no other test had noticed.
 The old and the new rule never ran side by side in the simulator. Its referees, which check the promises and the disks, judged the new one alone.
+The model of a day's visits printed the same figures under both, in all of its seven cases.
 
 ## What lost
 
@@ -29,5 +30,5 @@ These were judged by reasoning, and not built.
 
 ## What it did not gain
 
-**It saved no lines.** The conversion of old pools takes what the simpler thinning and restoration gave back.
+**It added 300 lines to `src/cluster`.** We had expected it to save a few. The new function and the conversion of old pools take more than the simpler thinning and restoration gave back.
 A revocation must still undo forged halvings and listed holds, so `hold_restoration` stays, though shorter. `disk_planner` stays too. It has no forecast left, and is the measured limit that full and slow disks need.
