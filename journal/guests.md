@@ -62,3 +62,6 @@ The machine or the run also slowed by a tenth or more meanwhile, as the second r
 
 In the large pool the guests had 60% of their share after 15 steps, and all of it after 55. A small domain costs more for each particle, so its owner seems slow. We tried measuring a growing newcomer afresh, and crediting it for its idle time (73d6d34b).
 In the balancer's model of eight and eight servers, over 24 seeds, the step went from 1.243 of the ideal to 1.245 and 1.258. With 40 and 40 it gained 1 to 3% on four seeds. We left it out.
+
+**A guest that could not leave in time.** In one simulated run, a leaving guest stayed the backup of one slice for eight plans, since other copies had taken the budget for copying in each. It then missed its 18 s.
+Each owner now replaces one leaving guest in every plan, whatever else it copies.

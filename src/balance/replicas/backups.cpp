@@ -61,6 +61,8 @@ class Matcher {
   void improve(Replace replace) {
     // Unsafe backups do not wait for the budget, unless there are very many, as when a second lab joins.
     size_t urgent_copies = std::max(draft_.workers.size(), 2 * kSlicesPerServer);
+    // A guest has only seconds to leave, so other copies must not take all of an owner's budget in plan after plan.
+    std::vector<bool> has_relieved_a_guest(draft_.workers.size());
     for (DraftSlice& slice : draft_.slices) {
       const Choice worst = worst_backup(slice);
       const bool unsafe = std::fmod(worst.penalty, kLeaving) >= kSameLab;
@@ -70,11 +72,14 @@ class Matcher {
       const double worth = is_turbulent_ ? kWorthACopyIfTurbulent : kWorthACopy;
       if (best.penalty + worth > worst.penalty) continue;
       const bool speeds_up_commits = draft_.workers[worst.worker].slow_disk && best.penalty < kTooSlow;
+      const bool relieves_a_guest = draft_.workers[worst.worker].is_guest && draft_.workers[worst.worker].draining;
+      const bool is_due = speeds_up_commits || (relieves_a_guest && !has_relieved_a_guest[slice.owner]);
       if (unsafe && best.penalty + kTooSlow < worst.penalty && urgent_copies > 0) {
         --urgent_copies;
-      } else if (!settled || !(speeds_up_commits || draft_.can_copy(slice, best.worker))) {
+      } else if (!settled || !(is_due || draft_.can_copy(slice, best.worker))) {
         continue;
       }
+      if (relieves_a_guest) has_relieved_a_guest[slice.owner] = true;
       drop(slice, worst.worker);
       add(slice, best.worker);
     }
