@@ -186,7 +186,7 @@ StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) co
   Unrepaired unrepaired;
   if (stepping_) unrepaired[active] = parts_.replicator.committed_end(active);
   for (const auto& entry : stint_starts_) unrepaired[entry.first] = parts_.replicator.committed_end(entry.first);
-  for (const Hold& hold : config.retention().holds()) {
+  for (const Hold& hold : wanted(config)) {
     if (!with_recent || hold.reason() != Hold::RECENT) continue;
     const Step first{hold.first()};
     const bool is_only_newest = first + 1 >= parts_.metadata.history(hold.run()).end();
