@@ -94,6 +94,11 @@ Beside a run, a catalogue gets only the queries' share and the idle time, so its
 - Each server has two errands at a time, since it cannot save up its share while one waits for its scans.
 
 Together they took that catalogue from 40 to 21 core-seconds, measured once each on a busy machine. We did not time them apart.
+With 16 million particles on a quiet machine, a catalogue went from 11.6 to 8.9 steps while the run was paused, and from 75 to **50 beside it, which still misses the target of 30**. Each is one run, and other changes to the queries lie between them.
+What remains is spread out: sending every particle once, building the boxes' trees, and about 14 rounds of fits that follow each other. One catalogue of that run listed 17 groups, where the model has 16 galaxies.
+
+Ten times the particles took 4.9 times the CPU time, since the fits use samples of a fixed size. For a series it was 8.7 times, for a field 8.8, and for an expansion 10.7.
+The field's rise in memory went from 6 to 107 MB, and we did not find out why. The disk allowed 112 million particles, and not 160.
 
 ## Names
 
