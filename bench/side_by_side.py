@@ -213,7 +213,7 @@ def suite(options: argparse.Namespace) -> dict[str, float]:
         submitting = pool.submit_as_researcher("ada", *flags, "--vary", f"seed=1..{options.suite_runs}")
         beside = pool.step_s(3600, lambda: pool.is_busy_with([submitting]))
         suite_s, longest = time.monotonic() - began, max(pool.gaps(began))
-        explain(options, "small", pool.costs(f"ada-seed-{options.suite_runs // 2}"))
+        explain(options, "small", pool.costs(f"ada-seed-{options.suite_runs}"))  # Older runs lose their costs.
         time.sleep(options.seconds)
         alone = (before + pool.step_s(options.seconds)) / 2
         return {"step_s": alone, "pace_lost": 1 - alone / beside, "longest_gap_steps": longest / alone,

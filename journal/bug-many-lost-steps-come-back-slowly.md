@@ -35,8 +35,9 @@ Long turns were not kept, because they [break the bound on gaps](bugs/long-turns
 
 - One run failed before its loss of kept steps, because the removal of a running server took over 120 s. The machine's load was about 80. We did not find the cause, and three further removals took 50 to 61 s.
 - In another, the replays of this small run used four servers each instead of all seven. Of 65 lost steps of the main run, 26 were left at the limit. It was not a release build, and its four cores were shared.
+- A third, on two crowded cores, failed because a branch waited over 120 s for its lost step.
 
-That second log shows a new waste. In those 120 s, replays began 143 stints, and many made only two steps. The most urgent replay changes whenever a client reads another lost step, and each change costs a poll, four appends and a load.
+The second log shows a new waste. In those 120 s, replays began 143 stints, and many made only two steps. The most urgent replay changes whenever a client reads another lost step, and each change costs a poll, four appends and a load.
 The next thing to try is to let a replay keep its place for a few seconds, or to let all restoring replays of a small run advance at once.
 
 **The test.** `tests/known_issues/test_many_lost_steps.py`, which is expected to fail. It is long, and so runs only on request.

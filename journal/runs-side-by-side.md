@@ -43,9 +43,11 @@ These are CPU times for 20 steps of 100,000 particles, over that of `evolve` in 
 |---|---|
 | Five (81abff4b) | 2.6 |
 | Two (2f48196d, 30ead544) | 2.2 and 1.6 |
+| One, in a pool of three (71d02ff3) | 1.6 |
 
-So the runs of a suite now divide the servers between them, and with more runs than servers each has one owner. The cost with one owner was not measured by itself.
-On 24 servers the suite still had not ended after about 150 s (30ead544). It can reserve four servers there, where a fifth would be 4.8. A pool now has a place for each member, from 10 up to 58.
+So the runs of a suite now divide the servers between them, and with more runs than servers each has one owner. These trials do not show that one is cheaper than two.
+On 24 servers the suite now ends, after about 150 s (b5f19cae). The benchmark then failed while it printed its figures, so the live run's pace is not known, and we take 1.15 to 1.64 s a run for `evolve` from the trials above.
+The suite can reserve four servers there, where a fifth would be 4.8. A pool now has a place for each member, from 10 up to 58.
 
 **The benchmark of restoring** at first saw no replay. It killed two holders at once, which probably lost the newest step too, and a run that recomputes that stores the kept steps on its way.
 With one lab after the other, the run lost 36% of its pace over 30 s, and its longest gap was 4.2 steps. Six servers were refilling their disks meanwhile.

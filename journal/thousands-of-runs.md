@@ -27,6 +27,7 @@ That last change merged without a conflict with another one to the thinning of h
 
 - An order and a commit still take time in proportion to the number of runs, only less of it. In one trial, 1,000 finished runs cost a run on 24 servers 19% of its pace (30ead544).
   That was before finished runs lost their stored holds, and the trial had no control for the machine's drift. The benchmark now has a twin pool for that.
+  With it, four servers took about 285 s to accept and finish 3,000 runs (b5f19cae), and the trial was stopped before it had measured the pace.
 - Before the review of holds was mended, that flood left the pool in an election after six minutes, at a machine load of 100. We repeated the flood at such a load, with 3,000 runs on four servers, before orders became cheaper.
   From about 1,700 waiting runs on, servers' loops stood still for up to 1.2 s at a time, and eight epochs ended because the leader seemed silent. Each election ended within about a second. A profile of that pool showed many passes over the list of runs, and we had wrongly suspected the signatures. So an overloaded leader explains the elections, but we did not see one that lasted.
 - A recovery carries one commit for each run.
