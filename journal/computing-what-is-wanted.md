@@ -17,6 +17,9 @@ A test of 1,000 random old lists compares the wanted steps before and after. It 
 The old and the new rule never ran side by side in the simulator. Its referees, which check the promises and the disks, judged the new one alone.
 The model of a day's visits printed the same figures under both, in all of its seven cases.
 
+**One reader was missed.** The list kept its name, so the compiler did not show every loop over it. The check of a leaving server went on looking there for the recent steps, and let a server go that still held some.
+Five hundred ordinary seeds passed, and the staged removals of the full test run caught it. Renaming the list would have shown it at once.
+
 ## What lost
 
 | Design | Why not |
