@@ -218,6 +218,7 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../docs/known-issues.md) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
+- [A new token got a 401 once](bug-new-token-got-a-401.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
