@@ -21,6 +21,19 @@ A seed that the list gives has the arguments given there.
 | 4f15cdde | 9803 | `guests.py` | 6 rounds | | Passed |
 | 734f7c98 | 306 | Several runs with substeps | 3 of 30 | 15,925 | **Failed** P3, P8, P93 and many others, by a history that lost its end |
 | 734f7c98 | 9806 | As 9317, with `--groups` and `limits` | | | **Stalled** in the same way. Its record was not checked |
+| 2fbafdf6 | 9806 | The same | 8 | 9,872 | Passed |
+| 2fbafdf6 | 306 | Several runs with substeps | 16 of 30 | | **Stalled:** a branch waited 120 s while [32 steps were lost](bug-many-lost-steps-come-back-slowly.md). It had two crowded cores. Its record was not checked |
+
+The last four used a build with little optimisation.
+
+## The final code
+
+This is the release build of b5f19cae.
+
+| What ran | Faults | Requests | Result |
+|---|---|---|---|
+| Seed 9801 | 18 | 19,771 | Passed |
+| Seed 9805, `one rows crashes pauses cut_off_lab black_out` on 72 servers | 19 | 31,342 | **Failed** P15 once in nine: a cut lab cost 6.9 s, for a bound of 6.3. The pool shared 12 cores at a load of 240. All else held |
 
 ## What broke
 
@@ -60,3 +73,7 @@ The reviewers' 142 scripts ran at de4fe8ff. None showed its bug, 129 passed, and
   All of their 88 held steps were unchanged a minute after the upgrade.
 - **A soak** of 30,000 steps with 23 faults ran at 4f15cdde. From step 8,000 on, memory stayed between 69 and 76 MB, and open files and stores were level. Its record was not checked.
 - **Early hangs.** At 4f15cdde, with 500,000 particles a server and steps of about 1.2 s, a worker that hung after step 2 or 10 cost a gap of 4.0 or 3.4 s, and the leader 4.7 s. All are within P15.
+- **The address sanitizer** reported nothing at f45689e5, in the unit tests and in a campaign with five faults on four servers (seed 9813). The tests of gravity were ended after 22 minutes of CPU time.
+  `HedgedWalks.ChangeNoRecordAndNoEnergyInAnyKindOfRun` **failed** under it, since no helper's kicks were used.
+- **The thread sanitizer** reported no race at f45689e5 in the 14 programs of unit tests that finished. Those of gravity and balancing were ended for lack of time. **Servers crash under it,** like the tests of the catalog and the consensus, so no pool was checked.
+  `map_field.h` gives protobuf's maps two more fields under that sanitizer, which Debian's library lacks, and the crashes are in those maps.
