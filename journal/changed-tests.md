@@ -502,7 +502,7 @@ The reviewer wrote none of these. The verdicts are from reading unless they say 
 | ef50fe70 | `AFullListTakesOnlyAReplacement` fills most of its list with copies, and expects "4001 runs" in its last refusal | As strict. The 4,000th run is still submitted and the next refused, one replacement is taken and a second is not. The message gives the true count, which includes the run that awaits its replacement |
 | 96ba00d8 | `test_forked_workers_get_their_own_answers` forks from a thread of its own | **Looser, and since mended.** Each thread has its own connection, so the children inherited none. With the old bug planted, the test failed in three of six runs before, and in none of six after. The forking thread now asks a question first. Then four of six runs failed and one hung |
 | 01e91ce1 | A test reads 5 bytes of a cache file, and not 100 | Justified, since reads are padded. The refusal of another file's contents is asserted as before |
-| 877cdae7 | Hostile leaders forge the runs' slots, and the list of holds may be empty | As strict or stricter. Clearing the list alone would no longer attack anything. The bound on lasting holds fell by the three that are now computed |
+| e93ce926 | Hostile leaders forge the runs' slots, and the list of holds may be empty | As strict or stricter. Clearing the list alone would no longer attack anything. The bound on lasting holds fell by the three that are now computed. The review was of a draft, in which one forged hold still set a field that is gone |
 | 3da92a8b | Unit tests stage kept steps through slots, and two planted bugs follow | No assertion changed. `thinning-drops-the-oldest` now drops a whole range, which is easier to catch |
 | e6985d9d | The known digest of a large run of physics version 10 changed | Justified, since that version is not released. That of version 9 is unchanged |
 | 07c2d7c9 | The simulator checks that an appended configuration is whole | Stricter |
