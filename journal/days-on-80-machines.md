@@ -97,4 +97,18 @@ The balancer now gives throttled servers their full shares, and a late server ho
 ## The last question
 
 Every comparison so far was one pair of days, without checks of digests or answers. **Does the final code more than double eb82e7a's steps on three new days, with right digests and answers?**
-Six days in a row take an hour and a half. So three pools of 80 machines each play one pair at the same time, which uses as many core-hours.
+Six days in a row take an hour and a half. So we meant three pools of 80 machines to play one pair each at the same time, but could get only two. Both had the first seed's delays between sites.
+
+**On these two days it does not.** eb82e7a played first, and b5f19cae second. The reports and commits are in `bench/records/working-day`.
+
+| Seed | eb82e7a | b5f19cae | Ratio | Ideal steps, before and after | Longest gap |
+|---|---|---|---|---|---|
+| 9621 | 630 | 1,146 | 1.82 | 7.63 and 4.25 | 31 and 10.9 s |
+| 9622 | 630 | 1,206 | 1.91 | 7.26 and 4.10 | 109 and 10.3 s |
+
+- **The fourth day's ratio of 2.5 came from a bad day of eb82e7a,** at 10.7 ideal steps. Our own day has stayed between 3.9 and 4.3 since then.
+- **The last changes did not shorten the day.** The mean server's part fell from 2.0 to 1.8 ideal steps, and the slowest server's rose from 1.55 to 1.7.
+  Queries now take more of a server's time, which may be the cause. We did not switch that on and off.
+- The queries did gain. The wide ones' median fell from 1.3 to 0.7 s, and their 99th percentile from 15 to 9 s. 20 of 20,916 queries got no answer, against 437 of 18,607 with eb82e7a.
+- The report of seed 9621 counts four epochs without a fault. Each lies about a second before a planned power loss, which came from outside and so probably came early. One epoch of seed 9622 is unexplained.
+- The reports were made before any check of digests or answers.
