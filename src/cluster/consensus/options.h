@@ -39,6 +39,9 @@ struct CommandVerdict {
   // If set, the leader commits this change of the cluster configuration with the command.
   std::function<void(pb::ClusterConfig&)> amend;
   std::string signer_record;  // See Command.SignedRequest.
+  // The same for all attempts at one order, or 0 if the signature does not say which order it is for.
+  uint64_t order = 0;
+  int64_t expires = 0;  // The second since 1970 at which this attempt does.
 };
 
 struct NodeOptions {
