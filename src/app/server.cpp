@@ -226,7 +226,7 @@ class Server {
     };
     node.date = [] { return system_clock::to_time_t(system_clock::now()); };
     node.lacks_digests = [this] { return queries_.lacks_digests(); };
-    node.snapshot_handover = [this](ServerId server) { return queries_.snapshot_handover(server); };
+    node.handover = [this](const Leaver& leaver) { return queries_.handover(leaver); };
     node.on_member_keys = [this](const pb::MemberKeys& keys, const std::vector<ServerId>& senders) {
       peer_authorizer_.vouch_for({keys.fingerprints().begin(), keys.fingerprints().end()}, senders);
     };

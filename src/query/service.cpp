@@ -191,8 +191,11 @@ void QueryService::forget_digests() { parts_->digests.start_afresh(); }
 
 bool QueryService::lacks_digests() const { return parts_->digests.is_behind(); }
 
-std::optional<std::string> QueryService::snapshot_handover(ServerId server) const {
-  return parts_->snapshots.handover_of(server);
+Handover QueryService::handover(const Leaver& leaver) const {
+  if (leaver.is_down) return Handover::safe();  // Its snapshots are written again.
+  const std::optional<std::string> failure = parts_->snapshots.handover_of(leaver.id);
+  if (!failure) return Handover::copying();
+  return failure->empty() ? Handover::safe() : Handover::lacking(*failure);
 }
 
 void QueryService::stop() { parts_->watch.stop(); }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/catalog/view.h"
+#include "cluster/consensus/handover.h"
 #include "env/disk_quota.h"
 #include "env/http.h"
 #include "env/threads.h"
@@ -64,8 +65,8 @@ class QueryService {
 
   // Whether this server has yet to fetch the digests of old steps from the others. Any thread.
   bool lacks_digests() const;
-  // For NodeOptions::snapshot_handover.
-  std::optional<std::string> snapshot_handover(ServerId server) const;
+  // For NodeOptions::handover.
+  Handover handover(const Leaver& leaver) const;
 
   // Makes every handler return soon, so that the HTTP server can stop.
   void stop();

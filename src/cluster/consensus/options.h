@@ -9,6 +9,7 @@
 
 #include "balance/plan.h"
 #include "cluster/consensus/config.h"
+#include "cluster/consensus/handover.h"
 #include "cluster/consensus/signatures.h"
 #include "cluster/consensus/timing.h"
 #include "net/endpoint.h"
@@ -76,9 +77,8 @@ struct NodeOptions {
   std::function<int64_t()> date = [] { return 0; };
   // Whether this server has yet to fetch the digests of old steps from the others.
   std::function<bool()> lacks_digests = [] { return false; };
-  // Asked of the leader about a departing server. Nothing while its files of scheduled snapshots are being copied. Then
-  // why that has failed, or an empty text.
-  std::function<std::optional<std::string>(ServerId)> snapshot_handover = [](ServerId) { return std::string(); };
+  // Asked of the leader, again and again, about all but the steps of a departing server that has no more work.
+  std::function<Handover(const Leaver&)> handover = [](const Leaver&) { return Handover::safe(); };
   // Signs with this server's own key, and checks another server's signature. Both are called from any thread.
   std::function<Bytes(ByteView text)> sign = [](ByteView) { return Bytes(); };
   std::function<bool(const pb::Server& signer, ByteView text, ByteView signature)> verify = [](auto&&...) {

@@ -208,14 +208,13 @@ Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) cons
     }
   }
   Dependence dependence = lead_.epoch()->storage->dependence_on(server);
-  // The snapshots of a server that is down are written again.
-  if (dependence.kind == Dependence::Kind::wait || state.presence == Leaving::Presence::down) return dependence;
-  if (is_guest(lead_.config(), server)) return dependence;
-  const std::optional<std::string> failure = context_.options.snapshot_handover(server);
-  if (!failure) return {};
-  if (failure->empty()) return dependence;
+  if (dependence.kind == Dependence::Kind::wait || is_guest(lead_.config(), server)) return dependence;
+  const Handover rest =
+      context_.options.handover({server, state.for_good, state.is_own_wish, state.presence == Leaving::Presence::down});
+  if (rest.is_copying()) return {};
+  if (rest.is_safe()) return dependence;
   return {.kind = Dependence::Kind::needed,
-          .why_needed = dependence.why_needed + (dependence.why_needed.empty() ? "" : "; ") + *failure};
+          .why_needed = dependence.why_needed + (dependence.why_needed.empty() ? "" : "; ") + rest.why};
 }
 
 // Answers a request for a departure that is over. A removal has succeeded only if the server is no member any more.
