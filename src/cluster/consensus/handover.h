@@ -1,7 +1,8 @@
 // Whether all that a departing server holds is safe on the servers that stay.
 //
 // Each kind of data answers for itself: steps, scheduled snapshots, digests and series. The server goes only when all
-// of them are safe. An answer rests on copies that have been seen, so neither silence nor a timeout makes anything safe.
+// of them are safe. An answer rests on copies that have been seen, so neither silence nor a timeout makes anything
+// safe.
 #pragma once
 
 #include <string>
