@@ -1,14 +1,17 @@
-"""Each test here asserts a promise that a known issue still breaks. docs/known-issues.md lists those issues.
+"""Each test here stages an open bug, and ends with the promise that it breaks:
 
-All are expected to fail, so neither a failure nor a case that cannot be staged fails `make test`. When an issue is fixed,
-its test moves to the folder of its subject."""
+    with known_issue("NAME"):  # From support.known_issue. The bug is that of journal/bug-NAME.md.
+        assert ...
 
+Only that assertion is expected to fail. Give `always=False` if the bug does not show in every run. The README lists these
+bugs. When one is fixed, its test moves to the folder of its subject, without the `with`."""
+
+import inspect
 from pathlib import Path
 
 import pytest
 
 
-def pytest_collection_modifyitems(items):
-    for item in items:
-        if Path(__file__).parent in item.path.parents:
-            item.add_marker(pytest.mark.xfail(reason="a known issue; see docs/known-issues.md", strict=False))
+def pytest_runtest_setup(item):
+    if Path(__file__).parent in item.path.parents and "with known_issue(" not in inspect.getsource(item.function):
+        pytest.fail("This test does not say which of its assertions is expected to fail.")

@@ -4,6 +4,7 @@
 
 from support.hostile import HOSTILE, pool_with_hostile_lab
 from support.hostile_leader import hostile_leader
+from support.known_issue import known_issue
 from support.stored_steps import status_of
 
 
@@ -13,4 +14,5 @@ def test_a_false_commit_of_the_next_step_ends_with_the_revocation(tmp_path):
         with hostile_leader(labs) as leader:
             leader.commit([leader.false_commit(leader.end)], history_end=leader.end + 1)
         labs.operate("revoke", "lab", HOSTILE, "--check-for", "0s")
-        assert (status_of(labs)["step"] or 0) < leader.end
+        with known_issue("far-commit-hides-kept-steps"):
+            assert (status_of(labs)["step"] or 0) < leader.end

@@ -3,6 +3,7 @@
 import re
 import time
 
+from support.known_issue import known_issue
 from support.program import wait_until
 from support.stored_steps import pool_of, status_of
 
@@ -19,9 +20,10 @@ def test_a_reader_does_not_make_the_run_wait_for_room(tmp_path):
         labs.servers.pop("d").kill()
         labs.operate("remove", "d", "--force")
         labs.advance(3)
-        before, end = waits(), time.monotonic() + 45
-        while time.monotonic() < end:
+        before, refusals, end = waits(), 0, time.monotonic() + 45
+        while time.monotonic() < end and not refusals:
             step = status_of(labs)["step"]
             wait_until(lambda: status_of(labs)["oldest"] > step, "the step to leave the disks", 30)
-            assert b"no room" not in labs.request("a", f"/v1/steps/{step}").body, "a refusal is no cure"
-        assert waits() == before
+            refusals += b"no room" in labs.request("a", f"/v1/steps/{step}").body
+        with known_issue("readers-make-the-run-wait", always=False):
+            assert (waits(), refusals) == (before, 0), "the run waits, or the reader is refused, which is no cure"

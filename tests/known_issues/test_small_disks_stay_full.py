@@ -1,6 +1,7 @@
 """Kept steps fill small disks for good, which leaves the run without a second lab or a margin for a crash."""
 
 from support.consortium import Consortium
+from support.known_issue import known_issue
 from support.program import wait_until
 from support.stored_steps import exported_digest, full_servers, status_of, wait_for_step
 
@@ -16,7 +17,8 @@ def test_the_run_goes_on_after_the_crash_of_one_large_server(tmp_path):
         wait_until(lambda: full_servers(labs) == set("abc"), "the small disks to fill", 60)
         labs.servers.pop("e").kill()
         step = status_of(labs)["step"]
-        wait_until(lambda: status_of(labs)["step"] > step + 40, "the run to go on", 15)
+        with known_issue("small-disks-stay-full", always=False):
+            wait_until(lambda: status_of(labs)["step"] > step + 40, "the run to go on", 15)
 
 
 def test_the_lab_with_the_small_disk_has_the_last_step(tmp_path):
@@ -30,4 +32,5 @@ def test_the_lab_with_the_small_disk_has_the_last_step(tmp_path):
             server.kill()
         (tmp_path / "only-y/servers").mkdir(parents=True)
         (tmp_path / "only-y/servers/c").symlink_to(tmp_path / "c")
-        assert exported_digest(tmp_path / "only-y", 150) == digest
+        with known_issue("small-disks-stay-full", always=False):
+            assert exported_digest(tmp_path / "only-y", 150) == digest
