@@ -293,7 +293,8 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {7, 0x70e8a8ff59129223U},
                                                            {8, 0xfdf9f130d45e1af4U},
                                                            {9, 0x2c34655a480c5444U},
-                                                           {10, 0xc81345dd2d3e1e72U}}));
+                                                           {10, 0xc81345dd2d3e1e72U},
+                                                           {11, 0xc81345dd2d3e1e73U}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {
