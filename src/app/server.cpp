@@ -14,6 +14,7 @@
 #include "api/metrics.h"
 #include "api/pin_memory.h"
 #include "app/founding.h"
+#include "app/handover_note.h"
 #include "app/server_folder.h"
 #include "cluster/catalog/member_check.h"
 #include "gravity/force_pass.h"
@@ -42,6 +43,7 @@ using std::chrono::system_clock;
 constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does not try again.
 constexpr Duration kLongestHandover = 2min;
 constexpr Duration kLongestHandoverOfAGuest = 18s;  // Slurm kills a job 30 s after SIGTERM.
+constexpr Duration kLongestElection = 10s;          // A handover outlasts a change of leader, but not an outage.
 constexpr Duration kLeaderless = 5s;         // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kClocksAgreeWithin = 3s;  // Members give their dates in whole seconds, and some time ago.
 constexpr Duration kPassOnRecordsWithin = 20s;
@@ -145,6 +147,7 @@ class Server {
 
     loop_.on_signal(SIGINT, [this] { exit(EXIT_SUCCESS, "interrupted"); });
     loop_.on_signal(SIGTERM, [this] { begin_leaving(); });
+    begin_handover_note(config_.dir);
     disk_.keep_spare_room();
     std::ofstream(pid_file(config_.dir)) << ::getpid() << '\n';
     spdlog::info("{} of lab {} is at {} and {}, with {} compute threads ({}){}", config_.name,
@@ -236,7 +239,7 @@ class Server {
     };
     node.on_view = [this](const std::shared_ptr<const PoolView>& view) { observe(view); };
     node.on_appended_config = [this](const pb::ClusterConfig& config) { credentials_.access().add_notes(config); };
-    node.on_dismissed = [this](bool refused, const std::string& why) { exit(refused ? kRefusedStatus : 0, why); };
+    node.on_dismissed = [this](const pb::Decommission& order) { obey(order); };
     node.on_plan = std::bind_front(&OwnerLog::add, &owner_log_);
     node.on_event = [this](const char* event) { metrics_.count_event(event); };
     return node;
@@ -344,7 +347,7 @@ class Server {
   }
 
   void begin_leaving() {
-    if (std::exchange(leaving_, true)) exit(EXIT_SUCCESS, "told again to stop");
+    if (std::exchange(leaving_, true)) return spdlog::info("the handover goes on; SIGINT would end it at once");
     spdlog::info("handing this server's work over");
     loop_.after(config_.is_guest ? kLongestHandoverOfAGuest : kLongestHandover,
                 [this] { exit(EXIT_SUCCESS, "the handover took too long"); });
@@ -353,7 +356,9 @@ class Server {
 
   // Again and again, as a leader may fail before it has committed the wish.
   void ask_to_leave() {
-    if (leaderless()) exit(EXIT_SUCCESS, "there is no leader to hand over to");
+    const auto view = node_->view();
+    if (!view->caught_up || loop_.now() - view->last_heard > kLongestElection)
+      exit(EXIT_SUCCESS, "there is no leader to hand over to");
     pb::Command command;
     command.set_drain(config_.name);
     node_->command(command, [this](const pb::Reply& reply) {
@@ -362,7 +367,20 @@ class Server {
     });
   }
 
+  void obey(const pb::Decommission& order) {
+    if (order.refused()) exit(kRefusedStatus, order.why());
+    if (!order.lacking().empty()) exit(EXIT_SUCCESS, fmt::format("{}, but {}", order.why(), order.lacking()));
+    clear_handover_note(config_.dir);
+    end_process(EXIT_SUCCESS, order.why());
+  }
+
+  // Without a whole handover.
   [[noreturn]] void exit(int status, const std::string& why) {
+    write_handover_note(config_.dir, why);
+    end_process(status, why);
+  }
+
+  [[noreturn]] static void end_process(int status, const std::string& why) {
     spdlog::log(status == EXIT_SUCCESS ? spdlog::level::info : spdlog::level::err, "stopping: {}", why);
     spdlog::default_logger()->flush();
     std::_Exit(status);

@@ -54,7 +54,7 @@ void check_fitness_as_guest(const ServerConfig& config);
 inline std::filesystem::path pid_file(const std::filesystem::path& server_dir) { return server_dir / "pid"; }
 
 // Throws if the server cannot start. Otherwise it serves until it is stopped or dismissed, and then ends the process.
-// SIGTERM hands its work over first. SIGINT, or a second SIGTERM, does not.
+// SIGTERM hands its work over first. SIGINT does not.
 [[noreturn]] void serve(const ServerConfig& config);
 
 }  // namespace driftwell

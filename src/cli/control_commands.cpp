@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "app/handover_note.h"
 #include "app/server.h"
 #include "cli/admin/access_editor.h"
 #include "cli/admin/departure.h"
@@ -151,8 +152,13 @@ pid_t find_server(const std::filesystem::path& dir) {
 // A lab's administrator has no operator's token, but may signal the server.
 void leave_locally(const std::filesystem::path& dir) {
   const pid_t pid = find_server(dir);
+  HandoverNote note(dir);
   if (::kill(pid, SIGTERM) != 0) throw Error("cannot signal process {}: {}", pid, std::strerror(errno));
   while (folder_is_locked(dir)) std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  if (const std::string why = note.read(); !why.empty()) {
+    throw Error("the server has stopped without a whole handover: {}. Keep {}, since it may have the only copy of some data",
+                why, dir.string());
+  }
 }
 
 void leave(const Options& options) {

@@ -62,7 +62,7 @@ void Roles::become_dismissed(const pb::Decommission& order) {
   become_follower();
   role_ = MemberRole::dismissed;
   if (session_) session_->close();
-  if (context_.options.on_dismissed) context_.options.on_dismissed(order.refused(), order.why());
+  if (context_.options.on_dismissed) context_.options.on_dismissed(order);
 }
 
 void Roles::take_defeat(Campaign::Outcome lost) {

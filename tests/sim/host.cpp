@@ -118,9 +118,9 @@ NodeOptions Host::config() {
     timeline.count(name(), event);
     world_.on_event(*this, event);
   };
-  config.on_dismissed = [this, &timeline, start = starts_](bool refused, const std::string& why) {
-    timeline.count(name(), refused ? "(sim) exits, refused" : "(sim) exits, dismissed");
-    timeline.trace("{}: because {}", name(), why);
+  config.on_dismissed = [this, &timeline, start = starts_](const pb::Decommission& order) {
+    timeline.count(name(), order.refused() ? "(sim) exits, refused" : "(sim) exits, dismissed");
+    timeline.trace("{}: because {}", name(), order.why());
     timeline.after({}, [this, start] { start == starts_ ? crash() : void(); });
     timeline.after(timeline.chance.between(1s, 5s), [this] { world_.on_exit(*this); });
   };

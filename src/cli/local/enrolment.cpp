@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "app/handover_note.h"
 #include "app/server.h"
 #include "app/server_folder.h"
 #include "cli/admin/pool_folder.h"
@@ -277,7 +278,7 @@ void remove_server_folder(const fs::path& dir) {
   std::error_code ignored;
   if (!fs::is_symlink(dir) && fs::exists(store_folder(dir), ignored)) {
     remove_etcd_data(dir);
-    for (const auto part : {digests_folder, series_folder, scratch_folder, pid_file, store_folder}) {
+    for (const auto part : {digests_folder, series_folder, scratch_folder, pid_file, handover_file, store_folder}) {
       fs::remove_all(part(dir), ignored);
     }
   }

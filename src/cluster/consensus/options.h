@@ -94,7 +94,7 @@ struct NodeOptions {
   // The keys of the members, by a list that may be newer than the view's, and the servers through which it came.
   std::function<void(const pb::MemberKeys&, const std::vector<ServerId>& senders)> on_member_keys;
   // This server was drained, removed or refused, and should exit.
-  std::function<void(bool refused, const std::string& why)> on_dismissed;
+  std::function<void(const pb::Decommission&)> on_dismissed;
   // A rare path was taken; for metrics, and for the simulator's coverage.
   std::function<void(const char* event)> on_event;
 };

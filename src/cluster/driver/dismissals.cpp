@@ -64,6 +64,7 @@ void Dismissals::forget_unawaited_drains() {
 
 void Dismissals::review_departures() {
   drop_absent_guests();
+  departures_.note_absences(lead_.config(), [this](ServerId id) { return lead_.participant(id); }, context_.now());
   std::map<ServerId, Leaving> leaving;
   for (const ServerId id : ids_of(departures_.all())) {
     const DepartureList::Entry& departure = *departures_.find(id);
@@ -88,8 +89,9 @@ void Dismissals::review_departures() {
     const std::string why = departures_.weigh(id, state, dependence_on(id, state), context_.now());
     if (why.empty()) continue;
     call_off(id, fmt::format("the server's copies may still be needed, since {}. Bring absent servers back, "
-                             "free some disk space, or give up its copies with --force",
-                             why));
+                             "free some disk space, or {}",
+                             why,
+                             state.for_good ? "give up its copies with --force" : "stop it without them, with SIGTERM"));
   }
   commit_departures();
 }
@@ -166,6 +168,7 @@ void Dismissals::dismiss(ServerId server) {
   pb::Decommission& order = *datagram.mutable_decommission();
   order.set_incarnation(departure.record.incarnation());
   order.set_why(departure.for_good() ? "it was removed" : "its work is handed over");
+  order.set_lacking(departure.given_up);
   *order.mutable_command() = departure.order;
   context_.notify(server, datagram);
 }
@@ -208,16 +211,19 @@ Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) cons
     }
   }
   Dependence dependence = lead_.epoch()->storage->dependence_on(server);
-  if (dependence.kind == Dependence::Kind::wait || is_guest(lead_.config(), server)) return dependence;
+  if (state.has_work || state.presence == Leaving::Presence::unknown || is_guest(lead_.config(), server))
+    return dependence;
+  // The question starts the copying, which goes on beside that of the steps.
   const Handover rest =
       context_.options.handover({server, state.for_good, state.is_own_wish, state.presence == Leaving::Presence::down});
+  if (rest.is_safe() || dependence.kind == Dependence::Kind::wait) return dependence;
   if (rest.is_copying()) return {};
-  if (rest.is_safe()) return dependence;
   return {.kind = Dependence::Kind::needed,
           .why_needed = dependence.why_needed + (dependence.why_needed.empty() ? "" : "; ") + rest.why};
 }
 
-// Answers a request for a departure that is over. A removal has succeeded only if the server is no member any more.
+// Answers a request for a departure that is over. A removal has succeeded only if the server is no member any more, and
+// a drain only if it has ended with a dismissal.
 void Dismissals::confirm(const pb::Request& request) {
   const std::string& name = name_to_depart(request.command());
   const DepartureList::Entry* departure = departures_.find(server_id(name));
@@ -225,6 +231,10 @@ void Dismissals::confirm(const pb::Request& request) {
   if (request.command().has_remove() && find_member(*metadata_.config(), server_id(name))) {
     return pending_.respond(request,
                             refuse(fmt::format("the removal of {} was called off; give the command again", name)));
+  }
+  if (request.command().has_drain() && !departure && find_member(*metadata_.config(), server_id(name))) {
+    return pending_.respond(
+        request, refuse(fmt::format("{} has started again before it had left; give the command again", name)));
   }
   pending_.respond(request, accept());
 }

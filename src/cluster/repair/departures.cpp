@@ -90,8 +90,9 @@ void DepartureList::order(const pb::Command& order, uint64_t incarnation) {
   Entry& entry = entries_[server_id(name_to_depart(order))];
   if (incarnation != 0) entry.record.set_incarnation(incarnation);
   if (strength_of(order) < strength_of(entry.order)) return;
-  if (order.has_remove() && !entry.for_good()) {  // More must be waited for.
+  if (!entry.for_good() && strength_of(order) > strength_of(entry.order)) {  // More must be waited for.
     entry.is_free = false;
+    entry.given_up.clear();
     entry.record.clear_has_ended();
   }
   entry.order = order;
@@ -137,6 +138,30 @@ uint64_t DepartureList::process_outside(ServerId server, Instant now, Duration s
   return now - heard < kTimeoutsToAskToJoin * suspicion_timeout ? incarnation : 0;
 }
 
+void DepartureList::note_absences(const pb::ClusterConfig& config, const std::function<bool(ServerId)>& takes_part,
+                                  Instant now) {
+  // An earlier leader may have removed a server just now.
+  constexpr ServerId kUnknownServer = 0;
+  if (!std::exchange(has_noted_absences_, true) && !config.removals().empty()) absent_since_[kUnknownServer] = now;
+  std::erase_if(absent_since_, [&](const auto& entry) {
+    return takes_part(entry.first) || (now >= entry.second + timing_.retention && !find_member(config, entry.first));
+  });
+  for (const pb::MemberEntry& member : config.members()) {
+    const ServerId id = server_id(member.server().name());
+    const bool has_outlasted_its_steps = is_removal(id) && is_free(id);
+    if (!takes_part(id) && !has_outlasted_its_steps) absent_since_.try_emplace(id, now);
+  }
+}
+
+// No inventory covers the recent steps. Each has two copies, so only two absent servers can have taken one with them,
+// and only one from before the first of them went.
+bool DepartureList::may_have_last_recent_copy(ServerId server, Instant now) const {
+  const auto had_recent_steps = [&](const auto& entry) { return now < entry.second + timing_.retention; };
+  const auto own = absent_since_.find(server);
+  return own != absent_since_.end() && had_recent_steps(*own) &&
+         std::ranges::count_if(absent_since_, had_recent_steps) > 1;
+}
+
 // A server that is outside the epoch may well be running. It counts as down only once it has had time to ask to join.
 Leaving DepartureList::observe(ServerId server, const Observation& seen) {
   Entry& entry = entries_.at(server);
@@ -163,16 +188,18 @@ Leaving DepartureList::observe(ServerId server, const Observation& seen) {
 
 std::string DepartureList::weigh(ServerId server, const Leaving& state, const Dependence& dependence, Instant now) {
   Entry& entry = entries_.at(server);
-  const bool is_gone_for_now = !state.for_good && state.presence == Presence::down;
+  const bool has_stopped = state.is_own_wish && state.presence == Presence::down;
   if (dependence.is_being_copied) entry.lacks_room_since.reset();
-  if (entry.is_free || (dependence.kind == Dependence::Kind::wait && !is_gone_for_now)) return "";
-  // A server that will return takes nothing away for good.
-  if (dependence.kind == Dependence::Kind::needed && state.for_good && !entry.is_forced()) {
+  if (entry.is_free || (dependence.kind == Dependence::Kind::wait && !has_stopped)) return "";
+  // Nobody can keep a server whose owner stops it. An order that would leave too few copies is refused.
+  if (dependence.kind == Dependence::Kind::needed && !state.is_own_wish && !entry.is_forced()) {
     if (!dependence.lacks_only_room) return dependence.why_needed;
-    // Logs and promised steps fill the disks for a while, so a removal waits for room as long as a run would.
+    // Logs and promised steps fill the disks for a while, so a departure waits for room as long as a run would.
     if (!entry.lacks_room_since) entry.lacks_room_since = now;
     return now < *entry.lacks_room_since + 2 * timing_.retention ? "" : dependence.why_needed;
   }
+  const bool gives_up_recent_steps = state.for_good && state.presence == Presence::down && !entry.is_forced();
+  if (gives_up_recent_steps && may_have_last_recent_copy(server, now)) return "";
   entry.is_free = true;
   entry.given_up = dependence.why_needed;
   return "";

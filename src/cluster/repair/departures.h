@@ -5,6 +5,7 @@
 // class joins the two. It sends nothing and reads no clock.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -93,6 +94,9 @@ class DepartureList {
   // The process that has just asked to join, or 0.
   uint64_t process_outside(ServerId server, Instant now, Duration suspicion_timeout) const;
 
+  // Takes the members that have no part in the epoch now.
+  void note_absences(const pb::ClusterConfig& config, const std::function<bool(ServerId)>& takes_part, Instant now);
+
   Leaving observe(ServerId server, const Observation& seen);
   // Sets the server free if it may go. Returns why its departure must be refused, or nothing.
   std::string weigh(ServerId server, const Leaving& state, const Dependence& dependence, Instant now);
@@ -105,9 +109,13 @@ class DepartureList {
   bool is_removal(ServerId server) const { return contains(server) && find(server)->for_good(); }
 
  private:
+  bool may_have_last_recent_copy(ServerId server, Instant now) const;
+
   const Timing timing_;
   std::map<ServerId, Entry> entries_;
   std::map<ServerId, std::pair<Instant, uint64_t>> last_join_requests_;  // With the incarnation that asked.
+  std::map<ServerId, Instant> absent_since_;  // Also of removed servers, while steps that they had may be recent.
+  bool has_noted_absences_ = false;
 };
 
 }  // namespace driftwell

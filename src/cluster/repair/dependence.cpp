@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/catalog/runs.h"
 #include "cluster/consensus/context.h"
 #include "cluster/consensus/log_text.h"
 
@@ -23,15 +24,23 @@ std::string name_steps(const pb::ClusterConfig& config, const std::set<RunStep>&
   return fmt::to_string(fmt::join(parts, ", and "));
 }
 
+// A run's first step may have been stored long before its commit.
+bool is_from_later(const RunStep& step, const InventoryFindings& found) {
+  const pb::Run* run = find_run(found.config, step.first);
+  const auto end = found.ends.find(step.first);
+  return run && step.second.value > run->first_step() && (end == found.ends.end() || step.second >= end->second);
+}
+
 }  // namespace
 
-// A server that is present says what it stores. One that is absent may have any copy that is lacking.
-Dependence judge_dependence(ServerId server, Leaving::Presence presence, const InventoryFindings& found) {
+// A server that is present says what it stores. One that is absent may have any copy that is lacking, of the steps from
+// before it went.
+Dependence judge_dependence(ServerId server, const Leaving& state, const InventoryFindings& found) {
   const pb::ClusterConfig& config = found.config;
   const RepairPlan& plan = found.plan;
   const std::set<ServerId>& present = found.present;
   const bool is_present = present.contains(server);
-  const bool is_left_out = presence == Leaving::Presence::left_out;
+  const bool is_left_out = state.presence == Leaving::Presence::left_out;
   const bool is_anyone_absent = !names_of_members(config, [&](ServerId id) { return !present.contains(id); }).empty();
   std::set<RunStep> unreadable;
   std::set<RunStep> without_room;
@@ -39,12 +48,13 @@ Dependence judge_dependence(ServerId server, Leaving::Presence presence, const I
   for (const auto& [step, wanted] : found.wanted) {
     is_any_promised |= wanted.is_promised;
     const bool depends_on_it = is_present ? plan.still_needed.contains({server, step})
-                                          : (wanted.is_promised || is_left_out) && plan.short_of_copies.contains(step);
+                                          : (wanted.is_promised || is_left_out) &&
+                                                plan.short_of_copies.contains(step) && !is_from_later(step, found);
     if (!depends_on_it) continue;
     if (plan.being_copied.contains(step)) return {.is_being_copied = true};
     if (!wanted.is_promised) continue;
     if (!plan.unreadable.contains(step)) {
-      without_room.insert(step);
+      if (is_present || !state.is_own_wish) without_room.insert(step);  // One copy is enough for a restart.
     } else if (is_anyone_absent || plan.disputed.contains(step)) {  // Or else it is lost with this server too.
       unreadable.insert(step);
     }
@@ -62,7 +72,7 @@ Dependence judge_dependence(ServerId server, Leaving::Presence presence, const I
     machines.insert(machine);
     if (is_here) machines_here.insert(machine);
   }
-  const bool awaits_second_machine = is_any_promised && machines_here.size() == 1 && machines.size() > 1;
+  const bool awaits_second_machine = is_any_promised && !state.is_own_wish && machines_here.size() == 1 && machines.size() > 1;
 
   std::vector<std::string> reasons;
   if (awaits_second_machine) reasons.emplace_back("only one machine is here, so no second copies can be made");

@@ -14,8 +14,10 @@ struct InventoryFindings {
   std::set<ServerId> leaving;
   std::map<RunStep, WantedStep> wanted;
   const RepairPlan& plan;
+  // Where each run's history ended when the server was known to get no more steps. Later runs are not listed.
+  const std::map<RunId, Step>& ends;
 };
 
-Dependence judge_dependence(ServerId server, Leaving::Presence presence, const InventoryFindings& found);
+Dependence judge_dependence(ServerId server, const Leaving& state, const InventoryFindings& found);
 
 }  // namespace driftwell

@@ -173,7 +173,10 @@ void StorageManager::set_leaving(const std::map<ServerId, Leaving>& leaving) {
     return !leaving.contains(entry.first) || leaving.at(entry.first) != entry.second.state;
   });
   for (const auto& [server, state] : leaving) {
-    if (!leaving_.try_emplace(server, LeavingServer{state}).second) continue;
+    const auto [entry, is_new] = leaving_.try_emplace(server, LeavingServer{state});
+    if (!is_new) continue;
+    for (const pb::Run& run : parts_.replicator.config().runs())
+      entry->second.ends[run.id()] = parts_.metadata.history(run.id()).end();
     next_inventory_ = std::min(next_inventory_, parts_.context.now() + rest());
   }
 }
@@ -188,6 +191,9 @@ StorageManager::Unrepaired StorageManager::unrepaired_steps(bool with_recent) co
   for (const auto& entry : stint_starts_) unrepaired[entry.first] = parts_.replicator.committed_end(entry.first);
   for (const Hold& hold : wanted(config)) {
     if (!with_recent || hold.reason() != Hold::RECENT) continue;
+    // Clients read a replay's steps only through pins, which are repaired. Its range can last as long as any pin.
+    const pb::Run* run = find_run(config, hold.run());
+    if (run && run->has_replay() && !stint_starts_.contains(hold.run())) continue;
     const Step first{hold.first()};
     const bool is_only_newest = first + 1 >= parts_.metadata.history(hold.run()).end();
     if (is_only_newest && !(hold.run() == active && stepping_) && !stint_starts_.contains(hold.run())) continue;
@@ -318,8 +324,8 @@ void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, cons
     leaving.verdict = {};
     if (!can_be_judged) continue;
     const InventoryFindings found{parts_.replicator.config(), parts_.participants, present,
-                                  ids_of(leaving_),           wanted_steps(),      summary};
-    leaving.verdict = judge_dependence(server, leaving.state.presence, found);
+                                  ids_of(leaving_),           wanted_steps(),      summary, leaving.ends};
+    leaving.verdict = judge_dependence(server, leaving.state, found);
   }
   pb::Retention retention = parts_.replicator.config().retention();
   if (retention.losses().are_certain() && !std::ranges::includes(*unreadable_, summary.unreadable)) {

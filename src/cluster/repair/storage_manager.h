@@ -56,6 +56,7 @@ class StorageManager {
   using Unrepaired = std::map<RunId, Step>;
   struct LeavingServer {
     Leaving state;
+    std::map<RunId, Step> ends;            // Of the runs' histories, when it came to be in that state.
     std::optional<Unrepaired> unrepaired;  // Set while an inventory is under way by which it can be judged.
     Dependence verdict;
   };
