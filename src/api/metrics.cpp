@@ -117,9 +117,8 @@ void describe_server(Sheet& sheet, const Readings& readings) {
   sheet.counter("driftwell_lost_copies_total", "Copies found damaged or missing.", readings.copies_lost);
 
   std::error_code error;
-  uint64_t free = fs::space(readings.server_dir, error).available + readings.bytes_cached;
-  if (const uint64_t limit = readings.disk_limit_bytes)
-    free = std::min(free, limit - std::min(limit, readings.bytes_stored));
+  const uint64_t free = std::min<uint64_t>(fs::space(readings.server_dir, error).available + readings.bytes_cached,
+                                           readings.room_under_limit);
   sheet.gauge("driftwell_disk_free_bytes", "Room left, on the disk and under the owner's limit.", error ? 0 : free);
 }
 

@@ -19,7 +19,7 @@ struct Readings {
   uint64_t bytes_stored = 0;
   uint64_t bytes_cached = 0;  // In files that count as free space.
   uint64_t copies_lost = 0;
-  uint64_t disk_limit_bytes = 0;
+  uint64_t room_under_limit = UINT64_MAX;  // What the owner's --disk leaves, beside all that the folder has.
   uint64_t signed_alerts = 0;
   std::filesystem::path server_dir;
 };

@@ -318,7 +318,7 @@ class Server {
                             .bytes_stored = store_.bytes_stored(),
                             .bytes_cached = disk_.cached_bytes(),
                             .copies_lost = store_.losses(),
-                            .disk_limit_bytes = config_.disk_bytes,
+                            .room_under_limit = quota_.room_under_limit(),
                             .signed_alerts = credentials_.access().alerts().size(),
                             .server_dir = config_.dir};
     return {.content_type = "text/plain; version=0.0.4", .body = metrics_.render(*node_->view(), readings)};

@@ -548,6 +548,14 @@ TEST(Balancer, RespectsLimitsOnMemoryAndDisk) {
   EXPECT_LE(pool.held(id_of(pool, 4)), 1'500'000);
 }
 
+TEST(Balancer, TheOnlyServerOfASecondLabHasEverySliceThoughItsDiskIsSmall) {
+  PoolModel pool({.servers = 3, .labs = 1});
+  pool.servers()[2].traits.lab = "second";
+  pool.servers()[2].traits.disk_bytes = 800 * 1'500'000ULL;
+  run(pool, 30);
+  for (const SlicePlan& slice : pool.plan().slices) EXPECT_TRUE(holds(slice, id_of(pool, 2)));
+}
+
 TEST(Balancer, ALargePoolStillBalancesOnTightDisks) {
   const auto settled_step = [](uint64_t disk_bytes) {
     PoolModel pool({.servers = 40, .labs = 4, .particles_each = 4.4e6, .speed_spread = 2, .disk_bytes = disk_bytes});

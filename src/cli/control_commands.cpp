@@ -156,8 +156,9 @@ void leave_locally(const std::filesystem::path& dir) {
   if (::kill(pid, SIGTERM) != 0) throw Error("cannot signal process {}: {}", pid, std::strerror(errno));
   while (folder_is_locked(dir)) std::this_thread::sleep_for(std::chrono::milliseconds(50));
   if (const std::string why = note.read(); !why.empty()) {
-    throw Error("the server has stopped without a whole handover: {}. Keep {}, since it may have the only copy of some data",
-                why, dir.string());
+    throw Error(
+        "the server has stopped without a whole handover: {}. Keep {}, since it may have the only copy of some data",
+        why, dir.string());
   }
 }
 

@@ -100,6 +100,18 @@ void check_copies(const pb::Run& run, size_t servers) {
     throw InputError("{} servers cannot hold {} copies: lower --copies", servers, run.copies());
 }
 
+// The other runs go on too, and their kept steps are gathered on the servers that stay.
+void check_copies_of_other_runs(const pb::ClusterConfig& config, size_t servers) {
+  if (servers >= count_voting(config)) return;
+  for (const pb::Run* run : visible_runs(config)) {
+    if (run->copies() <= servers) continue;
+    throw InputError(
+        "{} servers cannot hold the {} copies of run {}: keep more servers, or first resume that run with fewer "
+        "--copies",
+        servers, run->copies(), run->name());
+  }
+}
+
 // The servers pose as separate machines, so the pool cannot tell that they share this one's memory.
 void check_memory(uint64_t particles, size_t servers) {
   constexpr double kMiB = 1 << 20;
@@ -163,6 +175,7 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
     begin_new_schedule(*metadata_record.config.mutable_retention(), before, run, next);
   }
   check_copies(run, servers);
+  check_copies_of_other_runs(metadata_record.config, servers);
   if (!history.empty()) check_memory(history.newest().tally().count(), servers);
   if (const uint64_t newest = newest_or_first(run, history).value; options.steps && *options.steps < newest) {
     throw InputError("--steps {} is in the past: step {} is committed", *options.steps, newest);

@@ -92,6 +92,12 @@ uint64_t FolderQuota::room(Use use) const {
   return room_locked(use);
 }
 
+uint64_t FolderQuota::room_under_limit() const {
+  if (config_.limit_bytes == 0) return UINT64_MAX;
+  const Disk::Space space = store_disk_.space();
+  return saturating_difference(space.capacity, space.used);
+}
+
 uint64_t FolderQuota::most_scratch_room() const {
   return is_limited(Use::scratch) ? reservable_bytes({.capacity = config_.limit_bytes}) : UINT64_MAX;
 }

@@ -32,6 +32,9 @@ class FolderQuota final : public DiskQuota {
   uint64_t cached_bytes(Use use) const override;
   Reservation reserve(Use use, uint64_t bytes) override;
 
+  // What the limit leaves for anything at all. Cache files count as free, since they give way.
+  uint64_t room_under_limit() const;
+
   // Blocks. A thread of its own calls this regularly.
   void measure();
 

@@ -31,6 +31,19 @@ constexpr uint64_t kCapacityOverEmptyPart = 10;  // Cache files leave that part 
   throw UnreadableError("cannot read {}: {}", path.string(), std::strerror(errno));
 }
 
+// Linux reports a failed writeback only once, and goes on serving the pages that it could not write. They are dropped,
+// so that every later reader, in this process or the next, sees what the device has.
+bool sync_data(int file) {
+  if (::fdatasync(file) == 0) return true;
+  const int error = errno;
+  ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+  errno = error;
+  return false;
+}
+
+// A copy that is only read may lie on a file system that has nothing to sync.
+bool has_nothing_to_sync() { return errno == EROFS || errno == EINVAL; }
+
 // This thread's buffer, aligned as O_DIRECT demands.
 char* staging() {
   struct alignas(Disk::kBlockBytes) Buffer {
@@ -96,7 +109,7 @@ class PosixDisk::File final : public Disk::Appender {
   }
 
   void sync() override {
-    if (disk_.operate([&] { return ::fdatasync(file_.get()); }) != 0) fail("sync", path_);
+    if (!disk_.operate([&] { return sync_data(file_.get()); })) fail("sync", path_);
     struct stat status {};
     if (::fstat(file_.get(), &status) == 0 && status.st_nlink == 0) throw DiskError("{} was deleted", path_.string());
     if (!named_ && ::fsync(disk_.directory_.get()) != 0) fail("sync", disk_.folder_);
@@ -161,7 +174,7 @@ PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
   // A power cut must not take the new folder away, nor the server's own, which may be just as new.
   for (auto above = folder_.parent_path(); made && above.has_relative_path(); above = above.parent_path()) {
     const Descriptor parent(::open(above.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (parent) ::fsync(parent.get());
+    if (parent && ::fsync(parent.get()) != 0 && !has_nothing_to_sync()) fail("sync", above);
   }
   directory_ = Descriptor(::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory_) fail("open", folder_);
@@ -174,9 +187,9 @@ PosixDisk::PosixDisk(std::filesystem::path folder, uint64_t limit_bytes)
     }
     used_ += static_cast<int64_t>(size(name).value_or(0));
     const Descriptor file(::open((folder_ / name).c_str(), O_RDONLY | O_CLOEXEC));
-    if (file) ::fdatasync(file.get());
+    if (file && !sync_data(file.get()) && !has_nothing_to_sync()) fail("sync", folder_ / name);
   }
-  ::fsync(directory_.get());
+  if (::fsync(directory_.get()) != 0 && !has_nothing_to_sync()) fail("sync", folder_);
   measure_free_space();
 }
 

@@ -91,6 +91,22 @@ class Stage : Actors {
     advance(run_, 20);
   }
 
+  // The stores give up an older checkpoint while their disks are short. A later revocation promises it for a week.
+  void revoke_after_a_checkpoint_was_given_up() {
+    constexpr double kShortButNotFull = 0.7;
+    std::optional<Step> older;
+    await("have a checkpoint", [&] { return (older = newest_checkpoint(referee.config(), run_.id())) > Step{}; });
+    await("have a later one", [&] { return newest_checkpoint(referee.config(), run_.id()) > older; });
+    const auto is_stored = [&] { return Autopsy(world).copies(run_, older->value) > 0; };
+    faults.fill_all_disks_to(kShortButNotFull);
+    await("give the older checkpoint up", [&] { return !is_stored(); });
+    faults.free_disks();
+    await("learn that it has room", [&] { return !referee.storage().was_short_of_room(world.timeline.now()); });
+    admin.revoke_stranger([] {});
+    await("hold the older checkpoint", [&] { return is_held(referee.config(), run_.id(), *older); });
+    await("bring the older checkpoint back", is_stored);
+  }
+
   // Every disk fills in the middle of a step, before the leader can know. The stores refuse the step, but their reserve
   // is left for the journal, so no server may give up its vote, and commands must still work.
   void fill_disks_during_a_step() {
@@ -1642,6 +1658,9 @@ const std::map<std::string, Situation>& situations() {
       {"spoiled-tail", {&Stage::return_with_a_spoiled_tail}},
       {"two-digests", {&Stage::return_with_another_digest}},
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
+      {"checkpoint-given-up",
+       {&Stage::revoke_after_a_checkpoint_was_given_up,
+        [](Scenario& scenario) { scenario.job.run.clear_keep_every(); }}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
       {"replay-in-absence", {&Stage::replay_step_in_absence}},

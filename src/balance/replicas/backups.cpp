@@ -11,6 +11,7 @@ constexpr double kOnlyGuests = 1e7;
 constexpr double kLeaving = 1e6;
 constexpr double kFull = 1e5;
 constexpr double kSameLab = 1e4;
+constexpr double kOverItsShare = 3e3;  // That is only an estimate. A server whose disk is truly full is draining.
 constexpr double kTooSlow = 1e3;
 
 class Matcher {
@@ -65,7 +66,7 @@ class Matcher {
     std::vector<bool> has_relieved_a_guest(draft_.workers.size());
     for (DraftSlice& slice : draft_.slices) {
       const Choice worst = worst_backup(slice);
-      const bool unsafe = std::fmod(worst.penalty, kLeaving) >= kSameLab;
+      const bool unsafe = std::fmod(worst.penalty, kLeaving) >= kOverItsShare;
       const bool settled = replace == Replace::poor_backups && slice.next_owner == kNobody && !slice.fresh;
       if (worst.worker == kNobody || !(unsafe || settled)) continue;
       const Choice best = best_of(likely_candidates(slice), slice, worst.worker);
@@ -120,7 +121,8 @@ class Matcher {
     if (worker.fitness != Fitness::fit || worker.slow_disk || (worker.is_guest && !is_lender)) sum += kTooSlow;
     if (worker.is_guest && has_only_guests(slice, replaced)) sum += kOnlyGuests;
     if (draft_.labs > 1 && (same_lab(slice.owner) || std::ranges::any_of(slice.backups, same_lab))) sum += kSameLab;
-    if (worker.owned + backed_up > (is_backup ? 1 : kFullness) * worker.max_held) sum += kFull;
+    if (worker.owned + backed_up > (is_backup ? 1 : kFullness) * worker.max_held)
+      sum += worker.draining ? kFull : kOverItsShare;
     return worker.draining ? sum + kLeaving : sum;
   }
 

@@ -13,10 +13,10 @@ enum class Replace {
 };
 
 // Gives every slice as many backups as it needs, on different machines. In falling order of importance, a backup is not
-// leaving, has room, is in another lab than the other holders, and has neither a slow CPU nor a slow disk. Beyond
-// that, a lender backs up what it has lent, servers back up particles in proportion to their lasting speed, an owner's
-// slices have different backups, each backup could take its slice over without being very late, and servers keep the
-// partners that they have.
+// leaving or full, is in another lab than the other holders, is within its limit, and has neither a slow CPU nor a slow
+// disk. Beyond that, a lender backs up what it has lent, servers back up particles in proportion to their lasting
+// speed, an owner's slices have different backups, each backup could take its slice over without being very late, and
+// servers keep the partners that they have.
 void place_backups(Draft& draft, Replace replace, std::mt19937_64& random);
 
 }  // namespace driftwell::balance

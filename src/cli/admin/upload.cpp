@@ -7,6 +7,7 @@
 #include <future>
 #include <mutex>
 #include <set>
+#include <thread>
 
 #include "api/admin_routes.h"
 #include "api/client.h"
@@ -14,6 +15,7 @@
 #include "cli/admin/in_parallel.h"
 #include "cli/new_run.h"
 #include "cluster/catalog/holds.h"
+#include "cluster/retention/admission.h"
 #include "platform/posix_disk.h"
 
 namespace driftwell {
@@ -110,8 +112,8 @@ class Uploader {
     if (best == targets_.end() || unfit(*best))
       throw Error(
           "fewer than {} machines of the pool can store the particles now; bring absent servers back, or make room "
-          "on their disks",
-          copies_);
+          "on their disks{}",
+          copies_, last_failure_);
     best->given += bytes;
     return *best;
   }
@@ -126,6 +128,7 @@ class Uploader {
       spdlog::warn("passing over {}: {}", target.server.name(), error.what());
       const std::lock_guard lock(mutex_);
       target.failed = true;
+      last_failure_ = fmt::format(". The last to fail was {}: {}", target.server.name(), error.what());
       return false;
     }
   }
@@ -134,13 +137,25 @@ class Uploader {
   size_t copies_;
   std::vector<Target> targets_;
   std::mutex mutex_;
+  std::string last_failure_;
 };
+
+void await_turn(const std::function<void()>& announce) {
+  for (bool has_told = false;; std::this_thread::sleep_for(1s)) {
+    try {
+      return announce();
+    } catch (const InputError& refusal) {
+      if (std::string_view(refusal.what()).find(kOtherUploadsGoFirst) == std::string::npos) throw;
+      if (!std::exchange(has_told, true)) spdlog::info("waiting: {}", refusal.what());
+    }
+  }
+}
 
 }  // namespace
 
 Tally upload(RemotePool& pool, const InitialConditions& ic, const pb::Run& run, const std::filesystem::path& scratch) {
   const auto announce = [&] { pool.expect_run(run, ic.count); };
-  announce();
+  await_turn(announce);
   Uploader uploader(pool, run.copies());
   const size_t slices = std::max<size_t>(kSlicesPerServer * uploader.present_servers(), ic.count / kMaxInSlice + 1);
   PosixDisk disk(scratch);

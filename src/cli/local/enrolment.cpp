@@ -236,7 +236,7 @@ bool gather_needed_steps(const StoppedPool& pool, const MetadataRecord& metadata
     const History& history = history_of(metadata_record.histories, run->id());
     const Step newest = newest_or_first(*run, history);
     const uint32_t copies = std::max(copies_of(*run), hold.copies());
-    // Nobody repairs a checkpoint that a revocation holds, so it may be gone already.
+    // A checkpoint that a revocation holds may have been gone before, and is then recomputed.
     const bool is_older_checkpoint = hold.reason() == pb::Hold::TRUSTED && hold.copies() == 0;
     if (is_older_checkpoint && !is_whole(pool, metadata_record, run->id(), {hold.first()})) continue;
     const bool has_own_steps = hold.copies() > 0 || is_older_checkpoint;

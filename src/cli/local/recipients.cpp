@@ -13,9 +13,18 @@
 namespace driftwell {
 namespace {
 
-size_t holders_of(const SliceInfo& info, const std::vector<Recipient>& recipients) {
-  return std::count_if(recipients.begin(), recipients.end(),
-                       [&](const Recipient& recipient) { return recipient.store->holds(info.slice, info.version); });
+// A resume may give the servers other labs, and may end before the pool has repaired anything.
+bool has_its_copies(const SliceInfo& info, size_t copies, const std::vector<Recipient>& recipients) {
+  size_t holders = 0;
+  std::set<std::string_view> labs;
+  std::set<std::string_view> all_labs;
+  for (const Recipient& recipient : recipients) {
+    all_labs.insert(recipient.lab);
+    if (!recipient.store->holds(info.slice, info.version)) continue;
+    ++holders;
+    labs.insert(recipient.lab);
+  }
+  return holders >= std::min(copies, recipients.size()) && labs.size() >= std::min(copies, all_labs.size());
 }
 
 // Each new copy goes to a lab that has none if it can, and there to the recipient that has been given least.
@@ -23,7 +32,7 @@ void fill_copies(const SliceRecord& base, size_t copies, std::vector<Recipient>&
   const auto holds = [&](const Recipient& recipient) {
     return recipient.store->holds(base.info.slice, base.info.version);
   };
-  while (holders_of(base.info, recipients) < std::min(copies, recipients.size())) {
+  while (!has_its_copies(base.info, copies, recipients)) {
     std::set<std::string> labs;
     for (const Recipient& recipient : recipients) {
       if (holds(recipient)) labs.insert(recipient.lab);
@@ -59,7 +68,7 @@ bool gather_step(const StoppedPool& pool, const pb::Run& run, Step step, const p
   for (const HeldVersion& held : pool.versions(run.id(), step, commit)) {
     bool whole = true;
     for (const SliceInfo& info : held.slices) {
-      if (holders_of(info, recipients) >= std::min(copies, recipients.size())) continue;
+      if (has_its_copies(info, copies, recipients)) continue;
       try {
         fill_copies({info, std::nullopt, share(base_payload(pool.load(physics, info)))}, copies, recipients);
       } catch (const DataError& error) {

@@ -104,6 +104,11 @@ bool is_promised(const pb::ClusterConfig& config, const History& history, const 
   return hold.reason() == pb::Hold::CHECKPOINT ? hold.complete() : !is_brief(hold);
 }
 
+bool is_kept_again(const pb::Retention& retention, RunId run, Step step) {
+  const auto of_run = std::ranges::find(retention.kept_again(), run, &pb::Retention::KeptAgain::run);
+  return of_run != retention.kept_again().end() && std::ranges::count(of_run->steps(), step.value) > 0;
+}
+
 std::set<Step> steps_held_for(const Wanted& holds, std::initializer_list<pb::Hold::Reason> reasons, Step end) {
   std::set<Step> steps;
   for (const pb::Hold& hold : holds) {

@@ -66,6 +66,9 @@ const pb::Run* waiting_branch(const pb::ClusterConfig& config, const pb::Hold& h
 // for a moment. Of a run's recent steps, this speaks for the newest alone.
 bool is_promised(const pb::ClusterConfig& config, const History& history, const pb::Run& run, const pb::Hold& hold);
 
+// Whether the step is held again after it had been let go, and no inventory has found it since.
+bool is_kept_again(const pb::Retention& retention, RunId run, Step step);
+
 // The steps before `end` that the hold covers.
 inline std::vector<Step> steps_of(const pb::Hold& hold, Step end) { return steps_of(range_of(hold), end); }
 // One run's steps before `end` that are held for one of these reasons.

@@ -25,6 +25,9 @@ Duration PoolView::available_for(Step step, Instant now) const {
   Instant until = now;
   for (const pb::Hold& hold : wanted(*config, selected)) {
     if (!is_readable(hold) || !range_of(hold).contains(step)) continue;
+    const bool may_be_restored = hold.reason() == pb::Hold::KEPT || hold.reason() == pb::Hold::TRUSTED;
+    if (may_be_restored && is_kept_again(config->retention(), selected, step))
+      continue;  // It may have to be recomputed.
     if (hold.has_expires_ms()) {
       const auto left_ms = static_cast<int64_t>(hold.expires_ms() - config->retention().clock_ms());
       Instant expires = config_received + milliseconds(std::clamp<int64_t>(left_ms, 0, INT32_MAX));

@@ -19,6 +19,10 @@
 namespace driftwell {
 
 namespace pb {
+class Decommission;
+}
+
+namespace pb {
 class MemberKeys;
 }
 

@@ -64,7 +64,8 @@ void Dismissals::forget_unawaited_drains() {
 
 void Dismissals::review_departures() {
   drop_absent_guests();
-  departures_.note_absences(lead_.config(), [this](ServerId id) { return lead_.participant(id); }, context_.now());
+  departures_.note_absences(
+      lead_.config(), [this](ServerId id) { return lead_.participant(id); }, context_.now());
   std::map<ServerId, Leaving> leaving;
   for (const ServerId id : ids_of(departures_.all())) {
     const DepartureList::Entry& departure = *departures_.find(id);
@@ -88,10 +89,10 @@ void Dismissals::review_departures() {
   for (const auto& [id, state] : leaving) {
     const std::string why = departures_.weigh(id, state, dependence_on(id, state), context_.now());
     if (why.empty()) continue;
-    call_off(id, fmt::format("the server's copies may still be needed, since {}. Bring absent servers back, "
-                             "free some disk space, or {}",
-                             why,
-                             state.for_good ? "give up its copies with --force" : "stop it without them, with SIGTERM"));
+    call_off(id, fmt::format(
+                     "the server's copies may still be needed, since {}. Bring absent servers back, "
+                     "free some disk space, or {}",
+                     why, state.for_good ? "give up its copies with --force" : "stop it without them, with SIGTERM"));
   }
   commit_departures();
 }
@@ -120,15 +121,19 @@ void Dismissals::drop_absent_guests() {
 
 bool Dismissals::may_go(ServerId server) const {
   const LogReplicator& replicator = lead_.replicator();
-  const StepCoordinator* coordinator = lead_.coordinator();
   const Plan* plan = replicator.committed_plan();
   if (!departures_.is_free(server) || lead_.participant(server) || !plan || plan->parents.contains(server))
     return false;
-  if (!coordinator) return true;
-  // Its copies are not needed once a step has been stored without it. But while the newest step is being recomputed,
-  // it may have one of the two.
-  const bool may_have_newest = coordinator->replaying() && departures_.is_removal(server);
-  return replicator.committed_version() && (!may_have_newest || departures_.is_forced(server));
+  // Its copies are not needed once a step has been stored without it. But while the newest step of any run is being
+  // recomputed, it may have one of the two.
+  if (lead_.coordinator() && !replicator.committed_version()) return false;
+  const auto recomputes_newest = [&](const auto& entry) {
+    const pb::Run* run = find_run(lead_.config(), entry.first);
+    const StepCoordinator* coordinator = lead_.coordinator_of(entry.first);
+    return coordinator && coordinator->replaying() && (coordinator == lead_.coordinator() || (run && !run->hidden()));
+  };
+  return !departures_.is_removal(server) || departures_.is_forced(server) ||
+         std::ranges::none_of(lead_.epoch()->stints, recomputes_newest);
 }
 
 void Dismissals::dismiss_departed() {

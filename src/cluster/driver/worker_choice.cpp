@@ -193,6 +193,11 @@ void WorkerChoice::review_disks(const Participants& participants) {
   }
   const bool was_full = disks_.outlook().full;
   disks_.set_guests(std::move(guests));
+  std::map<ServerId, std::string> labs;
+  for (const pb::MemberEntry& member : lead_.config().members()) {
+    if (has_vote(member)) labs[id_of(member.server())] = member.server().lab();
+  }
+  disks_.set_labs(std::move(labs));
   disks_.review(machines, count_voting(lead_.config()), context_.now(), [&](std::set<ServerId> without) {
     // One that is leaving still counts, as it may only restart. Once it is away, the rule for absent servers applies.
     without.merge(faulty_servers(lead_.config()));

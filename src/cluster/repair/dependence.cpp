@@ -55,7 +55,7 @@ Dependence judge_dependence(ServerId server, const Leaving& state, const Invento
     if (!wanted.is_promised) continue;
     if (!plan.unreadable.contains(step)) {
       if (is_present || !state.is_own_wish) without_room.insert(step);  // One copy is enough for a restart.
-    } else if (is_anyone_absent || plan.disputed.contains(step)) {  // Or else it is lost with this server too.
+    } else if (is_anyone_absent || plan.disputed.contains(step)) {      // Or else it is lost with this server too.
       unreadable.insert(step);
     }
   }
@@ -72,7 +72,8 @@ Dependence judge_dependence(ServerId server, const Leaving& state, const Invento
     machines.insert(machine);
     if (is_here) machines_here.insert(machine);
   }
-  const bool awaits_second_machine = is_any_promised && !state.is_own_wish && machines_here.size() == 1 && machines.size() > 1;
+  const bool awaits_second_machine =
+      is_any_promised && !state.is_own_wish && machines_here.size() == 1 && machines.size() > 1;
 
   std::vector<std::string> reasons;
   if (awaits_second_machine) reasons.emplace_back("only one machine is here, so no second copies can be made");

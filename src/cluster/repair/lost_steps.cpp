@@ -48,7 +48,6 @@ const char* kind_of(const RetentionInputs& inputs, const pb::Run& run, Step step
     const auto keeps_it = [&](const Hold& hold) {
       if (hold.reason() != kind.first || !range_of(hold).contains(step)) return false;
       if (hold.reason() == Hold::RECENT && step != newest_or_first(run, history)) return false;
-      if (hold.reason() == Hold::TRUSTED && hold.copies() == 0) return false;  // It may have gone before it was held.
       return (is_in_use_here || hold.reason() == Hold::BRANCH) && is_promised(config, history, run, hold);
     };
     if (std::ranges::any_of(holds, keeps_it)) return kind.second;
@@ -223,11 +222,6 @@ std::vector<RunId> fail_branches(const Amend& amend, const RetentionInputs& inpu
     erase_holds(*amend().mutable_retention(), [&](const Hold& hold) { return hold.branch() == id; });
   }
   return failed;
-}
-
-bool is_kept_again(const pb::Retention& retention, RunId run, Step step) {
-  const auto of_run = std::ranges::find(retention.kept_again(), run, &pb::Retention::KeptAgain::run);
-  return of_run != retention.kept_again().end() && std::ranges::count(of_run->steps(), step.value) > 0;
 }
 
 // Names the first step, says `what` of it, and lists the others.

@@ -70,9 +70,8 @@ std::map<RunStep, WantedStep> steps_to_repair(const RetentionInputs& inputs, con
     } else if (is_brief(hold) && !epoch.is_anyone_leaving && !is_visited(hold)) {
       if (!hold.charged_to().empty()) want(*run, {hold.first()}, hold, 1);
     } else if (hold.reason() == Hold::TRUSTED && hold.copies() == 0) {
-      // Nobody repairs a checkpoint that a revocation holds, but what there is of it must not go with a server.
-      if (epoch.is_anyone_leaving)
-        want(*run, {hold.first()}, hold_on_step(Hold::UNPINNED, run->id(), {}, 0), copies_of(*run));
+      // An older checkpoint that a revocation holds. It may have been gone before, so it stands in nobody's way.
+      want(*run, {hold.first()}, hold_on_step(Hold::UNPINNED, run->id(), {}, 0), copies_of(*run));
     } else if (hold.copies() > 0) {
       const Step end = hold.stride() > 0 ? history.end() : Step{hold.first() + 1};
       for (const Step step : steps_of(hold, end)) want(*run, step, hold, hold.copies());

@@ -51,6 +51,8 @@ bool could_be_completed(const HeldSlices& slices, const WantedStep& wanted) {
   return true;
 }
 
+uint64_t bytes_of(const HeldSlice& slice) { return slice.info.tally.count * kPackedBytesPerParticle; }
+
 class RepairPlanner {
  public:
   RepairPlanner(const Inventory& inventory, bool awaits_returns)
@@ -157,9 +159,17 @@ class RepairPlanner {
     return order;
   }
 
+  // The share of its disk that the server will have used once it has fetched what was ordered, and so much more.
+  double planned_share(ServerId server, uint64_t more_bytes = 0) const {
+    const InventoryEntry& entry = inventory_.at(server);
+    const uint64_t bytes = more_bytes + (ordered_bytes_.contains(server) ? ordered_bytes_.at(server) : 0);
+    return entry.used_share +
+           (entry.usable_bytes == 0 ? 0 : static_cast<double>(bytes) / static_cast<double>(entry.usable_bytes));
+  }
+
   // The first suitable server after the source, so that each sends to few others and each gets about as much.
   ServerId choose_target(const HeldSlice& slice, ServerId source, const Spread& spread, bool in_another_lab,
-                         double most_used = 1) const {
+                         double most_used = kCrowdedShare) const {
     ServerId slow = 0;
     auto target = inventory_.find(source);
     for (size_t tried = 1; tried < inventory_.size(); ++tried) {
@@ -167,7 +177,9 @@ class RepairPlanner {
       const InventoryEntry& entry = target->second;
       if (entry.leaving || !entry.has_room || spread.machines.contains(entry.machine)) continue;
       if (std::ranges::count(slice.unable, target->first) > 0) continue;
-      if ((in_another_lab && spread.labs.contains(entry.lab)) || entry.used_share > most_used) continue;
+      if (in_another_lab && spread.labs.contains(entry.lab)) continue;
+      if (planned_share(target->first) > most_used || planned_share(target->first, bytes_of(slice)) > kFullShare)
+        continue;
       if (!entry.is_slow) return target->first;
       slow = target->first;
     }
@@ -190,6 +202,7 @@ class RepairPlanner {
     pb::RepairOrders::Fetch& fetch = *add_order(urgency, target, slice.info).mutable_fetch();
     *fetch.mutable_tally() = to_wire(slice.info.tally);
     fetch.mutable_sources()->Add(sources.begin(), sources.end());
+    ordered_bytes_[target] += bytes_of(slice);
   }
 
   // Returns whether every holder that stays has checked its copy already.
@@ -230,16 +243,18 @@ class RepairPlanner {
     }
     for (const ServerId holder : slice.holders) {
       if (has_a_copy && inventory_.at(holder).is_needed_only_as_last_holder) continue;
-      if ((too_few || is_copied) && inventory_.at(holder).leaving) plan_.still_needed.emplace(holder, step);
+      const InventoryEntry& entry = inventory_.at(holder);
+      const bool is_second_lab = lacks_a_lab && spread.labs.size() < 2 && !spread.labs.contains(entry.lab);
+      if ((too_few || is_copied || is_second_lab) && entry.leaving) plan_.still_needed.emplace(holder, step);
     }
     const bool is_checked = !wanted.needs_checked_copies || order_checks(urgency, slice);
     if (!is_checked) being_checked_.insert(step);
 
+    if ((too_few || lacks_a_lab) && !is_served) {
+      plan_.lacking_bytes[step] += (too_few ? machines - spread.machines.size() : 1) * bytes_of(slice);
+    }
     if (too_few) {
       plan_.short_of_copies.insert(step);
-      const uint64_t missing_bytes =
-          (machines - spread.machines.size()) * slice.info.tally.count * kPackedBytesPerParticle;
-      if (wanted.rank != Rank::served) plan_.lacking_bytes[step] += missing_bytes;
     } else if (target == 0 && wanted.may_drop_spares) {
       const ServerId fullest = *std::ranges::max_element(
           slice.holders, {}, [&](ServerId holder) { return inventory_.at(holder).used_share; });
@@ -309,6 +324,7 @@ class RepairPlanner {
   const std::map<Version, StoredVersion> versions_;
   Spread available_;
   std::vector<Order> orders_;
+  std::map<ServerId, uint64_t> ordered_bytes_;
   std::map<ServerId, std::vector<HeldSlice>> movable_;  // By rising step.
   std::set<RunStep> being_checked_;
   RepairPlan plan_;
@@ -318,7 +334,12 @@ class RepairPlanner {
 
 RepairPlan plan_repairs(const std::map<RunStep, WantedStep>& wanted, const Inventory& inventory, bool awaits_returns) {
   RepairPlanner planner(inventory, awaits_returns);
-  for (const auto& [step, what] : wanted) planner.review(step, what);
+  // The disks may have room for only some copies.
+  std::vector<const std::pair<const RunStep, WantedStep>*> by_rank;
+  for (const auto& entry : wanted) by_rank.push_back(&entry);
+  std::ranges::stable_sort(by_rank, {},
+                           [](const auto* entry) { return std::pair(!entry->second.is_awaited, entry->second.rank); });
+  for (const auto* entry : by_rank) planner.review(entry->first, entry->second);
   return planner.finish();
 }
 

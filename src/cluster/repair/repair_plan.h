@@ -38,6 +38,7 @@ struct InventoryEntry {
   bool is_slow = false;  // Its disk is used only if no other will do.
   std::vector<pb::Holding> holdings;
   bool is_needed_only_as_last_holder = false;
+  uint64_t usable_bytes = 0;  // Of its disk, or 0 if that is not known.
 };
 using Inventory = std::map<ServerId, InventoryEntry>;
 
@@ -46,6 +47,7 @@ struct RepairPlan {
   // Orders to drop what is left of lost versions. Nothing waits for them, as a store may still need those slices.
   std::map<ServerId, pb::RepairOrders> tidying;
   // The steps that the status counts as short of copies, with about how much has to be copied.
+  // A step that lacks only a lab is among them.
   std::map<RunStep, uint64_t> lacking_bytes;
   std::set<RunStep> unreadable;  // Some slice is on none of these servers.
   std::set<RunStep> disputed;    // They are unreadable, and some server's word about them must be false.

@@ -165,5 +165,39 @@ TEST_F(RepairPlanTest, ALeavingServerStaysWhileItsSliceIsCopiedToAnotherLab) {
   EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
 }
 
+TEST_F(RepairPlanTest, TheOrdersTogetherDoNotTakeADiskFarPastCrowded) {
+  inventory.erase(3);
+  inventory.erase(4);
+  inventory[2].used_share = 0.705;
+  inventory[2].usable_bytes = 100 * kPackedBytesPerParticle;
+  std::map<RunStep, WantedStep> wanted;
+  for (uint64_t step = 1; step <= 30; ++step) {
+    store(step, 0, {1});
+    wanted[{kRun, {step}}] = {.count = 1, .rank = step == 30 ? Rank::recovery : Rank::served};
+  }
+  const RepairPlan plan = plan_repairs(wanted, inventory);
+  EXPECT_EQ(plan.orders.at(2).orders_size(), 5);
+  EXPECT_TRUE(plan.being_copied.contains({kRun, {30}})) << "the room goes to the highest rank";
+}
+
+TEST_F(RepairPlanTest, NoCopyIsOrderedThatWouldFillADisk) {
+  store(10, 0, {1});
+  inventory[2].used_share = 0.5;
+  inventory[2].usable_bytes = 2 * kPackedBytesPerParticle;
+  EXPECT_THAT(plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory).orders, ElementsAre(testing::Key(3)));
+}
+
+TEST_F(RepairPlanTest, AStepInOneLabIsShortOfCopiesEvenIfNoOtherLabHasRoom) {
+  store(10, 0, {1, 2});
+  inventory[2].lab = inventory[1].lab;
+  inventory[3].has_room = inventory[4].has_room = false;
+  EXPECT_THAT(plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory).lacking_bytes, testing::SizeIs(1));
+
+  store(10, 0, {3});
+  inventory[3].leaving = true;
+  EXPECT_THAT(plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory).still_needed,
+              ElementsAre(testing::Pair(3, RunStep{kRun, {10}})));
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -282,6 +282,7 @@ void StorageManager::plan(std::map<RunStep, WantedStep> wanted, pb::Answers answ
                      parts_.disks.is_slow(id),
                      {std::make_move_iterator(holdings.begin()), std::make_move_iterator(holdings.end())}};
     inventory[id].is_needed_only_as_last_holder = leaving_.contains(id) && leaving_.at(id).state.is_own_wish;
+    inventory[id].usable_bytes = status.disk().usable_bytes();
   }
   const std::set<ServerId> present = ids_of(inventory);
   if (leaving_.empty() && std::cmp_less(present.size(), parts_.replicator.config().members_size())) {
@@ -323,8 +324,13 @@ void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, cons
     const bool can_be_judged = std::exchange(leaving.unrepaired, std::nullopt) && parts_.ledger.knows_all();
     leaving.verdict = {};
     if (!can_be_judged) continue;
-    const InventoryFindings found{parts_.replicator.config(), parts_.participants, present,
-                                  ids_of(leaving_),           wanted_steps(),      summary, leaving.ends};
+    const InventoryFindings found{parts_.replicator.config(),
+                                  parts_.participants,
+                                  present,
+                                  ids_of(leaving_),
+                                  wanted_steps(),
+                                  summary,
+                                  leaving.ends};
     leaving.verdict = judge_dependence(server, leaving.state, found);
   }
   pb::Retention retention = parts_.replicator.config().retention();
@@ -335,6 +341,10 @@ void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, cons
   unreadable_ = std::make_shared<const std::set<RunStep>>(summary.unreadable);
   // Orders replace those sent before, so only a server with nothing else to do is told to tidy up.
   std::erase_if(plan.tidying, [&](const auto& entry) { return plan.orders.contains(entry.first); });
+  // One that has no more room must not work through an earlier list.
+  for (const ServerId id : present) {
+    if (parts_.disks.used_share(id) > kCrowdedShare && !plan.orders.contains(id)) plan.tidying.try_emplace(id);
+  }
   for (auto* all : {&plan.orders, &plan.tidying}) {
     for (auto& [server, orders] : *all) {
       pb::Datagram datagram;
@@ -354,6 +364,18 @@ void StorageManager::carry_out(RepairPlan& plan, const RepairPlan& summary, cons
   if (!waits) next_inventory_ = parts_.context.now() + std::max(rest(), parts_.context.options.timing.inventory_every);
 }
 
+// Absent members count too, so a pin waits for the copy that only one of them could take.
+size_t StorageManager::count_machines_that_stay() const {
+  std::set<std::string_view> machines;
+  for (const pb::MemberEntry& member : parts_.replicator.config().members()) {
+    const ServerId id = id_of(member.server());
+    if (!has_vote(member) || (leaving_.contains(id) && leaving_.at(id).state.for_good)) continue;
+    const auto present = parts_.participants.find(id);
+    machines.insert((present == parts_.participants.end() ? member.server() : present->second.server()).machine());
+  }
+  return machines.size();
+}
+
 void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPlan& summary) {
   pb::Retention retention = parts_.replicator.config().retention();
   uint64_t lacking_bytes = 0;
@@ -361,6 +383,7 @@ void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPl
   retention.mutable_shortfall()->set_steps(summary.lacking_bytes.size());
   retention.mutable_shortfall()->set_bytes(lacking_bytes);
   retention.mutable_shortfall()->set_unchecked_steps(parts_.ledger.unchecked_steps());
+  const size_t machines = count_machines_that_stay();
   for (Hold& hold : *retention.mutable_holds()) {
     const RunStep step{hold.run(), {hold.first()}};
     // A checkpoint does not wait for room, or the run would get no later one. Repair adds the copy when there is some.
@@ -370,7 +393,9 @@ void StorageManager::note_finished_copies(const RepairPlan& plan, const RepairPl
       parts_.context.event("checkpoint completed");
     }
     if (!plan.complete.contains(step)) continue;
-    if (awaits_confirmation(hold) && plan.copies.at(step) >= 2) hold.set_copies_seen_ms(inventory_began_ms_);
+    if (awaits_confirmation(hold) &&
+        plan.copies.at(step) >= std::max<size_t>(std::min<size_t>(hold.copies(), machines), 2))
+      hold.set_copies_seen_ms(inventory_began_ms_);
     if (!is_checkpoint(hold) || hold.complete()) continue;
     hold.set_complete(true);
     parts_.context.event("checkpoint completed");

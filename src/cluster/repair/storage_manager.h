@@ -68,6 +68,7 @@ class StorageManager {
   void take_inventory();
   void plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
   void carry_out(RepairPlan& plan, const RepairPlan& summary, const std::set<ServerId>& present);
+  size_t count_machines_that_stay() const;
   void note_finished_copies(const RepairPlan& plan, const RepairPlan& summary);
   void survey_losses(std::map<RunStep, WantedStep> wanted, const std::set<ServerId>& present);
   void weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answers answers);

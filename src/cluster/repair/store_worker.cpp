@@ -16,11 +16,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A server's 3 GB are read once in about ten minutes, which is how long a checkpoint lasts.
-constexpr Duration kScrubEvery = 1s;
-constexpr uint64_t kScrubBytes = 4 << 20;
-// Small records cost a seek each, so the scrub works in pieces, between which other work has its turn.
-constexpr uint64_t kScrubPieceBytes = 128 << 10;
 // Looking for garbage takes a few microseconds for each stored version, so this keeps it to about 1% of a core.
 constexpr Duration kRestForEachVersion = 200us;
 // A disk that had no room for a step says so for this many suspicion timeouts, and twice as long if it happens again.
@@ -258,7 +253,7 @@ void StoreWorker::next_background_job() {
   } else if (!orders_.empty()) {
     carry_out(orders_.front());
     orders_.pop_front();
-  } else if (context_.now() >= next_scrub_ && may_load_disk) {
+  } else if (scrub_pace_.is_due(context_.now()) && may_load_disk) {
     scrub();
   } else if (may_collect) {
     collect_garbage();
@@ -288,14 +283,9 @@ void StoreWorker::collect_garbage() {
 
 void StoreWorker::scrub() {
   const auto checked = std::make_shared<uint64_t>();
-  background_job([this, checked] { *checked = context_.store.scrub(kScrubPieceBytes); },
-                 [this, checked](const std::exception_ptr&) {
-                   scrubbed_bytes_ += *checked;
-                   const bool round_has_ended = *checked < kScrubPieceBytes;
-                   if (!round_has_ended && scrubbed_bytes_ < kScrubBytes) return;
-                   const auto rests = static_cast<int64_t>(std::exchange(scrubbed_bytes_, 0) / kScrubBytes);
-                   next_scrub_ = context_.now() + std::max<int64_t>(rests, 1) * kScrubEvery;
-                 });
+  const uint64_t piece = scrub_pace_.begin_piece(context_.disk.space().used, context_.now());
+  background_job([this, checked, piece] { *checked = context_.store.scrub(piece); },
+                 [this, checked](const std::exception_ptr&) { scrub_pace_.end_piece(*checked, context_.now()); });
 }
 
 void StoreWorker::background_job(Task job, OnFailure done) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/consensus/context.h"
+#include "cluster/repair/scrub_pace.h"
 #include "cluster/repair/slice_copies.h"
 #include "cluster/retention/write_speed.h"
 
@@ -94,8 +95,7 @@ class StoreWorker {
   std::deque<std::pair<SliceRecord, OnFailure>> copies_;  // Fetched, and waiting for the disk.
   CopySource copy_source_;
   CopyFetcher copy_fetcher_;
-  Instant next_scrub_{};
-  uint64_t scrubbed_bytes_ = 0;  // Since the scrub last rested.
+  ScrubPace scrub_pace_;
   uint64_t losses_ = 0;
 };
 

@@ -78,10 +78,15 @@ std::string expect_upload(pb::Retention& retention, const RetentionInputs& input
     if (announcement.renews_upload()) {
       return "the pool has deleted this upload, since it had stalled or another run needed its room; submit again";
     }
-    if (std::string why = admit_run(retention, inputs, run, announcement.particles()); !why.empty()) return why;
     const auto is_own = [&](const Hold& hold) { return is_upload(hold) && hold.charged_to() == run.submitter(); };
+    const auto is_abandoned = [&](const Hold& hold) {
+      return hold.expires_ms() <
+             inputs.clock_ms + milliseconds_in(kLongestSilenceOfAnUpload - kSilenceOfAnAbandonedUpload);
+    };
     auto surplus = std::ranges::count_if(retention.holds(), is_own) + 1 - kMaxUploads;
-    erase_holds(retention, [&](const Hold& hold) { return is_own(hold) && surplus-- > 0; });
+    erase_holds(retention, [&](const Hold& hold) { return is_own(hold) && is_abandoned(hold) && surplus-- > 0; });
+    if (surplus > 0) return fmt::format("{} {}", kMaxUploads, kOtherUploadsGoFirst);
+    if (std::string why = admit_run(retention, inputs, run, announcement.particles()); !why.empty()) return why;
     Hold& hold = *retention.add_holds();
     hold.set_reason(Hold::UPLOAD);
     hold.set_run(run.id());

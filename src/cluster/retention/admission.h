@@ -5,6 +5,9 @@
 
 namespace driftwell {
 
+// The end of a refusal after which the client waits, and announces its upload again.
+constexpr std::string_view kOtherUploadsGoFirst = "other uploads of yours are under way, and one must end first";
+
 // Returns why the disks cannot take this run to its end, or nothing. It ends other uploads if the run needs their room.
 // If only pins are in the way, it keeps them from being renewed, so even a refusal may change `retention`.
 std::string admit_run(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run, uint64_t particles);

@@ -1,6 +1,7 @@
 #include "cluster/retention/disk_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <utility>
 
@@ -15,15 +16,15 @@ bool lacks_headroom(const pb::DiskReport* report) {
   return static_cast<double>(report->used_bytes()) + kMinHeadroomBytes > limit;
 }
 
-// Every slice needs a second machine, so no machine can store more than all the others together.
-double room_for_two_copies(const std::map<std::string, double>& bytes_of_machine) {
+// Every slice needs a second machine and a second lab, so no such place can store more than all the others together.
+double room_for_two_copies(const std::map<std::string, double>& bytes_of_place) {
   double sum = 0;
   double largest = 0;
-  for (const auto& [machine, bytes] : bytes_of_machine) {
+  for (const auto& [place, bytes] : bytes_of_place) {
     sum += bytes;
     largest = std::max(largest, bytes);
   }
-  return bytes_of_machine.size() < 2 ? sum : std::min(sum, 2 * std::max(sum - largest, 1.0));
+  return bytes_of_place.size() < 2 ? sum : std::min(sum, 2 * std::max(sum - largest, 1.0));
 }
 
 }  // namespace
@@ -94,6 +95,16 @@ void DiskPlanner::review_speeds(const std::map<ServerId, std::string>& machines)
   const auto middle = speeds.begin() + std::ssize(speeds) / 2;
   std::ranges::nth_element(speeds, middle);
   median_bytes_per_s_ = speeds.empty() ? 0 : *middle;
+}
+
+// A disk that another program has filled counts with the size that it had, or it would cost the pool its kept steps.
+double DiskPlanner::room_for_two_labs(double typical_bytes) const {
+  std::map<std::string, double> usable;
+  for (const auto& [server, lab] : labs_) {
+    const auto most = most_usable_bytes_.find(server);
+    usable[lab] += most == most_usable_bytes_.end() ? typical_bytes : static_cast<double>(most->second);
+  }
+  return usable.size() < 2 ? HUGE_VAL : room_for_two_copies(usable);
 }
 
 double DiskPlanner::excess_bytes(const std::map<ServerId, std::string>& machines) const {
@@ -199,11 +210,12 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
   }
   const double mean_share = used_bytes / std::max(usable_bytes, 1.0);
   const bool is_pool_crowded = mean_share > kCrowdedShare;
+  const double in_two_labs = room_for_two_labs(usable_bytes / static_cast<double>(std::max<size_t>(reported, 1)));
   usable_bytes = room_for_two_copies(usable_of_machine);
   // The disks of absent members, and those that have not been reported yet, are probably like the others.
   members_per_report_ =
       static_cast<double>(std::max(members, machines.size())) / static_cast<double>(std::max<size_t>(reported, 1));
-  outlook_.usable_bytes = static_cast<uint64_t>(std::min(usable_bytes * members_per_report_, 1e18));
+  outlook_.usable_bytes = static_cast<uint64_t>(std::min({usable_bytes * members_per_report_, in_two_labs, 1e18}));
   outlook_.servers = static_cast<uint32_t>(reported);
   std::ranges::sort(shares, std::greater());
   outlook_.used_share = shares.empty() ? 0 : shares[shares.size() / 3];

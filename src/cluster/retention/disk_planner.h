@@ -18,7 +18,7 @@ namespace driftwell {
 
 // The state of the disks that get new steps.
 struct DiskOutlook {
-  uint64_t usable_bytes = 0;  // Of all members together.
+  uint64_t usable_bytes = 0;  // Of all members together, as far as each slice can have a second machine and lab.
   double used_share = 0;      // Many of them are at least this full.
   bool tight = false;         // Many of them are.
   bool crowded = false;       // Many of them are, and so is the pool as a whole.
@@ -49,6 +49,8 @@ class DiskPlanner {
   void take(const pb::DiskReport& report);
   // Their disks count for nothing in the outlook, but each can be full. They are not among the `machines` below.
   void set_guests(std::set<ServerId> guests);
+  // The lab of each permanent member, present or not.
+  void set_labs(std::map<ServerId, std::string> labs) { labs_ = std::move(labs); }
   // Decides anew, for the servers that take part now. `machines` maps each to the machine that it runs on.
   void review(const std::map<ServerId, std::string>& machines, size_t members, Instant now,
               const CanDoWithout& can_do_without = {});
@@ -75,6 +77,7 @@ class DiskPlanner {
 
  private:
   bool refuses_writes(ServerId server) const;
+  double room_for_two_labs(double typical_bytes) const;
   double excess_bytes(const std::map<ServerId, std::string>& machines) const;
   double share_elsewhere(const std::map<ServerId, std::string>& machines, const CanDoWithout& can_do_without) const;
   void review_fullness(const std::map<ServerId, std::string>& machines, size_t members, Instant now);
@@ -85,6 +88,7 @@ class DiskPlanner {
   std::map<ServerId, uint64_t> most_usable_bytes_;
   std::set<ServerId> full_;
   std::set<ServerId> guests_;
+  std::map<ServerId, std::string> labs_;
   double members_per_report_ = 1;
   double median_bytes_per_s_ = 0;
   std::optional<Instant> many_full_since_;

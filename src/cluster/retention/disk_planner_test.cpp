@@ -36,6 +36,14 @@ class DiskPlannerTest : public testing::Test {
   DiskPlanner planner_{45s};
 };
 
+TEST_F(DiskPlannerTest, NoLabCountsForMoreThanTheOthersTogether) {
+  std::map<ServerId, std::string> labs;
+  for (ServerId server = 1; server <= kServers; ++server) labs[server] = server == 1 ? "small" : "large";
+  planner_.set_labs(labs);
+  planner_.review(machines_, kServers, Instant(1h));
+  EXPECT_EQ(planner_.outlook().usable_bytes, 2000 * kMegabyte);
+}
+
 TEST_F(DiskPlannerTest, ADiskThatHasNotBeenReportedCountsLikeTheOthers) {
   for (ServerId server = kServers + 1; server <= 2 * kServers; ++server) machines_[server] = std::to_string(server);
   planner_.review(machines_, kServers, Instant(1h));

@@ -165,11 +165,12 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
       (*retention.add_holds() = hold_on_step(Hold::CHECKPOINT, run.id(), step, 0)).set_complete(true);
     }
     if (inputs.disks.tight || inputs.disks.fullest_share > kTightShare) continue;  // Stores have given them up.
+    // Any store may have given it up earlier. It is then recomputed, and servers promise it only once it is back.
+    if (!is_kept_again(retention, run.id(), step)) note_kept_again(retention, run.id(), step);
     erase_holds(retention, [&](const Hold& hold) {
       return hold.run() == run.id() && hold.reason() == Hold::TRUSTED && hold.has_expires_ms() &&
              hold.first() == step.value;
     });
-    // It asks for no copies. Nobody has repaired an older checkpoint, so it may be gone, and that is no loss.
     Hold& hold = *retention.add_holds() = hold_on_step(Hold::TRUSTED, run.id(), step, 0);
     hold.set_expires_ms(expiry_after(kOlderCheckpointsStay, inputs));
     steps.push_back(step.value);

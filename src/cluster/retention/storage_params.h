@@ -98,10 +98,12 @@ constexpr std::chrono::seconds kRestAfterVainThinning = std::chrono::hours(1);
 // If pins alone make `submit` refuse a run, its room stays free for this long after they have ended.
 constexpr std::chrono::seconds kTimeToSubmitAgain = std::chrono::minutes(15);
 // An upload is deleted when its client has been silent for this long, in which the largest slice reaches three servers
-// at 5 Mbit/s. It also goes when a run needs its room, or when so many later ones have been announced.
+// at 5 Mbit/s. It also goes when a run needs its room.
 constexpr std::chrono::seconds kLongestSilenceOfAnUpload = std::chrono::minutes(15);
 constexpr std::chrono::seconds kRenewUploadEvery = std::chrono::minutes(1);
+// Of one submitter. A further one waits until one of them has ended, or has missed two renewals.
 constexpr int kMaxUploads = 4;
+constexpr std::chrono::seconds kSilenceOfAnAbandonedUpload = 3 * kRenewUploadEvery;
 
 // ---- Replays (journal/replaying-a-step.md). ----
 // Each is a run in the cluster configuration, and stores one step when it has finished.

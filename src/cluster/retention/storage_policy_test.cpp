@@ -692,6 +692,19 @@ TEST_F(AdmissionTest, TheUploadThatHasBeenSilentLongestGivesWayToANewRun) {
   EXPECT_TRUE(announce(3, true));
 }
 
+TEST_F(AdmissionTest, AFifthUploadWaitsUntilAnotherHasBeenAbandoned) {
+  start(0, 0);
+  for (const RunId id : {11, 12, 13, 14}) ASSERT_TRUE(announce(id));
+  for (uint64_t minute = 1; minute <= 4; ++minute) {
+    EXPECT_FALSE(announce(15)) << minute;
+    commit_up_to(minute < 4 ? 50 * minute : 240);
+    for (const RunId id : {11, 13, 14}) ASSERT_TRUE(announce(id, true));
+  }
+  EXPECT_TRUE(announce(15));
+  EXPECT_FALSE(announce(12, true));
+  EXPECT_TRUE(announce(11, true));
+}
+
 TEST_F(AdmissionTest, AnUploadLastsOnlyWhileItIsRenewed) {
   start(0, 0);
   ASSERT_TRUE(announce(1) && announce(2));
