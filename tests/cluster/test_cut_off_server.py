@@ -53,6 +53,9 @@ def wake_alone(labs, name):
 
 @pytest.mark.parametrize("hangs_up", [True, False])
 def test_a_late_release_ends_no_newer_pin(labs, hangs_up):
+    # A pin needs all of its copies, and only two machines will be up.
+    labs.operate("submit", "--ic", IC, "--name", "y", "--steps", 4, "--keep-every", 2)
+    wait_for_step(labs, 4, "y")
     path = "/v1/steps/2/pin"
 
     def insist(method):
