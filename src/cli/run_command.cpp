@@ -19,6 +19,7 @@
 #include "cli/run_options.h"
 #include "cluster/catalog/accuracy_marks.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/consensus/quorum.h"
 #include "cluster/retention/hold_restoration.h"
 #include "cluster/retention/retention_policy.h"
 #include "cluster/retention/submission.h"

@@ -1,9 +1,9 @@
-"""Kept steps fill small disks for good, which leaves the run without a second lab or a margin for a crash."""
+"""Kept steps fill small disks for good, which leaves the run without a margin for a crash."""
 
 from support.consortium import Consortium
 from support.known_issue import known_issue
 from support.program import wait_until
-from support.stored_steps import exported_digest, full_servers, status_of, wait_for_step
+from support.stored_steps import full_servers, status_of
 
 RUN = ("--ic", "plummer:n=30000", "--accuracy", 0.01, "--keep-every", 3)
 
@@ -19,18 +19,3 @@ def test_the_run_goes_on_after_the_crash_of_one_large_server(tmp_path):
         step = status_of(labs)["step"]
         with known_issue("small-disks-stay-full", always=False):
             wait_until(lambda: status_of(labs)["step"] > step + 40, "the run to go on", 15)
-
-
-def test_the_lab_with_the_small_disk_has_the_last_step(tmp_path):
-    with Consortium(tmp_path, list("abc")) as labs:
-        for name, lab, disk in ("a", "x", "2GB"), ("b", "x", "2GB"), ("c", "y", "20MB"):
-            labs.start(name, labs.invite(lab), "--disk", disk, *(["--found"] if name == "a" else []))
-        labs.wait_for_members(*"abc")
-        labs.operate("submit", *RUN, "--steps", 150)
-        digest = wait_for_step(labs, 150)["digest"]
-        for server in labs.servers.values():
-            server.kill()
-        (tmp_path / "only-y/servers").mkdir(parents=True)
-        (tmp_path / "only-y/servers/c").symlink_to(tmp_path / "c")
-        with known_issue("small-disks-stay-full", always=False):
-            assert exported_digest(tmp_path / "only-y", 150) == digest

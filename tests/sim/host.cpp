@@ -1,4 +1,6 @@
 #include "tests/sim/host.h"
+
+#include "proto/cluster.pb.h"
 #include "tests/sim/wrong_hedged_walks.h"
 
 namespace driftwell::sim {

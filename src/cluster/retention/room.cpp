@@ -18,6 +18,18 @@ constexpr double kMaxOverheadShare = 0.125;
 
 uint64_t particles_in(const History& history) { return history.empty() ? 0 : history.newest().tally().count(); }
 
+// The share of the particles that have lately changed slices in a step. A change holds each of those whole.
+double churn_of(const History& history) {
+  constexpr uint64_t kSteps = 8;
+  double migrants = 0;
+  double particles = 0;
+  for (const pb::Commit* commit : history.since(history.end() - std::min(history.end().value, kSteps))) {
+    migrants += static_cast<double>(commit->costs().migrants());
+    particles += static_cast<double>(commit->tally().count());
+  }
+  return std::min(migrants / std::max(particles, 1.0), 1.0);
+}
+
 // Whether the run advances, or will when it has its turn or is resumed.
 bool may_advance(const pb::Run& run, const History& history) {
   if (run.state() != pb::Run::PAUSED) return wants_steps(run, history);
@@ -314,7 +326,9 @@ bool PoolRoom::has_room_to_recompute(RunId run) const {
 }
 
 double PoolRoom::log_bytes(const pb::Run& run, uint64_t steps) const {
-  return static_cast<double>(steps) * kChangeBytesPerParticle / kPackedBytesPerParticle * step_bytes(run.id());
+  const double churn = churn_of(history_of(inputs_.histories, run.id()));
+  return static_cast<double>(steps) * (kChangeBytesPerParticle / kPackedBytesPerParticle + churn) *
+         step_bytes(run.id());
 }
 
 double PoolRoom::bytes_of_recent_steps(const HoldTest& test) const {
@@ -347,12 +361,24 @@ double PoolRoom::for_unasked_promises(RunId run) const {
   return std::max(left_for_good_ - margin - taken_by_pins() - kMinServedSteps * step_bytes(run), step_bytes(run));
 }
 
+// What the limit leaves beside the settings of the submitter's runs, and the recent steps of its other runs.
+double PoolRoom::left_to_submitter(const pb::Run& run) const {
+  const auto limits = run.submitter().empty() ? std::nullopt : limits_of(inputs_.config, run.submitter());
+  if (!limits) return HUGE_VAL;
+  if (submitted_.empty()) submitted_ = runs_by_submitter(inputs_.config, inputs_.histories);
+  const double of_others = bytes_of_recent_steps([&](const Hold& hold) {
+    const pb::Run* other = find_run(inputs_.config, hold.run());
+    return other && other->id() != run.id() && other->submitter() == run.submitter();
+  });
+  return static_cast<double>(limits->disk_bytes()) - submitted_[run.submitter()].disk_bytes - of_others;
+}
+
 // Side runs share the room, so what the others hold counts too. Steps that are promised in vain keep their room for
 // Timing::retention. So a run gets a third of it at once, and the rest as its recent steps grow older.
 bool PoolRoom::has_room_for_recent_steps(const pb::Run& run) const {
   if (inputs_.disks.tight) return false;
   const double of_others = bytes_of_recent_steps([&](const Hold& hold) { return hold.run() != run.id(); });
-  const double room = for_unasked_promises(run.id()) - of_others;
+  const double room = std::min(for_unasked_promises(run.id()) - of_others, left_to_submitter(run));
   const History& history = history_of(inputs_.histories, run.id());
   const uint64_t steps = count_recent_steps(run);
   const uint64_t to_come = run.last_step() - std::min(run.last_step(), history.end().value);

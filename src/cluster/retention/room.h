@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include "cluster/catalog/submitters.h"
 #include "cluster/retention/inputs.h"
 
 namespace driftwell {
@@ -79,14 +80,16 @@ class PoolRoom {
   double bytes_of_recent_steps(const HoldTest& test) const;
   uint64_t count_recent_steps(const pb::Run& run) const;
   double for_unasked_promises(RunId run) const;
+  double left_to_submitter(const pb::Run& run) const;
 
   const pb::Retention& retention_;
   const RetentionInputs& inputs_;
-  std::multimap<RunId, const pb::Hold*> lasting_;  // The holds on trusted and pinned steps.
-  std::vector<pb::Hold> recent_;                   // The holds on more than one recent step.
-  double left_now_ = 0;                            // By the lasting steps, the uploads and the shortest logs.
-  double left_for_good_ = 0;                       // The same, once the runs have all their kept steps.
-  double left_for_pins_ = 0;                       // The same, beside logs of full length.
+  std::multimap<RunId, const pb::Hold*> lasting_;           // The holds on trusted and pinned steps.
+  std::vector<pb::Hold> recent_;                            // The holds on more than one recent step.
+  mutable std::map<std::string, SubmittedRuns> submitted_;  // Counted when it is first needed.
+  double left_now_ = 0;                                     // By the lasting steps, the uploads and the shortest logs.
+  double left_for_good_ = 0;                                // The same, once the runs have all their kept steps.
+  double left_for_pins_ = 0;                                // The same, beside logs of full length.
 };
 
 }  // namespace driftwell

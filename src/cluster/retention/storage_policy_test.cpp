@@ -643,6 +643,40 @@ TEST_F(RetentionPolicyTest, ARunThatPinsWouldStallIsRefusedAndThePinsRunOut) {
   EXPECT_EQ(admit(), "");
 }
 
+TEST_F(RetentionPolicyTest, ASubmittersRecentStepsStayWithinItsLimit) {
+  start(0, 0);
+  config.mutable_runs(0)->set_submitter("ada");
+  config.mutable_runs(0)->set_last_step(1000);
+  pb::AccessRecord record;
+  record.mutable_submitter()->set_disk_bytes(static_cast<uint64_t>(bytes_of_steps(5)));
+  pb::SignedRecord sealed;
+  sealed.set_record(record.SerializeAsString());
+  (*config.mutable_notes())["token/ada"] = sealed.SerializeAsString();
+  for (uint64_t step = 1; step <= 200; ++step) {
+    commit_up_to(step);
+    ASSERT_LE(steps_on_disk(), 5.1) << step;
+  }
+}
+
+TEST_F(RetentionPolicyTest, RecentStepsInWhichAllParticlesMigrateCountAsWholeSteps) {
+  start(0, 0);
+  set_room_for_steps(40);
+  const auto has_room_after = [&](uint64_t migrants) {
+    for (int i = 0; i < 50; ++i) {
+      pb::Commit commit;
+      commit.set_step(histories[kRun].end().value);
+      commit.set_interval_s(1);
+      commit.mutable_tally()->set_count(kParticles);
+      commit.mutable_costs()->set_migrants(migrants);
+      histories[kRun].add(commit);
+      review_holds(*config.mutable_retention(), inputs());
+    }
+    return !config.retention().lacks_recent_steps();
+  };
+  EXPECT_TRUE(has_room_after(0));
+  EXPECT_FALSE(has_room_after(kParticles));
+}
+
 class AdmissionTest : public RetentionPolicyTest {
  protected:
   static pb::Run from_a_file(RunId id, std::optional<uint64_t> last_step) {
