@@ -12,4 +12,6 @@
 
 **The cost.** After four interrupted uploads, the next waits for up to three minutes.
 
-**What is left.** On 0b7dbf46 or a commit just before it, the simulator's seeds 1405006 and 1415753 dropped an upload, and 1404720 sent a slice twice. SEEDS
+**What is left.** Three seeds of the simulator fail on 0b7dbf46, and their traces show other causes.
+In 1405006 and 1415753 a submission finds its upload gone. All disks were full and the run waited for room, which ends uploads as the manual says. The simulated operator expects that at a renewal, but not at the submission.
+In 1404720 a slice of step 12 is sent twice, at a time when other holders can no longer read that step. Its hold had probably just ended, so that the receiver deleted the copy and an older order fetched it again. That wastes one copy. Neither was changed.
