@@ -164,7 +164,8 @@ TEST_F(HoldRestorationTest, ItNotesWhichKeptStepsHadBeenLetGo) {
   for (int revocation = 0; revocation < 2; ++revocation) {
     restore();
     ASSERT_EQ(config.retention().kept_again_size(), 1);
-    EXPECT_THAT(config.retention().kept_again(0).steps(), ElementsAre(25, 75, 125));
+    // The last four are the checkpoints, which the stores may have given up too.
+    EXPECT_THAT(config.retention().kept_again(0).steps(), ElementsAre(25, 75, 125, 10, 60, 120, 130));
   }
 }
 
