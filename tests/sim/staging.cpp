@@ -94,17 +94,18 @@ class Stage : Actors {
   // The stores give up an older checkpoint while their disks are short. A later revocation promises it for a week.
   void revoke_after_a_checkpoint_was_given_up() {
     constexpr double kShortButNotFull = 0.7;
-    std::optional<Step> older;
-    await("have a checkpoint", [&] { return (older = newest_checkpoint(referee.config(), run_.id())) > Step{}; });
-    await("have a later one", [&] { return newest_checkpoint(referee.config(), run_.id()) > older; });
-    const auto is_stored = [&] { return Autopsy(world).copies(run_, older->value) > 0; };
+    advance(run_, 5);
+    world.timeline.run(20 * world.scenario.timing.checkpoint_every);  // The floor counts six of these as an hour.
     faults.fill_all_disks_to(kShortButNotFull);
-    await("give the older checkpoint up", [&] { return !is_stored(); });
+    world.timeline.run(2s);
     faults.free_disks();
     await("learn that it has room", [&] { return !referee.storage().was_short_of_room(world.timeline.now()); });
     admin.revoke_stranger([] {});
-    await("hold the older checkpoint", [&] { return is_held(referee.config(), run_.id(), *older); });
-    await("bring the older checkpoint back", is_stored);
+    const auto held = [&] { return steps_held_for(referee.config(), run_.id(), {pb::Hold::TRUSTED}, {run_.end()}); };
+    await("hold its older checkpoints", [&] { return !held().empty(); });
+    const auto is_stored = [&](Step step) { return Autopsy(world).copies(run_, step.value) > 0; };
+    require(!std::ranges::all_of(held(), is_stored), "the situation cannot be staged");
+    await("bring its older checkpoints back", [&] { return std::ranges::all_of(held(), is_stored); });
   }
 
   // Every disk fills in the middle of a step, before the leader can know. The stores refuse the step, but their reserve
@@ -1660,7 +1661,10 @@ const std::map<std::string, Situation>& situations() {
       {"suddenly-full", {&Stage::fill_disks_during_a_step}},
       {"checkpoint-given-up",
        {&Stage::revoke_after_a_checkpoint_was_given_up,
-        [](Scenario& scenario) { scenario.job.run.clear_keep_every(); }}},
+        [](Scenario& scenario) {
+          scenario.job.run.clear_keep_every();
+          scenario.timing.checkpoint_every = 3s;
+        }}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
       {"replay-in-absence", {&Stage::replay_step_in_absence}},

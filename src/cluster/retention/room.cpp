@@ -370,7 +370,8 @@ double PoolRoom::left_to_submitter(const pb::Run& run) const {
     const pb::Run* other = find_run(inputs_.config, hold.run());
     return other && other->id() != run.id() && other->submitter() == run.submitter();
   });
-  return static_cast<double>(limits->disk_bytes()) - submitted_[run.submitter()].disk_bytes - of_others;
+  const double for_oldest = step_bytes(run.id());  // It needs a base of its own.
+  return static_cast<double>(limits->disk_bytes()) - submitted_[run.submitter()].disk_bytes - of_others - for_oldest;
 }
 
 // Side runs share the room, so what the others hold counts too. Steps that are promised in vain keep their room for
