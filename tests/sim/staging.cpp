@@ -1664,6 +1664,8 @@ const std::map<std::string, Situation>& situations() {
         [](Scenario& scenario) {
           scenario.job.run.clear_keep_every();
           scenario.timing.checkpoint_every = 3s;
+          scenario.particle_weight = 5000;  // Slow steps would let the checkpoint age out of the floor.
+          scenario.job_time = 20ms;
         }}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
