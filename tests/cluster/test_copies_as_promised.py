@@ -57,7 +57,8 @@ def test_a_resume_keeps_a_server_for_each_copy_of_every_run(start_pool):
     pool = start_pool(*IC, "--name", "first", "--servers", 4)
     Runs(pool).operate("submit", *IC, "--name", "second", "--copies", 4, "--steps", 30)
     pool.stop()
-    done = driftwell("run", "--dir", pool.dir, "--run", "first", "--servers", 2, "--steps", pool.step + 100, check=False)
+    done = driftwell("run", "--dir", pool.dir, "--run", "first", "--servers", 2, "--steps", pool.step + 100,
+                     check=False)
     assert done.returncode == 2 and "4 copies of run second" in done.stderr
     assert len(list((pool.dir / "servers").iterdir())) == 4
 

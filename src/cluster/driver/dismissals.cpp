@@ -132,8 +132,9 @@ bool Dismissals::may_go(ServerId server) const {
     const StepCoordinator* coordinator = lead_.coordinator_of(entry.first);
     return coordinator && coordinator->replaying() && (coordinator == lead_.coordinator() || (run && !run->hidden()));
   };
-  return !departures_.is_removal(server) || departures_.is_forced(server) ||
-         std::ranges::none_of(lead_.epoch()->stints, recomputes_newest);
+  const bool may_have_newest =
+      departures_.is_removal(server) && std::ranges::any_of(lead_.epoch()->stints, recomputes_newest);
+  return !may_have_newest || departures_.is_forced(server);
 }
 
 void Dismissals::dismiss_departed() {
