@@ -1,13 +1,86 @@
 #include "cluster/catalog/snapshot_schedule.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <sstream>
 #include <cstdlib>
 
 namespace driftwell {
+namespace {
+
+// A run has this label if its snapshots before that step had another period.
+constexpr const char* kPeriodBeginsLabel = "snapshot_period_begins";
+// Has "FIRST END PERIOD " for each of the earlier periods.
+constexpr const char* kEarlierPeriodsLabel = "snapshot_earlier_periods";
+
+}  // namespace
 
 uint64_t snapshot_period(const pb::Run& run) {
   const auto label = run.labels().find(kSnapshotEveryLabel);
   return label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
+}
+
+bool has_snapshots(const pb::Run& run) { return snapshot_period(run) > 0 || start_of_period(run) > run.first_step(); }
+
+std::vector<SnapshotSteps> earlier_snapshot_periods(const pb::Run& run) {
+  const auto label = run.labels().find(kEarlierPeriodsLabel);
+  std::istringstream words(label == run.labels().end() ? "" : label->second);
+  std::vector<SnapshotSteps> periods;
+  for (SnapshotSteps steps; words >> steps.first.value >> steps.end.value >> steps.period && steps.period > 0;) {
+    periods.push_back(steps);
+  }
+  return periods;
+}
+
+uint64_t start_of_period(const pb::Run& run) {
+  const auto label = run.labels().find(kPeriodBeginsLabel);
+  const uint64_t noted = label == run.labels().end() ? 0 : std::strtoull(label->second.c_str(), nullptr, 10);
+  return std::max(noted, run.first_step());
+}
+
+void close_snapshot_period(const pb::ClusterConfig& config, const pb::Run& before, pb::Run& run) {
+  auto& labels = *run.mutable_labels();
+  const uint64_t first = first_due_from(before, start_of_period(before)).value;
+  const uint64_t end = noted_end(config, run);
+  if (end > run.first_step()) labels[kFirstStepLabel] = writes_first_step(before) ? "yes" : "no";
+  if (snapshot_period(before) > 0 && first < end) {
+    labels[kEarlierPeriodsLabel] += fmt::format("{} {} {} ", first, end, snapshot_period(before));
+  }
+  labels[kPeriodBeginsLabel] = std::to_string(end);
+}
+
+void forget_earlier_snapshot_periods(pb::Run& branch) {
+  for (const char* label : {kPeriodBeginsLabel, kEarlierPeriodsLabel, kFirstStepLabel}) branch.mutable_labels()->erase(label);
+}
+
+uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run) {
+  uint64_t next = run.first_step();
+  if (const auto note = config.notes().find(kNextSnapshotNote); note != config.notes().end()) {
+    const std::string start = run_id_text(run.id()) + " ";
+    const size_t line = note->second.find(start);
+    if (line != std::string::npos) next = std::strtoull(note->second.c_str() + line + start.size(), nullptr, 10);
+  }
+  return next;
+}
+
+Step first_due_from(const pb::Run& run, uint64_t step) {
+  const uint64_t period = std::max<uint64_t>(snapshot_period(run), 1);
+  return Step{(step + period - 1) / period * period};
+}
+
+Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
+  return first_due_from(run, noted_end(config, run));
+}
+
+bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run) {
+  const auto note = config.notes().find(kMendedSnapshotsNote);
+  return note != config.notes().end() && note->second.find(run_id_text(run)) != std::string::npos;
+}
+
+bool owes_snapshots(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  return is_mending_snapshots(config, run.id()) ||
+         (snapshot_period(run) > 0 && next_due(config, run) < history_of(histories, run.id()).end());
 }
 
 bool writes_first_step(const pb::Run& run) {

@@ -10,6 +10,37 @@ constexpr const char* kSnapshotEveryLabel = "snapshot_every";
 // That k, or 0.
 uint64_t snapshot_period(const pb::Run& run);
 
+// Whether the run has a period, or has had one.
+bool has_snapshots(const pb::Run& run);
+
+// The multiples of `period` from `first` to before `end`. `first` is one of them.
+struct SnapshotSteps {
+  Step first;
+  Step end;
+  uint64_t period = 1;
+};
+// The steps that the run's earlier periods covered, the oldest first. Versions up to 0.6 did not note them.
+std::vector<SnapshotSteps> earlier_snapshot_periods(const pb::Run& run);
+// The run's snapshots before this step had another period.
+uint64_t start_of_period(const pb::Run& run);
+// For a run whose period has just been changed. No step that was dealt with before is owed a snapshot by the new one.
+void close_snapshot_period(const pb::ClusterConfig& config, const pb::Run& before, pb::Run& run);
+// For a branch that has taken over its parent's settings. Its period applies to all of its own steps.
+void forget_earlier_snapshot_periods(pb::Run& branch);
+
+// Has a line "RUN STEP" for each run, which says that all snapshots before that step have been dealt with.
+constexpr const char* kNextSnapshotNote = "snapshot_next";
+// That step.
+uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run);
+Step first_due_from(const pb::Run& run, uint64_t step);
+Step next_due(const pb::ClusterConfig& config, const pb::Run& run);
+
+// Has a line "RUN" for each run of which a lost snapshot is being written again.
+constexpr const char* kMendedSnapshotsNote = "snapshot_mending";
+bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run);
+// Whether a snapshot of a committed step has yet to be written, or written again. A deletion would lose it.
+bool owes_snapshots(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
+
 // If the period has been changed, this label says whether the earlier one covered the run's first step: "yes" or "no".
 constexpr const char* kFirstStepLabel = "snapshot_of_first_step";
 bool writes_first_step(const pb::Run& run);

@@ -18,6 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kPrefix = "snapshot_", kSuffix = ".hdf5", kReceiptSuffix = ".receipt";
 // A list of all writers in every receipt would make a large pool's listing grow with the square of its size.
 constexpr uint32_t kWritersInAReceipt = 8;
 
@@ -151,6 +152,23 @@ bool may_be_completed_by(const std::set<ServerId>& silent, const std::vector<con
 }
 
 }  // namespace
+
+std::string snapshot_name(Step step, uint32_t number) { return fmt::format("{}{:06}.{}{}", kPrefix, step.value, number, kSuffix); }
+
+bool is_snapshot_name(const std::string& name) {
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '.' || letter == '_';
+  };
+  return name.starts_with(kPrefix) && name.ends_with(kSuffix) && name.size() <= NAME_MAX &&
+         std::ranges::all_of(name, is_plain);
+}
+
+Step step_of_snapshot(const std::string& name) { return {std::strtoull(name.c_str() + kPrefix.size(), nullptr, 10)}; }
+
+std::string name_on_receipt(const std::string& name) {
+  if (!name.starts_with('.') || !name.ends_with(kReceiptSuffix) || name == kReceiptSuffix) return {};
+  return name.substr(1, name.size() - 1 - kReceiptSuffix.size()).append(kSuffix);
+}
 
 void check_snapshot_task(const pb::SnapshotTask& task, const pb::StepMap& map) {
   uint64_t in_step = 0, in_files = 0, in_totals = 0;

@@ -30,6 +30,12 @@ struct SnapshotListing {
   std::set<ServerId> excused;  // The writers whose files may be on a silent server.
 };
 
+std::string snapshot_name(Step step, uint32_t number);
+bool is_snapshot_name(const std::string& name);
+Step step_of_snapshot(const std::string& name);
+// The name of the file that a receipt of this name describes. It is empty for any other name.
+std::string name_on_receipt(const std::string& name);
+
 // Throws DataError unless the task gives every particle of the map to exactly one file, and its totals are the map's.
 void check_snapshot_task(const pb::SnapshotTask& task, const pb::StepMap& map);
 

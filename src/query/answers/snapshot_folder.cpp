@@ -1,0 +1,244 @@
+#include "query/answers/snapshot_folder.h"
+
+#include <spdlog/spdlog.h>
+#include <algorithm>
+#include "env/own_files.h"
+#include "formats/destination.h"
+#include "query/answers/answers.h"
+#include "query/answers/snapshot_handover.h"
+#include "query/answers/snapshot_listing.h"
+#include "query/answers/snapshot_notes.h"
+#include "query/params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+constexpr auto kCheckingTime = 500ms;  // A listing reads new and changed files for this long.
+constexpr Duration kRestBetweenScrubs = 60s;
+constexpr int kRestOverReading = 9;  // The scrub reads for a tenth of the time.
+constexpr uint64_t kBytesPerParticle = 80;
+constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
+
+}  // namespace
+
+SnapshotFolder::SnapshotFolder(const PoolAccess& pool, net::TreeReduce& tree, fs::path folder, DiskQuota* quota)
+    : pool_(pool), folder_(std::move(folder)), quota_(quota) {
+  tree.serve(pb::METHOD_SNAPSHOT, appending_service(std::bind_front(&SnapshotFolder::take_task, this)));
+}
+
+void SnapshotFolder::notice(const PoolView& view) {
+  for (const pb::Run& run : view.config->runs()) {
+    if (snapshot_period(run) == 0) continue;
+    const std::lock_guard lock(finished_mutex_);
+    const Step limit = first_uncommitted_snapshot(view, run);
+    const Step noted{noted_end(*view.config, run)};
+    // If the first note that this server sees is false, it cannot tell which snapshots are missing.
+    Step& end = finished_end_.try_emplace(run.id(), noted).first->second;
+    end = std::min(noted <= limit ? std::max(end, noted) : end, limit);
+  }
+}
+
+void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responder& responder) {
+  tasks_.remove_if([](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
+  const auto work = [this, task = parse<pb::SnapshotTask>(*request.question + request.task), responder] {
+    try {
+      if (task.list() && task.tidies()) remove_replaced_files(task.version().run(), {task.version().step()});
+      pb::SnapshotFiles files;
+      run_serially([&] {
+        if (task.list()) {
+          files = list_files(task);
+        } else if (!task.piece_of().empty()) {
+          files.set_piece(give_piece(task));
+        } else if (!task.inherit().empty()) {
+          for (const ListedFile& file : task.inherit()) inherit(task.run(), file);
+        } else {
+          write_file(task);
+        }
+      });
+      responder.respond(share(files.SerializeAsString()));
+    } catch (const std::exception& error) {
+      spdlog::info("cannot do its part for a snapshot of step {}: {}", task.version().step(), error.what());
+      responder.refuse(error.what());
+    }
+  };
+  tasks_.push_back(std::async(std::launch::async, work));
+}
+
+pb::SnapshotFiles SnapshotFolder::list_files(const pb::SnapshotTask& task) {
+  const auto deadline = std::chrono::steady_clock::now() + kCheckingTime;
+  const PoolView view = pool_.watch.view()->for_run(task.version().run());
+  if (view.run().id() == 0) throw DataError("this server does not know that run");
+  pb::SnapshotFiles files;
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    std::error_code missing;
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(run->id()), missing)) {
+      const std::string described = name_on_receipt(entry.path().filename());
+      const std::string name = described.empty() ? entry.path().filename().string() : described;
+      if (!is_snapshot_name(name) || &writer_of(view, step_of_snapshot(name)) != run) continue;
+      if (task.lists_one_step() && step_of_snapshot(name).value != task.version().step()) continue;
+      std::error_code replaced;
+      if (!described.empty()) {  // A receipt is listed only if its file has gone.
+        if (!fs::exists(folder_of(run->id()) / name, replaced)) files.add_files()->set_name(entry.path().filename());
+        continue;
+      }
+      std::optional<ListedFile> file = checker_.glance_at(entry.path(), *run, step_of_snapshot(name), deadline);
+      if (!file) continue;
+      file->set_server(view.self);
+      file->set_has_layout_route(true);
+      *files.add_files() = std::move(*file);
+    }
+  }
+  return files;
+}
+
+// Any member may ask for this, so this server sees for itself that the snapshot is whole without those files.
+void SnapshotFolder::remove_replaced_files(RunId run, Step step) {
+  const PoolView view = pool_.watch.view()->for_run(run);
+  if (view.run().id() == 0 || !was_scheduled(view, view.run(), step)) return;
+  SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::everyone, step);
+  const std::map<std::string, ListedFile> whole = whole_files(view, step, listing.files[step]);
+  for (const ListedFile& file : listing.files[step]) {
+    if (file.server() != view.self || !is_replaced(file, whole)) continue;
+    const fs::path path = folder_of(run) / file.name();
+    const std::lock_guard lock(publishing_mutex_);
+    // The listing came through other servers, and may be old.
+    std::optional<ListedFile> now = checker_.glance_at(path, view.run(), step, {});
+    const bool is_being_finished = now && now->receipt().has_file_bytes() && now->receipt().file_bytes() == 0;
+    if (is_being_finished) now->set_is_damaged(false);
+    if (now && is_replaced(*now, whole)) remove_with_receipt(path);
+  }
+}
+
+// The same goes for this. A finished file is replaced only if its snapshot has lost another.
+bool SnapshotFolder::is_to_be_mended(RunId run, Step step, uint64_t new_layout) {
+  const PoolView view = pool_.watch.view()->for_run(run);
+  if (view.run().id() == 0 || !was_scheduled(view, view.run(), step)) throw DataError("that snapshot is not finished");
+  SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::everyone, step);
+  const std::vector<ListedFile>& files = listing.files[step];
+  return whole_files(view, step, files).empty() &&
+         (files.empty() || has_lost_a_file(files, listing.excused, new_layout));
+}
+
+// Any member may lead, and a leader can turn the note back. So this server also goes by what it has seen of the note
+// before, and by its own later files.
+bool SnapshotFolder::is_finished(RunId run, Step step) const {
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(run), missing)) {
+    const std::string name = entry.path().filename();
+    if (is_snapshot_name(name) && step_of_snapshot(name) > step) return true;
+  }
+  const std::lock_guard lock(finished_mutex_);
+  return finished_end_.contains(run) && step < finished_end_.at(run);
+}
+
+// A snapshot that was interrupted is written again. One that is finished never is, and none is written before its turn.
+bool SnapshotFolder::is_to_be_written(RunId id, Step step) const {
+  const auto has_come_to_it = [&](const PoolView& view) {
+    const pb::Run* run = find_run(*view.config, id);
+    return run && snapshot_period(*run) > 0 && step <= next_due(*view.config, *run);
+  };
+  const ViewPtr view = pool_.watch.wait(kListingTime, has_come_to_it);
+  if (!has_come_to_it(*view)) throw DataError("that snapshot is not due");
+  return step == next_due(*view->config, *find_run(*view->config, id)) && !is_finished(id, step);
+}
+
+void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
+  const auto number = task.file_of_server().find(pool_.watch.view()->self);
+  if (number == task.file_of_server().end() || number->second >= static_cast<uint32_t>(task.shares_size()))
+    throw DataError("a bad snapshot task");
+  const RunId run = task.run() != 0 ? task.run() : task.version().run();
+  const Step step{task.version().step()};
+  if (task.is_mending() ? !is_to_be_mended(run, step, begin_receipt(task, 0, {}).layout())
+                        : !is_to_be_written(run, step))
+    return;
+  const fs::path folder = folder_of(run);
+  StepReader reader(pool_, run, std::to_string(task.version().step()), {kSnapshotUser});
+  reader.set_urgency(pb::QueryTask::BULK);
+  reader.restrict_to(task.version(), task.shares(static_cast<int>(number->second)));
+  check_snapshot_task(task, reader.map());
+  pb::SnapshotReceipt receipt = begin_receipt(task, number->second, reader.commit().tally());
+  SnapshotOptions options = snapshot_options(reader);
+  options.whole = {.files = task.files(), .digest = from_wire(reader.commit().tally()).state};
+  std::copy(task.type_counts().begin(), task.type_counts().end(), options.whole->totals.begin());
+  for (const pb::StepMap::Slice& slice : reader.map().slices()) {
+    for (int at = 0; at + 2 < slice.box_size(); at += 3)
+      options.whole->corners.push_back({slice.box(at), slice.box(at + 1), slice.box(at + 2)});
+  }
+
+  fs::create_directories(folder);
+  const fs::path path = folder / fmt::format("{}{:06}.{}{}", kPrefix, reader.step().value, number->second, kSuffix);
+  SnapshotWriter writer(path, options);
+  DiskQuota::Reservation reservation;
+  const auto check_room = [&](uint64_t count) { reservation = reserve_room(folder, count * kBytesPerParticle); };
+  reader.pick({}, {}, check_room, [&](std::span<const Bytes> batch) {
+    reader.compute(query_params::kParticlesInLaterScan, [&] {
+      for (const Bytes& packed : batch) {
+        const Particles particles = unpack(packed);
+        writer.append(particles);
+        add_to_receipt(particles, receipt);
+      }
+    });
+  });
+  const std::lock_guard lock(publishing_mutex_);
+  // Another member's task may have been slow on purpose, and must not replace a finished file.
+  if (task.is_mending() ? !is_to_be_mended(run, step, receipt.layout()) : is_finished(run, step)) return;
+  write_receipt(path, receipt);
+  writer.finish();
+  seal_receipt(path, std::move(receipt));
+}
+
+DiskQuota::Reservation SnapshotFolder::reserve_room(const fs::path& folder, uint64_t bytes) {
+  const uint64_t cached = quota_ != nullptr ? quota_->cached_bytes(DiskQuota::Use::snapshot) : 0;
+  if (bytes > (fs::space(folder).available + cached) / kDiskShare) throw DiskError("{} is too full", folder.string());
+  return quota_ != nullptr ? quota_->reserve(DiskQuota::Use::snapshot, bytes) : nullptr;
+}
+
+// Any member may ask for this. So it takes only files of servers whose heir it is, and replaces no sound file.
+void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
+  const auto is_heir = [&](const PoolView& view) {
+    return heirs_in(*view.config).contains({file.server(), view.self});
+  };
+  const PoolView view = pool_.watch.wait(kListingTime, is_heir)->for_run(run);
+  if (!is_heir(view) || view.run().id() != run || !is_snapshot_name(file.name())) {
+    throw DataError("this server is no heir to that file");
+  }
+  const fs::path path = folder_of(run) / file.name();
+  const auto is_here = [&] {
+    const std::optional<ListedFile> own = checker_.glance_at(path, view.run(), step_of_snapshot(file.name()), {});
+    if (!own || own->is_damaged()) return false;
+    if (own->receipt().layout() != file.receipt().layout()) throw DataError("it has another {}", file.name());
+    return true;
+  };
+  if (is_here()) return;
+  fs::create_directories(folder_of(run));
+  const DiskQuota::Reservation reservation = reserve_room(folder_of(run), file.bytes());
+  Draft draft(path);
+  fetch_snapshot_file(pool_.engine, run, file, draft.path());
+  draft.sync();
+  const std::lock_guard lock(publishing_mutex_);
+  if (is_here()) return;
+  file.has_receipt() ? write_receipt(path, file.receipt()) : remove_with_receipt(path);
+  draft.publish();
+  draft.sync_folder();
+}
+
+Bytes SnapshotFolder::give_piece(const pb::SnapshotTask& task) {
+  const ViewPtr view = pool_.watch.view();
+  const pb::Run* run = find_run(*view->config, task.run());
+  if (!run || !is_snapshot_name(task.piece_of())) throw DataError("this server has no such file");
+  const fs::path path = folder_of(run->id()) / task.piece_of();
+  // The next listing then shows the damage, and the handover goes on without this file.
+  if (task.offset() == 0 &&
+      checker_.check(path, OpenFile(path), *run, step_of_snapshot(task.piece_of())).is_damaged()) {
+    throw DataError("{} is damaged", path.string());
+  }
+  return read_snapshot_piece(path, task.offset());
+}
+
+fs::path SnapshotFolder::folder_of(RunId run) const { return folder_ / fmt::format("run-{:016x}", run); }
+
+}  // namespace driftwell

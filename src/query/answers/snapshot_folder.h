@@ -1,0 +1,58 @@
+// One server's files of scheduled snapshots. It writes, copies, lists and tidies them when a member asks, after it has
+// seen for itself that this is right. A run's folder outlasts the run, and so do these duties.
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <list>
+#include <mutex>
+#include "env/disk_quota.h"
+#include "query/answers/snapshot_sets.h"
+#include "query/answers/step_reader.h"
+
+namespace driftwell {
+
+// The pool's own name, which no token can have. Its brief pins are limited as a token's are, so `latest` keeps its
+// room.
+constexpr const char* kSnapshotUser = "@pool";
+
+// Any thread.
+class SnapshotFolder {
+ public:
+  // Serves METHOD_SNAPSHOT. `quota` may be null.
+  SnapshotFolder(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder, DiskQuota* quota);
+  // Only once the watch has stopped.
+  void join() { tasks_.clear(); }
+
+  // Cheap.
+  void notice(const PoolView& view);
+  // Reads all files again and again until the watch stops, so that listings show rot that no client has met.
+  void scrub();
+
+  std::filesystem::path folder_of(RunId run) const;
+  SnapshotChecker& checker() { return checker_; }
+
+ private:
+  std::vector<RunId> runs_with_folders() const;
+  void take_task(const net::TreeTask& request, const net::Responder& responder);
+  pb::SnapshotFiles list_files(const pb::SnapshotTask& task);
+  void remove_replaced_files(RunId run, Step step);
+  bool is_to_be_mended(RunId run, Step step, uint64_t new_layout);
+  bool is_finished(RunId run, Step step) const;
+  bool is_to_be_written(RunId run, Step step) const;
+  void write_file(const pb::SnapshotTask& task);
+  DiskQuota::Reservation reserve_room(const std::filesystem::path& folder, uint64_t bytes);
+  void inherit(RunId run, const ListedFile& file);
+  Bytes give_piece(const pb::SnapshotTask& task);
+
+  const PoolAccess pool_;
+  const std::filesystem::path folder_;
+  DiskQuota* const quota_;
+  SnapshotChecker checker_;
+  std::mutex publishing_mutex_;  // Keeps a file and its receipt together.
+  mutable std::mutex finished_mutex_;
+  std::map<RunId, Step> finished_end_;  // Each run's snapshots before this step have been seen to be dealt with.
+  std::list<std::future<void>> tasks_;  // Each blocks on a thread of its own. Used on the loop.
+};
+
+}  // namespace driftwell

@@ -1,0 +1,352 @@
+#include "query/answers/snapshot_leader.h"
+
+#include <spdlog/spdlog.h>
+#include <algorithm>
+#include "cluster/catalog/replays.h"
+#include "query/answers/answers.h"
+#include "query/answers/snapshot_listing.h"
+#include "query/answers/snapshot_notes.h"
+#include "query/engine/step_map.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kWritingTime = 10min;
+constexpr auto kReplayedStepStays = 60s;  // Writing it keeps it longer. The next replay starts from it.
+// The leader looks for lost files this often, and whenever a member has gone. It rests longer after a slow look.
+constexpr Duration kLookEvery = 10s;
+constexpr int kTimeOverLooking = 20;
+constexpr Duration kLongestRest = 60s;
+constexpr Duration kMendingPoll = 500ms;
+constexpr Duration kAfterVainMending = 10min;
+constexpr auto kAfterFailure = 2s;
+constexpr int kRounds = 4;
+constexpr uint64_t kMaxPinnedAhead = 16;
+
+// The runs take turns, so that one with a long backlog, or with a step that cannot be read, holds up no other.
+const pb::Run& next_pending_run(const PoolView& view, RunId last) {
+  std::map<RunId, const pb::Run*> pending;
+  for (const pb::Run& run : view.config->runs()) {
+    if (is_pending(view, run)) pending[run.id()] = &run;
+  }
+  DW_CHECK(!pending.empty());
+  const auto next = pending.upper_bound(last);
+  return *(next == pending.end() ? pending.begin() : next)->second;
+}
+
+const pb::Run* run_with_false_note(const PoolView& view) {
+  const auto found = std::ranges::find_if(view.config->runs(), std::bind_front(is_note_false, std::cref(view)));
+  return found == view.config->runs().end() ? nullptr : &*found;
+}
+
+bool is_own_duty(const PoolView& view) {
+  return view.leader == view.self && (any_snapshots_pending(view) || run_with_false_note(view) != nullptr);
+}
+
+bool leads(const PoolView& view) { return view.leader != 0 && view.leader == view.self; }
+
+std::set<ServerId> possible_writers(const PoolView& view) {
+  std::set<ServerId> writers = members_of(view);
+  std::erase_if(writers, [&](ServerId server) { return !view.plan->parents.contains(server); });
+  for (const ServerId server : departing_members(*view.config)) writers.erase(server);
+  return writers;
+}
+
+// The shares of departing servers go to one that stays, or their handover would miss the new files.
+std::map<ServerId, pb::Share> shares_of_writers(const PoolView& view, const pb::StepMap& map) {
+  std::map<ServerId, pb::Share> shares = first_holders(map);
+  const std::set<ServerId> staying = possible_writers(view);
+  for (const ServerId server : departing_members(*view.config)) {
+    if (staying.empty() || !shares.contains(server)) continue;
+    const auto next = staying.upper_bound(server);
+    const pb::Share share = std::move(shares.extract(server).mapped());
+    shares[next == staying.end() ? *staying.begin() : *next].MergeFrom(share);
+  }
+  return shares;
+}
+
+}  // namespace
+
+void SnapshotLeader::lead() {
+  for (Duration pause{}; !pool_.watch.stopped();) {
+    try {
+      pool_.watch.sleep(std::exchange(pause, {}));
+      if (!leads_runs_with_snapshots(*pool_.watch.view())) {
+        mending_.clear();
+        pool_.watch.wait(1h, leads_runs_with_snapshots);
+        continue;
+      }
+      const ViewPtr view = pool_.watch.wait(kMendingPoll, is_own_duty);
+      if (view->leader != view->self) continue;
+      const bool has_member_gone = !std::ranges::includes(members_of(*view), members_at_last_look_);
+      if (has_member_gone || pool_.watch.now() >= next_look_) look_for_losses(*view);
+      handover_.advance();
+      for (auto& [id, mending] : mending_) {
+        if (const pb::Run* run = find_run(*view->config, id)) mend_next(*view, *run, mending);
+      }
+      if (!is_own_duty(*view)) continue;
+      if (const pb::Run* run = run_with_false_note(*view)) {
+        correct_note(*view, *run);
+        continue;
+      }
+      pin_due_steps(*view);
+      write_due(*view, next_pending_run(*view, last_served_));
+    } catch (const std::exception& error) {
+      if (!pool_.watch.stopped()) spdlog::warn("a scheduled snapshot will be tried again: {}", error.what());
+      pause = kAfterFailure;
+    }
+  }
+}
+
+// Steps that wait for their turn must not expire while another is being written. The pins are renewed in good time.
+void SnapshotLeader::pin_due_steps(const PoolView& view) {
+  for (const pb::Run& run : view.config->runs()) {
+    if (!is_pending(view, run)) continue;
+    const PoolView of_run = view.for_run(run.id());
+    Step step = next_due(*view.config, run);
+    for (uint64_t i = 0; i <= kMaxPinnedAhead && step < end_of_snapshots(view, run); ++i) {
+      try {
+        const bool is_safe = of_run.available_for(step, pool_.watch.now()) > kWritingTime / 2;
+        if (!is_safe && of_run.is_held(step)) pool_.commands.pin_briefly({run.id(), step}, kWritingTime, kSnapshotUser);
+      } catch (const HttpError& error) {
+        if (error.status == 503) throw;
+        spdlog::warn("the snapshot of step {} of run {} may be missed: {}", step.value, run.name(), error.what());
+      }
+      step = step + snapshot_period(run);
+    }
+  }
+}
+
+void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
+  const Step due = next_due(*view.config, run);
+  last_served_ = run.id();
+  try {
+    write_step({run.id(), due}, false, failures_in_a_row_);
+    lacks_room_ = false;
+    // Another member may have had some files replaced. A server that does not answer is no reason to write them again.
+    const PoolView now = pool_.watch.view()->for_run(run.id());
+    SnapshotListing written = ask_for_files(pool_.engine, now, Audience::working, due);
+    if (now.run().id() == 0 || !written.silent.empty() || !whole_files(now, due, written.files[due]).empty()) {
+      if (handover_.add_copies(run.id(), files_in_one_lab(written.files[due], *now.config))) next_look_ = {};
+      spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
+    } else if (++failures_in_a_row_ < kRounds) {
+      throw Error("the files of step {} do not add up to its commit", due.value);
+    } else {
+      spdlog::error("the snapshot of step {} of run {} is skipped: its files do not add up", due.value, run.name());
+      report_skipped(run, due, "its files do not add up to the step's commit");
+    }
+  } catch (const HttpError& error) {
+    if (error.status != 410 && error.status != 503 && error.status != 507) throw;
+    lacks_room_ = error.status == 507 || (lacks_room_ && error.status == 410);
+    const std::optional<std::string> why = lacks_room_           ? error.what()
+                                           : error.status == 410 ? ask_to_replay(run, due)
+                                                                 : ask_to_restore(view, run, due);
+    if (!why) throw;
+    spdlog::error("the snapshot of step {} of run {} is skipped: {}", due.value, run.name(), *why);
+    report_skipped(run, due, *why);
+  }
+  failures_in_a_row_ = 0;
+  move_note(view, run, due + 1);
+}
+
+void SnapshotLeader::look_for_losses(const PoolView& view) {
+  const Instant began = pool_.watch.now();
+  next_look_ = began + kLookEvery;
+  members_at_last_look_ = members_of(view);
+  bool has_more_to_copy = false;
+  std::erase_if(mending_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
+  for (const pb::Run& run : view.config->runs()) {
+    if (snapshot_period(run) == 0) continue;
+    const PoolView of_run = view.for_run(run.id());
+    const SnapshotListing listing = ask_for_files(pool_.engine, of_run, Audience::everyone, std::nullopt);
+    std::set<Step> lost;
+    std::vector<ListedFile> to_copy;
+    for (const auto& [step, files] : listing.files) {
+      if (!was_scheduled(view, run, step)) continue;
+      const std::map<std::string, ListedFile> whole = whole_files(of_run, step, files);
+      if (whole.empty() && has_lost_a_file(files, listing.excused)) lost.insert(step);
+      if (std::ranges::any_of(files, [&whole](const ListedFile& file) { return is_replaced(file, whole); })) {
+        ask_for_files(pool_.engine, of_run, Audience::everyone, step, ListingPurpose::tidy);
+      }
+      if (whole.empty() || listing.taken_away.contains(step)) continue;
+      std::ranges::move(files_in_one_lab(files, *view.config), std::back_inserter(to_copy));
+    }
+    const std::set<ServerId> waiting = handover_.partners_of_absent(listing.silent);
+    std::erase_if(to_copy, [&](const ListedFile& file) { return waiting.contains(file.server()); });
+    has_more_to_copy |= handover_.add_copies(run.id(), to_copy);
+    // A small snapshot may have had all of its files on the servers that have gone.
+    if (listing.silent.empty() && !is_note_false(view, run)) {
+      Step step = first_due_from(run, std::max(start_of_period(run), end_of_skipped(*view.config, run).value));
+      for (; was_scheduled(view, run, step); step = step + snapshot_period(run)) {
+        if (!listing.files.contains(step) && !listing.taken_away.contains(step)) lost.insert(step);
+      }
+    }
+    mending_[run.id()].steps = std::move(lost);
+  }
+  const Instant ended = pool_.watch.now();
+  next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
+  if (has_more_to_copy) next_look_ = ended + kAfterFailure;
+  report_losses(view);
+}
+
+// The whole snapshot is written again, since a replay divides the particles in another way.
+void SnapshotLeader::mend_next(const PoolView& view, const pb::Run& run, Mending& mending) {
+  if (mending.steps.empty() || pool_.watch.now() < mending.next_try) return;
+  const Step step = *mending.steps.begin();
+  mending.next_try = pool_.watch.now() + kAfterFailure;  // Unless it turns out better or worse.
+  try {
+    write_step({run.id(), step}, true, mending.failures_in_a_row);
+    ask_for_files(pool_.engine, view.for_run(run.id()), Audience::everyone, step, ListingPurpose::tidy);
+    spdlog::info("wrote the snapshot of step {} of run {} again", step.value, run.name());
+    mending = {.steps = std::move(mending.steps)};
+  } catch (const HttpError& error) {
+    const std::optional<std::string> why = error.status == 410   ? ask_to_replay(run, step)
+                                           : error.status == 503 ? ask_to_restore(view, run, step)
+                                                                 : error.what();
+    mending.next_try = pool_.watch.now() + (error.status == 507 ? kAfterVainMending : kMendingPoll);
+    if (!why) return;
+    mending.obstacle = *why;
+    mending.failures_in_a_row = 0;
+  } catch (const Error& error) {
+    return spdlog::warn("a snapshot that has lost a file will be tried again: {}", error.what());
+  }
+  mending.steps.erase(step);  // The next look finds it again, if it is still not whole.
+}
+
+void SnapshotLeader::report_losses(const PoolView& view) {
+  std::map<RunId, std::string> alerts;
+  for (const auto& [id, mending] : mending_) {
+    const pb::Run& run = *find_run(*view.config, id);
+    if (mending.steps.empty()) continue;
+    alerts[id] =
+        fmt::format("The snapshot of step {} of run {} has lost a file{}. {}", mending.steps.begin()->value, run.name(),
+                    mending.steps.size() > 1 ? fmt::format(", like {} more", mending.steps.size() - 1) : "",
+                    mending.obstacle.empty() ? "It is being written again."
+                                             : "The last try to write one again failed: " + mending.obstacle);
+  }
+  if (alerts == alerts_by_run(*view.config, kLostSnapshotsNote)) return;
+  pb::Command command;
+  command.mutable_note()->set_key(kLostSnapshotsNote);
+  for (const auto& [id, alert] : alerts) *command.mutable_note()->mutable_value() += fmt::format("{} {}\n", id, alert);
+  if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
+}
+
+// A hostile leader can move the note far ahead, which would stop all snapshots. It goes back to where it last was.
+void SnapshotLeader::correct_note(const PoolView& view, const pb::Run& run) {
+  Step end = first_uncommitted_snapshot(view, run);
+  if (const std::lock_guard lock(finished_mutex_); finished_end_.contains(run.id())) {
+    end = std::min(end, finished_end_.at(run.id()));
+  }
+  spdlog::warn("a leader has claimed snapshots of run {} that are not due yet; they go on from step {}", run.name(),
+               end.value);
+  move_note(view, run, end);
+}
+
+void SnapshotLeader::move_note(const PoolView& view, const pb::Run& run, Step end) {
+  pb::Command command;
+  command.mutable_note()->set_key(kNextSnapshotNote);
+  command.mutable_note()->set_value(note_with(*pool_.watch.view()->config, run.id(), end));
+  if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
+  pool_.watch.wait(kAfterFailure, [&](const PoolView& now) {
+    return !is_own_duty(now) || noted_end(*now.config, run) != noted_end(*view.config, run);
+  });
+}
+
+// Has the pool recompute a step that was no longer kept when its turn came. Returns why that cannot be done.
+std::optional<std::string> SnapshotLeader::ask_to_replay(const pb::Run& run, Step due) {
+  const ViewPtr view = pool_.watch.view();
+  if (const pb::Run* replay = find_replay(*view->config, run.id(), due); replay && !replay->failure().empty()) {
+    return "it is no longer kept, and its replay failed: " + replay->failure();
+  }
+  const std::optional<Digest> recorded = pool_.digests.find(run.id(), due, 1).front();
+  if (!recorded) return "it is no longer kept, and no server has its digest";
+  pb::Command command;
+  command.set_run(run.id());
+  pb::Command::ReplayStep& replay = *command.mutable_replay();
+  *replay.mutable_expected() = to_wire(Tally{.state = *recorded});
+  replay.mutable_pin()->set_step(due.value);
+  replay.mutable_pin()->set_charged_to(kSnapshotUser);
+  replay.mutable_pin()->set_seconds(kReplayedStepStays.count());
+  const pb::Reply reply = pool_.commands.send(command);
+  if (reply.outcome() != pb::Reply::REFUSED) return {};
+  return "it is no longer kept, and " + reply.message();
+}
+
+// Has the pool recompute the step if it is lost, with the lost ones that are due next. Returns why that can never work.
+std::optional<std::string> SnapshotLeader::ask_to_restore(const PoolView& view, const pb::Run& run, Step due) {
+  Cancellation never;
+  if (is_being_restored(*view.config, run.id(), due) || !is_held_but_unreadable(pool_, run.id(), due, never)) return {};
+  pb::Command command;
+  command.set_run(run.id());
+  pb::Command::ReplayStep& replay = *command.mutable_replay();
+  replay.mutable_pin()->set_step(due.value);
+  replay.mutable_pin()->set_charged_to(kSnapshotUser);
+  replay.mutable_pin()->set_seconds(std::chrono::seconds(kWritingTime).count());
+  replay.set_is_unreadable(true);
+  for (uint64_t i = 1; i <= kMaxPinnedAhead; ++i) {
+    const Step step = due + i * snapshot_period(run);
+    if (step >= end_of_snapshots(view, run) || !is_held_but_unreadable(pool_, run.id(), step, never)) break;
+    replay.add_also_unreadable(step.value);
+  }
+  const pb::Reply reply = pool_.commands.send(command);
+  return reply.outcome() == pb::Reply::REFUSED ? std::optional("it is lost, and " + reply.message()) : std::nullopt;
+}
+
+// The schedule goes on only once the alert is committed.
+void SnapshotLeader::report_skipped(const pb::Run& run, Step step, const std::string& why) {
+  std::map<RunId, std::string> alerts = alerts_by_run(*pool_.watch.view()->config, kSkippedSnapshotsNote);
+  alerts[run.id()] = fmt::format("Snapshots of the run {}{}{}: {}", run.name(), kLastSkipped, step.value, why);
+  pb::Command command;
+  command.mutable_note()->set_key(kSkippedSnapshotsNote);
+  for (const auto& [id, alert] : alerts) *command.mutable_note()->mutable_value() += fmt::format("{} {}\n", id, alert);
+  if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
+}
+
+// A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.
+void SnapshotLeader::write_step(const StepKey& step, bool is_mending, int& failures_in_a_row) {
+  StepReader reader(pool_, step.run, std::to_string(step.step.value), {kSnapshotUser});
+  reader.set_urgency(pb::QueryTask::BULK);
+  const std::array<uint64_t, kTypes> type_counts = reader.count_types();
+  std::vector<pb::Share> files;
+  std::map<ServerId, uint32_t> writers;
+  for (const auto& [server, share] : shares_of_writers(*pool_.watch.view(), reader.map())) {
+    writers[server] = files.size();
+    files.push_back(share);
+  }
+
+  std::set<ServerId> failed;
+  for (int round = 0; round < kRounds; ++round) {
+    pb::SnapshotTask task;
+    *task.mutable_version() = reader.map().version();
+    task.mutable_type_counts()->Assign(type_counts.begin(), type_counts.end());
+    task.set_run(step.run);
+    task.set_is_mending(is_mending);
+    task.set_files(files.size());
+    task.mutable_shares()->Add(files.begin(), files.end());
+    task.mutable_file_of_server()->insert(writers.begin(), writers.end());
+    net::TreeTargets targets;
+    for (const auto& [server, file] : writers) targets[server] = {};
+
+    const net::TreeResult result =
+        pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets, kWritingTime);
+    std::vector<uint32_t> unwritten;
+    for (const ServerId server : result.failed) unwritten.push_back(writers.at(server));
+    for (const ServerId server : result.unasked) unwritten.push_back(writers.at(server));
+    if (unwritten.empty()) return;
+    failed.insert(result.failed.begin(), result.failed.end());
+    writers.clear();
+    for (const ServerId server : possible_writers(*pool_.watch.view())) {
+      if (writers.size() < unwritten.size() && !failed.contains(server))
+        writers.emplace(server, unwritten[writers.size()]);
+    }
+    if (writers.size() < unwritten.size()) break;
+  }
+  if (++failures_in_a_row == kRounds)
+    throw HttpError(507, "its files cannot be written, probably for lack of room; see the servers' logs");
+  throw Error("some files of step {} could not be written", step.step.value);
+}
+
+}  // namespace driftwell

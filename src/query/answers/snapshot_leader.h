@@ -1,0 +1,51 @@
+// The leader's part of scheduled snapshots. It has each one written when it is due, looks for files that lack a copy or
+// are lost, and has those copied or written again.
+#pragma once
+
+#include "query/answers/snapshot_folder.h"
+#include "query/answers/snapshot_handover.h"
+#include "query/digests/digest_log.h"
+
+namespace driftwell {
+
+class SnapshotLeader {
+ public:
+  SnapshotLeader(const PoolAccess& pool, const SnapshotFolder& own_files, SnapshotHandover& handover)
+      : pool_(pool), own_files_(own_files), handover_(handover) {}
+
+  // Works whenever this server leads, until the watch stops. Only one thread may call it.
+  void lead();
+
+ private:
+  // What the leader knows of one run's snapshots that have lost a file.
+  struct Mending {
+    std::set<Step> steps;
+    std::string obstacle;  // Why the last try failed.
+    Instant next_try{};
+    int failures_in_a_row = 0;
+  };
+
+  void pin_due_steps(const PoolView& view);
+  void write_due(const PoolView& view, const pb::Run& run);
+  void correct_note(const PoolView& view, const pb::Run& run);
+  void move_note(const PoolView& view, const pb::Run& run, Step end);
+  std::optional<std::string> ask_to_replay(const pb::Run& run, Step due);
+  std::optional<std::string> ask_to_restore(const PoolView& view, const pb::Run& run, Step due);
+  void report_skipped(const pb::Run& run, Step step, const std::string& why);
+  void write_step(const StepKey& step, bool is_mending, int& failures_in_a_row);
+  void look_for_losses(const PoolView& view);
+  void mend_next(const PoolView& view, const pb::Run& run, Mending& mending);
+  void report_losses(const PoolView& view);
+
+  const PoolAccess pool_;
+  const SnapshotFolder& own_files_;
+  SnapshotHandover& handover_;
+  int failures_in_a_row_ = 0;
+  bool lacks_room_ = false;             // The last snapshot did not fit, so none is worth a replay.
+  RunId last_served_ = 0;
+  std::map<RunId, Mending> mending_;
+  Instant next_look_{};
+  std::set<ServerId> members_at_last_look_;
+};
+
+}  // namespace driftwell

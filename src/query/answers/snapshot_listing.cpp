@@ -1,0 +1,83 @@
+#include "query/answers/snapshot_listing.h"
+
+#include <algorithm>
+#include "cluster/consensus/quorum.h"
+#include "query/answers/snapshot_handover.h"
+#include "query/answers/snapshot_notes.h"
+#include "query/params.h"
+#include "store/wire.h"
+
+namespace driftwell {
+namespace {
+
+// Adds those that do not answer to `silent`.
+pb::SnapshotFiles ask_for_list(EngineClient& engine, pb::SnapshotTask task, net::TreeTargets targets, ListingPurpose purpose, std::set<ServerId>& silent) {
+  task.set_list(true);
+  task.set_tidies(purpose == ListingPurpose::tidy);
+  for (const ServerId server : silent) targets.erase(server);
+  if (targets.empty()) return {};
+  const net::TreeResult result = engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets, kListingTime,
+      purpose == ListingPurpose::look ? query_params::kMaxSilenceOfDoubtful : net::CallOptions{}.max_silence_unconnected);
+  silent.insert(result.failed.begin(), result.failed.end());
+  silent.insert(result.unasked.begin(), result.unasked.end());
+  return parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
+}
+
+}  // namespace
+
+SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audience audience, std::optional<Step> only_step,
+    ListingPurpose purpose, const std::set<ServerId>& silent) {
+  pb::SnapshotTask task;
+  task.mutable_version()->set_run(view.selected);
+  task.mutable_version()->set_step(only_step.value_or(Step{}).value);
+  task.set_lists_one_step(only_step.has_value());
+  SnapshotListing listing{.silent = silent};
+  pb::SnapshotFiles listed = ask_for_list(engine, task, targets_of(view, audience), purpose, listing.silent);
+  listing.excused = with_their_givers(listing.silent, heirs_in(*view.config), members_of(view));
+  // Of two copies of a file, clients are sent to the later one.
+  const std::set<ServerId> departing = departing_members(*view.config);
+  std::stable_partition(listed.mutable_files()->begin(), listed.mutable_files()->end(),
+                        [&](const ListedFile& file) { return departing.contains(file.server()); });
+  for (ListedFile& file : *listed.mutable_files()) {
+    if (const std::string gone = name_on_receipt(file.name()); is_snapshot_name(gone)) {
+      listing.taken_away.insert(step_of_snapshot(gone));
+    }
+    if (!is_snapshot_name(file.name()) || find_member(*view.config, file.server()) == nullptr) continue;
+    const Step step = step_of_snapshot(file.name());
+    listing.files[step].push_back(std::move(file));
+  }
+  std::erase_if(listing.taken_away, [&](Step step) { return listing.files.contains(step); });
+  return listing;
+}
+
+SnapshotRuns ask_for_runs(EngineClient& engine, const PoolView& view) {
+  pb::SnapshotTask task;
+  task.set_lists_runs(true);
+  // To a server of version 0.6 this is a question about a step that has no files.
+  task.mutable_version()->set_run(view.config->runs().empty() ? 0 : view.config->runs(0).id());
+  task.mutable_version()->set_step(UINT64_MAX);
+  task.set_lists_one_step(true);
+  SnapshotRuns found;
+  const pb::SnapshotFiles listed = ask_for_list(engine, task, targets_of(view, Audience::everyone), ListingPurpose::look, found.silent);
+  found.runs.insert(listed.runs().begin(), listed.runs().end());
+  for (const pb::Run& run : view.config->runs()) {
+    if (has_snapshots(run)) found.runs.insert(run.id());
+  }
+  return found;
+}
+
+std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files) {
+  if (view.run().id() == 0) return whole_snapshot(files, nullptr);
+  const pb::Commit* commit = history_of(view.histories, writer_of(view, step).id()).find(step);
+  return whole_snapshot(files, commit != nullptr ? &commit->tally() : nullptr);
+}
+
+std::set<ServerId> members_of(const PoolView& view) {
+  std::set<ServerId> members;
+  for (const pb::MemberEntry& member : view.config->members()) {
+    if (!member.server().is_guest()) members.insert(server_id(member.server().name()));  // A guest has no files.
+  }
+  return members;
+}
+
+}  // namespace driftwell

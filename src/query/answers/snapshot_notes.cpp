@@ -1,0 +1,184 @@
+#include "query/answers/snapshot_notes.h"
+
+#include <fmt/format.h>
+#include <algorithm>
+#include <sstream>
+
+namespace driftwell {
+namespace {
+
+constexpr size_t kMaxMissingListed = 1000;
+// It bounds the note. The snapshots of an older stretch count as lost, so they are written if that is possible.
+constexpr size_t kMaxSkippedStretches = 1024;
+
+struct SkippedStretch {
+  RunId run = 0;
+  Step first;
+  Step last;
+};
+
+// The oldest come first. Once the operator has withdrawn a run's alert, the steps of its present period are owed again.
+std::vector<SkippedStretch> skipped_stretches(const pb::ClusterConfig& config) {
+  const auto note = config.notes().find(kSkippedStepsNote);
+  if (note == config.notes().end()) return {};
+  const std::map<RunId, std::string> alerts = alerts_by_run(config, kSkippedSnapshotsNote);
+  std::istringstream lines(note->second);
+  std::vector<SkippedStretch> stretches;
+  for (SkippedStretch next; lines >> next.run >> next.first.value >> next.last.value;) {
+    const pb::Run* run = find_run(config, next.run);
+    if (run && (alerts.contains(next.run) || next.last.value < start_of_period(*run))) stretches.push_back(next);
+  }
+  return stretches;
+}
+
+// Rising.
+std::vector<Step> steps_dealt_with(const PoolView& view, const pb::Run& run) {
+  const Step end = std::min(Step{noted_end(*view.config, run)}, end_of_snapshots(view, run));
+  std::vector<SnapshotSteps> periods = earlier_snapshot_periods(run);
+  if (snapshot_period(run) > 0) periods.push_back({first_due_from(run, start_of_period(run)), end, snapshot_period(run)});
+  std::vector<Step> steps;
+  for (const SnapshotSteps& each : periods) {
+    // A submitter can give its run any labels, so the periods may overlap or be huge.
+    if (!steps.empty() && each.first <= steps.back()) continue;
+    for (Step step = each.first; step < std::min(each.end, end); step = step + std::min(each.period, end.value)) steps.push_back(step);
+  }
+  return steps;
+}
+
+}  // namespace
+
+bool snapshots_pending(const PoolView& view) {
+  return std::ranges::any_of(lineage_of(*view.config, view.run()), [&](const pb::Run* run) {
+    const bool is_shared = run == &view.run() || &writer_of(view, next_due(*view.config, *run)) == run;
+    return is_shared && is_pending(view, *run);
+  });
+}
+
+bool any_snapshots_pending(const PoolView& view) {
+  return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) { return is_pending(view, run); });
+}
+
+std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config) {
+  std::vector<std::string> alerts;
+  for (auto& [run, alert] : alerts_by_run(config, kSkippedSnapshotsNote)) alerts.push_back(std::move(alert));
+  return alerts;
+}
+
+std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
+  std::vector<std::string> alerts = skipped_snapshot_alerts(config);
+  for (auto& [run, alert] : alerts_by_run(config, kLostSnapshotsNote)) alerts.push_back(std::move(alert));
+  return alerts;
+}
+
+void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run) {
+  std::map<RunId, std::string> alerts = alerts_by_run(config, kSkippedSnapshotsNote);
+  if (alerts.erase(run) == 0) return;
+  (*config.mutable_notes())[kSkippedSnapshotsNote] = note_of_alerts(alerts);
+}
+
+void begin_new_snapshot_period(pb::ClusterConfig& config, const pb::Run& before, pb::Run& run) {
+  forget_skipped_snapshots(config, run.id());
+  close_snapshot_period(config, before, run);
+}
+
+std::map<RunId, std::string> alerts_by_run(const pb::ClusterConfig& config, const char* key) {
+  std::map<RunId, std::string> alerts;
+  const auto note = config.notes().find(key);
+  std::istringstream lines(note == config.notes().end() ? "" : note->second);
+  RunId id = 0;
+  for (std::string alert; lines >> id >> std::ws && std::getline(lines, alert);) {
+    const pb::Run* run = find_run(config, id);
+    // A branch may list a deleted run's snapshot of the parting step, even if it shares no step with that run.
+    const bool may_be_listed = std::string_view(key) == kLostSnapshotsNote && shared_ends(config).contains(id);
+    if (run && (may_be_listed || is_in_use(config, *run, {run->first_step()}))) alerts[id] = alert;
+  }
+  return alerts;
+}
+
+std::string note_of_alerts(const std::map<RunId, std::string>& alerts) {
+  std::string note;
+  for (const auto& [id, alert] : alerts) note += fmt::format("{} {}\n", id, alert);
+  return note;
+}
+
+std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end) {
+  std::string note;
+  for (const pb::Run& run : config.runs()) {
+    const Step next = run.id() == changed ? end : Step{noted_end(config, run)};
+    if (snapshot_period(run) > 0 || next.value > run.first_step())
+      note += fmt::format("{} {}\n", run_id_text(run.id()), next.value);
+  }
+  return note;
+}
+
+std::string note_with_skipped_step(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
+  std::vector<SkippedStretch> stretches = skipped_stretches(config);
+  const auto before = std::ranges::find_if(stretches, [&](const SkippedStretch& stretch) {
+    return stretch.run == run.id() && stretch.first.value >= start_of_period(run) && stretch.last + snapshot_period(run) == step;
+  });
+  if (before == stretches.end()) {
+    stretches.push_back({run.id(), step, step});
+  } else {
+    before->last = step;
+  }
+  std::string note;
+  for (const SkippedStretch& stretch : std::span(stretches).last(std::min(stretches.size(), kMaxSkippedStretches))) {
+    note += fmt::format("{} {} {}\n", stretch.run, stretch.first.value, stretch.last.value);
+  }
+  return note;
+}
+
+Step first_uncommitted_snapshot(const PoolView& view, const pb::Run& run) {
+  return first_due_from(run, std::max(history_of(view.histories, run.id()).end().value, run.first_step()));
+}
+
+bool is_note_false(const PoolView& view, const pb::Run& run) {
+  return view.caught_up && snapshot_period(run) > 0 &&
+         Step{noted_end(*view.config, run)} > first_uncommitted_snapshot(view, run);
+}
+
+const pb::Run& writer_of(const PoolView& view, Step step) {
+  return driftwell::writer_of(*view.config, view.run(), step);
+}
+
+// A hidden run needs only the snapshots that its branches list. That may include the step at which they part from it.
+Step end_of_snapshots(const PoolView& view, const pb::Run& run) {
+  const Step end = history_of(view.histories, run.id()).end();
+  if (!run.hidden()) return end;
+  const Step parting = shared_ends(*view.config)[run.id()];
+  const bool is_due =
+      snapshot_period(run) > 0 && (parting.value % snapshot_period(run) == 0 || parting.value < start_of_period(run));
+  return std::min(end, is_due && is_writer_for_a_living_run(*view.config, run, parting) ? parting + 1 : parting);
+}
+
+bool is_pending(const PoolView& view, const pb::Run& run) {
+  return snapshot_period(run) > 0 && next_due(*view.config, run) < end_of_snapshots(view, run);
+}
+
+bool was_scheduled(const PoolView& view, const pb::Run& run, Step step) {
+  const bool is_of_this_period = snapshot_period(run) > 0 && step.value % snapshot_period(run) == 0;
+  return step.value >= run.first_step() && (is_of_this_period || step.value < start_of_period(run)) &&
+         step < std::min(next_due(*view.config, run), end_of_snapshots(view, run));
+}
+
+std::vector<Step> written_steps(const PoolView& view, const pb::Run& run) {
+  std::vector<Step> steps = steps_dealt_with(view, run);
+  for (const SkippedStretch& skipped : skipped_stretches(*view.config)) {
+    if (skipped.run != run.id()) continue;
+    std::erase_if(steps, [&](Step step) { return skipped.first <= step && step <= skipped.last; });
+  }
+  return steps;
+}
+
+std::vector<uint64_t> missing_steps(const PoolView& view, const std::set<Step>& whole) {
+  std::vector<uint64_t> missing;
+  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+    for (const Step step : steps_dealt_with(view, *run)) {
+      if (&writer_of(view, step) != run || missing.size() == kMaxMissingListed) break;
+      if (!whole.contains(step)) missing.push_back(step.value);
+    }
+  }
+  return missing;
+}
+
+}  // namespace driftwell

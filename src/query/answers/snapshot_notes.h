@@ -1,0 +1,58 @@
+// What the cluster configuration says of scheduled snapshots: which are due, which have been dealt with, and which
+// were skipped or are lost. All of these functions are pure.
+#pragma once
+
+#include <map>
+#include <set>
+#include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/catalog/view.h"
+
+namespace driftwell {
+
+// The note of the cluster configuration that has a line "RUN ALERT" for each run of which a snapshot was skipped.
+constexpr const char* kSkippedSnapshotsNote = "snapshot_skipped";
+// Has a line "RUN ALERT" for each run of which a snapshot has lost a file.
+constexpr const char* kLostSnapshotsNote = "snapshot_lost";
+// Has a line "RUN FIRST LAST" for each stretch of steps whose snapshots were all skipped.
+constexpr const char* kSkippedStepsNote = "snapshot_skipped_steps";
+
+// Whether a committed step is due to be written: of the selected run or its ancestors, and of any run.
+bool snapshots_pending(const PoolView& view);
+bool any_snapshots_pending(const PoolView& view);
+
+// What the operator must know of each run that still exists, and of which a snapshot has been skipped or has lost a
+// file.
+std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config);
+// Only those about skipped snapshots.
+std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
+
+// For a run whose period has just been changed. No step that was dealt with before is owed a snapshot by the new one.
+void begin_new_snapshot_period(pb::ClusterConfig& config, const pb::Run& before, pb::Run& run);
+void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run);
+
+// The alerts in one of these notes, for the runs that still exist, and the note that has these alerts.
+std::map<RunId, std::string> alerts_by_run(const pb::ClusterConfig& config, const char* key);
+std::string note_of_alerts(const std::map<RunId, std::string>& alerts);
+// The value of kNextSnapshotNote, with the line of one run changed.
+std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end);
+// The value of kSkippedStepsNote, with one more step.
+std::string note_with_skipped_step(const pb::ClusterConfig& config, const pb::Run& run, Step step);
+
+// No honest note goes beyond this, since the snapshot of this step cannot have been written yet.
+Step first_uncommitted_snapshot(const PoolView& view, const pb::Run& run);
+bool is_note_false(const PoolView& view, const pb::Run& run);
+
+// The run that writes the selected run's snapshot of that step.
+const pb::Run& writer_of(const PoolView& view, Step step);
+// No snapshot from this step on is due yet, or is of any use.
+Step end_of_snapshots(const PoolView& view, const pb::Run& run);
+bool is_pending(const PoolView& view, const pb::Run& run);
+// Whether the run's schedule has dealt with a snapshot of that step, which is still of use. An earlier period may have
+// had any step.
+bool was_scheduled(const PoolView& view, const pb::Run& run, Step step);
+// The steps whose snapshots the run has written, under any of its periods.
+std::vector<Step> written_steps(const PoolView& view, const pb::Run& run);
+// The first steps of the selected run whose snapshots have been dealt with, and are not among `whole`.
+std::vector<uint64_t> missing_steps(const PoolView& view, const std::set<Step>& whole);
+
+}  // namespace driftwell
