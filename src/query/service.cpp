@@ -58,7 +58,7 @@ struct QueryService::Parts {
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
         digests(watch, client, net.tree, config.digests_folder),
-        snapshots(pool, digests, net.tree, config.snapshot_folder, config.disk_quota),
+        snapshots(pool, net.tree, config.snapshot_folder, config.disk_quota),
         room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
         answers(net.rpc, watch, client, answer_bytes(config) - answer_bytes(config) / kAnswersPerTrackPieces),
         track_pieces(watch, answer_bytes(config) / kAnswersPerTrackPieces),
@@ -171,6 +171,7 @@ QueryService::QueryService(net::Endpoint& net, Executor& executor, Threads& thre
                            CommandSender send_command, QueryConfig config)
     : parts_(std::make_unique<Parts>(net, executor, threads, store, std::move(send_command), config)) {
   remove_unused_names(config.scratch_folder);
+  parts_->snapshots.start();
 }
 
 QueryService::~QueryService() {
@@ -192,10 +193,7 @@ void QueryService::forget_digests() { parts_->digests.start_afresh(); }
 bool QueryService::lacks_digests() const { return parts_->digests.is_behind(); }
 
 Handover QueryService::handover(const Leaver& leaver) const {
-  if (leaver.is_down) return Handover::safe();  // Its snapshots are written again.
-  const std::optional<std::string> failure = parts_->snapshots.handover_of(leaver.id);
-  if (!failure) return Handover::copying();
-  return failure->empty() ? Handover::safe() : Handover::lacking(*failure);
+  return parts_->snapshots.handover(leaver) & parts_->digests.handover(leaver);
 }
 
 void QueryService::stop() { parts_->watch.stop(); }

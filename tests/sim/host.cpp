@@ -48,7 +48,6 @@ Host::Process::Process(World& world, Host& host)
   const std::filesystem::path nowhere = "/dev/null/nowhere";
   const QueryConfig config{.memory_bytes = world.query_options.memory_bytes,
                            .scratch_folder = nowhere,
-                           .snapshot_folder = nowhere,
                            .digests_folder = nowhere,
                            .seed = world.timeline.chance.bits(),
                            .small_run_particles_per_server = world.query_options.small_run_particles_per_server,

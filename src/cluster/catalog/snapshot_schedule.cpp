@@ -13,6 +13,12 @@ namespace {
 constexpr const char* kPeriodBeginsLabel = "snapshot_period_begins";
 // Has "FIRST END PERIOD " for each of the earlier periods.
 constexpr const char* kEarlierPeriodsLabel = "snapshot_earlier_periods";
+constexpr Step kNever{INT64_MAX};
+
+Step first_multiple_from(Step step, uint64_t period) {
+  const uint64_t short_by = (period - step.value % period) % period;
+  return step < kNever && short_by < kNever.value - step.value ? step + short_by : kNever;
+}
 
 }  // namespace
 
@@ -23,14 +29,25 @@ uint64_t snapshot_period(const pb::Run& run) {
 
 bool has_snapshots(const pb::Run& run) { return snapshot_period(run) > 0 || start_of_period(run) > run.first_step(); }
 
-std::vector<SnapshotSteps> earlier_snapshot_periods(const pb::Run& run) {
+// A submitter can give its run any labels, so the list ends where it stops making sense.
+std::vector<SnapshotSteps> snapshot_periods(const pb::Run& run) {
   const auto label = run.labels().find(kEarlierPeriodsLabel);
-  std::istringstream words(label == run.labels().end() ? "" : label->second);
+  const Step present{start_of_period(run)};
   std::vector<SnapshotSteps> periods;
-  for (SnapshotSteps steps; words >> steps.first.value >> steps.end.value >> steps.period && steps.period > 0;) {
-    periods.push_back(steps);
+  if (label != run.labels().end()) {
+    std::istringstream words(label->second);
+    for (SnapshotSteps steps; words >> steps.first.value >> steps.end.value >> steps.period; periods.push_back(steps)) {
+      const Step earliest = periods.empty() ? Step{run.first_step()} : periods.back().end;
+      if (steps.period == 0 || steps.first < earliest || steps.end <= steps.first || steps.end > present) break;
+    }
   }
+  if (snapshot_period(run) > 0) periods.push_back({present, kNever, snapshot_period(run)});
   return periods;
+}
+
+uint64_t shortest_snapshot_period(const pb::Run& run) {
+  const std::vector<SnapshotSteps> periods = snapshot_periods(run);
+  return periods.empty() ? 0 : std::ranges::min(periods, {}, &SnapshotSteps::period).period;
 }
 
 uint64_t start_of_period(const pb::Run& run) {
@@ -39,10 +56,13 @@ uint64_t start_of_period(const pb::Run& run) {
   return std::max(noted, run.first_step());
 }
 
-void close_snapshot_period(const pb::ClusterConfig& config, const pb::Run& before, pb::Run& run) {
+void close_snapshot_period(const pb::ClusterConfig& config, const History& history, const pb::Run& before, pb::Run& run) {
   auto& labels = *run.mutable_labels();
-  const uint64_t first = first_due_from(before, start_of_period(before)).value;
-  const uint64_t end = noted_end(config, run);
+  const uint64_t first = start_of_period(before);
+  uint64_t end = std::max(noted_end(config, run), first);
+  if (const uint64_t period = snapshot_period(before); period > 0 && first_due_from(before, end) < history.end()) {
+    end = history.newest().step() / period * period + 1;
+  }
   if (end > run.first_step()) labels[kFirstStepLabel] = writes_first_step(before) ? "yes" : "no";
   if (snapshot_period(before) > 0 && first < end) {
     labels[kEarlierPeriodsLabel] += fmt::format("{} {} {} ", first, end, snapshot_period(before));
@@ -65,8 +85,11 @@ uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run) {
 }
 
 Step first_due_from(const pb::Run& run, uint64_t step) {
-  const uint64_t period = std::max<uint64_t>(snapshot_period(run), 1);
-  return Step{(step + period - 1) / period * period};
+  for (const SnapshotSteps& steps : snapshot_periods(run)) {
+    const Step due = first_multiple_from(std::max(Step{step}, steps.first), steps.period);
+    if (due < steps.end) return due;
+  }
+  return kNever;
 }
 
 Step next_due(const pb::ClusterConfig& config, const pb::Run& run) {
@@ -80,7 +103,7 @@ bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run) {
 
 bool owes_snapshots(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
   return is_mending_snapshots(config, run.id()) ||
-         (snapshot_period(run) > 0 && next_due(config, run) < history_of(histories, run.id()).end());
+         (has_snapshots(run) && next_due(config, run) < history_of(histories, run.id()).end());
 }
 
 bool writes_first_step(const pb::Run& run) {

@@ -1,4 +1,4 @@
-// Which run writes which scheduled snapshot. query/answers/snapshots.h does the writing.
+// Which run writes which scheduled snapshot. query/answers/snapshot_leader.h does the writing.
 #pragma once
 
 #include "cluster/catalog/runs.h"
@@ -13,18 +13,22 @@ uint64_t snapshot_period(const pb::Run& run);
 // Whether the run has a period, or has had one.
 bool has_snapshots(const pb::Run& run);
 
-// The multiples of `period` from `first` to before `end`. `first` is one of them.
+// The multiples of `period` from `first` to before `end`.
 struct SnapshotSteps {
   Step first;
   Step end;
   uint64_t period = 1;
 };
-// The steps that the run's earlier periods covered, the oldest first. Versions up to 0.6 did not note them.
-std::vector<SnapshotSteps> earlier_snapshot_periods(const pb::Run& run);
+// The steps that the run's earlier periods and its present one cover. They rise, and do not overlap. Versions up to 0.6
+// did not note earlier periods.
+std::vector<SnapshotSteps> snapshot_periods(const pb::Run& run);
+// 0 if there is none.
+uint64_t shortest_snapshot_period(const pb::Run& run);
 // The run's snapshots before this step had another period.
 uint64_t start_of_period(const pb::Run& run);
-// For a run whose period has just been changed. No step that was dealt with before is owed a snapshot by the new one.
-void close_snapshot_period(const pb::ClusterConfig& config, const pb::Run& before, pb::Run& run);
+// For a run whose period has just been changed. The snapshots of committed steps that are due by the old period stay
+// due, and the new one begins after them.
+void close_snapshot_period(const pb::ClusterConfig& config, const History& history, const pb::Run& before, pb::Run& run);
 // For a branch that has taken over its parent's settings. Its period applies to all of its own steps.
 void forget_earlier_snapshot_periods(pb::Run& branch);
 
@@ -32,10 +36,11 @@ void forget_earlier_snapshot_periods(pb::Run& branch);
 constexpr const char* kNextSnapshotNote = "snapshot_next";
 // That step.
 uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run);
+// Both give a step that no run reaches if no further snapshot is scheduled.
 Step first_due_from(const pb::Run& run, uint64_t step);
 Step next_due(const pb::ClusterConfig& config, const pb::Run& run);
 
-// Has a line "RUN" for each run of which a lost snapshot is being written again.
+// Has a line "RUN" for each run of which a lost snapshot is being written and copied again.
 constexpr const char* kMendedSnapshotsNote = "snapshot_mending";
 bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run);
 // Whether a snapshot of a committed step has yet to be written, or written again. A deletion would lose it.

@@ -1,7 +1,10 @@
 #include "query/answers/snapshot_folder.h"
 
 #include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <cstring>
+
 #include "env/own_files.h"
 #include "formats/destination.h"
 #include "query/answers/answers.h"
@@ -23,6 +26,21 @@ constexpr int kRestOverReading = 9;  // The scrub reads for a tenth of the time.
 constexpr uint64_t kBytesPerParticle = 80;
 constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
 
+bool is_being_finished(const pb::SnapshotReceipt& receipt) { return receipt.has_file_bytes() && receipt.file_bytes() == 0; }
+
+// Whether a file that was finished has gone, and left its receipt.
+bool is_taken_away(const fs::path& file) {
+  std::error_code replaced;
+  if (fs::exists(file, replaced)) return false;
+  const std::optional<pb::SnapshotReceipt> receipt = read_receipt(file);
+  return receipt && !is_being_finished(*receipt);
+}
+
+// Two pools may share a folder, and neither must copy the other's files to its labs.
+bool is_of_another_pool(const ListedFile& file, const pb::ClusterConfig& config) {
+  return file.receipt().pool() != 0 && file.receipt().pool() != config.pool();
+}
+
 }  // namespace
 
 SnapshotFolder::SnapshotFolder(const PoolAccess& pool, net::TreeReduce& tree, fs::path folder, DiskQuota* quota)
@@ -32,7 +50,7 @@ SnapshotFolder::SnapshotFolder(const PoolAccess& pool, net::TreeReduce& tree, fs
 
 void SnapshotFolder::notice(const PoolView& view) {
   for (const pb::Run& run : view.config->runs()) {
-    if (snapshot_period(run) == 0) continue;
+    if (!has_snapshots(run)) continue;
     const std::lock_guard lock(finished_mutex_);
     const Step limit = first_uncommitted_snapshot(view, run);
     const Step noted{noted_end(*view.config, run)};
@@ -42,6 +60,48 @@ void SnapshotFolder::notice(const PoolView& view) {
   }
 }
 
+std::optional<Step> SnapshotFolder::finished_end(RunId run) const {
+  const std::lock_guard lock(finished_mutex_);
+  return finished_end_.contains(run) ? std::optional(finished_end_.at(run)) : std::nullopt;
+}
+
+std::vector<RunId> SnapshotFolder::runs_with_folders() const {
+  std::vector<RunId> runs;
+  for (const fs::path& entry : entries_named(folder_, "run-[0-9a-f]{16}")) {
+    runs.push_back(std::stoull(entry.filename().string().substr(std::strlen("run-")), nullptr, 16));
+  }
+  return runs;
+}
+
+void SnapshotFolder::scrub() {
+  while (!pool_.watch.stopped()) {
+    try {
+      pool_.watch.sleep(kRestBetweenScrubs);
+      for (const RunId run : runs_with_folders()) {
+        for (const fs::path& path : entries_named(folder_of(run), R"(snapshot_[0-9.]+hdf5)")) {
+          const Instant began = pool_.watch.now();
+          run_serially([&] { scrub_file(run, path); });
+          pool_.watch.sleep(kRestOverReading * (pool_.watch.now() - began));
+        }
+      }
+    } catch (const std::exception& error) {
+      spdlog::debug("the scrub of snapshots begins again: {}", error.what());
+    }
+  }
+}
+
+void SnapshotFolder::scrub_file(RunId run, const fs::path& path) try {
+  const ViewPtr view = pool_.watch.view();
+  const auto is_damaged = [&] {
+    return checker_.check(path, OpenFile(path), find_run(*view->config, run), step_of_snapshot(path.filename())).is_damaged();
+  };
+  if (!is_damaged()) return;
+  const std::lock_guard lock(publishing_mutex_);  // The file may have been replaced while it was being read.
+  if (is_damaged()) spdlog::info("{} does not match its receipt", path.string());
+} catch (const Error& error) {
+  spdlog::debug("{} cannot be checked now: {}", path.string(), error.what());
+}
+
 void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responder& responder) {
   tasks_.remove_if([](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
   const auto work = [this, task = parse<pb::SnapshotTask>(*request.question + request.task), responder] {
@@ -49,7 +109,9 @@ void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responde
       if (task.list() && task.tidies()) remove_replaced_files(task.version().run(), {task.version().step()});
       pb::SnapshotFiles files;
       run_serially([&] {
-        if (task.list()) {
+        if (task.lists_runs()) {
+          for (const RunId run : runs_with_folders()) files.add_runs(run);
+        } else if (task.list()) {
           files = list_files(task);
         } else if (!task.piece_of().empty()) {
           files.set_piece(give_piece(task));
@@ -71,22 +133,22 @@ void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responde
 pb::SnapshotFiles SnapshotFolder::list_files(const pb::SnapshotTask& task) {
   const auto deadline = std::chrono::steady_clock::now() + kCheckingTime;
   const PoolView view = pool_.watch.view()->for_run(task.version().run());
-  if (view.run().id() == 0) throw DataError("this server does not know that run");
+  const bool is_deleted = view.run().id() == 0;
   pb::SnapshotFiles files;
-  for (const pb::Run* run : lineage_of(*view.config, view.run())) {
+  for (const pb::Run* run : is_deleted ? std::vector<const pb::Run*>{nullptr} : lineage_of(*view.config, view.run())) {
+    const fs::path folder = folder_of(is_deleted ? view.selected : run->id());
     std::error_code missing;
-    for (const fs::directory_entry& entry : fs::directory_iterator(folder_of(run->id()), missing)) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
       const std::string described = name_on_receipt(entry.path().filename());
       const std::string name = described.empty() ? entry.path().filename().string() : described;
-      if (!is_snapshot_name(name) || &writer_of(view, step_of_snapshot(name)) != run) continue;
+      if (!is_snapshot_name(name) || (!is_deleted && &writer_of(view, step_of_snapshot(name)) != run)) continue;
       if (task.lists_one_step() && step_of_snapshot(name).value != task.version().step()) continue;
-      std::error_code replaced;
-      if (!described.empty()) {  // A receipt is listed only if its file has gone.
-        if (!fs::exists(folder_of(run->id()) / name, replaced)) files.add_files()->set_name(entry.path().filename());
+      if (!described.empty()) {
+        if (is_taken_away(folder / name)) files.add_files()->set_name(entry.path().filename());
         continue;
       }
-      std::optional<ListedFile> file = checker_.glance_at(entry.path(), *run, step_of_snapshot(name), deadline);
-      if (!file) continue;
+      std::optional<ListedFile> file = checker_.glance_at(entry.path(), run, step_of_snapshot(name), deadline);
+      if (!file || (is_deleted && is_of_another_pool(*file, *view.config))) continue;
       file->set_server(view.self);
       file->set_has_layout_route(true);
       *files.add_files() = std::move(*file);
@@ -106,9 +168,9 @@ void SnapshotFolder::remove_replaced_files(RunId run, Step step) {
     const fs::path path = folder_of(run) / file.name();
     const std::lock_guard lock(publishing_mutex_);
     // The listing came through other servers, and may be old.
-    std::optional<ListedFile> now = checker_.glance_at(path, view.run(), step, {});
-    const bool is_being_finished = now && now->receipt().has_file_bytes() && now->receipt().file_bytes() == 0;
-    if (is_being_finished) now->set_is_damaged(false);
+    std::optional<ListedFile> now = checker_.glance_at(path, &view.run(), step, {});
+    const bool is_of_this_writing = now && now->receipt().layout() == whole.begin()->second.receipt().layout();
+    if (is_of_this_writing && is_being_finished(now->receipt())) continue;
     if (now && is_replaced(*now, whole)) remove_with_receipt(path);
   }
 }
@@ -131,15 +193,14 @@ bool SnapshotFolder::is_finished(RunId run, Step step) const {
     const std::string name = entry.path().filename();
     if (is_snapshot_name(name) && step_of_snapshot(name) > step) return true;
   }
-  const std::lock_guard lock(finished_mutex_);
-  return finished_end_.contains(run) && step < finished_end_.at(run);
+  return step < finished_end(run).value_or(Step{});
 }
 
 // A snapshot that was interrupted is written again. One that is finished never is, and none is written before its turn.
 bool SnapshotFolder::is_to_be_written(RunId id, Step step) const {
   const auto has_come_to_it = [&](const PoolView& view) {
     const pb::Run* run = find_run(*view.config, id);
-    return run && snapshot_period(*run) > 0 && step <= next_due(*view.config, *run);
+    return run && has_snapshots(*run) && step <= next_due(*view.config, *run);
   };
   const ViewPtr view = pool_.watch.wait(kListingTime, has_come_to_it);
   if (!has_come_to_it(*view)) throw DataError("that snapshot is not due");
@@ -155,12 +216,12 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
   if (task.is_mending() ? !is_to_be_mended(run, step, begin_receipt(task, 0, {}).layout())
                         : !is_to_be_written(run, step))
     return;
-  const fs::path folder = folder_of(run);
   StepReader reader(pool_, run, std::to_string(task.version().step()), {kSnapshotUser});
   reader.set_urgency(pb::QueryTask::BULK);
   reader.restrict_to(task.version(), task.shares(static_cast<int>(number->second)));
   check_snapshot_task(task, reader.map());
   pb::SnapshotReceipt receipt = begin_receipt(task, number->second, reader.commit().tally());
+  receipt.set_pool(pool_.watch.view()->config->pool());
   SnapshotOptions options = snapshot_options(reader);
   options.whole = {.files = task.files(), .digest = from_wire(reader.commit().tally()).state};
   std::copy(task.type_counts().begin(), task.type_counts().end(), options.whole->totals.begin());
@@ -169,8 +230,8 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
       options.whole->corners.push_back({slice.box(at), slice.box(at + 1), slice.box(at + 2)});
   }
 
-  fs::create_directories(folder);
-  const fs::path path = folder / fmt::format("{}{:06}.{}{}", kPrefix, reader.step().value, number->second, kSuffix);
+  const fs::path folder = make_folder_of(run);
+  const fs::path path = folder / snapshot_name(reader.step(), number->second);
   SnapshotWriter writer(path, options);
   DiskQuota::Reservation reservation;
   const auto check_room = [&](uint64_t count) { reservation = reserve_room(folder, count * kBytesPerParticle); };
@@ -191,6 +252,15 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
   seal_receipt(path, std::move(receipt));
 }
 
+// A new folder's name is durable only once its parent has been synced. An earlier process may have ended before that.
+fs::path SnapshotFolder::make_folder_of(RunId run) const {
+  std::vector<fs::path> parents{fs::absolute(folder_)};
+  while (!fs::exists(parents.back())) parents.push_back(parents.back().parent_path());
+  fs::create_directories(folder_of(run));
+  for (const fs::path& parent : parents) sync_path(parent);
+  return folder_of(run);
+}
+
 DiskQuota::Reservation SnapshotFolder::reserve_room(const fs::path& folder, uint64_t bytes) {
   const uint64_t cached = quota_ != nullptr ? quota_->cached_bytes(DiskQuota::Use::snapshot) : 0;
   if (bytes > (fs::space(folder).available + cached) / kDiskShare) throw DiskError("{} is too full", folder.string());
@@ -203,19 +273,26 @@ void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
     return heirs_in(*view.config).contains({file.server(), view.self});
   };
   const PoolView view = pool_.watch.wait(kListingTime, is_heir)->for_run(run);
-  if (!is_heir(view) || view.run().id() != run || !is_snapshot_name(file.name())) {
+  if (!is_heir(view) || !is_snapshot_name(file.name())) {
     throw DataError("this server is no heir to that file");
   }
   const fs::path path = folder_of(run) / file.name();
+  const pb::Run* writer = find_run(*view.config, run);
   const auto is_here = [&] {
-    const std::optional<ListedFile> own = checker_.glance_at(path, view.run(), step_of_snapshot(file.name()), {});
+    const Step step = step_of_snapshot(file.name());
+    std::optional<ListedFile> own = checker_.glance_at(path, writer, step, {});
+    const bool lacks_its_receipt = own && !own->has_receipt() && file.has_receipt();
+    if (lacks_its_receipt) own = checker_.check(path, OpenFile(path), writer, step);
     if (!own || own->is_damaged()) return false;
-    if (own->receipt().layout() != file.receipt().layout()) throw DataError("it has another {}", file.name());
+    if (lacks_its_receipt) {
+      restore_receipt(path, *own, file.receipt());
+    } else if (!can_stand_in(*own, file)) {
+      throw DataError("it has another {}", file.name());
+    }
     return true;
   };
-  if (is_here()) return;
-  fs::create_directories(folder_of(run));
-  const DiskQuota::Reservation reservation = reserve_room(folder_of(run), file.bytes());
+  if (const std::lock_guard lock(publishing_mutex_); is_here()) return;
+  const DiskQuota::Reservation reservation = reserve_room(make_folder_of(run), file.bytes());
   Draft draft(path);
   fetch_snapshot_file(pool_.engine, run, file, draft.path());
   draft.sync();
@@ -229,11 +306,11 @@ void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
 Bytes SnapshotFolder::give_piece(const pb::SnapshotTask& task) {
   const ViewPtr view = pool_.watch.view();
   const pb::Run* run = find_run(*view->config, task.run());
-  if (!run || !is_snapshot_name(task.piece_of())) throw DataError("this server has no such file");
-  const fs::path path = folder_of(run->id()) / task.piece_of();
+  if (!is_snapshot_name(task.piece_of())) throw DataError("this server has no such file");
+  const fs::path path = folder_of(task.run()) / task.piece_of();
   // The next listing then shows the damage, and the handover goes on without this file.
   if (task.offset() == 0 &&
-      checker_.check(path, OpenFile(path), *run, step_of_snapshot(task.piece_of())).is_damaged()) {
+      checker_.check(path, OpenFile(path), run, step_of_snapshot(task.piece_of())).is_damaged()) {
     throw DataError("{} is damaged", path.string());
   }
   return read_snapshot_piece(path, task.offset());

@@ -29,13 +29,17 @@ class SnapshotFolder {
   // Reads all files again and again until the watch stops, so that listings show rot that no client has met.
   void scrub();
 
+  // This server has seen the run's snapshots before this step being dealt with.
+  std::optional<Step> finished_end(RunId run) const;
   std::filesystem::path folder_of(RunId run) const;
   SnapshotChecker& checker() { return checker_; }
 
  private:
   std::vector<RunId> runs_with_folders() const;
+  void scrub_file(RunId run, const std::filesystem::path& path);
   void take_task(const net::TreeTask& request, const net::Responder& responder);
   pb::SnapshotFiles list_files(const pb::SnapshotTask& task);
+  std::filesystem::path make_folder_of(RunId run) const;
   void remove_replaced_files(RunId run, Step step);
   bool is_to_be_mended(RunId run, Step step, uint64_t new_layout);
   bool is_finished(RunId run, Step step) const;

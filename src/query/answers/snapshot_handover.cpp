@@ -8,6 +8,8 @@
 
 #include "cluster/catalog/snapshot_schedule.h"
 #include "cluster/consensus/quorum.h"
+#include "query/answers/snapshot_listing.h"
+#include "query/answers/snapshot_notes.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -32,18 +34,44 @@ constexpr auto kRestOfAFailedHeir = 1min;
 // An absence that is shorter than this, as for a restart, has no file copied again.
 constexpr auto kLongAbsence = 1h;
 
-// Two copies are safe from one outage if their servers have different places.
-std::map<ServerId, std::string_view> places_of_members(const pb::ClusterConfig& config) {
+Places places_of(const pb::ClusterConfig& config, const std::function<bool(const pb::MemberEntry&)>& counts) {
   std::set<std::string_view> labs;
   for (const pb::MemberEntry& member : config.members()) {
-    if (!member.server().is_guest()) labs.insert(member.server().lab());
+    if (!member.server().is_guest() && counts(member)) labs.insert(member.server().lab());
   }
-  std::map<ServerId, std::string_view> places;
+  Places places;
   for (const pb::MemberEntry& member : config.members()) {
     const pb::Server& server = member.server();
-    places[server_id(server.name())] = labs.size() > 1 ? server.lab() : server.machine();
+    if (counts(member)) places[server_id(server.name())] = labs.size() > 1 ? server.lab() : server.machine();
   }
   return places;
+}
+
+Places places_of_members(const pb::ClusterConfig& config) {
+  return places_of(config, [](const pb::MemberEntry&) { return true; });
+}
+
+// Of the servers that stay and are present.
+Places places_of_stayers(const PoolView& view) {
+  return places_of(*view.config, [&](const pb::MemberEntry& member) {
+    return !member.has_departure() && !member.server().is_guest() && is_working(view, server_id(member.server().name()));
+  });
+}
+
+size_t places_wanted(const Leaver& leaver, const Places& staying) {
+  std::set<std::string_view> places;
+  for (const auto& [server, place] : staying) places.insert(place);
+  return leaver.is_own_wish || places.size() < 2 ? 1 : 2;
+}
+
+// The servers that have inherited from this one, or it from them.
+std::set<ServerId> partners_of(ServerId server, const pb::ClusterConfig& config) {
+  std::set<ServerId> partners;
+  for (const auto& [giver, heir] : heirs_in(config)) {
+    if (giver == server) partners.insert(heir);
+    if (heir == server) partners.insert(giver);
+  }
+  return partners;
 }
 
 // A server keeps its heir, and otherwise gets one in another lab that has inherited from few.
@@ -60,12 +88,15 @@ class HeirChoice {
     }
   }
 
-  // Both return 0 if no server is left to try. A departure makes do with the same lab.
-  ServerId for_departure(ServerId giver, const std::map<ServerId, int>& failures) {
+  // Both return 0 if no server is left to try.
+  ServerId for_departure(const WantedCopy& copy, const Places& staying, const std::map<ServerId, int>& failures) {
     if (failures.size() >= kMaxHeirsTried) return 0;
     for (int allowed = 0; allowed < kTriesOfAnHeir; ++allowed) {
-      const auto may_try = [&](ServerId id) { return !failures.contains(id) || failures.at(id) <= allowed; };
-      if (const ServerId heir = choose(giver, may_try)) return heir;
+      const auto may_try = [&](ServerId id) {
+        return staying.contains(id) && !copy.places_that_have_it.contains(std::string(staying.at(id))) &&
+               (!failures.contains(id) || failures.at(id) <= allowed);
+      };
+      if (const ServerId heir = choose(copy.source.server(), may_try)) return heir;
     }
     return 0;
   }
@@ -92,10 +123,21 @@ class HeirChoice {
   }
 
   Heirs heirs_;
-  std::map<ServerId, std::string_view> places_;
+  Places places_;
   std::map<ServerId, int> inheritances_;  // Of each server that may inherit.
   std::map<ServerId, int> heirs_of_;
 };
+
+// No listing shows a small snapshot of which two silent servers have all copies. A deleted run's would be lost.
+std::string doubt_about_silent_partners(ServerId server, const std::set<ServerId>& silent, const pb::ClusterConfig& config) {
+  if (config.deletions().empty()) return "";
+  for (const ServerId id : partners_of(server, config)) {
+    const pb::MemberEntry* partner = silent.contains(id) ? find_member(config, id) : nullptr;
+    if (!partner || (partner->departure().has_ended() && partner->departure().has_order())) continue;
+    return fmt::format("it and {}, which is absent too, may have all copies of a deleted run's snapshot", partner->server().name());
+  }
+  return "";
+}
 
 bool is_full(const pb::SnapshotTask& batch) {
   uint64_t bytes = 0;
@@ -132,27 +174,31 @@ std::set<ServerId> departing_members(const pb::ClusterConfig& config) {
   return departing;
 }
 
-std::vector<ListedFile> sole_files(std::span<const ListedFile> files, ServerId giver,
-                                   const std::set<ServerId>& departing) {
-  std::vector<ListedFile> sole;
+std::vector<WantedCopy> wanted_copies(std::span<const ListedFile> files, const std::set<ServerId>& sources,
+                                      const Places& staying, size_t wanted) {
+  const std::map<std::string, ListedFile> whole = whole_snapshot(files, nullptr);
+  std::vector<WantedCopy> copies;
   for (const ListedFile& file : files) {
-    const auto is_lasting_copy = [&](const ListedFile& other) {
-      return other.server() != giver && !departing.contains(other.server()) && !other.is_damaged() &&
-             other.name() == file.name() && other.receipt().layout() == file.receipt().layout();
-    };
-    if (file.server() == giver && !file.is_damaged() && std::ranges::none_of(files, is_lasting_copy)) {
-      sole.push_back(file);
+    if (!sources.contains(file.server()) || file.is_damaged()) continue;
+    // In a whole snapshot, any other file is of no use.
+    if (!whole.empty() && !(whole.contains(file.name()) && can_stand_in(file, whole.at(file.name())))) continue;
+    WantedCopy copy{file};
+    for (const ListedFile& other : files) {
+      if (staying.contains(other.server()) && can_stand_in(other, file)) copy.places_that_have_it.emplace(staying.at(other.server()));
     }
+    const auto is_the_same = [&](const WantedCopy& other) { return can_stand_in(other.source, file); };
+    if (copy.places_that_have_it.size() < wanted && std::ranges::none_of(copies, is_the_same)) copies.push_back(std::move(copy));
   }
-  return sole;
+  return copies;
 }
 
 std::vector<ListedFile> files_in_one_lab(std::span<const ListedFile> files, const pb::ClusterConfig& config) {
   const std::map<std::string, ListedFile> whole = whole_snapshot(files, nullptr);
-  std::map<ServerId, std::string_view> places = places_of_members(config);
+  Places places = places_of_members(config);
   std::map<std::string, std::set<std::string_view>> places_of_file;
   for (const ListedFile& file : files) {
-    if (!file.is_damaged() && !is_replaced(file, whole)) places_of_file[file.name()].insert(places[file.server()]);
+    if (whole.contains(file.name()) && can_stand_in(file, whole.at(file.name()))) {
+places_of_file[file.name()].insert(places[file.server()]);}
   }
   std::vector<ListedFile> found;
   for (const auto& [name, file] : whole) {
@@ -189,79 +235,90 @@ Bytes read_snapshot_piece(const std::filesystem::path& path, uint64_t offset) {
 
 void SnapshotHandover::notice(const PoolView& view) {
   const std::lock_guard lock(mutex_);
-  Givers known = std::exchange(givers_, {});
-  if (view.leader != view.self) return;
-  for (const pb::MemberEntry& member : view.config->members()) {
-    if (!member.has_departure() || member.departure().has_ended() || member.server().is_guest()) continue;
-    const ServerId id = server_id(member.server().name());
-    givers_[id] = known.contains(id) ? known.at(id) : std::make_shared<Progress>();
-  }
+  std::erase_if(givers_, [&](const auto& entry) {
+    const pb::MemberEntry* member = find_member(*view.config, entry.first);
+    return view.leader != view.self || !member || !member->has_departure();
+  });
 }
 
-std::optional<std::string> SnapshotHandover::outcome(ServerId server) const {
+Handover SnapshotHandover::verdict(const Leaver& leaver) {
+  const ViewPtr view = pool_.watch.view();
+  const pb::MemberEntry* member = find_member(*view->config, leaver.id);
+  if (!member) return Handover::safe();
+  // Until its departure is committed, it may get more files.
+  if (!member->has_departure() || view->leader != view->self) return Handover::copying();
   const std::lock_guard lock(mutex_);
-  return givers_.contains(server) ? givers_.at(server)->outcome : std::nullopt;
+  std::shared_ptr<Progress>& progress = givers_[leaver.id];
+  if (!progress || progress->leaver != leaver) progress = std::make_shared<Progress>(Progress{.leaver = leaver});
+  return progress->verdict;
 }
 
-void SnapshotHandover::finish(Progress& progress, std::string failure) {
+void SnapshotHandover::finish(Progress& progress, Handover verdict) {
   const std::lock_guard lock(mutex_);
-  progress.outcome = std::move(failure);
+  progress.verdict = std::move(verdict);
 }
 
 void SnapshotHandover::advance() {
   std::unique_lock lock(mutex_);
-  Givers givers = givers_;
+  const Givers givers = givers_;
   lock.unlock();
-  const Instant now = pool_.watch.now();
-  std::erase_if(givers, [&](const auto& entry) { return entry.second->outcome || now < entry.second->next_try; });
   for (const auto& [giver, progress] : givers) {
-    if (!progress->to_copy.empty()) copy_batch(giver, *progress);
+    if (!progress->verdict.is_copying() || pool_.watch.now() < progress->next_try) continue;
+    if (progress->to_copy.empty()) take_inventory(*progress);
+    if (!progress->to_copy.empty()) copy_batch(*progress);
   }
-  std::erase_if(givers, [](const auto& entry) { return !entry.second->to_copy.empty(); });
-  take_inventory(std::move(givers));
 }
 
-// A handover succeeds only by a listing that shows a copy of each file, and not on the word of its heir.
-void SnapshotHandover::take_inventory(Givers givers) {
+// A handover succeeds only by a listing that shows the copies of each file, and not on the word of its heirs.
+void SnapshotHandover::take_inventory(Progress& progress) {
   const ViewPtr view = pool_.watch.view();
-  for (const pb::Run& run : view->config->runs()) {
-    if (givers.empty() || snapshot_period(run) == 0) continue;
-    const SnapshotListing listing = list_(view->for_run(run.id()));
-    const std::set<ServerId> departing = departing_members(*pool_.watch.view()->config);
-    for (const auto& [giver, progress] : Givers(givers)) {
-      if (listing.silent.contains(giver)) {
-        progress->next_try = pool_.watch.now() + kAfterFailure;
-        if (++progress->silences == kMaxSilences) finish(*progress, "it does not list its files of snapshots");
-        givers.erase(giver);
+  const Leaver& leaver = progress.leaver;
+  const Places staying = places_of_stayers(*view);
+  // Nobody knows which files a server that is down has, so all get their copies.
+  const std::set<ServerId> sources = leaver.is_down ? members_of(*view) : std::set{leaver.id};
+  std::string lack;
+  const auto take = [&](const PoolView& of_run, const SnapshotListing& listing) {
+    for (const auto& [step, files] : listing.files) {
+      for (WantedCopy& copy : wanted_copies(files, sources, staying, places_wanted(leaver, staying))) {
+        progress.to_copy[of_run.selected].push_back(std::move(copy));
       }
-      for (const auto& [step, files] : listing.files) {
-        if (writer_of(*view->config, run, step).id() != run.id()) continue;
-        for (ListedFile& file : sole_files(files, giver, departing)) {
-          if (!is_replaced(file, whole_snapshot(files, nullptr)))
-            progress->to_copy[run.id()].push_back(std::move(file));
-        }
+      const bool can_be_written_again = of_run.run().id() != 0 && (!of_run.run().hidden() || was_scheduled(of_run, of_run.run(), step));
+      if (!can_be_written_again && listing.silent.contains(leaver.id) && whole_files(of_run, step, files).empty() &&
+          !has_lost_a_file(files, listing.excused)) {
+        lack = fmt::format("it may have the last copy of a file of the deleted run {}'s snapshot of step {}", run_id_text(of_run.selected), step.value);
       }
     }
+  };
+  const std::set<ServerId> silent = list_every_run(pool_.engine, *view, take);
+  if (silent.contains(leaver.id) && !leaver.is_down) {
+    progress.to_copy.clear();
+    progress.next_try = pool_.watch.now() + kAfterFailure;
+    if (++progress.silences == kMaxSilences) finish(progress, Handover::lacking("it does not list its files of snapshots"));
+    return;
   }
-  for (const auto& [giver, progress] : givers) {
-    if (progress->to_copy.empty()) finish(*progress, "");
-  }
+  if (lack.empty() && silent.contains(leaver.id)) lack = doubt_about_silent_partners(leaver.id, silent, *view->config);
+  if (progress.to_copy.empty()) finish(progress, lack.empty() ? Handover::safe() : Handover::lacking(lack));
 }
 
-void SnapshotHandover::copy_batch(ServerId giver, Progress& progress) {
+void SnapshotHandover::copy_batch(Progress& progress) {
   const ViewPtr view = pool_.watch.view();
-  const ServerId heir = HeirChoice(*view).for_departure(giver, progress.failures);
-  if (heir == 0) return finish(progress, "no other server could take its files of snapshots");
-
+  const Places staying = places_of_stayers(*view);
+  HeirChoice choice(*view);
   const RunId run = progress.to_copy.begin()->first;
-  std::vector<ListedFile>& files = progress.to_copy.begin()->second;
-  pb::SnapshotTask batch;
-  for (; !files.empty() && !is_full(batch); files.pop_back()) *batch.add_inherit() = std::move(files.back());
-  if (files.empty()) progress.to_copy.erase(run);
-  if (order_copies(run, {{heir, batch}}).empty()) return;
-  ++progress.failures[heir];
-  progress.to_copy.clear();  // Some may have been copied, or have turned out to be damaged.
-  progress.next_try = pool_.watch.now() + kAfterFailure;
+  std::vector<WantedCopy>& copies = progress.to_copy.begin()->second;
+  std::map<ServerId, pb::SnapshotTask> batches;
+  for (; !copies.empty(); copies.pop_back()) {
+    const ServerId heir = choice.for_departure(copies.back(), staying, progress.failures);
+    if (heir == 0) return finish(progress, Handover::lacking("no other server could take its files of snapshots"));
+    if (is_full(batches[heir])) break;
+    *batches[heir].add_inherit() = std::move(copies.back().source);
+  }
+  if (copies.empty()) progress.to_copy.erase(run);
+  for (const ServerId heir : order_copies(run, batches)) {
+    ++progress.failures[heir];
+    progress.to_copy.clear();  // Some may have been copied, or have turned out to be damaged.
+    progress.next_try = pool_.watch.now() + kAfterFailure;
+  }
 }
 
 bool SnapshotHandover::add_copies(RunId run, std::span<const ListedFile> files) {
@@ -288,17 +345,16 @@ bool SnapshotHandover::add_copies(RunId run, std::span<const ListedFile> files) 
   return has_more || !failed.empty();
 }
 
-std::set<ServerId> SnapshotHandover::partners_of_absent(const std::set<ServerId>& silent) {
-  const Instant now = pool_.watch.now();
+void SnapshotHandover::note_silent(const std::set<ServerId>& silent) {
   std::erase_if(silent_since_, [&](const auto& entry) { return !silent.contains(entry.first); });
-  for (const ServerId server : silent) silent_since_.try_emplace(server, now);
-  const auto is_expected = [&](ServerId id) {
-    return silent.contains(id) && now - silent_since_.at(id) < kLongAbsence;
-  };
+  for (const ServerId server : silent) silent_since_.try_emplace(server, pool_.watch.now());
+}
+
+std::set<ServerId> SnapshotHandover::partners_of_absent(const std::set<ServerId>& silent) const {
   std::set<ServerId> partners;
-  for (const auto& [giver, heir] : heirs_in(*pool_.watch.view()->config)) {
-    if (is_expected(giver)) partners.insert(heir);
-    if (is_expected(heir)) partners.insert(giver);
+  for (const ServerId server : silent) {
+    const bool is_expected = !silent_since_.contains(server) || pool_.watch.now() - silent_since_.at(server) < kLongAbsence;
+    if (is_expected) partners.merge(partners_of(server, *pool_.watch.view()->config));
   }
   return partners;
 }

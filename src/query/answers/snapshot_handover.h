@@ -1,11 +1,10 @@
 // Each file of a scheduled snapshot is copied to a server in another lab, which becomes the *heir* of its giver. A
-// server that departs also waits until those of its files that have no other copy have reached an heir. A file never
+// server that departs also waits until the servers that stay have those copies of its files. A file never
 // changes, so a copy with its receipt is as good as the original, and no step is computed again. The cluster
 // configuration lists the heirs, because the receipts name only the servers that wrote the files.
 #pragma once
 
-#include <functional>
-
+#include "cluster/consensus/handover.h"
 #include "query/answers/snapshot_sets.h"
 #include "query/answers/step_reader.h"
 
@@ -21,9 +20,17 @@ std::set<ServerId> with_their_givers(const std::set<ServerId>& servers, const He
 // The members that are being drained or removed, or have been drained and are not back.
 // With all guests, which may depart at any moment.
 std::set<ServerId> departing_members(const pb::ClusterConfig& config);
-// Of the files that are listed for one step, the giver's sound ones of which no server that stays has a sound copy.
-std::vector<ListedFile> sole_files(std::span<const ListedFile> files, ServerId giver,
-                                   const std::set<ServerId>& departing);
+// Two copies are safe from one outage if their servers have different places: labs, or machines if there is one lab.
+using Places = std::map<ServerId, std::string_view>;
+
+struct WantedCopy {
+  ListedFile source;
+  std::set<std::string> places_that_have_it;
+};
+// Of the files that are listed for one step, the sound ones on the `sources` that are in fewer than `wanted` places of
+// the servers that stay.
+std::vector<WantedCopy> wanted_copies(std::span<const ListedFile> files, const std::set<ServerId>& sources,
+                                      const Places& staying, size_t wanted);
 // Of the files that are listed for one step, one copy of each that is in only one lab, if they make a whole snapshot.
 // In a pool of one lab, machines stand for labs.
 std::vector<ListedFile> files_in_one_lab(std::span<const ListedFile> files, const pb::ClusterConfig& config);
@@ -36,42 +43,42 @@ Bytes read_snapshot_piece(const std::filesystem::path& path, uint64_t offset);
 // The leader's part.
 class SnapshotHandover {
  public:
-  // `list` asks all members for the files of the view's selected run.
-  SnapshotHandover(const PoolAccess& pool, std::function<SnapshotListing(const PoolView&)> list)
-      : pool_(pool), list_(std::move(list)) {}
+  explicit SnapshotHandover(const PoolAccess& pool) : pool_(pool) {}
 
   // Any thread. Cheap.
   void notice(const PoolView& view);
-  // Any thread. See NodeOptions::snapshot_handover.
-  std::optional<std::string> outcome(ServerId server) const;
+  // Any thread. See NodeOptions::handover. The copying begins with the first call.
+  Handover verdict(const Leaver& leaver);
   // Has one batch of files copied for each departing server. It blocks, and only one thread may call it.
   void advance();
   // Has a second copy made of these files of that run, as far as one batch for each heir goes. Returns whether it is
   // worth calling again with the rest. For the same thread.
   bool add_copies(RunId run, std::span<const ListedFile> files);
   // The servers whose files may have their other copy on one that has not been silent for long. For the same thread.
-  std::set<ServerId> partners_of_absent(const std::set<ServerId>& silent);
+  std::set<ServerId> partners_of_absent(const std::set<ServerId>& silent) const;
+  // The servers that have not answered a whole look. For the same thread.
+  void note_silent(const std::set<ServerId>& silent);
 
  private:
   struct Progress {
-    std::map<RunId, std::vector<ListedFile>> to_copy;  // No list is empty.
+    Leaver leaver;
+    std::map<RunId, std::vector<WantedCopy>> to_copy;  // No list is empty.
     std::map<ServerId, int> failures;                  // Of each heir that was tried.
     int silences = 0;
     Instant next_try{};
-    std::optional<std::string> outcome;  // Guarded by the mutex. Only `advance` uses the rest.
+    Handover verdict;  // Guarded by the mutex. Only `advance` uses the rest.
   };
   using Givers = std::map<ServerId, std::shared_ptr<Progress>>;
 
-  void take_inventory(Givers givers);
-  void copy_batch(ServerId giver, Progress& progress);
+  void take_inventory(Progress& progress);
+  void copy_batch(Progress& progress);
   // Returns the heirs that have failed.
   std::vector<ServerId> order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches);
   void note_heirs(const Heirs& added);
-  void finish(Progress& progress, std::string failure);
+  void finish(Progress& progress, Handover verdict);
 
   const PoolAccess pool_;
-  const std::function<SnapshotListing(const PoolView&)> list_;
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   Givers givers_;
   std::map<ServerId, Instant> failed_at_;  // Of the heirs that have lately taken no second copies.
   std::map<ServerId, Instant> silent_since_;

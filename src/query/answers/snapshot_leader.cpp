@@ -1,7 +1,9 @@
 #include "query/answers/snapshot_leader.h"
 
 #include <spdlog/spdlog.h>
+
 #include <algorithm>
+
 #include "cluster/catalog/replays.h"
 #include "query/answers/answers.h"
 #include "query/answers/snapshot_listing.h"
@@ -43,7 +45,8 @@ const pb::Run* run_with_false_note(const PoolView& view) {
 }
 
 bool is_own_duty(const PoolView& view) {
-  return view.leader == view.self && (any_snapshots_pending(view) || run_with_false_note(view) != nullptr);
+  const auto has_one_due = [&](const pb::Run& run) { return is_pending(view, run); };
+  return view.leader == view.self && (std::ranges::any_of(view.config->runs(), has_one_due) || run_with_false_note(view) != nullptr);
 }
 
 bool leads(const PoolView& view) { return view.leader != 0 && view.leader == view.self; }
@@ -74,13 +77,13 @@ void SnapshotLeader::lead() {
   for (Duration pause{}; !pool_.watch.stopped();) {
     try {
       pool_.watch.sleep(std::exchange(pause, {}));
-      if (!leads_runs_with_snapshots(*pool_.watch.view())) {
+      if (!leads(*pool_.watch.view())) {
         mending_.clear();
-        pool_.watch.wait(1h, leads_runs_with_snapshots);
+        pool_.watch.wait(1h, leads);
         continue;
       }
       const ViewPtr view = pool_.watch.wait(kMendingPoll, is_own_duty);
-      if (view->leader != view->self) continue;
+      if (!leads(*view)) continue;
       const bool has_member_gone = !std::ranges::includes(members_of(*view), members_at_last_look_);
       if (has_member_gone || pool_.watch.now() >= next_look_) look_for_losses(*view);
       handover_.advance();
@@ -115,7 +118,7 @@ void SnapshotLeader::pin_due_steps(const PoolView& view) {
         if (error.status == 503) throw;
         spdlog::warn("the snapshot of step {} of run {} may be missed: {}", step.value, run.name(), error.what());
       }
-      step = step + snapshot_period(run);
+      step = first_due_from(run, step.value + 1);
     }
   }
 }
@@ -130,7 +133,7 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
     const PoolView now = pool_.watch.view()->for_run(run.id());
     SnapshotListing written = ask_for_files(pool_.engine, now, Audience::working, due);
     if (now.run().id() == 0 || !written.silent.empty() || !whole_files(now, due, written.files[due]).empty()) {
-      if (handover_.add_copies(run.id(), files_in_one_lab(written.files[due], *now.config))) next_look_ = {};
+      if (handover_.add_copies(run.id(), files_in_one_lab(written.files[due], *now.config))) copy_step(run.id(), due);
       spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
     } else if (++failures_in_a_row_ < kRounds) {
       throw Error("the files of step {} do not add up to its commit", due.value);
@@ -152,40 +155,55 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
   move_note(view, run, due + 1);
 }
 
+// A snapshot is pending until this has been tried. What fails here is left to the next look.
+void SnapshotLeader::copy_step(RunId run, Step step) {
+  for (int round = 0; round < kRounds; ++round) {
+    const PoolView view = pool_.watch.view()->for_run(run);
+    SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::working, step);
+    if (!handover_.add_copies(run, files_in_one_lab(listing.files[step], *view.config))) return;
+  }
+  next_look_ = {};
+}
+
+// Has the selected run's files copied and tidied, and notes its lost snapshots. Returns whether more is to be copied.
+bool SnapshotLeader::look_at_run(const PoolView& view, const SnapshotListing& listing) {
+  const pb::Run& run = view.run();
+  const bool is_listed = run.id() != 0;
+  std::set<Step> lost;
+  std::vector<ListedFile> to_copy;
+  for (const auto& [step, files] : listing.files) {
+    const std::map<std::string, ListedFile> whole = whole_files(view, step, files);
+    if (is_listed && was_scheduled(view, run, step)) {
+      if (whole.empty() && has_lost_a_file(files, listing.excused)) lost.insert(step);
+      if (std::ranges::any_of(files, [&whole](const ListedFile& file) { return is_replaced(file, whole); })) {
+        ask_for_files(pool_.engine, view, Audience::everyone, step, ListingPurpose::tidy, listing.silent);
+      }
+    } else if (is_listed && !run.hidden()) {
+      continue;  // It may yet be written anew. Those of a deleted run can only be copied.
+    }
+    if (!whole.empty()) std::ranges::move(files_in_one_lab(files, *view.config), std::back_inserter(to_copy));
+  }
+  // A small snapshot may have had all of its files on the servers that have gone.
+  if (is_listed && listing.silent.empty() && !is_note_false(view, run)) {
+    for (const Step step : written_steps(view, run)) {
+      if (!listing.files.contains(step) && !listing.taken_away.contains(step)) lost.insert(step);
+    }
+  }
+  if (is_listed) mending_[run.id()].steps = std::move(lost);
+  const std::set<ServerId> waiting = handover_.partners_of_absent(listing.silent);
+  std::erase_if(to_copy, [&](const ListedFile& file) { return waiting.contains(file.server()); });
+  return handover_.add_copies(view.selected, to_copy);
+}
+
 void SnapshotLeader::look_for_losses(const PoolView& view) {
   const Instant began = pool_.watch.now();
   next_look_ = began + kLookEvery;
   members_at_last_look_ = members_of(view);
   bool has_more_to_copy = false;
   std::erase_if(mending_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
-  for (const pb::Run& run : view.config->runs()) {
-    if (snapshot_period(run) == 0) continue;
-    const PoolView of_run = view.for_run(run.id());
-    const SnapshotListing listing = ask_for_files(pool_.engine, of_run, Audience::everyone, std::nullopt);
-    std::set<Step> lost;
-    std::vector<ListedFile> to_copy;
-    for (const auto& [step, files] : listing.files) {
-      if (!was_scheduled(view, run, step)) continue;
-      const std::map<std::string, ListedFile> whole = whole_files(of_run, step, files);
-      if (whole.empty() && has_lost_a_file(files, listing.excused)) lost.insert(step);
-      if (std::ranges::any_of(files, [&whole](const ListedFile& file) { return is_replaced(file, whole); })) {
-        ask_for_files(pool_.engine, of_run, Audience::everyone, step, ListingPurpose::tidy);
-      }
-      if (whole.empty() || listing.taken_away.contains(step)) continue;
-      std::ranges::move(files_in_one_lab(files, *view.config), std::back_inserter(to_copy));
-    }
-    const std::set<ServerId> waiting = handover_.partners_of_absent(listing.silent);
-    std::erase_if(to_copy, [&](const ListedFile& file) { return waiting.contains(file.server()); });
-    has_more_to_copy |= handover_.add_copies(run.id(), to_copy);
-    // A small snapshot may have had all of its files on the servers that have gone.
-    if (listing.silent.empty() && !is_note_false(view, run)) {
-      Step step = first_due_from(run, std::max(start_of_period(run), end_of_skipped(*view.config, run).value));
-      for (; was_scheduled(view, run, step); step = step + snapshot_period(run)) {
-        if (!listing.files.contains(step) && !listing.taken_away.contains(step)) lost.insert(step);
-      }
-    }
-    mending_[run.id()].steps = std::move(lost);
-  }
+  handover_.note_silent(list_every_run(pool_.engine, view, [&](const PoolView& of_run, const SnapshotListing& listing) {
+    has_more_to_copy |= look_at_run(of_run, listing);
+  }));
   const Instant ended = pool_.watch.now();
   next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
   if (has_more_to_copy) next_look_ = ended + kAfterFailure;
@@ -200,6 +218,7 @@ void SnapshotLeader::mend_next(const PoolView& view, const pb::Run& run, Mending
   try {
     write_step({run.id(), step}, true, mending.failures_in_a_row);
     ask_for_files(pool_.engine, view.for_run(run.id()), Audience::everyone, step, ListingPurpose::tidy);
+    copy_step(run.id(), step);
     spdlog::info("wrote the snapshot of step {} of run {} again", step.value, run.name());
     mending = {.steps = std::move(mending.steps)};
   } catch (const HttpError& error) {
@@ -214,42 +233,45 @@ void SnapshotLeader::mend_next(const PoolView& view, const pb::Run& run, Mending
     return spdlog::warn("a snapshot that has lost a file will be tried again: {}", error.what());
   }
   mending.steps.erase(step);  // The next look finds it again, if it is still not whole.
+  if (mending.steps.empty()) next_look_ = std::min(next_look_, pool_.watch.now() + kAfterFailure);
 }
 
 void SnapshotLeader::report_losses(const PoolView& view) {
   std::map<RunId, std::string> alerts;
+  std::string being_mended;
   for (const auto& [id, mending] : mending_) {
     const pb::Run& run = *find_run(*view.config, id);
     if (mending.steps.empty()) continue;
+    if (mending.obstacle.empty()) being_mended += run_id_text(id) + "\n";
     alerts[id] =
         fmt::format("The snapshot of step {} of run {} has lost a file{}. {}", mending.steps.begin()->value, run.name(),
                     mending.steps.size() > 1 ? fmt::format(", like {} more", mending.steps.size() - 1) : "",
                     mending.obstacle.empty() ? "It is being written again."
                                              : "The last try to write one again failed: " + mending.obstacle);
   }
-  if (alerts == alerts_by_run(*view.config, kLostSnapshotsNote)) return;
+  const auto noted = view.config->notes().find(kMendedSnapshotsNote);
+  if (being_mended != (noted == view.config->notes().end() ? "" : noted->second)) write_note(kMendedSnapshotsNote, being_mended);
+  if (alerts != alerts_by_run(*view.config, kLostSnapshotsNote)) write_note(kLostSnapshotsNote, note_of_alerts(alerts));
+}
+
+void SnapshotLeader::write_note(const char* key, const std::string& value) {
   pb::Command command;
-  command.mutable_note()->set_key(kLostSnapshotsNote);
-  for (const auto& [id, alert] : alerts) *command.mutable_note()->mutable_value() += fmt::format("{} {}\n", id, alert);
+  command.mutable_note()->set_key(key);
+  command.mutable_note()->set_value(value);
   if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
 }
 
 // A hostile leader can move the note far ahead, which would stop all snapshots. It goes back to where it last was.
 void SnapshotLeader::correct_note(const PoolView& view, const pb::Run& run) {
-  Step end = first_uncommitted_snapshot(view, run);
-  if (const std::lock_guard lock(finished_mutex_); finished_end_.contains(run.id())) {
-    end = std::min(end, finished_end_.at(run.id()));
-  }
+  const Step limit = first_uncommitted_snapshot(view, run);
+  const Step end = std::min(limit, own_files_.finished_end(run.id()).value_or(limit));
   spdlog::warn("a leader has claimed snapshots of run {} that are not due yet; they go on from step {}", run.name(),
                end.value);
   move_note(view, run, end);
 }
 
 void SnapshotLeader::move_note(const PoolView& view, const pb::Run& run, Step end) {
-  pb::Command command;
-  command.mutable_note()->set_key(kNextSnapshotNote);
-  command.mutable_note()->set_value(note_with(*pool_.watch.view()->config, run.id(), end));
-  if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
+  write_note(kNextSnapshotNote, note_with(*pool_.watch.view()->config, run.id(), end));
   pool_.watch.wait(kAfterFailure, [&](const PoolView& now) {
     return !is_own_duty(now) || noted_end(*now.config, run) != noted_end(*view.config, run);
   });
@@ -286,8 +308,9 @@ std::optional<std::string> SnapshotLeader::ask_to_restore(const PoolView& view, 
   replay.mutable_pin()->set_charged_to(kSnapshotUser);
   replay.mutable_pin()->set_seconds(std::chrono::seconds(kWritingTime).count());
   replay.set_is_unreadable(true);
+  Step step = due;
   for (uint64_t i = 1; i <= kMaxPinnedAhead; ++i) {
-    const Step step = due + i * snapshot_period(run);
+    step = first_due_from(run, step.value + 1);
     if (step >= end_of_snapshots(view, run) || !is_held_but_unreadable(pool_, run.id(), step, never)) break;
     replay.add_also_unreadable(step.value);
   }
@@ -297,12 +320,11 @@ std::optional<std::string> SnapshotLeader::ask_to_restore(const PoolView& view, 
 
 // The schedule goes on only once the alert is committed.
 void SnapshotLeader::report_skipped(const pb::Run& run, Step step, const std::string& why) {
-  std::map<RunId, std::string> alerts = alerts_by_run(*pool_.watch.view()->config, kSkippedSnapshotsNote);
-  alerts[run.id()] = fmt::format("Snapshots of the run {}{}{}: {}", run.name(), kLastSkipped, step.value, why);
-  pb::Command command;
-  command.mutable_note()->set_key(kSkippedSnapshotsNote);
-  for (const auto& [id, alert] : alerts) *command.mutable_note()->mutable_value() += fmt::format("{} {}\n", id, alert);
-  if (pool_.commands.send(command).outcome() != pb::Reply::DONE) throw Error("the pool has no leader");
+  const ViewPtr view = pool_.watch.view();
+  std::map<RunId, std::string> alerts = alerts_by_run(*view->config, kSkippedSnapshotsNote);
+  alerts[run.id()] = fmt::format("Snapshots of the run {} have been skipped, most recently that of step {}: {}", run.name(), step.value, why);
+  write_note(kSkippedSnapshotsNote, note_of_alerts(alerts));
+  write_note(kSkippedStepsNote, note_with_skipped_step(*view->config, run, step));
 }
 
 // A file whose writer fails goes to any other server, which fetches the slices from whoever holds them.

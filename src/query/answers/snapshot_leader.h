@@ -33,9 +33,12 @@ class SnapshotLeader {
   std::optional<std::string> ask_to_restore(const PoolView& view, const pb::Run& run, Step due);
   void report_skipped(const pb::Run& run, Step step, const std::string& why);
   void write_step(const StepKey& step, bool is_mending, int& failures_in_a_row);
+  void copy_step(RunId run, Step step);
   void look_for_losses(const PoolView& view);
+  bool look_at_run(const PoolView& view, const SnapshotListing& listing);
   void mend_next(const PoolView& view, const pb::Run& run, Mending& mending);
   void report_losses(const PoolView& view);
+  void write_note(const char* key, const std::string& value);
 
   const PoolAccess pool_;
   const SnapshotFolder& own_files_;

@@ -18,11 +18,11 @@ enum class ListingPurpose {
 SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audience audience, std::optional<Step> only_step,
     ListingPurpose purpose = ListingPurpose::answer, const std::set<ServerId>& silent = {});
 
-struct SnapshotRuns {
-  std::set<RunId> runs;  // Those that have a schedule, and the deleted ones of which a member has a folder.
-  std::set<ServerId> silent;
-};
-SnapshotRuns ask_for_runs(EngineClient& engine, const PoolView& view);
+// Calls `take` for each run that has had a schedule, and for each deleted one of which a member has a folder. The view
+// selects that run, and the listing has only the files that it has written itself. A silent server is waited for only
+// once. Returns all that were silent.
+std::set<ServerId> list_every_run(EngineClient& engine, const PoolView& view,
+    const std::function<void(const PoolView&, const SnapshotListing&)>& take);
 
 // `whole_snapshot` for that step of the selected run.
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files);

@@ -34,13 +34,9 @@ std::vector<SkippedStretch> skipped_stretches(const pb::ClusterConfig& config) {
 // Rising.
 std::vector<Step> steps_dealt_with(const PoolView& view, const pb::Run& run) {
   const Step end = std::min(Step{noted_end(*view.config, run)}, end_of_snapshots(view, run));
-  std::vector<SnapshotSteps> periods = earlier_snapshot_periods(run);
-  if (snapshot_period(run) > 0) periods.push_back({first_due_from(run, start_of_period(run)), end, snapshot_period(run)});
   std::vector<Step> steps;
-  for (const SnapshotSteps& each : periods) {
-    // A submitter can give its run any labels, so the periods may overlap or be huge.
-    if (!steps.empty() && each.first <= steps.back()) continue;
-    for (Step step = each.first; step < std::min(each.end, end); step = step + std::min(each.period, end.value)) steps.push_back(step);
+  for (const SnapshotSteps& each : snapshot_periods(run)) {
+    for (Step step = first_due_from(run, each.first.value); step < std::min(each.end, end); step = step + std::min(each.period, end.value)) steps.push_back(step);
   }
   return steps;
 }
@@ -50,12 +46,12 @@ std::vector<Step> steps_dealt_with(const PoolView& view, const pb::Run& run) {
 bool snapshots_pending(const PoolView& view) {
   return std::ranges::any_of(lineage_of(*view.config, view.run()), [&](const pb::Run* run) {
     const bool is_shared = run == &view.run() || &writer_of(view, next_due(*view.config, *run)) == run;
-    return is_shared && is_pending(view, *run);
+    return (is_shared && is_pending(view, *run)) || is_mending_snapshots(*view.config, run->id());
   });
 }
 
 bool any_snapshots_pending(const PoolView& view) {
-  return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) { return is_pending(view, run); });
+  return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) { return is_pending(view, run) || is_mending_snapshots(*view.config, run.id()); });
 }
 
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config) {
@@ -76,9 +72,9 @@ void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run) {
   (*config.mutable_notes())[kSkippedSnapshotsNote] = note_of_alerts(alerts);
 }
 
-void begin_new_snapshot_period(pb::ClusterConfig& config, const pb::Run& before, pb::Run& run) {
+void begin_new_snapshot_period(pb::ClusterConfig& config, const History& history, const pb::Run& before, pb::Run& run) {
   forget_skipped_snapshots(config, run.id());
-  close_snapshot_period(config, before, run);
+  close_snapshot_period(config, history, before, run);
 }
 
 std::map<RunId, std::string> alerts_by_run(const pb::ClusterConfig& config, const char* key) {
@@ -105,7 +101,7 @@ std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end) 
   std::string note;
   for (const pb::Run& run : config.runs()) {
     const Step next = run.id() == changed ? end : Step{noted_end(config, run)};
-    if (snapshot_period(run) > 0 || next.value > run.first_step())
+    if (has_snapshots(run) || next.value > run.first_step())
       note += fmt::format("{} {}\n", run_id_text(run.id()), next.value);
   }
   return note;
@@ -114,7 +110,7 @@ std::string note_with(const pb::ClusterConfig& config, RunId changed, Step end) 
 std::string note_with_skipped_step(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
   std::vector<SkippedStretch> stretches = skipped_stretches(config);
   const auto before = std::ranges::find_if(stretches, [&](const SkippedStretch& stretch) {
-    return stretch.run == run.id() && stretch.first.value >= start_of_period(run) && stretch.last + snapshot_period(run) == step;
+    return stretch.run == run.id() && first_due_from(run, stretch.last.value + 1) == step;
   });
   if (before == stretches.end()) {
     stretches.push_back({run.id(), step, step});
@@ -133,7 +129,7 @@ Step first_uncommitted_snapshot(const PoolView& view, const pb::Run& run) {
 }
 
 bool is_note_false(const PoolView& view, const pb::Run& run) {
-  return view.caught_up && snapshot_period(run) > 0 &&
+  return view.caught_up && has_snapshots(run) &&
          Step{noted_end(*view.config, run)} > first_uncommitted_snapshot(view, run);
 }
 
@@ -147,12 +143,12 @@ Step end_of_snapshots(const PoolView& view, const pb::Run& run) {
   if (!run.hidden()) return end;
   const Step parting = shared_ends(*view.config)[run.id()];
   const bool is_due =
-      snapshot_period(run) > 0 && (parting.value % snapshot_period(run) == 0 || parting.value < start_of_period(run));
+      first_due_from(run, parting.value) == parting || parting.value < start_of_period(run);
   return std::min(end, is_due && is_writer_for_a_living_run(*view.config, run, parting) ? parting + 1 : parting);
 }
 
 bool is_pending(const PoolView& view, const pb::Run& run) {
-  return snapshot_period(run) > 0 && next_due(*view.config, run) < end_of_snapshots(view, run);
+  return has_snapshots(run) && next_due(*view.config, run) < end_of_snapshots(view, run);
 }
 
 bool was_scheduled(const PoolView& view, const pb::Run& run, Step step) {

@@ -16,7 +16,7 @@ constexpr const char* kLostSnapshotsNote = "snapshot_lost";
 // Has a line "RUN FIRST LAST" for each stretch of steps whose snapshots were all skipped.
 constexpr const char* kSkippedStepsNote = "snapshot_skipped_steps";
 
-// Whether a committed step is due to be written: of the selected run or its ancestors, and of any run.
+// Whether a committed step is due to be written, or written again: of the selected run or its ancestors, and of any run.
 bool snapshots_pending(const PoolView& view);
 bool any_snapshots_pending(const PoolView& view);
 
@@ -26,8 +26,8 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config);
 // Only those about skipped snapshots.
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
 
-// For a run whose period has just been changed. No step that was dealt with before is owed a snapshot by the new one.
-void begin_new_snapshot_period(pb::ClusterConfig& config, const pb::Run& before, pb::Run& run);
+// For a run whose period has just been changed. It also ends the run's alert about skipped snapshots.
+void begin_new_snapshot_period(pb::ClusterConfig& config, const History& history, const pb::Run& before, pb::Run& run);
 void forget_skipped_snapshots(pb::ClusterConfig& config, RunId run);
 
 // The alerts in one of these notes, for the runs that still exist, and the note that has these alerts.
@@ -46,6 +46,7 @@ bool is_note_false(const PoolView& view, const pb::Run& run);
 const pb::Run& writer_of(const PoolView& view, Step step);
 // No snapshot from this step on is due yet, or is of any use.
 Step end_of_snapshots(const PoolView& view, const pb::Run& run);
+// Whether a snapshot is due that has never been written.
 bool is_pending(const PoolView& view, const pb::Run& run);
 // Whether the run's schedule has dealt with a snapshot of that step, which is still of use. An earlier period may have
 // had any step.

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "base/errors.h"
+#include "formats/destination.h"
 #include "formats/exported_part.h"
 #include "query/engine/step_map.h"
 #include "query/records.h"
@@ -24,7 +25,13 @@ constexpr uint32_t kWritersInAReceipt = 8;
 
 fs::path receipt_path(const fs::path& file) { return file.parent_path() / ("." + file.stem().string() + ".receipt"); }
 
-void store_receipt(const fs::path& file, const pb::SnapshotReceipt& receipt) {
+uint64_t seal_of(const fs::path& file, pb::SnapshotReceipt receipt) {
+  receipt.clear_seal();
+  return checksum((file.parent_path().filename() / file.filename()).string() + receipt.SerializeAsString());
+}
+
+void store_receipt(const fs::path& file, pb::SnapshotReceipt receipt) {
+  receipt.set_seal(seal_of(file, receipt));
   const fs::path path = receipt_path(file);
   const Bytes bytes = receipt.SerializeAsString();
   const int descriptor = ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666);
@@ -112,8 +119,10 @@ const pb::SnapshotReceipt& account_of(const ListedFile& file) {
 
 bool is_unread(const ListedFile& file) { return !file.has_receipt() && !file.has_contents() && !file.is_damaged(); }
 
-// `files` has the files of one layout, by number.
-bool adds_up(const std::map<uint32_t, const ListedFile*>& files, const pb::Tally* commit) {
+using FilesByNumber = std::map<uint32_t, const ListedFile*>;
+
+// `files` has the files of one layout.
+bool adds_up(const FilesByNumber& files, const pb::Tally* commit) {
   const pb::SnapshotReceipt& first = account_of(*files.begin()->second);
   if (files.size() != first.files() || files.rbegin()->first + 1 != first.files()) return false;
   Tally sum;
@@ -130,6 +139,24 @@ bool adds_up(const std::map<uint32_t, const ListedFile*>& files, const pb::Tally
   const bool is_the_commit =
       commit == nullptr || (sum.count == commit->count() && sum.state == from_wire(*commit).state);
   return sum == from_wire(first.commit()) && is_the_commit && std::ranges::equal(type_counts, first.type_totals());
+}
+
+// One copy of each file of a layout, such that they add up. The last copies are preferred. Older receipts have no seal,
+// so one of those may be damaged unseen.
+FilesByNumber copies_that_add_up(const std::vector<const ListedFile*>& copies, const pb::Tally* commit) {
+  FilesByNumber last;
+  for (const ListedFile* copy : copies) last[account_of(*copy).number()] = copy;
+  if (adds_up(last, commit)) return last;
+  for (const ListedFile* doubted : copies) {
+    const auto differs = [&](const ListedFile* other) { return other->name() == doubted->name() && !can_stand_in(*other, *doubted); };
+    if (std::ranges::none_of(copies, differs)) continue;
+    FilesByNumber others;
+    for (const ListedFile* copy : copies) {
+      if (!can_stand_in(*copy, *doubted)) others[account_of(*copy).number()] = copy;
+    }
+    if (adds_up(others, commit)) return others;
+  }
+  return {};
 }
 
 // `files` has the files of one layout.
@@ -225,11 +252,19 @@ void seal_receipt(const fs::path& file, pb::SnapshotReceipt receipt) {
   const OpenFile finished(file);
   receipt.set_file_bytes(finished.size());
   receipt.set_file_checksum(checksum_of(finished));
-  store_receipt(file, receipt);
+  store_receipt(file, std::move(receipt));
 }
 
 bool has_checksum_of(const OpenFile& file, const pb::SnapshotReceipt& receipt) {
   return !receipt.has_file_bytes() || checksum_of(file) == receipt.file_checksum();
+}
+
+void restore_receipt(const fs::path& path, const ListedFile& file, const pb::SnapshotReceipt& receipt) {
+  if (!file.has_contents() || !fits_its_receipt(file.contents(), receipt) || !has_checksum_of(OpenFile(path), receipt)) {
+    throw DataError("it has another {}", file.name());
+  }
+  store_receipt(path, receipt);
+  sync_path(path.parent_path());
 }
 
 void remove_with_receipt(const fs::path& file) {
@@ -242,7 +277,9 @@ std::optional<pb::SnapshotReceipt> read_receipt(const fs::path& file) {
   std::ifstream stream(path, std::ios::binary);
   if (!stream && !fs::exists(path)) return std::nullopt;
   pb::SnapshotReceipt receipt;
-  if (!receipt.ParseFromIstream(&stream)) receipt.Clear();
+  const bool is_parsed = receipt.ParseFromIstream(&stream);
+  const bool should_be_sealed = receipt.has_seal() || receipt.pool() != 0;
+  if (!is_parsed || (should_be_sealed && receipt.seal() != seal_of(file, receipt))) receipt.Clear();
   return receipt;
 }
 
@@ -260,22 +297,28 @@ std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> fil
     return whole;
   }
   // A snapshot that was interrupted may have left files of another layout. Servers that share a folder list the same.
-  std::map<std::pair<bool, uint64_t>, std::map<uint32_t, const ListedFile*>> layouts;
+  std::map<std::pair<bool, uint64_t>, std::vector<const ListedFile*>> layouts;
   for (const ListedFile& file : files) {
-    if (file.is_damaged() || is_unread(file)) continue;
-    layouts[{!file.has_receipt(), account_of(file).layout()}][account_of(file).number()] = &file;
+    if (!file.is_damaged() && !is_unread(file)) layouts[{!file.has_receipt(), account_of(file).layout()}].push_back(&file);
   }
-  for (const auto& [layout, by_number] : layouts) {
-    if (!adds_up(by_number, commit)) continue;
-    for (const auto& [number, file] : by_number) whole[file->name()] = *file;
-    break;
+  for (const auto& [layout, copies] : layouts) {
+    for (const auto& [number, file] : copies_that_add_up(copies, commit)) whole[file->name()] = *file;
+    if (!whole.empty()) break;
   }
   return whole;
 }
 
+bool can_stand_in(const ListedFile& copy, const ListedFile& file) {
+  const pb::SnapshotReceipt &a = copy.receipt(), &b = file.receipt();
+  return !copy.is_damaged() && copy.name() == file.name() && copy.has_receipt() == file.has_receipt() &&
+         a.layout() == b.layout() && a.number() == b.number() && a.files() == b.files() &&
+         from_wire(a.tally()) == from_wire(b.tally()) && from_wire(a.commit()) == from_wire(b.commit()) &&
+         std::ranges::equal(a.type_counts(), b.type_counts()) && std::ranges::equal(a.type_totals(), b.type_totals());
+}
+
 bool is_replaced(const ListedFile& file, const std::map<std::string, ListedFile>& whole) {
   if (whole.empty() || !file.has_receipt()) return false;
-  return file.is_damaged() || file.receipt().layout() != whole.begin()->second.receipt().layout();
+  return !whole.contains(file.name()) || !can_stand_in(file, whole.at(file.name()));
 }
 
 bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>& silent, uint64_t new_layout) {
@@ -302,20 +345,20 @@ bool has_lost_a_file(std::span<const ListedFile> files, const std::set<ServerId>
   return !files.empty() && std::ranges::none_of(layouts, may_be_whole);
 }
 
-ListedFile SnapshotChecker::check(const fs::path& path, const OpenFile& opened, const pb::Run& run, Step step) {
+ListedFile SnapshotChecker::check(const fs::path& path, const OpenFile& opened, const pb::Run* run, Step step) {
   std::error_code ignored;
   const fs::file_time_type modified = fs::last_write_time(path, ignored);
   ListedFile file = outline_of(path, opened.size());
   if (file.is_damaged()) return file;
   const pb::SnapshotReceipt& receipt = file.receipt();
-  Result result{modified, file.bytes(), receipt.SerializeAsString(), std::chrono::steady_clock::now()};
+  Result result{modified, file.bytes(), receipt.SerializeAsString()};
   try {
     if (receipt.has_file_bytes()) {
       result.is_damaged = checksum_of(opened) != receipt.file_checksum();
     } else {  // Older versions noted no checksum.
       const ExportedPart part = read_exported_part(path);
       *file.mutable_contents() = result.contents.emplace(contents_of(path, part));
-      result.is_damaged = !fits_its_run(part.header, run, step, !file.has_receipt()) ||
+      result.is_damaged = (run != nullptr && !fits_its_run(part.header, *run, step, !file.has_receipt())) ||
                           (file.has_receipt() && !fits_its_receipt(file.contents(), receipt));
     }
   } catch (const DiskError&) {
@@ -329,9 +372,8 @@ ListedFile SnapshotChecker::check(const fs::path& path, const OpenFile& opened, 
   return file;
 }
 
-std::optional<ListedFile> SnapshotChecker::glance_at(const fs::path& path, const pb::Run& run, Step step,
+std::optional<ListedFile> SnapshotChecker::glance_at(const fs::path& path, const pb::Run* run, Step step,
                                                      Time deadline) {
-  constexpr std::chrono::hours kCheckEvery(24);
   std::error_code gone;
   ListedFile file = outline_of(path, fs::file_size(path, gone));
   if (gone) return std::nullopt;
@@ -339,15 +381,14 @@ std::optional<ListedFile> SnapshotChecker::glance_at(const fs::path& path, const
   std::unique_lock lock(mutex_);
   const Result last = results_[path];
   lock.unlock();
-  const Time now = std::chrono::steady_clock::now();
   if (last.modified == fs::last_write_time(path, gone) && last.bytes == file.bytes() &&
       last.receipt == file.receipt().SerializeAsString()) {
     file.set_is_damaged(last.is_damaged);
     if (last.contents) *file.mutable_contents() = *last.contents;
-    if (now < last.checked + kCheckEvery) return file;
+    return file;
   }
   const std::unique_lock reading(reading_mutex_, std::try_to_lock);
-  if (!reading || now > deadline) return file;
+  if (!reading || std::chrono::steady_clock::now() > deadline) return file;
   try {
     return check(path, OpenFile(path), run, step);
   } catch (const Error&) {

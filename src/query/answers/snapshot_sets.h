@@ -25,7 +25,7 @@ using ListedFile = pb::SnapshotFiles::File;
 // What the members have said of one run's snapshots.
 struct SnapshotListing {
   std::map<Step, std::vector<ListedFile>> files;
-  std::set<Step> taken_away;  // A receipt is left without its file, so the disk was not lost.
+  std::set<Step> taken_away;  // No file is left, but a finished file's receipt is, so the disk was not lost.
   std::set<ServerId> silent;
   std::set<ServerId> excused;  // The writers whose files may be on a silent server.
 };
@@ -49,8 +49,11 @@ void write_receipt(const std::filesystem::path& file, const pb::SnapshotReceipt&
 void seal_receipt(const std::filesystem::path& file, pb::SnapshotReceipt receipt);
 // True also if the receipt is of an older version, which noted no checksum.
 bool has_checksum_of(const OpenFile& file, const pb::SnapshotReceipt& receipt);
+// Stores the receipt for a file that has lost its own. Throws DataError unless it describes that very file, whose
+// contents the checker has read.
+void restore_receipt(const std::filesystem::path& path, const ListedFile& file, const pb::SnapshotReceipt& receipt);
 void remove_with_receipt(const std::filesystem::path& file);
-// Nothing if the file has no receipt. A damaged one reads as empty.
+// Nothing if the file has no receipt. A damaged one, or that of another file, reads as empty.
 std::optional<pb::SnapshotReceipt> read_receipt(const std::filesystem::path& file);
 
 // Of the files that servers have listed for one step, those that make a whole snapshot, by name. Empty if none do.
@@ -59,7 +62,9 @@ std::optional<pb::SnapshotReceipt> read_receipt(const std::filesystem::path& fil
 // benefit of the doubt.
 std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> files, const pb::Tally* commit);
 
-// Whether the file is left over from another writing of a snapshot that is whole without it.
+// Whether `copy` could stand in for `file` in a whole snapshot.
+bool can_stand_in(const ListedFile& copy, const ListedFile& file);
+// Whether the file is damaged, or left over from another writing, in a snapshot that is whole without it.
 bool is_replaced(const ListedFile& file, const std::map<std::string, ListedFile>& whole);
 
 // For files that make no whole snapshot: whether the servers that did not answer cannot account for those that are
@@ -73,19 +78,17 @@ class SnapshotChecker {
   using Time = std::chrono::steady_clock::time_point;
 
   // Each describes the file: its size, its receipt or else its contents, and whether it is damaged. It was written for
-  // that step of that run.
+  // that step of that run, which is null if it has been deleted.
   // This reads all of the file, which `opened` has.
-  ListedFile check(const std::filesystem::path& path, const OpenFile& opened, const pb::Run& run, Step step);
-  // This reads it only if it has changed or has not been read for a day, and then only before the deadline. Nothing if
-  // the file has gone.
-  std::optional<ListedFile> glance_at(const std::filesystem::path& path, const pb::Run& run, Step step, Time deadline);
+  ListedFile check(const std::filesystem::path& path, const OpenFile& opened, const pb::Run* run, Step step);
+  // This reads it only if it is new or has changed, and then only before the deadline. Nothing if the file has gone.
+  std::optional<ListedFile> glance_at(const std::filesystem::path& path, const pb::Run* run, Step step, Time deadline);
 
  private:
   struct Result {
     std::filesystem::file_time_type modified;
     uint64_t bytes = 0;
     Bytes receipt;
-    Time checked;
     bool is_damaged = false;
     std::optional<pb::SnapshotReceipt> contents;
   };

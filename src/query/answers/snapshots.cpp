@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include "cluster/consensus/quorum.h"
+#include "query/answers/answers.h"
 #include "query/answers/files.h"
 #include "query/answers/snapshot_listing.h"
 #include "query/json.h"
@@ -37,9 +38,7 @@ void Snapshots::notice(const PoolView& view) {
   handover_.notice(view);
 }
 
-std::optional<std::string> Snapshots::handover_of(ServerId server, bool is_down) const {
-  return has_folder_ ? handover_.outcome(server, is_down) : std::string();
-}
+Handover Snapshots::handover(const Leaver& leaver) { return has_folder_ ? handover_.verdict(leaver) : Handover::safe(); }
 
 // The servers that are left out of the work are probably down, so they are waited for only if something is lacking.
 SnapshotListing Snapshots::list_for_client(const PoolView& view) {
@@ -90,7 +89,7 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
                         {"missing_steps", has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>()}});
 }
 
-HttpResponse Snapshots::answer_file(const PoolView& view, const Room& room, const HttpRequest& request) {
+HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& request) {
   const std::string& name = request.captures.at("name");
   const fs::path path =
       is_snapshot_name(name) ? own_files_.folder_of(writer_of(view, step_of_snapshot(name)).id()) / name : fs::path();

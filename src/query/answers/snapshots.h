@@ -4,7 +4,7 @@
 #pragma once
 
 #include <filesystem>
-#include "query/answers/answers.h"
+
 #include "query/answers/snapshot_leader.h"
 #include "query/answers/snapshot_notes.h"
 
@@ -22,12 +22,12 @@ class Snapshots {
 
   // Cheap.
   void notice(const PoolView& view);
-  // See NodeOptions::snapshot_handover.
-  std::optional<std::string> handover_of(ServerId server, bool is_down) const;
+  // See NodeOptions::handover.
+  Handover handover(const Leaver& leaver);
 
   // Both are about the selected run, with the snapshots that it shares with its ancestors.
   HttpResponse answer_list(const PoolView& view, const HttpRequest& request);
-  HttpResponse answer_file(const PoolView& view, const Room& room, const HttpRequest& request);
+  HttpResponse answer_file(const PoolView& view, const HttpRequest& request);
 
  private:
   SnapshotListing list_for_client(const PoolView& view);
