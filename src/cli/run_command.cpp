@@ -157,7 +157,9 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   const pb::Run before = run;
   options.apply(run);
   if (only_starts_the_pool(all_options) && before.has_last_step()) run.set_last_step(before.last_step());
-  if (snapshot_period(run) != snapshot_period(before)) { begin_new_snapshot_period(metadata_record.config, history, before, run); }
+  if (snapshot_period(run) != snapshot_period(before)) {
+    begin_new_snapshot_period(metadata_record.config, history, before, run);
+  }
   const Step next = std::max(history.end(), Step{run.first_step()});
   if (run.keep_every() != before.keep_every()) {
     begin_new_schedule(*metadata_record.config.mutable_retention(), before, run, next);

@@ -1,6 +1,8 @@
 // `driftwell runs` and `driftwell delete`: list a pool's runs, and delete one.
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "api/client.h"
 #include "cli/admin/remote_pool.h"
 #include "cli/admin/replaced_runs.h"
@@ -8,6 +10,7 @@
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/snapshot_schedule.h"
 #include "query/records.h"
 
 namespace driftwell {
@@ -17,6 +20,7 @@ struct Options {
   std::string pool;
   std::vector<std::string> names;
   bool json = false;
+  bool force = false;
 };
 
 std::string number_text(const Json& value) { return value.is_null() ? "-" : value.dump(); }
@@ -76,6 +80,30 @@ void list_runs(const Options& options) {
   }
 }
 
+// The leader deletes no run that still owes snapshots. So the run is stopped, and gets the time to write them.
+std::string delete_after_its_snapshots(RemotePool& pool, const ListedRun& run) {
+  for (bool is_first = true;; is_first = false) {
+    try {
+      return delete_for_good(pool, run.id);
+    } catch (const InputError& refusal) {
+      if (std::string_view(refusal.what()).find(kSnapshotsAreDue) == std::string_view::npos) throw;
+    }
+    if (is_first && (run.stage == "advancing" || run.stage == "queued")) {
+      pb::Command stop;
+      stop.set_run(run.id);
+      stop.set_set_state(pb::Run::STOPPED);
+      pool.command(stop);
+      spdlog::info("run {} is stopped", run.name);
+    }
+    if (is_first)
+      spdlog::info("run {} {}, so this waits for them; --force would give them up", run.name, kSnapshotsAreDue);
+    const std::string listing = fmt::format("/v1/runs/{}/snapshots", run_id_text(run.id));
+    do {
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+    } while (Json::parse(pool.request("GET", listing).body).at("pending").get<bool>());
+  }
+}
+
 // No run is deleted unless all of the names are right.
 void delete_runs(const Options& options) {
   RemotePool pool(options.pool);
@@ -90,7 +118,7 @@ void delete_runs(const Options& options) {
   for (const pb::Run& run : replaced) spdlog::info("{}", delete_for_good(pool, run.id(), run.replaced_by()));
   for (const ListedRun& run : listed) {
     spdlog::info("deleting run {}: {}", run.name, describe_contents(run));
-    spdlog::info("{}", delete_for_good(pool, run.id));
+    spdlog::info("{}", options.force ? delete_for_good(pool, run.id, 0, true) : delete_after_its_snapshots(pool, run));
   }
   // The operator may have meant to call the replacement off, and have come a moment late.
   const pb::ClusterConfig config = pool.config_about(0);
@@ -121,6 +149,9 @@ void add_runs_commands(CLI::App& app) {
   CLI::App& deleting = *app.add_subcommand("delete", "Delete a run, and those of its steps that no branch shares");
   deleting.add_option("name", options->names, "The run's name, or those of several")->required();
   add_pool_option(deleting, options->pool)->required();
+  // Off by default, since it gives up snapshots that were asked for. Turn it on when they are no longer wanted: the
+  // command then does not wait for them. The gain was not measured. See journal/bugs/delete-dropped-due-snapshots.md.
+  deleting.add_flag("--force", options->force, "Do not wait for scheduled snapshots that are still due");
   deleting.callback([options] { delete_runs(*options); });
 }
 

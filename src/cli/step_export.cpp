@@ -35,7 +35,10 @@ class Export {
           [&](const Particles& particles, std::span<const Force> forces) { writer_.append(particles, forces); });
     }
     writer_.finish();
-    spdlog::info("wrote step {} ({} particles) to {}", snapshot_.step.value, count_, options_.out);
+    const std::string where = options_.particles_per_file == 0
+                                  ? options_.out
+                                  : fmt::format("{} and any further parts", part_of_snapshot(options_.out, 0).string());
+    spdlog::info("wrote step {} ({} particles) to {}", snapshot_.step.value, count_, where);
   }
 
  private:

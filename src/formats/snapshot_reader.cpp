@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "formats/binary_file.h"
+#include "formats/split_replacement.h"
 
 namespace driftwell {
 namespace {
@@ -117,15 +118,16 @@ void check_values(const Batch& batch) {
 
 }  // namespace
 
-SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses) : paths_{first_file}, masses_(masses) {
-  std::unique_ptr<SnapshotFile> file = open_any(first_file, nullptr);
+SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses)
+    : paths_{part_to_read(first_file, first_file)}, masses_(masses) {
+  std::unique_ptr<SnapshotFile> file = open_any(paths_[0], nullptr);
   header_ = file->header();
   std::optional<TypeCounts> totals = stated_totals(header_);
   const std::string name = first_file;
   if (!std::isfinite(header_.time)) throw InputError("{}: the header's time is non-finite", name);
   if (header_.files < 0) throw InputError("{}: the header's number of files is negative", name);
   for (int64_t number = 1; number < header_.files; ++number) {
-    const fs::path& path = paths_.emplace_back(sibling(first_file, number, header_.files));
+    const fs::path& path = paths_.emplace_back(part_to_read(first_file, sibling(first_file, number, header_.files)));
     file = open_any(path, std::move(file));
     const SnapshotHeader& other = file->header();
     const std::optional<TypeCounts> its_totals = stated_totals(other);

@@ -10,6 +10,7 @@
 #include "formats/box_size.h"
 #include "formats/destination.h"
 #include "formats/snapshot_file.h"
+#include "formats/split_replacement.h"
 #include "formats/type_writer.h"
 
 namespace driftwell {
@@ -78,6 +79,19 @@ void write_header(const hdf5::Handle& file, const SnapshotHeader& contents) {
   write_provenance(file, *contents.provenance);
 }
 
+// The number of files of the snapshot to which this file belongs, or 0 unless Driftwell has written it.
+uint64_t parts_of_own_snapshot(const fs::path& part) {
+  std::error_code ignored;
+  if (!fs::is_regular_file(part, ignored)) return 0;
+  try {
+    const std::unique_ptr<SnapshotFile> file = open_gadget_hdf5(part);
+    if (file && file->header().provenance) return std::max<int64_t>(file->header().files, 0);
+  } catch (const DataError& error) {
+    spdlog::debug("{}: {}", part.string(), error.what());
+  }
+  return 0;
+}
+
 }  // namespace
 
 fs::path part_of_snapshot(fs::path path, uint64_t number) {
@@ -87,13 +101,13 @@ fs::path part_of_snapshot(fs::path path, uint64_t number) {
 void require_replaceable_part(const fs::path& path, uint64_t number) {
   const fs::path part = part_of_snapshot(path, number);
   std::error_code ignored;
-  if (number == 0 || !fs::exists(part, ignored)) return;
-  try {
-    const std::unique_ptr<SnapshotFile> file = open_gadget_hdf5(part);
-    if (file && file->header().provenance && std::cmp_less(number, file->header().files)) return;
-  } catch (const DataError& error) {
-    spdlog::debug("{}: {}", part.string(), error.what());
+  if (number == 0 && fs::exists(path, ignored)) {
+    throw InputError(
+        "--particles-per-file writes {} and so on, and the older {} would pass for the result: remove it, or choose "
+        "another --out",
+        part.string(), path.string());
   }
+  if (number == 0 || !fs::exists(part, ignored) || number < parts_of_own_snapshot(part)) return;
   throw InputError("--particles-per-file would replace {}, which is no part of a split snapshot: choose another --out",
                    part.string());
 }
@@ -152,13 +166,26 @@ class SnapshotWriter::Files {
     for (const auto& draft : drafts_) {
       if (options_.durable) draft->sync();
     }
-    // The first file comes last, so whoever sees it finds the rest.
-    for (size_t number = drafts_.size(); number-- > 0;) drafts_[number]->publish();
-    if (options_.durable) drafts_[0]->sync_folder();
+    replace_parts(names_to_replace(), drafts_, options_.durable);
     return {};
   }
 
  private:
+  // Those of the new files, and then those that only the snapshot which they replace has.
+  std::vector<fs::path> names_to_replace() const {
+    if (options_.particles_per_file == 0) return {*path_};
+    std::vector<fs::path> parts;
+    const fs::path first = part_of_snapshot(*path_, 0);
+    const uint64_t old_parts = parts_of_own_snapshot(part_to_read(first, first));
+    for (uint64_t number = 0;; ++number) {
+      fs::path part = part_of_snapshot(*path_, number);
+      if (number >= drafts_.size() &&
+          (number >= old_parts || parts_of_own_snapshot(part_to_read(first, part)) != old_parts))
+        return parts;
+      parts.push_back(std::move(part));
+    }
+  }
+
   void include(const Vector& point) {
     for (int axis = 0; axis < 3; ++axis) {
       low_[axis] = std::min(low_[axis], point[axis]);

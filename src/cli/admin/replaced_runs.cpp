@@ -35,8 +35,9 @@ void bring_back(RemotePool& pool, const pb::Run& run) {
   pool.command(command);
 }
 
-std::string delete_for_good(RemotePool& pool, RunId run, RunId replaced_by) {
+std::string delete_for_good(RemotePool& pool, RunId run, RunId replaced_by, bool force) {
   pb::Command command;
+  command.set_force(force);
   command.set_run(run);
   if (replaced_by != 0) command.mutable_expected_settings()->set_replaced_by(replaced_by);
   command.set_delete_run(true);

@@ -14,7 +14,7 @@ std::optional<pb::Run> find_recoverable_run(RemotePool& pool, const std::string&
 // Lists it again, as stopped.
 void bring_back(RemotePool& pool, const pb::Run& run);
 // Returns what the leader says. With `replaced_by`, it throws InputError if the run has been brought back meanwhile.
-std::string delete_for_good(RemotePool& pool, RunId run, RunId replaced_by = 0);
+std::string delete_for_good(RemotePool& pool, RunId run, RunId replaced_by = 0, bool force = false);
 
 // An operator who replaces a run has seen it in the place of the one that it replaced. These are the recoverable runs
 // that may therefore go with it. There are none if no step of its own can be read.

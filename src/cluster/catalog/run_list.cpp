@@ -62,6 +62,9 @@ void hide(pb::ClusterConfig& config, pb::Run& run) {
 bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
   if (run.replaces() == 0 || !has_advanced(run, history_of(histories, run.id()))) return false;
   if (run.has_last_step() && run.last_step() <= run.first_step()) return false;
+  // The old run stays until it has the snapshots that are due.
+  const pb::Run* old = find_run(config, run.replaces());
+  if (old && !old->hidden() && owes_snapshots(config, histories, *old)) return false;
   return !is_replacement_withdrawn(config, run);
 }
 

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <sstream>
 #include <cstdlib>
+#include <sstream>
 
 namespace driftwell {
 namespace {
@@ -56,7 +56,8 @@ uint64_t start_of_period(const pb::Run& run) {
   return std::max(noted, run.first_step());
 }
 
-void close_snapshot_period(const pb::ClusterConfig& config, const History& history, const pb::Run& before, pb::Run& run) {
+void close_snapshot_period(const pb::ClusterConfig& config, const History& history, const pb::Run& before,
+                           pb::Run& run) {
   auto& labels = *run.mutable_labels();
   const uint64_t first = start_of_period(before);
   uint64_t end = std::max(noted_end(config, run), first);
@@ -71,7 +72,8 @@ void close_snapshot_period(const pb::ClusterConfig& config, const History& histo
 }
 
 void forget_earlier_snapshot_periods(pb::Run& branch) {
-  for (const char* label : {kPeriodBeginsLabel, kEarlierPeriodsLabel, kFirstStepLabel}) branch.mutable_labels()->erase(label);
+  for (const char* label : {kPeriodBeginsLabel, kEarlierPeriodsLabel, kFirstStepLabel})
+    branch.mutable_labels()->erase(label);
 }
 
 uint64_t noted_end(const pb::ClusterConfig& config, const pb::Run& run) {

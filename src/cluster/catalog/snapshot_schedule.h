@@ -28,7 +28,8 @@ uint64_t shortest_snapshot_period(const pb::Run& run);
 uint64_t start_of_period(const pb::Run& run);
 // For a run whose period has just been changed. The snapshots of committed steps that are due by the old period stay
 // due, and the new one begins after them.
-void close_snapshot_period(const pb::ClusterConfig& config, const History& history, const pb::Run& before, pb::Run& run);
+void close_snapshot_period(const pb::ClusterConfig& config, const History& history, const pb::Run& before,
+                           pb::Run& run);
 // For a branch that has taken over its parent's settings. Its period applies to all of its own steps.
 void forget_earlier_snapshot_periods(pb::Run& branch);
 
@@ -45,6 +46,8 @@ constexpr const char* kMendedSnapshotsNote = "snapshot_mending";
 bool is_mending_snapshots(const pb::ClusterConfig& config, RunId run);
 // Whether a snapshot of a committed step has yet to be written, or written again. A deletion would lose it.
 bool owes_snapshots(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
+// Is part of the refusal of such a deletion, by which `driftwell delete` knows to wait.
+constexpr const char* kSnapshotsAreDue = "has scheduled snapshots that are still due";
 
 // If the period has been changed, this label says whether the earlier one covered the run's first step: "yes" or "no".
 constexpr const char* kFirstStepLabel = "snapshot_of_first_step";

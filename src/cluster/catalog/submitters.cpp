@@ -25,7 +25,8 @@ double disk_bytes_of(const pb::Run& run, uint64_t particles) {
   const double steps = run.has_last_step() ? static_cast<double>(run.last_step() - run.first_step()) : HUGE_VAL;
   const auto every = [&](uint64_t period) { return period == 0 ? 0 : std::ceil(steps / static_cast<double>(period)); };
   const double for_kept_steps = run.keep_bytes() > 0 ? static_cast<double>(run.keep_bytes()) : HUGE_VAL;
-  return std::max(copies, 1.0) * (kStepsOfAnyRun * kStoredBytes + every(shortest_snapshot_period(run)) * kSnapshotBytes) +
+  return std::max(copies, 1.0) *
+             (kStepsOfAnyRun * kStoredBytes + every(shortest_snapshot_period(run)) * kSnapshotBytes) +
          std::min(every(run.keep_every()) * std::max(copies, 1.0) * kStoredBytes, for_kept_steps);
 }
 

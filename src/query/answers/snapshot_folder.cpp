@@ -26,7 +26,9 @@ constexpr int kRestOverReading = 9;  // The scrub reads for a tenth of the time.
 constexpr uint64_t kBytesPerParticle = 80;
 constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
 
-bool is_being_finished(const pb::SnapshotReceipt& receipt) { return receipt.has_file_bytes() && receipt.file_bytes() == 0; }
+bool is_being_finished(const pb::SnapshotReceipt& receipt) {
+  return receipt.has_file_bytes() && receipt.file_bytes() == 0;
+}
 
 // Whether a file that was finished has gone, and left its receipt.
 bool is_taken_away(const fs::path& file) {
@@ -93,7 +95,8 @@ void SnapshotFolder::scrub() {
 void SnapshotFolder::scrub_file(RunId run, const fs::path& path) try {
   const ViewPtr view = pool_.watch.view();
   const auto is_damaged = [&] {
-    return checker_.check(path, OpenFile(path), find_run(*view->config, run), step_of_snapshot(path.filename())).is_damaged();
+    return checker_.check(path, OpenFile(path), find_run(*view->config, run), step_of_snapshot(path.filename()))
+        .is_damaged();
   };
   if (!is_damaged()) return;
   const std::lock_guard lock(publishing_mutex_);  // The file may have been replaced while it was being read.
@@ -309,8 +312,7 @@ Bytes SnapshotFolder::give_piece(const pb::SnapshotTask& task) {
   if (!is_snapshot_name(task.piece_of())) throw DataError("this server has no such file");
   const fs::path path = folder_of(task.run()) / task.piece_of();
   // The next listing then shows the damage, and the handover goes on without this file.
-  if (task.offset() == 0 &&
-      checker_.check(path, OpenFile(path), run, step_of_snapshot(task.piece_of())).is_damaged()) {
+  if (task.offset() == 0 && checker_.check(path, OpenFile(path), run, step_of_snapshot(task.piece_of())).is_damaged()) {
     throw DataError("{} is damaged", path.string());
   }
   return read_snapshot_piece(path, task.offset());

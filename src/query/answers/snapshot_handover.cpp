@@ -26,6 +26,7 @@ constexpr uint64_t kBatchBytes = 64 << 20;
 constexpr int kBatchFiles = 256;
 constexpr auto kTimeForABatch = 10min;
 constexpr auto kAfterFailure = 2s;
+constexpr auto kAfterALack = 10s;
 constexpr int kTriesOfAnHeir = 2;
 constexpr size_t kMaxHeirsTried = 8;
 constexpr int kMaxSilences = 10;
@@ -54,7 +55,8 @@ Places places_of_members(const pb::ClusterConfig& config) {
 // Of the servers that stay and are present.
 Places places_of_stayers(const PoolView& view) {
   return places_of(*view.config, [&](const pb::MemberEntry& member) {
-    return !member.has_departure() && !member.server().is_guest() && is_working(view, server_id(member.server().name()));
+    return !member.has_departure() && !member.server().is_guest() &&
+           is_working(view, server_id(member.server().name()));
   });
 }
 
@@ -129,12 +131,14 @@ class HeirChoice {
 };
 
 // No listing shows a small snapshot of which two silent servers have all copies. A deleted run's would be lost.
-std::string doubt_about_silent_partners(ServerId server, const std::set<ServerId>& silent, const pb::ClusterConfig& config) {
+std::string doubt_about_silent_partners(ServerId server, const std::set<ServerId>& silent,
+                                        const pb::ClusterConfig& config) {
   if (config.deletions().empty()) return "";
   for (const ServerId id : partners_of(server, config)) {
     const pb::MemberEntry* partner = silent.contains(id) ? find_member(config, id) : nullptr;
     if (!partner || (partner->departure().has_ended() && partner->departure().has_order())) continue;
-    return fmt::format("it and {}, which is absent too, may have all copies of a deleted run's snapshot", partner->server().name());
+    return fmt::format("it and {}, which is absent too, may have all copies of a deleted run's snapshot",
+                       partner->server().name());
   }
   return "";
 }
@@ -184,10 +188,12 @@ std::vector<WantedCopy> wanted_copies(std::span<const ListedFile> files, const s
     if (!whole.empty() && !(whole.contains(file.name()) && can_stand_in(file, whole.at(file.name())))) continue;
     WantedCopy copy{file};
     for (const ListedFile& other : files) {
-      if (staying.contains(other.server()) && can_stand_in(other, file)) copy.places_that_have_it.emplace(staying.at(other.server()));
+      if (staying.contains(other.server()) && can_stand_in(other, file))
+        copy.places_that_have_it.emplace(staying.at(other.server()));
     }
     const auto is_the_same = [&](const WantedCopy& other) { return can_stand_in(other.source, file); };
-    if (copy.places_that_have_it.size() < wanted && std::ranges::none_of(copies, is_the_same)) copies.push_back(std::move(copy));
+    if (copy.places_that_have_it.size() < wanted && std::ranges::none_of(copies, is_the_same))
+      copies.push_back(std::move(copy));
   }
   return copies;
 }
@@ -198,7 +204,8 @@ std::vector<ListedFile> files_in_one_lab(std::span<const ListedFile> files, cons
   std::map<std::string, std::set<std::string_view>> places_of_file;
   for (const ListedFile& file : files) {
     if (whole.contains(file.name()) && can_stand_in(file, whole.at(file.name()))) {
-places_of_file[file.name()].insert(places[file.server()]);}
+      places_of_file[file.name()].insert(places[file.server()]);
+    }
   }
   std::vector<ListedFile> found;
   for (const auto& [name, file] : whole) {
@@ -253,7 +260,12 @@ Handover SnapshotHandover::verdict(const Leaver& leaver) {
   return progress->verdict;
 }
 
+// A lack is judged anew after a while, since servers may have returned or got room.
 void SnapshotHandover::finish(Progress& progress, Handover verdict) {
+  progress.to_copy.clear();
+  progress.failures.clear();
+  progress.silences = 0;
+  progress.next_try = pool_.watch.now() + kAfterALack;
   const std::lock_guard lock(mutex_);
   progress.verdict = std::move(verdict);
 }
@@ -263,7 +275,7 @@ void SnapshotHandover::advance() {
   const Givers givers = givers_;
   lock.unlock();
   for (const auto& [giver, progress] : givers) {
-    if (!progress->verdict.is_copying() || pool_.watch.now() < progress->next_try) continue;
+    if (progress->verdict.is_safe() || pool_.watch.now() < progress->next_try) continue;
     if (progress->to_copy.empty()) take_inventory(*progress);
     if (!progress->to_copy.empty()) copy_batch(*progress);
   }
@@ -282,10 +294,12 @@ void SnapshotHandover::take_inventory(Progress& progress) {
       for (WantedCopy& copy : wanted_copies(files, sources, staying, places_wanted(leaver, staying))) {
         progress.to_copy[of_run.selected].push_back(std::move(copy));
       }
-      const bool can_be_written_again = of_run.run().id() != 0 && (!of_run.run().hidden() || was_scheduled(of_run, of_run.run(), step));
+      const bool can_be_written_again =
+          of_run.run().id() != 0 && (!of_run.run().hidden() || was_scheduled(of_run, of_run.run(), step));
       if (!can_be_written_again && listing.silent.contains(leaver.id) && whole_files(of_run, step, files).empty() &&
           !has_lost_a_file(files, listing.excused)) {
-        lack = fmt::format("it may have the last copy of a file of the deleted run {}'s snapshot of step {}", run_id_text(of_run.selected), step.value);
+        lack = fmt::format("it may have the last copy of a file of the deleted run {}'s snapshot of step {}",
+                           run_id_text(of_run.selected), step.value);
       }
     }
   };
@@ -293,7 +307,8 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   if (silent.contains(leaver.id) && !leaver.is_down) {
     progress.to_copy.clear();
     progress.next_try = pool_.watch.now() + kAfterFailure;
-    if (++progress.silences == kMaxSilences) finish(progress, Handover::lacking("it does not list its files of snapshots"));
+    if (++progress.silences == kMaxSilences)
+      finish(progress, Handover::lacking("it does not list its files of snapshots"));
     return;
   }
   if (lack.empty() && silent.contains(leaver.id)) lack = doubt_about_silent_partners(leaver.id, silent, *view->config);
@@ -353,7 +368,8 @@ void SnapshotHandover::note_silent(const std::set<ServerId>& silent) {
 std::set<ServerId> SnapshotHandover::partners_of_absent(const std::set<ServerId>& silent) const {
   std::set<ServerId> partners;
   for (const ServerId server : silent) {
-    const bool is_expected = !silent_since_.contains(server) || pool_.watch.now() - silent_since_.at(server) < kLongAbsence;
+    const bool is_expected =
+        !silent_since_.contains(server) || pool_.watch.now() - silent_since_.at(server) < kLongAbsence;
     if (is_expected) partners.merge(partners_of(server, *pool_.watch.view()->config));
   }
   return partners;

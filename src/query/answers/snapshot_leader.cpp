@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/bars.h"
 #include "cluster/catalog/replays.h"
 #include "query/answers/answers.h"
 #include "query/answers/snapshot_listing.h"
@@ -46,7 +47,8 @@ const pb::Run* run_with_false_note(const PoolView& view) {
 
 bool is_own_duty(const PoolView& view) {
   const auto has_one_due = [&](const pb::Run& run) { return is_pending(view, run); };
-  return view.leader == view.self && (std::ranges::any_of(view.config->runs(), has_one_due) || run_with_false_note(view) != nullptr);
+  return view.leader == view.self &&
+         (std::ranges::any_of(view.config->runs(), has_one_due) || run_with_false_note(view) != nullptr);
 }
 
 bool leads(const PoolView& view) { return view.leader != 0 && view.leader == view.self; }
@@ -55,7 +57,9 @@ std::set<ServerId> possible_writers(const PoolView& view) {
   std::set<ServerId> writers = members_of(view);
   std::erase_if(writers, [&](ServerId server) { return !view.plan->parents.contains(server); });
   for (const ServerId server : departing_members(*view.config)) writers.erase(server);
-  return writers;
+  std::set<ServerId> sound = writers;
+  for (const ServerId server : faulty_servers(*view.config)) sound.erase(server);
+  return sound.empty() ? writers : sound;
 }
 
 // The shares of departing servers go to one that stays, or their handover would miss the new files.
@@ -250,7 +254,8 @@ void SnapshotLeader::report_losses(const PoolView& view) {
                                              : "The last try to write one again failed: " + mending.obstacle);
   }
   const auto noted = view.config->notes().find(kMendedSnapshotsNote);
-  if (being_mended != (noted == view.config->notes().end() ? "" : noted->second)) write_note(kMendedSnapshotsNote, being_mended);
+  if (being_mended != (noted == view.config->notes().end() ? "" : noted->second))
+    write_note(kMendedSnapshotsNote, being_mended);
   if (alerts != alerts_by_run(*view.config, kLostSnapshotsNote)) write_note(kLostSnapshotsNote, note_of_alerts(alerts));
 }
 
@@ -322,7 +327,8 @@ std::optional<std::string> SnapshotLeader::ask_to_restore(const PoolView& view, 
 void SnapshotLeader::report_skipped(const pb::Run& run, Step step, const std::string& why) {
   const ViewPtr view = pool_.watch.view();
   std::map<RunId, std::string> alerts = alerts_by_run(*view->config, kSkippedSnapshotsNote);
-  alerts[run.id()] = fmt::format("Snapshots of the run {} have been skipped, most recently that of step {}: {}", run.name(), step.value, why);
+  alerts[run.id()] = fmt::format("Snapshots of the run {} have been skipped, most recently that of step {}: {}",
+                                 run.name(), step.value, why);
   write_note(kSkippedSnapshotsNote, note_of_alerts(alerts));
   write_note(kSkippedStepsNote, note_with_skipped_step(*view->config, run, step));
 }

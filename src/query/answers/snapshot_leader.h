@@ -44,7 +44,7 @@ class SnapshotLeader {
   const SnapshotFolder& own_files_;
   SnapshotHandover& handover_;
   int failures_in_a_row_ = 0;
-  bool lacks_room_ = false;             // The last snapshot did not fit, so none is worth a replay.
+  bool lacks_room_ = false;  // The last snapshot did not fit, so none is worth a replay.
   RunId last_served_ = 0;
   std::map<RunId, Mending> mending_;
   Instant next_look_{};

@@ -11,13 +11,16 @@ namespace driftwell {
 namespace {
 
 // Adds those that do not answer to `silent`.
-pb::SnapshotFiles ask_for_list(EngineClient& engine, pb::SnapshotTask task, net::TreeTargets targets, ListingPurpose purpose, std::set<ServerId>& silent) {
+pb::SnapshotFiles ask_for_list(EngineClient& engine, pb::SnapshotTask task, net::TreeTargets targets,
+                               ListingPurpose purpose, std::set<ServerId>& silent) {
   task.set_list(true);
   task.set_tidies(purpose == ListingPurpose::tidy);
   for (const ServerId server : silent) targets.erase(server);
   if (targets.empty()) return {};
-  const net::TreeResult result = engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets, kListingTime,
-      purpose == ListingPurpose::look ? query_params::kMaxSilenceOfDoubtful : net::CallOptions{}.max_silence_unconnected);
+  const net::TreeResult result =
+      engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets, kListingTime,
+                 purpose == ListingPurpose::look ? query_params::kMaxSilenceOfDoubtful
+                                                 : net::CallOptions{}.max_silence_unconnected);
   silent.insert(result.failed.begin(), result.failed.end());
   silent.insert(result.unasked.begin(), result.unasked.end());
   return parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
@@ -30,14 +33,15 @@ std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, st
   task.mutable_version()->set_run(view.config->runs().empty() ? 0 : view.config->runs(0).id());
   task.mutable_version()->set_step(UINT64_MAX);
   task.set_lists_one_step(true);
-  const pb::SnapshotFiles listed = ask_for_list(engine, task, targets_of(view, Audience::everyone), ListingPurpose::look, silent);
+  const pb::SnapshotFiles listed =
+      ask_for_list(engine, task, targets_of(view, Audience::everyone), ListingPurpose::look, silent);
   return {listed.runs().begin(), listed.runs().end()};
 }
 
 }  // namespace
 
-SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audience audience, std::optional<Step> only_step,
-    ListingPurpose purpose, const std::set<ServerId>& silent) {
+SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audience audience,
+                              std::optional<Step> only_step, ListingPurpose purpose, const std::set<ServerId>& silent) {
   pb::SnapshotTask task;
   task.mutable_version()->set_run(view.selected);
   task.mutable_version()->set_step(only_step.value_or(Step{}).value);
@@ -62,7 +66,7 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
 }
 
 std::set<ServerId> list_every_run(EngineClient& engine, const PoolView& view,
-    const std::function<void(const PoolView&, const SnapshotListing&)>& take) {
+                                  const std::function<void(const PoolView&, const SnapshotListing&)>& take) {
   std::set<ServerId> silent;
   // Deleted runs come last, because a server of version 0.6 refuses to list them, and then counts as silent.
   std::vector<RunId> runs;
@@ -75,8 +79,11 @@ std::set<ServerId> list_every_run(EngineClient& engine, const PoolView& view,
   }
   for (const RunId run : runs) {
     const PoolView of_run = view.for_run(run);
-    SnapshotListing listing = ask_for_files(engine, of_run, Audience::everyone, std::nullopt, ListingPurpose::look, silent);
-    std::erase_if(listing.files, [&](const auto& entry) { return of_run.run().id() != 0 && writer_of(of_run, entry.first).id() != run; });
+    SnapshotListing listing =
+        ask_for_files(engine, of_run, Audience::everyone, std::nullopt, ListingPurpose::look, silent);
+    std::erase_if(listing.files, [&](const auto& entry) {
+      return of_run.run().id() != 0 && writer_of(of_run, entry.first).id() != run;
+    });
     silent = listing.silent;
     take(of_run, listing);
   }

@@ -9,20 +9,21 @@ namespace driftwell {
 constexpr std::chrono::seconds kListingTime(5);
 
 enum class ListingPurpose {
-    answer,
-    look,  // A server that seems to be down is hardly waited for.
-    tidy,  // The servers first remove the files that have been replaced.
-  };
+  answer,
+  look,  // A server that seems to be down is hardly waited for.
+  tidy,  // The servers first remove the files that have been replaced.
+};
 
 // Asks the members for the files of the selected run, which may have been deleted. Those in `silent` are not asked.
-SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audience audience, std::optional<Step> only_step,
-    ListingPurpose purpose = ListingPurpose::answer, const std::set<ServerId>& silent = {});
+SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audience audience,
+                              std::optional<Step> only_step, ListingPurpose purpose = ListingPurpose::answer,
+                              const std::set<ServerId>& silent = {});
 
 // Calls `take` for each run that has had a schedule, and for each deleted one of which a member has a folder. The view
 // selects that run, and the listing has only the files that it has written itself. A silent server is waited for only
 // once. Returns all that were silent.
 std::set<ServerId> list_every_run(EngineClient& engine, const PoolView& view,
-    const std::function<void(const PoolView&, const SnapshotListing&)>& take);
+                                  const std::function<void(const PoolView&, const SnapshotListing&)>& take);
 
 // `whole_snapshot` for that step of the selected run.
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files);

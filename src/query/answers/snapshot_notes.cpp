@@ -36,7 +36,9 @@ std::vector<Step> steps_dealt_with(const PoolView& view, const pb::Run& run) {
   const Step end = std::min(Step{noted_end(*view.config, run)}, end_of_snapshots(view, run));
   std::vector<Step> steps;
   for (const SnapshotSteps& each : snapshot_periods(run)) {
-    for (Step step = first_due_from(run, each.first.value); step < std::min(each.end, end); step = step + std::min(each.period, end.value)) steps.push_back(step);
+    for (Step step = first_due_from(run, each.first.value); step < std::min(each.end, end);
+         step = step + std::min(each.period, end.value))
+      steps.push_back(step);
   }
   return steps;
 }
@@ -51,7 +53,9 @@ bool snapshots_pending(const PoolView& view) {
 }
 
 bool any_snapshots_pending(const PoolView& view) {
-  return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) { return is_pending(view, run) || is_mending_snapshots(*view.config, run.id()); });
+  return std::ranges::any_of(view.config->runs(), [&](const pb::Run& run) {
+    return is_pending(view, run) || is_mending_snapshots(*view.config, run.id());
+  });
 }
 
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config) {
@@ -142,8 +146,7 @@ Step end_of_snapshots(const PoolView& view, const pb::Run& run) {
   const Step end = history_of(view.histories, run.id()).end();
   if (!run.hidden()) return end;
   const Step parting = shared_ends(*view.config)[run.id()];
-  const bool is_due =
-      first_due_from(run, parting.value) == parting || parting.value < start_of_period(run);
+  const bool is_due = first_due_from(run, parting.value) == parting || parting.value < start_of_period(run);
   return std::min(end, is_due && is_writer_for_a_living_run(*view.config, run, parting) ? parting + 1 : parting);
 }
 

@@ -16,7 +16,8 @@ constexpr const char* kLostSnapshotsNote = "snapshot_lost";
 // Has a line "RUN FIRST LAST" for each stretch of steps whose snapshots were all skipped.
 constexpr const char* kSkippedStepsNote = "snapshot_skipped_steps";
 
-// Whether a committed step is due to be written, or written again: of the selected run or its ancestors, and of any run.
+// Whether a committed step is due to be written, or written again: of the selected run or its ancestors, and of any
+// run.
 bool snapshots_pending(const PoolView& view);
 bool any_snapshots_pending(const PoolView& view);
 

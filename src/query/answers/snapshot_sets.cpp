@@ -148,7 +148,9 @@ FilesByNumber copies_that_add_up(const std::vector<const ListedFile*>& copies, c
   for (const ListedFile* copy : copies) last[account_of(*copy).number()] = copy;
   if (adds_up(last, commit)) return last;
   for (const ListedFile* doubted : copies) {
-    const auto differs = [&](const ListedFile* other) { return other->name() == doubted->name() && !can_stand_in(*other, *doubted); };
+    const auto differs = [&](const ListedFile* other) {
+      return other->name() == doubted->name() && !can_stand_in(*other, *doubted);
+    };
     if (std::ranges::none_of(copies, differs)) continue;
     FilesByNumber others;
     for (const ListedFile* copy : copies) {
@@ -180,7 +182,9 @@ bool may_be_completed_by(const std::set<ServerId>& silent, const std::vector<con
 
 }  // namespace
 
-std::string snapshot_name(Step step, uint32_t number) { return fmt::format("{}{:06}.{}{}", kPrefix, step.value, number, kSuffix); }
+std::string snapshot_name(Step step, uint32_t number) {
+  return fmt::format("{}{:06}.{}{}", kPrefix, step.value, number, kSuffix);
+}
 
 bool is_snapshot_name(const std::string& name) {
   const auto is_plain = [](unsigned char letter) {
@@ -260,7 +264,8 @@ bool has_checksum_of(const OpenFile& file, const pb::SnapshotReceipt& receipt) {
 }
 
 void restore_receipt(const fs::path& path, const ListedFile& file, const pb::SnapshotReceipt& receipt) {
-  if (!file.has_contents() || !fits_its_receipt(file.contents(), receipt) || !has_checksum_of(OpenFile(path), receipt)) {
+  if (!file.has_contents() || !fits_its_receipt(file.contents(), receipt) ||
+      !has_checksum_of(OpenFile(path), receipt)) {
     throw DataError("it has another {}", file.name());
   }
   store_receipt(path, receipt);
@@ -299,7 +304,8 @@ std::map<std::string, ListedFile> whole_snapshot(std::span<const ListedFile> fil
   // A snapshot that was interrupted may have left files of another layout. Servers that share a folder list the same.
   std::map<std::pair<bool, uint64_t>, std::vector<const ListedFile*>> layouts;
   for (const ListedFile& file : files) {
-    if (!file.is_damaged() && !is_unread(file)) layouts[{!file.has_receipt(), account_of(file).layout()}].push_back(&file);
+    if (!file.is_damaged() && !is_unread(file))
+      layouts[{!file.has_receipt(), account_of(file).layout()}].push_back(&file);
   }
   for (const auto& [layout, copies] : layouts) {
     for (const auto& [number, file] : copies_that_add_up(copies, commit)) whole[file->name()] = *file;

@@ -19,7 +19,11 @@ std::string layout_text(const ListedFile& file) { return fmt::format("{:016x}", 
 }  // namespace
 
 Snapshots::Snapshots(const PoolAccess& pool, net::TreeReduce& tree, const fs::path& folder, DiskQuota* quota)
-    : pool_(pool), has_folder_(!folder.empty()), own_files_(pool, tree, folder, quota), handover_(pool), leader_(pool, own_files_, handover_) {}
+    : pool_(pool),
+      has_folder_(!folder.empty()),
+      own_files_(pool, tree, folder, quota),
+      handover_(pool),
+      leader_(pool, own_files_, handover_) {}
 
 void Snapshots::start() {
   if (!has_folder_) return;
@@ -38,7 +42,9 @@ void Snapshots::notice(const PoolView& view) {
   handover_.notice(view);
 }
 
-Handover Snapshots::handover(const Leaver& leaver) { return has_folder_ ? handover_.verdict(leaver) : Handover::safe(); }
+Handover Snapshots::handover(const Leaver& leaver) {
+  return has_folder_ ? handover_.verdict(leaver) : Handover::safe();
+}
 
 // The servers that are left out of the work are probably down, so they are waited for only if something is lacking.
 SnapshotListing Snapshots::list_for_client(const PoolView& view) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "cluster/consensus/quorum.h"
 #include "env/own_files.h"
 #include "store/wire.h"
 
@@ -17,9 +18,11 @@ namespace fs = std::filesystem;
 // The pool keeps the last 4,096 commits whole and durably, which at the pace of the smallest run is many seconds.
 constexpr Duration kWriteEvery = 1s;
 constexpr Duration kAskingTime = 5s;
-constexpr Duration kCheckAgainAfter = 60s;
+constexpr Duration kCheckAgainAfter = 30s;
+constexpr int kRestOverSearching = 20;
+// A departure lacks digests if the servers that stay have fetched none of the missing ones for this long.
+constexpr Duration kLongestStandstill = 90s;
 constexpr size_t kServersAskedFirst = 3;
-constexpr size_t kServersAskedNext = 16;  // In a larger pool, no removal takes the last copy.
 constexpr uint64_t kCommitsSurelyKept = 2048;
 
 // Stands for a digest on which the servers disagree. It is not believed, so that one member cannot falsify the record.
@@ -73,12 +76,31 @@ std::optional<Step> first_taken_back(const History& before, const History& now) 
   return std::nullopt;
 }
 
-net::TreeTargets a_few_others(const PoolView& view, size_t count = kServersAskedFirst) {
-  net::TreeTargets working = targets_of(view, Audience::working);
-  working.erase(view.self);
+net::TreeTargets others(const PoolView& view, Audience audience) {
+  net::TreeTargets targets = targets_of(view, audience);
+  targets.erase(view.self);
+  return targets;
+}
+
+net::TreeTargets a_few_of(const net::TreeTargets& targets) {
   net::TreeTargets chosen;
-  std::ranges::sample(working, std::inserter(chosen, chosen.end()), count, std::mt19937(std::random_device()()));
+  std::ranges::sample(targets, std::inserter(chosen, chosen.end()), kServersAskedFirst,
+                      std::mt19937(std::random_device()()));
   return chosen;
+}
+
+net::TreeTargets a_few_others(const PoolView& view) { return a_few_of(others(view, Audience::working)); }
+
+// The step after the last one whose digest is unknown, or 0 if all are known.
+Step end_of_gaps(Step first, const Digests& digests) {
+  const auto last = std::find(digests.rbegin(), digests.rend(), std::nullopt);
+  return last == digests.rend() ? Step{} : first + (digests.rend() - last);
+}
+
+// The pool itself keeps the commits from this step on.
+Step end_of_thinned(const PoolView& view, RunId run) {
+  const Step end = history_of(view.histories, run).end();
+  return end - std::min(end.value, kCommitsSurelyKept);
 }
 
 }  // namespace
@@ -128,6 +150,7 @@ void DigestLog::keep_up() {
       for (const pb::Run& run : view->config->runs()) {
         if (!run.has_replay()) fill_gaps(*view, run, progress_[run.id()]);
       }
+      judge_departures(*view);
     } catch (const std::exception& error) {
       spdlog::debug("the digests will be written later: {}", error.what());
     }
@@ -156,30 +179,115 @@ void DigestLog::fill_gaps(const PoolView& view, const pb::Run& run, Progress& pr
   if (progress.check_again && *progress.check_again < watch_.now() && is_at_end) {
     progress.check_again.reset();
     progress.checked_end = {};
+    progress.searching = {};
     progress.is_in_doubt = false;
   }
-  const Instant end_of_turn = watch_.now() + kWriteEvery;
+  const Instant began = watch_.now();
   const DigestFile file(folder_, run.id());
   do {
     const Step first = std::max(progress.checked_end, Step{run.first_step()});
-    if (first >= progress.written_end) return;
+    if (first >= progress.written_end) break;
     const size_t count = std::min<uint64_t>(progress.written_end.value - first.value, kMaxDigestsAtOnce);
-    if (Digests digests = file.read(first, count); !is_complete(digests)) {
-      fill_in(digests, stored_digests({}, history_of(view.histories, run.id()), run.id(), first, count));
-      if (!is_complete(digests)) ask(a_few_others(view), run.id(), first, digests);
-      if (!is_complete(digests) && first + count > fetched_end(run.id())) {
-        const net::TreeTargets others = a_few_others(view, kServersAskedNext);
-        const bool have_all_answered = ask(others, run.id(), first, digests) == others.size() && !others.empty();
-        progress.is_in_doubt |= !have_all_answered && !is_complete(digests);
-      }
-      progress.is_in_doubt |= !file.write(first, digests);
-      if (progress.is_in_doubt || !is_complete(digests)) {
-        progress.check_again = watch_.now() + (progress.is_in_doubt ? kAskingTime : kCheckAgainAfter);
-      }
+    if (const Digests stored = file.read(first, count); !is_complete(stored)) {
+      Digests digests = stored;
+      fetch_missing(view, run.id(), first, digests, progress);
+      if (digests != stored) progress.is_in_doubt |= !file.write(first, digests) || !file.sync_name();
     }
     progress.checked_end = first + count;
-    if (!progress.is_in_doubt) advance_fetched_end(run.id(), progress.checked_end);
-  } while (watch_.now() < end_of_turn && !watch_.stopped());
+    if (!progress.is_in_doubt) set_fetched_end(run.id(), std::max(fetched_end(run.id()), progress.checked_end));
+  } while (watch_.now() < began + kWriteEvery && !watch_.stopped());
+
+  progress.searching += watch_.now() - began;
+  if (progress.is_in_doubt) {
+    progress.check_again = std::min(progress.check_again.value_or(Instant::max()), watch_.now() + kAskingTime);
+  } else if (!progress.check_again && progress.checked_end >= progress.written_end) {
+    progress.check_again = watch_.now() + std::max<Duration>(kCheckAgainAfter, kRestOverSearching * progress.searching);
+  }
+}
+
+// A gap counts as filled only if every working server has been asked. Version 0.1 left gaps that nobody can fill.
+void DigestLog::fetch_missing(const PoolView& view, RunId run, Step first, Digests& digests, Progress& progress) {
+  if (end_of_gaps(first, digests) > progress.given_up_end) set_fetched_end(run, std::min(fetched_end(run), first));
+  fill_in(digests, stored_digests({}, history_of(view.histories, run), run, first, digests.size()));
+  if (!is_complete(digests)) ask(a_few_others(view), run, first, digests);
+  if (end_of_gaps(first, digests) <= progress.given_up_end) return;
+  const net::TreeTargets working = others(view, Audience::working);
+  const size_t answered = ask(working, run, first, digests);
+  if (is_complete(digests)) return;
+  progress.is_in_doubt |= answered < working.size() || working.empty();
+  if (progress.is_in_doubt) return;
+  progress.given_up_end = std::max(progress.given_up_end, end_of_gaps(first, digests));
+  if (answered == others(view, Audience::everyone).size()) progress.unknown_end = progress.given_up_end;
+}
+
+Handover DigestLog::handover(const Leaver& leaver) {
+  const ViewPtr view = watch_.view();
+  const auto is_thinned = [&](const pb::Run& run) {
+    return !run.has_replay() && end_of_thinned(*view, run.id()).value > run.first_step();
+  };
+  const pb::MemberEntry* member = find_member(*view->config, leaver.id);
+  if (!member || std::ranges::none_of(view->config->runs(), is_thinned)) return Handover::safe();
+  if (!member->has_departure()) return Handover::copying();
+  const std::lock_guard lock(mutex_);
+  std::shared_ptr<Departure>& departure = departures_[leaver.id];
+  if (!departure || departure->leaver != leaver) departure = std::make_shared<Departure>(Departure{.leaver = leaver});
+  return departure->verdict;
+}
+
+void DigestLog::judge_departures(const PoolView& view) {
+  std::unique_lock lock(mutex_);
+  std::erase_if(departures_, [&](const auto& entry) {
+    const pb::MemberEntry* member = find_member(*view.config, entry.first);
+    return view.leader != view.self || !member || !member->has_departure();
+  });
+  const auto departures = departures_;
+  lock.unlock();
+  for (const auto& [server, departure] : departures) {
+    if (departure->verdict.is_safe()) continue;
+    Handover verdict = judge(view, *departure);
+    const std::lock_guard writing(mutex_);
+    departure->verdict = std::move(verdict);
+  }
+}
+
+// It goes on where its last turn has ended.
+Handover DigestLog::judge(const PoolView& view, Departure& departure) {
+  const Instant end_of_turn = watch_.now() + kWriteEvery;
+  for (const pb::Run& run : view.config->runs()) {
+    if (run.has_replay()) continue;
+    const Step end = end_of_thinned(view, run.id());
+    for (Step& first = departure.safe_ends.try_emplace(run.id(), Step{run.first_step()}).first->second; first < end;) {
+      const size_t count = std::min<uint64_t>(end.value - first.value, kMaxDigestsAtOnce);
+      if (!are_safe(view, departure.leaver, run.id(), first, count)) {
+        if (!departure.stuck_since) departure.stuck_since = watch_.now();
+        const Duration patience = departure.leaver.is_down ? kAskingTime : kLongestStandstill;
+        if (watch_.now() < *departure.stuck_since + patience) return Handover::copying();
+        return Handover::lacking(fmt::format("it may have the only digests of some of the steps {} to {} of run {}",
+                                             first.value, first.value + count - 1, run.name()));
+      }
+      departure.stuck_since.reset();
+      first = first + count;
+      if (first < end && watch_.now() > end_of_turn) return Handover::copying();
+    }
+  }
+  return Handover::safe();
+}
+
+// Whether each of these digests is on a server that stays, or is not on the leaver either.
+bool DigestLog::are_safe(const PoolView& view, const Leaver& leaver, RunId run, Step first, size_t count) {
+  net::TreeTargets staying = targets_of(view, Audience::working);
+  for (const pb::MemberEntry& member : view.config->members()) {
+    if (member.has_departure() || member.server().is_guest()) staying.erase(server_id(member.server().name()));
+  }
+  const bool stays_itself = staying.erase(view.self) > 0;
+  Digests digests = stored_digests(stays_itself ? std::vector{folder_} : std::vector<fs::path>(),
+                                   history_of(view.histories, run), run, first, count);
+  if (!is_complete(digests)) ask(a_few_of(staying), run, first, digests);
+  if (!is_complete(digests)) ask(staying, run, first, digests);
+  if (is_complete(digests)) return true;
+  if (leaver.is_down) return end_of_gaps(first, digests) <= progress_[run].unknown_end;
+  Digests with_the_leavers = digests;
+  return ask({{leaver.id, {}}}, run, first, with_the_leavers) == 1 && with_the_leavers == digests;
 }
 
 Step DigestLog::fetched_end(RunId run) const {
@@ -188,16 +296,16 @@ Step DigestLog::fetched_end(RunId run) const {
   return found == fetched_ends_.end() ? Step{} : found->second;
 }
 
-void DigestLog::advance_fetched_end(RunId run, Step end) {
+void DigestLog::set_fetched_end(RunId run, Step end) {
   const std::lock_guard lock(mutex_);
-  fetched_ends_[run] = std::max(fetched_ends_[run], end);
+  fetched_ends_[run] = end;
 }
 
 bool DigestLog::is_behind() const {
   const ViewPtr view = watch_.view();
   return !view->caught_up || std::ranges::any_of(view->config->runs(), [&](const pb::Run& run) {
     const Step fetched = std::max(fetched_end(run.id()), Step{run.first_step()});
-    return !run.has_replay() && fetched + kCommitsSurelyKept < history_of(view->histories, run.id()).end();
+    return !run.has_replay() && fetched < end_of_thinned(*view, run.id());
   });
 }
 

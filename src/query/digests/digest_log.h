@@ -1,6 +1,6 @@
 // Keeps the digest of every committed step of every run, although the pool thins out its old commits. Each server
 // copies new commits to files of its own, and fetches from other servers what it has missed or lost. So every server
-// soon has them all, and a digest is lost only with every disk.
+// soon has them all, and a digest is lost only with every disk. It reads its files again and again, to find damage.
 #pragma once
 
 #include <atomic>
@@ -8,6 +8,7 @@
 #include <list>
 #include <mutex>
 
+#include "cluster/consensus/handover.h"
 #include "query/answers/engine_client.h"
 #include "query/digests/digest_file.h"
 
@@ -35,21 +36,37 @@ class DigestLog {
 
   // Whether others may have digests of thinned commits that this server has not fetched yet. Any thread.
   bool is_behind() const;
+  // Whether the servers that stay have every digest that the leaver may have. See NodeOptions::handover.
+  Handover handover(const Leaver& leaver);
 
  private:
   struct Progress {
     History history;                     // As it was last seen.
     Step written_end;                    // The commits before it have been copied to the file.
     Step checked_end;                    // The file has been searched for gaps up to here.
-    std::optional<Instant> check_again;  // When to look again for digests that nobody who was asked had.
+    std::optional<Instant> check_again;  // When to search it again from the start.
+    Duration searching{};                // How long the present search has taken.
+    Step given_up_end;                   // Before this step, no working server had the digests that the file lacks.
+    Step unknown_end;                    // The same for all members.
     bool is_in_doubt = false;            // Since the search began, a server has not answered or a write has failed.
   };
 
+  struct Departure {
+    Leaver leaver;
+    Handover verdict;  // Guarded by the mutex. Only `thread_` uses the rest.
+    std::map<RunId, Step> safe_ends;
+    std::optional<Instant> stuck_since;
+  };
+
   void keep_up();
+  void judge_departures(const PoolView& view);
+  Handover judge(const PoolView& view, Departure& departure);
+  bool are_safe(const PoolView& view, const Leaver& leaver, RunId run, Step first, size_t count);
+  void fetch_missing(const PoolView& view, RunId run, Step first, Digests& digests, Progress& progress);
   void write_new_commits(const PoolView& view, const pb::Run& run, Progress& progress) const;
   void fill_gaps(const PoolView& view, const pb::Run& run, Progress& progress);
   Step fetched_end(RunId run) const;
-  void advance_fetched_end(RunId run, Step end);
+  void set_fetched_end(RunId run, Step end);
   void remove_deleted_runs(const PoolView& view);
   size_t ask(const net::TreeTargets& targets, RunId run, Step first, Digests& digests);
   void answer(const net::TreeTask& request, const net::Responder& responder);
@@ -62,6 +79,7 @@ class DigestLog {
   std::atomic<bool> is_distrusted_ = false;
   mutable std::mutex mutex_;
   std::map<RunId, Step> fetched_ends_;  // Before this step, the file has had all that the others could give.
+  std::map<ServerId, std::shared_ptr<Departure>> departures_;
   Threads::Handle thread_;
 };
 
