@@ -10,4 +10,4 @@
 
 **The test.** `test_a_new_period_applies_from_then_on_and_old_snapshots_are_still_mended`.
 
-**The cost.** A snapshot of an earlier period that is lost whole is not written again.
+**The cost.** A snapshot of an earlier period that is lost whole was not written again, until [a later fix](earlier-periods-snapshots-were-not-missed.md).

@@ -11,4 +11,4 @@ the parts, and asks up to 16 servers before it takes a digest for unknown. A rem
 
 **The test.** `driftwell_sim --staged removal-before-digests`.
 
-**The cost.** The protocol has one more field. The removal of a server that is down still cannot wait for its digests.
+**The cost.** The protocol has one more field. The removal of a server that is down could not wait for its digests, until [a later fix](digests-were-lost-for-good.md).

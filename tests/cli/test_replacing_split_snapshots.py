@@ -1,0 +1,42 @@
+"""A split snapshot that is replaced is whole after any failure, and no older file passes for the new one."""
+
+import pytest
+
+from support.file_faults import with_file_faults
+from support.program import driftwell, evolve_digests
+
+IC = "plummer:n=400,seed=3"
+
+
+def evolve(ic, out, each=100, **options):
+    return driftwell("evolve", "--ic", ic, "--steps", 1, "--out", out, "--particles-per-file", each, **options)
+
+
+@pytest.mark.parametrize("fault", ["FAILING_RENAME", "KILLING_RENAME"])
+@pytest.mark.parametrize("rename", [1, 2, 4, 5, 8])
+def test_a_failed_rename_leaves_a_whole_snapshot(fault, rename, tmp_path):
+    out, first = tmp_path / "state.hdf5", tmp_path / "state.0.hdf5"
+    evolve(IC, out)
+    old, new = evolve_digests(first, 1)
+    assert evolve(first, out, env=with_file_faults(tmp_path, **{fault: rename}), check=False).returncode != 0
+    assert evolve_digests(first, 0) == [old]
+    evolve(first, out)
+    assert evolve_digests(first, 0) == [new]
+    assert not list(tmp_path.glob(".*.replaced"))
+
+
+def test_the_further_parts_of_a_replaced_snapshot_go_with_it(tmp_path):
+    evolve(IC, tmp_path / "state.hdf5", 100)
+    evolve(IC, tmp_path / "state.hdf5", 200)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["state.0.hdf5", "state.1.hdf5"]
+
+
+def test_a_split_export_names_its_first_part_and_leaves_no_older_export_under_the_given_name(tmp_path):
+    out = tmp_path / "step.hdf5"
+    driftwell("run", "--dir", tmp_path / "run", "--threads", 1, "--ic", IC, "--steps", 1)
+    export = "export", "--from", tmp_path / "run", "--out", out
+    driftwell(*export, "--step", 0)
+    refused = driftwell(*export, "--particles-per-file", 100, check=False)
+    assert refused.returncode == 2 and "would pass for the result" in refused.stderr
+    out.unlink()
+    assert "step.0.hdf5" in driftwell(*export, "--particles-per-file", 100).stderr
