@@ -21,7 +21,7 @@ using namespace std::chrono_literals;
 namespace fs = std::filesystem;
 
 constexpr auto kCheckingTime = 500ms;  // A listing reads new and changed files for this long.
-constexpr Duration kRestBetweenScrubs = 60s;
+constexpr Duration kRestBetweenScrubs = 30s;
 constexpr int kRestOverReading = 9;  // The scrub reads for a tenth of the time.
 constexpr uint64_t kBytesPerParticle = 80;
 constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
