@@ -35,7 +35,7 @@ uint64_t answer_bytes(const QueryConfig& config) { return config.memory_bytes / 
 
 std::string key_of(const StepReader& reader, const HttpRequest& request) {
   ByteWriter key;
-  key.put(reader.run().id());
+  key.put(reader.pool().run);  // Not the run that computed the step: an answer may read other steps too.
   key.put(reader.step());
   key.put_bytes(reader.standing().why());  // The body carries the mark too.
   key.put_bytes(request.path.substr(request.path.rfind('/')));

@@ -1,0 +1,18 @@
+"""A branch shares its early steps with its parent, but not the answers that read a later step too."""
+
+from support.runs import Runs
+
+MODEL = "encounter:n=8000,2.mass_factor=0.15,2.pericentre=40,2.separation=120"
+
+
+def test_a_branch_does_not_get_the_answer_that_its_parent_just_gave(start_pool):
+    runs = Runs(start_pool("--ic", MODEL, "--name", "parent", "--steps", 10, "--keep-every", 2, "--dt", 0.002,
+                           "--substeps", 20, "--softening", 0.5, "--stay"))
+    runs.wait_for("parent")
+    runs.operate("submit", "--branch", 2, "--run", "parent", "--name", "softer", "--softening", 2, "--steps", 10)
+    runs.wait_for("softer")
+    for question, same_in_other_words in [("sums?group=2&since=10", "&types=0,1,2,3,4,5"),
+                                          ("groups?since=10", "&min_count=50")]:
+        true = runs.get("softer", f"steps/0/{question}{same_in_other_words}")
+        assert runs.get("parent", f"steps/0/{question}") != true
+        assert runs.get("softer", f"steps/0/{question}") == true
