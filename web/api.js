@@ -19,6 +19,11 @@ export class Api {
   #members = new Set();  // The URLs that the last status listed.
   #calls = new Set();  // Those under way, each as {base, controller}.
 
+  // The URL of the server that is being asked.
+  get base() {
+    return this.#bases[0];
+  }
+
   get token() {
     return sessionStorage.getItem(TOKEN_KEY) ?? '';
   }

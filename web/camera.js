@@ -61,12 +61,12 @@ export class Camera {
 
   // How far right of the middle of the screen a point is, and how far below, in pixels.
   offsetOf(point) {
-    return this.#screen().map((direction) => dot(minus(point, this.centre), direction) / this.lengthPerPixel);
+    return this.screen.map((direction) => dot(minus(point, this.centre), direction) / this.lengthPerPixel);
   }
 
   pan(rightPixels, downPixels) {
     if (!this.centre) return;
-    const [right, down] = this.#screen();
+    const [right, down] = this.screen;
     this.isSteered = true;
     this.centre = minus(this.centre, scaled(plus(scaled(right, rightPixels), scaled(down, downPixels)), this.lengthPerPixel));
     this.#onMove();
@@ -90,7 +90,7 @@ export class Camera {
   }
 
   // The directions to the right and downward.
-  #screen() {
+  get screen() {
     const azimuth = Math.round(this.angles[0]) * Math.PI / 180, right = [-Math.sin(azimuth), Math.cos(azimuth), 0];
     return [right, cross(right, this.sight)];
   }

@@ -15,15 +15,26 @@ const PHASES = {
 };
 const OTHER_PHASE_COLOUR = '#66708f';
 
-const change = (value, first) => (value - first) / Math.abs(first);
 const inErg = (energy, units) => energy * units.mass_g * units.velocity_cm_s ** 2;
-// Each has its label for numbers, and its value from a commit, the first commit and the run's units.
+
+// The relative change since the first commit. A branch may have other physics and units than its parent, so the jump
+// after each of the steps in `branchings` is left out.
+function changes(commits, valueOf, branchings) {
+  let first = commits[0], before = 0, change = 0;
+  return commits.map((commit, i) => {
+    if (branchings.some((step) => commits[i - 1]?.step <= step && step < commit.step)) [first, before] = [commit, change];
+    return (change = before + (valueOf(commit) - valueOf(first)) / Math.abs(valueOf(first)));
+  });
+}
+
+// Each has its label for numbers, and its values from the commits, the run's units and the branchings.
 const QUANTITIES = {
-  'Energy error': [scientific, (commit, first) => change(commit.energy, first.energy)],
-  'Kinetic (erg)': [scientific, ({kinetic}, _, units) => inErg(kinetic, units)],
-  'Potential (erg)': [scientific, ({potential}, _, units) => inErg(potential, units)],
-  'Virial ratio': [figure, ({kinetic, potential}) => -2 * kinetic / potential],
-  'Change of |L|': [scientific, (...two) => change(...two.slice(0, 2).map((one) => Math.hypot(...one.angular_momentum)))],
+  'Energy error': [scientific, (commits, _, branchings) => changes(commits, ({energy}) => energy, branchings)],
+  'Kinetic (erg)': [scientific, (commits, units) => commits.map(({kinetic}) => inErg(kinetic, units))],
+  'Potential (erg)': [scientific, (commits, units) => commits.map(({potential}) => inErg(potential, units))],
+  'Virial ratio': [figure, (commits) => commits.map(({kinetic, potential}) => -2 * kinetic / potential)],
+  'Change of |L|': [scientific, (commits, _, branchings) =>
+    changes(commits, (one) => Math.hypot(...one.angular_momentum), branchings)],
 };
 find('#quantity').append(...Object.keys(QUANTITIES).map((name) => element('option', {}, name)));
 
@@ -63,9 +74,9 @@ function plot(svg, places, zero, lines, label) {
 const sum = (values) => values.reduce((total, value) => total + value, 0);
 
 // `commits` start at step 1, the first with an energy.
-export function showHistory(commits, units) {
-  const [label, valueOf] = QUANTITIES[find('#quantity').value];
-  const values = commits.map((commit) => valueOf(commit, commits[0], units));
+export function showHistory(commits, units, branchings) {
+  const [label, valuesOf] = QUANTITIES[find('#quantity').value];
+  const values = valuesOf(commits, units, branchings);
   const unit = commits.length ? timeUnitFor(Math.max(...commits.map(({time}) => Math.abs(time))), units) : {};
   plot(find('#energy-chart'), commits.map(({time}) => time / unit.size), `0 ${unit.name}`, {bold: values}, label);
   find('#energy-now').textContent = Number.isFinite(values.at(-1)) ? label(values.at(-1)) : '';

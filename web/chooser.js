@@ -6,6 +6,7 @@ export class RunChooser {
   chosenId = '';
   #select = find('#runs');
   #listed = '';
+  #runs = [];
 
   constructor(onChange) {
     this.#select.addEventListener('change', () => {
@@ -19,9 +20,15 @@ export class RunChooser {
     this.chosenId = this.#select.value = id;
   }
 
+  // For while no server answers for the pool.
+  forgetStages() {
+    this.update(this.#runs.map(({id, name}) => ({id, name})));
+  }
+
   // The options are replaced only when they change, as that closes an open menu.
   update(runs) {
-    const options = [['', 'Newest run'], ...runs.map(({id, name, stage}) => [id, `${name} (${stage})`])];
+    this.#runs = runs;
+    const options = [['', 'Newest run'], ...runs.map(({id, name, stage}) => [id, stage ? `${name} (${stage})` : name])];
     this.#select.hidden = runs.length < 2;
     if (JSON.stringify(options) === this.#listed) return;
     this.#listed = JSON.stringify(options);

@@ -17,13 +17,14 @@ export function readLink() {
     types: numbers('types'),
     velocity: fields.get('velocity'),
     follow: /^\d+(,\d+)*$/.exec(fields.get('follow') ?? '')?.[0].split(','),
+    offset: numbers('offset', 3),
   };
 }
 
-function urlOf(choices) {
+function urlOf(choices, page = location.origin + location.pathname) {
   const fields = Object.entries(choices).filter(([, value]) => String(value ?? '') !== '');
   const fragment = fields.map(([name, value]) => `${name}=${value}`).join('&');
-  return location.origin + location.pathname + (fragment && `#${fragment}`);
+  return page + (fragment && `#${fragment}`);
 }
 
 // So that a reload keeps the view.
@@ -31,9 +32,10 @@ export function showInAddressBar(choices) {
   if (urlOf(choices) !== location.href) history.replaceState(null, '', urlOf(choices));
 }
 
-export function offerLink(choices) {
+// `base` is the URL of a server that answers, which the page's own may no longer do.
+export function offerLink(base, choices) {
   const dialog = document.querySelector('#link'), field = dialog.querySelector('input');
-  field.value = urlOf(choices);
+  field.value = urlOf(choices, `${base}/`);
   dialog.onsubmit = () => navigator.clipboard?.writeText(field.value).catch(() => {});  // It can be copied by hand too.
   dialog.showModal();
   field.select();

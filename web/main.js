@@ -7,19 +7,21 @@ import {find, sleep} from './dom.js';
 import {offerLink, readLink, showInAddressBar} from './link.js';
 import {PoolPanel} from './pool.js';
 import {Sky} from './sky.js';
-import {showOffline, showSummary} from './summary.js';
+import {clearSummary, showOffline, showSummary} from './summary.js';
 
 const STATUS_REST_MS = 700, REST_MS_PER_SERVER = 2;  // A large pool's status is large.
 const RETRY_MS = 300;
 const HISTORY_REST_MS = 2500, HISTORY_POINTS = 240;
 const RUNS_REST_MS = 2000;
 const OFFLINE_AFTER_FAILURES = 5;
-const DELETION_SHOWS_MS = 8000;
 
 const api = new Api(), sky = new Sky(api), pool = new PoolPanel();
-const chooser = new RunChooser(() => wake());
-let status = null, commits = [], plotted = '', wake = () => {};
-let deletedAt = -Infinity;  // When the chosen run was found to be gone.
+const chooser = new RunChooser(() => {
+  goneRun = '';
+  wake();
+});
+let status = null, runs = [], commits = [], plotted = '', wake = () => {};
+let goneRun = '';  // Says which run has gone from under the viewer, until they click on that or choose another.
 
 function askForToken(complaint) {
   const door = find('#door');
@@ -29,11 +31,14 @@ function askForToken(complaint) {
   return new Promise((resolve) => door.addEventListener('close', resolve, {once: true}));
 }
 
+// The steps at which the run and its ancestors have left their parents.
+const branchingsOf = (run) => (run?.parent ? [run.parent.step, ...branchingsOf(runs.find(({id}) => id === run.parent.id))] : []);
+
 // `what` names the run and the step for which the commits were fetched.
 function plot(fetched, what) {
   commits = fetched.filter((commit) => 'energy' in commit);  // A branch's first step may have none.
   plotted = what;
-  showHistory(commits, status?.run?.units);
+  showHistory(commits, status?.run?.units, branchingsOf(status?.run));
 }
 
 function show(news) {
@@ -44,7 +49,8 @@ function show(news) {
   if (isBehind && !news.waiting) return;
   if (news.run?.id !== status?.run?.id) plot([], '');
   status = isBehind ? {...news, step: status.step} : news;
-  showSummary(status, performance.now() < deletedAt + DELETION_SHOWS_MS ? 'The chosen run has been deleted' : '');
+  if (chooser.chosenId && status.run) chooser.choose(status.run.id);  // A link may have given its name.
+  showSummary(status, goneRun);
   showPhases(status);
   pool.update(status);
   sky.update(status);
@@ -54,28 +60,58 @@ function show(news) {
 function openLink() {
   api.takeTokenFromLink();
   const {run, ...view} = readLink();
+  goneRun = '';
   chooser.choose(run);
   sky.open(view);
   wake();
 }
 
-function leaveDeletedRun() {
-  deletedAt = performance.now();
+const sayGone = ({name}) => `The run “${name}” has been deleted or replaced`;
+
+function leaveMissingRun() {
+  const {chosenId} = chooser;
+  goneRun = chosenId === status?.run?.id ? sayGone(status.run) : `There is no run “${chosenId}”, or it has been deleted`;
   chooser.choose('');
   sky.open({});
+}
+
+// The default run changes when a newer one begins, and also when the one on show goes.
+async function checkFormerDefault(former) {
+  for (; !chooser.chosenId; await sleep(RUNS_REST_MS)) {
+    try {
+      return await api.about(former.id).json('status');
+    } catch (error) {
+      if (error.status !== 404) continue;
+      goneRun = sayGone(former);
+      return wake();
+    }
+  }
+}
+
+// The menu must not stand over another run's picture and figures.
+function forgetOtherRun() {
+  if (!status?.run || !chooser.chosenId || chooser.chosenId === status.run.id) return;
+  status = {...status, run: null, step: null, kept: []};
+  plot([], '');
+  showPhases({});
+  clearSummary();
+  sky.update(status);
 }
 
 function goOffline(error) {
   showOffline(error);
   pool.clear();
+  chooser.forgetStages();
 }
 
 async function followStatus() {
-  for (let failures = 0, refusal = null; ;) {
+  for (let failures = 0, refusal = null, followsDefault = false; ;) {
     try {
       const {chosenId} = chooser, news = await api.about(chosenId).json('status');
       if (chosenId !== chooser.chosenId) continue;
+      if (followsDefault && status?.run && status.run.id !== news.run?.id) checkFormerDefault(status.run);
       show(news);
+      followsDefault = !chosenId;
       failures = 0;
       refusal = null;
     } catch (error) {
@@ -83,8 +119,9 @@ async function followStatus() {
       if (error.status >= 500) refusal = {error, until: failures + OFFLINE_AFTER_FAILURES + 2 * (status?.servers.length ?? 0)};
       if (!(error instanceof ApiError)) reportError(error);
       else if (error.status === 401) await askForToken(api.token ? 'That token is wrong, or has been revoked.' : '');
-      else if (error.status === 404 && chooser.chosenId) leaveDeletedRun();
+      else if (error.status === 404 && chooser.chosenId) leaveMissingRun();
       else if (++failures >= OFFLINE_AFTER_FAILURES) goOffline(failures < refusal?.until ? refusal.error : error);
+      forgetOtherRun();
     }
     const isRetry = failures > 0 && failures < OFFLINE_AFTER_FAILURES;
     const restMs = isRetry ? RETRY_MS : STATUS_REST_MS + REST_MS_PER_SERVER * (status?.servers.length ?? 0);
@@ -95,7 +132,11 @@ async function followStatus() {
 async function followRuns() {
   for (;;) {
     try {
-      if (status && !document.hidden) chooser.update((await api.json('runs')).runs);
+      if (status && !document.hidden) {
+        ({runs} = await api.json('runs'));
+        chooser.update(runs);
+        if (status.run?.parent) plot(commits, plotted);
+      }
     } catch (error) {
       if (!(error instanceof ApiError)) reportError(error);
     }
@@ -126,11 +167,15 @@ async function followHistory() {
 }
 
 find('#door form').addEventListener('submit', () => (api.token = find('#door input').value));
+find('#notice').addEventListener('click', () => {
+  goneRun = '';
+  wake();
+});
 addEventListener('hashchange', () => {
   openLink();
   find('#door').close();
 });
-find('#share').addEventListener('click', () => offerLink({run: status?.run?.id, ...sky.choices(true)}));
+find('#share').addEventListener('click', () => offerLink(api.base, {run: status?.run?.id, ...sky.choices(true)}));
 openLink();
 followStatus();
 followRuns();

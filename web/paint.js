@@ -90,12 +90,17 @@ export function colourIn({columns, rows, values, unit}, look, white) {
   return createImageBitmap(image);
 }
 
-// `answer` is a projection with `mean_vlos`, bottom row first. Velocities are counted from the picture's own mean, and
-// faint pixels are dark. Gives the `bitmap`, and the `limit` of the speeds that get different colours.
-export async function colourVelocities({density, mean_vlos: means}) {
+// `answer` is a projection with `mean_vlos`, bottom row first. Velocities are counted from the mean of the `visible`
+// part, and faint pixels are dark. Gives the `bitmap`, the `limit` of the speeds that get different colours, and whether
+// that part `isEmpty`.
+export async function colourVelocities({density, mean_vlos: means}, visible) {
   const masses = [...density].reverse().flat(), speeds = [...means].reverse().flat();
-  const total = masses.reduce((sum, mass) => sum + mass, 0), peak = masses.reduce((a, b) => Math.max(a, b), 0);
-  const mean = (valueOf) => masses.reduce((sum, mass, i) => sum + mass * valueOf(speeds[i]), 0) / (total || 1);
+  const cells = [density[0].length, density.length];
+  const isVisible = (i) => [i % cells[0], Math.floor(i / cells[0])].every(
+      (place, axis) => Math.abs(place + 0.5 - cells[axis] / 2 - visible.middle[axis]) <= visible.sides[axis] / 2);
+  const seen = masses.map((mass, i) => (isVisible(i) ? mass : 0));
+  const total = seen.reduce((sum, mass) => sum + mass, 0), peak = masses.reduce((a, b) => Math.max(a, b), 0);
+  const mean = (valueOf) => seen.reduce((sum, mass, i) => sum + mass * valueOf(speeds[i]), 0) / (total || 1);
   const middle = mean((speed) => speed);
   const limit = LIMIT_IN_DISPERSIONS * Math.sqrt(mean((speed) => (speed - middle) ** 2));
   const image = new ImageData(density[0].length, density.length), shades = shadesOf(DOPPLER.colours);
@@ -105,5 +110,5 @@ export async function colourVelocities({density, mean_vlos: means}) {
     const light = mass > 0 ? Math.sqrt(Math.max(1 + Math.log10(mass / peak) / DOPPLER.decades, 0)) : 0;
     image.data.set([...[0, 1, 2].map((channel) => light * shades[shade + channel]), 255], 4 * i);
   });
-  return {bitmap: await createImageBitmap(image), limit};
+  return {bitmap: await createImageBitmap(image), limit, isEmpty: total === 0};
 }

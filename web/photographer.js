@@ -1,6 +1,7 @@
 // Takes pictures of one run. The halo is a haze behind the rest, which it would otherwise drown.
 
 import {DOPPLER, HAZE, LIGHT, colourIn, colourVelocities, decode, smooth} from './paint.js';
+import {dot, minus} from './vectors.js';
 
 const HALO = 1;
 const MAX_PIXELS = 1400;  // Along a side. Every pixel costs the pool something.
@@ -55,7 +56,7 @@ export class Photographer {
   }
 
   // Gives the `centre` and `width` that were taken, and the `layers`, the light first. Each has its `bitmap`, its `look`,
-  // the density that is `white`, and the share of the particles that are in its `sample`.
+  // the density that is `white`, the share of the particles that are in its `sample`, and whether it `isEmpty`.
   // A velocity map has one layer, with the `limit` of its speeds in place of `white`.
   async take(step, view) {
     const {axis, size} = view, scale = Math.min(devicePixelRatio, MAX_PIXELS / Math.max(...size));
@@ -71,18 +72,23 @@ export class Photographer {
       const grid = smooth(await decode(answer), look.grain);
       const white = this.#expose(String(types), grid);
       const sample = Number(answer.headers.get('Driftwell-Sample') ?? 1);
-      return {bitmap: await colourIn(grid, look, white), look, white, sample};
+      return {bitmap: await colourIn(grid, look, white), look, white, sample, isEmpty: !grid.values.some((value) => value > 0)};
     }));
     return {centre, width, layers};
   }
 
-  async #mapVelocities(step, {axis, types}, centre, width, pixels) {
+  async #mapVelocities(step, view, centre, width, pixels) {
+    const {axis, types} = view;
     const pixel = VELOCITY_PIXELS.find((size) => pixels[0] * pixels[1] / size ** 2 <= MAX_VELOCITY_CELLS);
     const answer = await this.#api.json(`steps/${step}/projection`, {
       axis: axis === 'y' ? [0, -1, 0] : axis, centre, width, pixels: pixels.map((side) => side / pixel),
       types: lightOf(types), mean: 'vlos', format: 'json', exact: false,
     }, PICTURE_TIMEOUT_MS);
-    return {...await colourVelocities(answer), look: DOPPLER, sample: answer.sample};
+    // The map reaches beyond the window. This is the window in its cells, from its middle to the right and down.
+    const cell = width / pixels[0] * pixel;
+    const middle = view.screen.map((direction) => dot(minus(view.centre, centre), direction) / cell);
+    const sides = view.size.map((side) => side / view.size[0] * view.width / cell);
+    return {...await colourVelocities(answer, {middle, sides}), look: DOPPLER, sample: answer.sample};
   }
 
   #expose(layer, {values, unit}) {

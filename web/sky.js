@@ -6,6 +6,7 @@ import {element, find, isPressed, pixelsPerRem, setPressed, sleep} from './dom.j
 import {roundLength, simulatedTime, surfaceDensities, velocities, whole} from './format.js';
 import {depthOfView, nucleusNear, placeOf} from './nuclei.js';
 import {PICTURE_TIMEOUT_MS, Photographer, lightOf} from './photographer.js';
+import {doubtsOf} from './summary.js';
 import {Timeline} from './timeline.js';
 import {minus, plus, scaled} from './vectors.js';
 
@@ -26,9 +27,14 @@ export class Sky {
   #timeline = new Timeline(() => this.#changed(), () => this.#shown?.step);
   #photographer;
   #run = null;
-  #shown = null;  // {view, step, time, array_units, centre, width, layers}
+  #shown = null;  // {view, step, time, array_units, standing, centre, width, layers}
   #linked = null;  // The choices of a link, until the status of its run arrives.
-  #followed = null;  // {ids, step, place}: a few particles of a nucleus, and where it last was. Any may yet be unknown.
+  // {ids, step, place, offset}: a few particles of a nucleus, where it last was, and how far from it a link has put
+  // the centre. Any may yet be unknown.
+  #followed = null;
+  #doubts = '';  // Those of the run, as the last status had them.
+  #missedStep = null;  // {asked, shown}, if a step that was asked for could not be had.
+  #widthOfAll = 0;  // The widest view that has framed the particles.
   #turnedFrom = null;  // The view before a turn, until the centre has been moved to the depth of what it showed.
   #centreWithDepth = null;  // The result of that, which stays right until the viewer pans.
   #firstTypes;  // Those to show once the run's types are known, or undefined for all.
@@ -50,17 +56,27 @@ export class Sky {
     if (shownRun?.id !== this.#run?.id || (this.#linked && shownRun)) {
       this.#run = shownRun;
       this.#api = this.#pool.about(shownRun?.id);
-      for (const part of ['#moment b', '#moment span']) find(part).textContent = '';
-      for (const key of ['#ruler', '#colours']) find(key).hidden = true;
+      this.#dropPicture();
+      this.#missedStep = null;
+      this.#widthOfAll = 0;
       this.#photographer = new Photographer(this.#api);
-      this.#camera.centre = this.#shown = this.#turnedFrom = null;
+      this.#camera.centre = this.#turnedFrom = null;
       this.#camera.isSteered = false;
       this.#takeChoices(shownRun ? this.#linked : null);
       if (shownRun) this.#linked = null;
       find('#types').replaceChildren();
       this.#changed();
     }
+    this.#doubts = String(doubtsOf(shownRun));
     this.#timeline.setKept(kept);
+  }
+
+  #dropPicture() {
+    for (const layer of this.#shown?.layers ?? []) layer.bitmap.close();
+    this.#shown = null;
+    for (const part of ['#moment b', '#moment span', '#moment em']) find(part).textContent = '';
+    for (const key of ['#ruler', '#colours']) find(key).hidden = true;
+    this.#draw();
   }
 
   // Shows what `choices` gave, from the next update on.
@@ -71,7 +87,7 @@ export class Sky {
   // What the viewer has chosen. With `fixesCamera`, that includes a camera which has aimed itself.
   choices(fixesCamera = false) {
     if (this.#linked) return this.#linked;
-    const {angles, axis, centre, width, isSteered} = this.#camera, {step} = this.#timeline;
+    const {angles, axis, centre, width, isSteered} = this.#camera, step = this.#timeline.stepOnShow;
     const buttons = [...find('#types').children];
     return {
       step: step === 'latest' ? null : step,
@@ -80,15 +96,16 @@ export class Sky {
       types: buttons.length === 0 ? this.#firstTypes : buttons.every(isPressed) ? null : this.#types(),
       velocity: isPressed(find('#velocity')) ? 1 : null,
       follow: this.#followed?.ids,
+      offset: centre && this.#followed?.place ? minus(centre, this.#followed.place) : this.#followed?.offset,
     };
   }
 
   // Without a link, another run keeps only the line of sight and the kind of map.
   #takeChoices(linked) {
-    const {step = 'latest', angles = ANGLES_OF.z, centre, width, types, velocity, follow} = linked ?? {};
+    const {step = 'latest', angles = ANGLES_OF.z, centre, width, types, velocity, follow, offset} = linked ?? {};
     Object.assign(this.#timeline, {step, playing: false});
     this.#firstTypes = types;
-    this.#follow(follow ? {ids: follow} : null);
+    this.#follow(follow ? {ids: follow, offset} : null);
     if (!linked) return;
     this.#camera.angles = angles;
     if (centre && width) this.#pointCamera({centre, width}, true);
@@ -96,8 +113,13 @@ export class Sky {
   }
 
   #pointCamera({centre, width}, isSteered) {
-    const widths = [Math.min(...this.#run.softening.filter((length) => length > 0)), WIDEST_IN_FITS * width];
-    Object.assign(this.#camera, {centre, width, widths, isSteered});
+    Object.assign(this.#camera, {centre, width, isSteered});
+    this.#limitZoom();
+  }
+
+  #limitZoom() {
+    const widest = WIDEST_IN_FITS * Math.max(this.#camera.width, this.#widthOfAll);
+    this.#camera.widths = [Math.min(...this.#run.softening.filter((length) => length > 0)), widest];
   }
 
   #follow(followed) {
@@ -161,11 +183,12 @@ export class Sky {
         restMs = this.#timeline.playing ? PLAY_REST_MS : Math.max(this.#liveRestMs, performance.now() - started);
       } catch (error) {
         if (!(error instanceof ApiError)) reportError(error);
+        if (this.#shown && kindOf(this.#shown.view) !== kindOf(this.#view())) this.#dropPicture();
         const shown = this.#shown ? `step ${whole(this.#shown.step)} · ` : '';
         // The reason changes from one server to the next, so it is only the caption's tip.
         const caption = {textContent: `${shown}no new picture`, title: error.message};
         if (run === this.#run) Object.assign(find('#moment span'), caption);
-        if (run === this.#run && [404, 410].includes(error.status)) this.#timeline.advance();
+        if (run === this.#run && [404, 410].includes(error.status)) this.#passOverStep();
         await sleep(FAILURE_REST_MS);
       }
       if (!this.#dirty) await Promise.race([sleep(restMs), new Promise((resolve) => (this.#wake = resolve))]);
@@ -173,11 +196,17 @@ export class Sky {
     }
   }
 
+  #passOverStep() {
+    const {step: asked, playing} = this.#timeline;
+    this.#timeline.advance();
+    if (asked !== 'latest' && !playing) this.#missedStep = {asked, shown: this.#timeline.step};
+  }
+
   async #refresh() {
     const photographer = this.#photographer, wanted = this.#timeline.step, {units} = this.#run;
     const isStale = () => photographer !== this.#photographer || wanted !== this.#timeline.step;
-    const {step, time, array_units = units} =
-        wanted === this.#shown?.step ? this.#shown : await this.#api.json(`steps/${wanted}`);
+    const doubts = this.#doubts, isKnown = wanted === this.#shown?.step && doubts === this.#shown.doubts;
+    const {step, time, standing, array_units = units} = isKnown ? this.#shown : await this.#api.json(`steps/${wanted}`);
     if (!isStale() && this.#types().length === 0) await this.#listTypes(step);
     if (!isStale() && this.#turnedFrom) await this.#keepInSight(step);
     if (!isStale() && !this.#camera.centre) await this.#aim(step);
@@ -186,16 +215,19 @@ export class Sky {
 
     const view = this.#view(), isNewer = step > this.#shown?.step, {playing} = this.#timeline;
     if (step !== this.#shown?.step || JSON.stringify(view) !== JSON.stringify(this.#shown.view)) {
-      const picture = await photographer.take(step, {...view, isMovie: playing || wanted === 'latest'});
+      const picture = await photographer.take(step, {...view, screen: this.#camera.screen, isMovie: playing || wanted === 'latest'});
       if (photographer !== this.#photographer || (playing && isStale())) return;
       for (const layer of this.#shown?.layers ?? []) layer.bitmap.close();
       this.#shown = {view, step, time, array_units, ...picture};
       this.#draw(true);
     }
+    Object.assign(this.#shown, {standing, doubts});
     this.#caption();
     if (this.#timeline.playing && this.#timeline.step === wanted) this.#timeline.advance();
     // After the picture, which need not wait for it.
-    if (isNewer && !this.#camera.isSteered && performance.now() > this.#aimedAt + AIM_EVERY_MS) await this.#aim(step);
+    const mayOutgrow = isNewer && !this.#camera.isSteered && performance.now() > this.#aimedAt + AIM_EVERY_MS;
+    const isAtWidest = this.#camera.width >= this.#camera.widths[1];
+    if (mayOutgrow || (isAtWidest && this.#widthOfAll === 0)) await this.#aim(step);
   }
 
   // Nothing has set the centre's depth along the old line of sight, and after a turn that would show.
@@ -218,7 +250,7 @@ export class Sky {
     const place = await placeOf(this.#api, step, followed.ids);
     if (followed !== this.#followed) return;
     if (!place) return this.#follow(null);
-    camera.centre = followed.place ? plus(camera.centre, minus(place, followed.place)) : place;
+    camera.centre = plus(place, followed.place ? minus(camera.centre, followed.place) : followed.offset ?? [0, 0, 0]);
     camera.isSteered = true;
     Object.assign(followed, {step, place});
   }
@@ -231,7 +263,10 @@ export class Sky {
     if (run !== this.#run) return;
     this.#aimedAt = performance.now();
     const isOutgrown = !camera.isSteered && aim.width > OUTGROWN * camera.width;
+    const isFirst = this.#widthOfAll === 0;
+    this.#widthOfAll = Math.max(this.#widthOfAll, aim.width);
     if (!camera.centre || isOutgrown) this.#pointCamera(aim, false);
+    else if (isFirst) this.#limitZoom();
   }
 
   async #listTypes(step) {
@@ -267,16 +302,27 @@ export class Sky {
   }
 
   #caption() {
-    const {step, time, layers, array_units} = this.#shown, [{look, white, limit}] = layers, {units} = this.#run;
+    const {step, time, layers, array_units, standing, view} = this.#shown, {units} = this.#run;
+    const [{look, white, limit, isEmpty}] = layers, missed = this.#missedStep;
     const sample = Math.min(...layers.map((layer) => layer.sample));
     find('#moment b').textContent = simulatedTime(time, units);
     find('#moment span').textContent = `step ${whole(step)}${sample < 1 ? ` · 1 particle in ${1 / sample}` : ''}`;
     find('#moment span').title = '';
+    find('#moment em').textContent = [
+      standing && `This step is not sound: ${standing.replace('_', ' ')}.`,
+      missed?.shown === this.#timeline.step && `Step ${whole(missed.asked)} is not kept.`,
+    ].filter(Boolean).join(' ');
     const colours = look.colours.map((colour) => `rgb(${colour})`);
     const range = white ? surfaceDensities(white / 10 ** look.decades, white, array_units) : velocities(limit, array_units);
-    showKey('#colours', range, {background: `linear-gradient(to right, ${colours})`});
+    const leavesOutHalo = view.showsVelocity && lightOf(view.types).length < view.types.length;
+    const background = `linear-gradient(to right, ${colours})`;
+    showKey('#colours', leavesOutHalo ? `${range}, without the halo` : range, {background});
+    find('#colours').hidden = isEmpty;
   }
 }
+
+// What the buttons say of a picture. Its place and its width are shown by moving and scaling it.
+const kindOf = ({axis, types, showsVelocity}) => JSON.stringify([axis, types, showsVelocity]);
 
 function showKey(selector, text, style) {
   find(selector).hidden = false;

@@ -5,6 +5,10 @@ import {inWords, listed, whole} from './format.js';
 import {isUp} from './pool.js';
 
 const MAX_AWAITED_NAMES = 8;
+const STANDINGS = ['wrong', 'false_energies', 'in_doubt', 'unconfirmed'];
+
+// A sentence for each range of the run's steps that is not sound.
+export const doubtsOf = (run) => STANDINGS.flatMap((standing) => run?.[standing]?.why ?? []);
 
 function stateOf({run, step, waiting}) {
   if (run?.state === 'failed') return 'failed';
@@ -30,15 +34,18 @@ function noticeFor(state, {run, waiting, waiting_for: awaited}) {
   return [headline, waiting, awaited.length && `It waits for ${listed(awaited, MAX_AWAITED_NAMES)}.`];
 }
 
-// `news` is a sentence to show unless something is wrong.
-export function showSummary(status, news) {
+// `goneRun` says which run has gone from under the viewer, if one has.
+export function showSummary(status, goneRun) {
   const {run, step, n, steps_per_hour: pace, servers, alerts} = status, state = stateOf(status);
   const notice = noticeFor(state, status);
-  showState(state, ...(notice.length ? notice : [news]));
+  const instead = run ? [`The page shows the newest run, “${run.name}”.`, ...notice] : ['The pool has no run now.'];
+  showState(state, ...(goneRun ? [goneRun, ...instead, 'Click here to close this.'] : notice));
+  find('#doubts').hidden = doubtsOf(run).length === 0;
+  find('#doubts').textContent = doubtsOf(run).join('\n');
   find('#stale').hidden = true;
   find('#stale time').textContent = new Date().toLocaleString();
   const origin = run?.parent && `from step ${whole(run.parent.step)} of ${run.parent.name}`;
-  find('#title').textContent = [run?.name, run?.model, origin].filter(Boolean).join(' · ');
+  find('#title').textContent = find('#title').title = [run?.name, run?.model, origin].filter(Boolean).join(' · ');
   find('#step').textContent = step === null ? '–' : whole(step);
   find('#step-of').textContent = run?.last_step ? `of ${whole(run.last_step)} steps` : 'committed step';
   find('#pace').textContent = pace && ['running', 'finished'].includes(state) ? whole(pace) : '–';
@@ -47,6 +54,12 @@ export function showSummary(status, news) {
   find('#servers').textContent = `${isKnown ? whole(servers.filter(isUp).length) : '?'} / ${whole(servers.length)}`;
   find('#alerts').hidden = alerts.length === 0;
   find('#alerts ul').replaceChildren(...[...alerts].reverse().map((alert) => element('li', {}, alert)));
+}
+
+export function clearSummary() {
+  find('#title').textContent = '';
+  find('#doubts').hidden = true;
+  for (const figure of ['#step', '#pace', '#particles']) find(figure).textContent = '–';
 }
 
 // `error` is the last ApiError.

@@ -7,9 +7,11 @@ export class Timeline {
   playing = false;
   kept = [];
   #slider = find('#slider');
+  #shownStep;
 
   // `shownStep` gives the step that the picture has now. While playing, `step` is ahead of that.
   constructor(onChange, shownStep) {
+    this.#shownStep = shownStep;
     const choose = (step, playing) => {
       Object.assign(this, {step, playing});
       this.#show();
@@ -18,9 +20,13 @@ export class Timeline {
     this.#slider.addEventListener('input', () => choose(this.kept[this.#slider.valueAsNumber] ?? 'latest', false));
     find('#live').addEventListener('click', () => choose('latest', false));
     find('#play').addEventListener('click', () => {
-      if (this.playing) choose(this.kept.includes(shownStep()) ? shownStep() : this.step, false);
+      if (this.playing) choose(this.stepOnShow, false);
       else choose(this.step === 'latest' ? this.kept[0] : this.step, true);
     });
+  }
+
+  get stepOnShow() {
+    return this.playing && this.kept.includes(this.#shownStep()) ? this.#shownStep() : this.step;
   }
 
   setKept(kept) {
