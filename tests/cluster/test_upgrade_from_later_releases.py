@@ -1,6 +1,7 @@
-"""Pools that releases 0.1.0 to 0.5.0 wrote go on, replay and verify, and keep their tokens and revocations.
+"""Pools that releases 0.1.0 to 0.6.0 wrote go on, replay and verify, and keep their tokens and revocations.
 
-The programs were those of 951aeee, c900636, b5aff96, 03e6405 and eb82e7a. test_upgrade.py has pools of an earlier 0.1.
+The programs were those of 951aeee, c900636, b5aff96, 03e6405, eb82e7a and 0b7dbf46.
+test_upgrade.py has pools of an earlier 0.1.
 Each archive holds the folder of such a pool, with its keys, which guard nothing else. This makes one:
 
     DRIFTWELL=OLD_PROGRAM PYTHONPATH=tests python3 tests/cluster/test_upgrade_from_later_releases.py 0.3.0
@@ -48,7 +49,7 @@ def write_archive(release, folder):
         archive.add(folder, ".", filter=lambda file: None if LEFT_OUT.intersection(Path(file.name).parts) else file)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_a_stored_pool_goes_on(release, start_pool, tmp_path):
     shutil.unpack_archive(archive_of(release), tmp_path)
     expected = json.loads((tmp_path / "expected.json").read_text())
