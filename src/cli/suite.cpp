@@ -29,7 +29,8 @@ std::vector<std::string> values_of(const std::string& list) {
   for (const std::string& item : items_of(list)) {
     const size_t dots = item.find("..");
     if (item.empty()) throw InputError("--vary has an empty value in '{}'", list);
-    if (dots == std::string::npos) {
+    if (dots == std::string::npos ||
+        item.find_first_not_of("0123456789.+-e ") != std::string::npos) {  // A path may have dots.
       values.push_back(item);
       continue;
     }

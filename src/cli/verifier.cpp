@@ -7,6 +7,7 @@
 
 #include "cli/scratch_folder.h"
 #include "dynamics/serial_run.h"
+#include "formats/encounter_file.h"
 #include "formats/initial_conditions.h"
 #include "formats/provenance.h"
 #include "formats/snapshot_writer.h"
@@ -27,6 +28,7 @@ struct Stretch {
   double time = 0;  // Of that step.
   std::string model;
   Physics physics;
+  Units units;
   std::string digest_on_old_grid;  // Empty unless the grid changes here.
 
   bool is_time_of(uint64_t step, double other) const {
@@ -73,6 +75,7 @@ Record read_record(const std::string& path) try {
                                 .time = stretch.at("time"),
                                 .model = stretch.at("model").is_null() ? "" : stretch.at("model"),
                                 .physics = from_wire(physics),
+                                .units = stretch.contains("units") ? read_units(stretch.at("units")) : record.units,
                                 .digest_on_old_grid = stretch.value("digest_on_old_grid", "")});
   }
   for (const Json& entry : json.at("digests")) {
@@ -122,6 +125,25 @@ PhysicsChoices choices_of(const Physics& physics, bool new_grid = false, MassSou
           .ignore_units = true,
           .new_grid = new_grid,
           .recorded_grid = physics.grid};
+}
+
+// The ways in which a run may have opened its input. An export is restored exactly with the physics of its own stretch.
+// But the run may also have begun from an export with --new-grid, or from a file with --masses-from header. And the
+// particles of an encounter depend on the flags for units, of which only the result is on record.
+std::vector<PhysicsChoices> ways_to_open(const Stretch& stretch, bool is_first, bool is_file) {
+  std::vector ways{choices_of(stretch.physics)};
+  if (!is_first) return ways;
+  ways.push_back(choices_of(stretch.physics, true));
+  ways.push_back(choices_of(stretch.physics, true, MassSource::header));
+  if (is_file) return ways;
+  for (PhysicsChoices way : std::vector(ways)) {
+    way.unit_velocity_cm_s = stretch.units.velocity_cm_s;
+    ways.push_back(way);
+    way.unit_length_cm = stretch.units.length_cm;
+    way.unit_mass_g = stretch.units.mass_g;
+    ways.push_back(way);
+  }
+  return ways;
 }
 
 Particles load(const InitialConditions& initial) {
@@ -180,14 +202,12 @@ State start_from_file(const Record& record, const std::string& file) {
   std::optional<State> unlisted_input;
   std::optional<InputError> refusal;
   bool was_read = false;
-  // An export is restored exactly when it is opened with the physics of its own stretch. But the run may also have
-  // begun from an export with --new-grid, or from a file with --masses-from header.
-  for (const auto& [new_grid, masses] : {std::pair(false, MassSource::particles),
-                                         std::pair(true, MassSource::particles), std::pair(true, MassSource::header)}) {
-    for (size_t index = 0; index < (new_grid ? 1 : record.stretches.size()); ++index) {
-      const Physics& physics = record.stretches[index].physics;
+  const bool is_file = !is_model(file) && !read_encounter_file(file);
+  for (size_t index = 0; index < record.stretches.size(); ++index) {
+    const Physics& physics = record.stretches[index].physics;
+    for (const PhysicsChoices& way : ways_to_open(record.stretches[index], index == 0, is_file)) {
       try {
-        const InitialConditions initial = open_initial_conditions(file, choices_of(physics, new_grid, masses));
+        const InitialConditions initial = open_initial_conditions(file, way);
         was_read = true;
         if (initial.physics.grid != physics.grid) continue;
         Particles particles = load(initial);

@@ -166,6 +166,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
     const uint64_t first_id = galaxy_id_base(part.galaxy) + numbered + 1;
     numbered += part.count;
     smallest_softening_ = std::min(smallest_softening_, recipe.softening_of(part.type));
+    softening_of_whole_[part.type] = recipe.softening_of(part.type);
     if (part.is_left_out) continue;
     // A galaxy's random numbers do not depend on the others, so the first one of an encounter is the same as alone.
     if (galaxy_of(id_offset) != part.galaxy) id_offset = first_id - 1;

@@ -52,6 +52,8 @@ class Model {
   const InputExtent& extent() const { return extent_; }
   // The softening, dt and G that suit the model. Has no grid.
   const Physics& defaults() const { return defaults_; }
+  // The default softenings with the galaxies that `alone` leaves out. 0 for a type that none of them has.
+  const std::array<double, kTypes>& softening_of_whole() const { return softening_of_whole_; }
   // The default dt for a run whose smallest softening is this.
   double time_step(double softening, ModelDefaults defaults, uint32_t hole_substeps = 1) const;
   // With those defaults, and the grid that goes with them.
@@ -76,6 +78,7 @@ class Model {
   std::array<uint64_t, kTypes> type_counts_{};
   InputExtent extent_;
   Physics defaults_;
+  std::array<double, kTypes> softening_of_whole_{};
   double smallest_softening_ = INFINITY;
   decltype(Recipe::time_step) time_step_;
   std::optional<double> benchmark_step_;

@@ -4,6 +4,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <cctype>
 #include <filesystem>
 #include <map>
@@ -19,6 +20,11 @@ using Entries = std::map<std::string, std::string>;
 
 // These characters have a meaning in a model's text.
 bool is_plain(std::string_view text) { return text.find_first_of(",=\n") == std::string_view::npos; }
+
+// A path may hold commas, which separate the entries of a model's text.
+std::string escaped(const std::string& path) {
+  return boost::replace_all_copy(boost::replace_all_copy(path, "%", "%25"), ",", "%2C");
+}
 
 void add_entry(Entries& entries, const std::string& prefix, std::string_view key, const toml::node& value) {
   std::optional<std::string> text;
@@ -47,10 +53,14 @@ Entries read_entries(const std::string& path) try {
   }
   for (size_t i = 0; i < galaxies->size(); ++i) {
     for (const auto& entry : *(*galaxies)[i].as_table()) {
-      add_entry(entries, fmt::format("{}.", i + 1), entry.first.str(), entry.second);
-    }
-    if (const auto named = entries.find(fmt::format("{}.file", i + 1)); named != entries.end()) {
-      named->second = std::filesystem::path(path).parent_path() / named->second;
+      const std::string prefix = fmt::format("{}.", i + 1);
+      if (entry.first != "file") {
+        add_entry(entries, prefix, entry.first.str(), entry.second);
+      } else if (const auto* name = entry.second.as_string()) {
+        entries[prefix + "file"] = escaped(std::filesystem::path(path).parent_path() / name->get());
+      } else {
+        throw InputError("line {}: file must be a path in quotes", entry.second.source().begin.line);
+      }
     }
   }
   return entries;
@@ -61,6 +71,10 @@ Entries read_entries(const std::string& path) try {
 }
 
 }  // namespace
+
+std::string path_in_model_text(const std::string& value) {
+  return boost::replace_all_copy(boost::replace_all_copy(value, "%2C", ","), "%25", "%");
+}
 
 std::optional<std::string> read_encounter_file(const std::string& ic) {
   std::string lower = ic;

@@ -10,4 +10,7 @@ namespace driftwell {
 // model `encounter` that says the same. Throws InputError if the file cannot be read. Its values are not checked here.
 std::optional<std::string> read_encounter_file(const std::string& ic);
 
+// The path that the value of a key such as "2.file" names. "%2C" stands for a comma there, and "%25" for "%".
+std::string path_in_model_text(const std::string& value);
+
 }  // namespace driftwell

@@ -5,15 +5,17 @@
 
 #include <map>
 
-#include "formats/initial_conditions.h"
+#include "formats/galaxy_measure.h"
 #include "formats/snapshot_reader.h"
+#include "formats/unit_choice.h"
 
 namespace driftwell {
 
 // A snapshot in the units of an encounter. If it states no units, it has those already. Throws InputError.
 class ConvertedSnapshot final : public ParticleSource {
  public:
-  ConvertedSnapshot(const std::string& file, MassSource masses, const Units& units, std::vector<std::string>& notes);
+  ConvertedSnapshot(const std::string& file, const ModelInUnits& encounter, const PhysicsChoices& choices,
+                    std::vector<std::string>& notes);
 
   const SnapshotHeader& header() const override { return header_; }
   void read(const BatchSink& sink, const FileCallback& after_file) const override;
@@ -31,9 +33,11 @@ class EncounterWithFiles final : public ParticleSource {
 
   static bool is_named_by(const std::string& model_text);
 
-  EncounterWithFiles(const std::string& model_text, const Units& units, const Opener& open);
+  EncounterWithFiles(const std::string& model_text, const Units& units, uint32_t version, const Opener& open);
 
-  const std::vector<std::string>& notes() const { return model_->notes(); }
+  const std::vector<std::string>& notes() const { return notes_; }
+  // Whether any galaxy has one, even a galaxy that `alone` leaves out.
+  bool has_black_holes() const;
   const SnapshotHeader& header() const override { return header_; }
   void read(const BatchSink& sink, const FileCallback& after_file) const override;
 
@@ -41,15 +45,16 @@ class EncounterWithFiles final : public ParticleSource {
   struct FileGalaxy {
     InitialConditions particles;
     TypeCounts counts{};
-    Vector nucleus{};
-    Vector velocity{};
+    MeasuredGalaxy measured;
+    bool is_renumbered = false;  // The bits of its IDs below the galaxy's label are not unique.
   };
 
-  // Fills in the rest from the particles, and returns their profile.
-  static Profile measure(FileGalaxy& galaxy, const std::string& file);
+  // Sets `counts` and `is_renumbered`.
+  static void count(FileGalaxy& galaxy);
 
   std::map<uint64_t, FileGalaxy> galaxies_;
   std::unique_ptr<Model> model_;
+  std::vector<std::string> notes_;
   SnapshotHeader header_;
 };
 

@@ -52,8 +52,16 @@ class GadgetBinary : public SnapshotFile {
     std::vector<Wanted> wanted{{"POS ", "position", 3 * count, &positions_},
                                {"VEL ", "velocity", 3 * count, &velocities_},
                                {"ID  ", "ID", count, &ids_}};
-    if (with_own_mass > 0) wanted.push_back({"MASS", "mass", with_own_mass, &masses_});
+    // Some writers list every particle's mass, whatever the header says. Only a label can show such a block.
+    const uint32_t marker = marker_of_labelled("MASS");
+    const auto fits = [&](uint64_t values) { return fits_width(marker, values, 4) || fits_width(marker, values, 8); };
+    lists_all_masses_ = marker > 0 && !fits(with_own_mass) && (with_own_mass == 0 || fits(count));
+    if (lists_all_masses_) first_mass_of_type_ = first_of_type_;
+    if (const uint64_t listed = lists_all_masses_ ? count : with_own_mass; listed > 0) {
+      wanted.push_back({"MASS", "mass", listed, &masses_});
+    }
     take_blocks(wanted, false);
+    if (!lists_all_masses_ && masses_.width == 8 && count == 2 * with_own_mass) require_doubles_as_masses();
   }
 
   void read(uint64_t first, Batch& batch) override {
@@ -65,7 +73,7 @@ class GadgetBinary : public SnapshotFile {
       const char* id = &ids[i * ids_.width];
       batch.id[i] = ids_.width == sizeof(uint32_t) ? file_.decode<uint32_t>(id) : file_.decode<uint64_t>(id);
     }
-    if (header_.mass_table[batch.type] == 0)
+    if (lists_all_masses_ || header_.mass_table[batch.type] == 0)
       return read_reals(masses_, first_mass_of_type_[batch.type] + first, batch.mass);
     std::fill(batch.mass.begin(), batch.mass.end(), header_.mass_table[batch.type]);
   }
@@ -82,6 +90,33 @@ class GadgetBinary : public SnapshotFile {
     uint64_t values;
     Block* block;
   };
+
+  static bool fits_width(uint32_t marker, uint64_t values, uint64_t width) {
+    return marker == static_cast<uint32_t>(values * width);
+  }
+
+  // The length marker of the block with that label, or 0 if the file has no such block before any damage.
+  uint32_t marker_of_labelled(std::string_view label) try {
+    if (!labelled_) return 0;
+    seek_block(label);
+    return file_.get<uint32_t>(cursor_);
+  } catch (const DataError&) {
+    return 0;
+  }
+
+  // If half of the particles have their mass in the header, doubles for the rest are as long as floats for all.
+  void require_doubles_as_masses() {
+    bool may_be_floats = positions_.width == 4;
+    for (int type = 0; type < kTypes; ++type) {
+      if (header_.counts[type] == 0 || header_.mass_table[type] == 0) continue;
+      const auto as_float = file_.get<float>(masses_.offset + 4 * first_of_type_[type]);
+      if (as_float == static_cast<float>(header_.mass_table[type])) may_be_floats = true;
+    }
+    if (!may_be_floats) return;
+    throw DataError(
+        "the mass block seems to have a float for every particle, but must leave out the types whose mass "
+        "is in the header: set those masses of the header to 0");
+  }
 
   // Whether the file ends there, or a whole record starts there.
   bool is_between_records(uint64_t offset) {
@@ -132,7 +167,7 @@ class GadgetBinary : public SnapshotFile {
     seek_block(next.label);
     const uint64_t start = cursor_;
     const auto marker = file_.get<uint32_t>(start);
-    const auto fits = [&](uint64_t width) { return marker == static_cast<uint32_t>(next.values * width); };
+    const auto fits = [&](uint64_t width) { return fits_width(marker, next.values, width); };
     const auto take = [&](uint64_t width, bool as_trial) {
       cursor_ = start;
       *next.block = {take_record(next.name, next.values * width), width};
@@ -197,6 +232,7 @@ class GadgetBinary : public SnapshotFile {
 
   BinaryFile file_;
   bool labelled_;
+  bool lists_all_masses_ = false;
   uint64_t cursor_ = 0;
   TypeCounts first_of_type_{};
   TypeCounts first_mass_of_type_{};

@@ -54,10 +54,17 @@ std::optional<double> read_hint(const hdf5::Handle& file, std::initializer_list<
 void read_units(const hdf5::Handle& file, SnapshotHeader& header) {
   auto length = read_number(file, {"UnitLength_in_cm", "UnitLength_In_CGS", "Unit length in cgs (U_L)"});
   auto mass = read_number(file, {"UnitMass_in_g", "UnitMass_In_CGS", "Unit mass in cgs (U_M)"});
-  if (const auto kpc = read_hint(file, {"KpcUnit"}); !length && kpc > 0) length = *kpc * Units().length_cm;
-  if (const auto suns = read_hint(file, {"MsolUnit"}); !mass && suns > 0) mass = *suns / 1e10 * Units().mass_g;
-  const auto velocity = read_number(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"});
+  auto velocity = read_number(file, {"UnitVelocity_in_cm_per_s", "UnitVelocity_In_CGS"});
   const auto time = read_number(file, {"UnitTime_in_s", "Unit time in cgs (U_t)"});
+  const auto kpc = read_hint(file, {"KpcUnit"}), suns = read_hint(file, {"MsolUnit"});
+  if (!length && !mass && !velocity && !time && kpc > 0 && suns > 0) {  // PKDGRAV's G is always 1.
+    const Units scale{*kpc * Units().length_cm, *suns / 1e10 * Units().mass_g};
+    const auto km_s = read_hint(file, {"KmPerSecUnit"});
+    velocity =
+        km_s > 0 ? *km_s * Units().velocity_cm_s : scale.fitted_to(1, {.length = true, .mass = true})->velocity_cm_s;
+  }
+  if (!length && kpc > 0) length = *kpc * Units().length_cm;
+  if (!mass && suns > 0) mass = *suns / 1e10 * Units().mass_g;
   // GADGET's units are in terms of h. GIZMO has divided its own by h already, and SWIFT's are free of it.
   if ((!length && !mass) || read_number(file, {"UnitLength_in_cm", "UnitMass_in_g"})) {
     header.hubble = read_hint(file, {"HubbleParam"}).value_or(1);

@@ -34,6 +34,7 @@ constexpr double kGridKeptWithinFactor = 16;
 constexpr uint32_t kFirstVersionThatResolvesHeaps = 6;
 constexpr uint32_t kFirstVersionThatResolvesWeakKicks = 6;
 constexpr uint32_t kFirstVersionThatResolvesCancelledKicks = 9;
+constexpr uint32_t kFirstVersionWithTheEncountersStep = 11;
 // A larger input gets no direct sum at the usual accuracy, and floats give out before its velocity grid does.
 constexpr uint64_t kMostParticlesForTrialForces = 1 << 18;
 
@@ -311,8 +312,7 @@ InitialConditions open_source(const std::shared_ptr<const ParticleSource>& sourc
   }
   note_kept_version(choices, initial);
   if (!choices.ignore_units) {
-    initial.units = settle_units({header.units.value_or(Units{}), header.stated_units, header.hubble}, choices,
-                                 initial.physics.G, initial.notes);
+    initial.units = settle_units(units_in(header), choices, initial.physics.G, initial.notes);
   }
 
   Inspection found = inspect(reader, ic, choices, initial.physics);
@@ -372,6 +372,24 @@ InitialConditions open_file(const std::string& ic, const PhysicsChoices& choices
   return open_source(std::make_shared<SnapshotReader>(ic, choices.masses_from), ic, choices);
 }
 
+// For a part of an input whose black holes are all in its other parts.
+PhysicsChoices without_hole_substeps(PhysicsChoices choices) {
+  choices.hole_substeps.reset();
+  choices.hole_recoil.reset();
+  return choices;
+}
+
+// The default step of a control run is that of its encounter, so it goes by the galaxies that are left out too.
+Physics physics_for_default_step(const Model& model, const PhysicsChoices& choices, const Physics& own) {
+  if (own.version < kFirstVersionWithTheEncountersStep) return own;
+  Physics whole = model.defaults();
+  whole.softening = model.softening_of_whole();
+  TypeSet types = softened_types(whole);
+  for (int type = 0; type < kTypes; ++type)
+    types[type] = types[type] && choices.softening.value_or(whole.softening)[type] > 0;
+  return settle_physics(choices, whole, types);
+}
+
 // Each file is checked as if it were the whole input. The particles of all the galaxies then count as one file.
 InitialConditions open_encounter_with_files(const std::string& ic, const ModelInUnits& model, PhysicsChoices choices) {
   if (!choices.softening || !choices.dt)
@@ -379,12 +397,17 @@ InitialConditions open_encounter_with_files(const std::string& ic, const ModelIn
   choices.G = choices.G.value_or(KeyValues("model", model.text).positive("G", kGadgetG));
   std::vector<std::string> notes = model.notes;
   const auto open_galaxy = [&](const std::string& file) {
-    const auto converted = std::make_shared<ConvertedSnapshot>(file, choices.masses_from, model.units, notes);
-    InitialConditions galaxy = open_source(converted, file, choices);
+    const auto converted = std::make_shared<ConvertedSnapshot>(file, model, choices, notes);
+    const bool has_holes = converted->header().counts[kBlackHoleType] > 0;
+    InitialConditions galaxy = open_source(converted, file, has_holes ? choices : without_hole_substeps(choices));
     notes.insert(notes.end(), galaxy.notes.begin(), galaxy.notes.end());
     return galaxy;
   };
-  const auto encounter = std::make_shared<EncounterWithFiles>(model.text, model.units, open_galaxy);
+  const auto encounter = std::make_shared<EncounterWithFiles>(model.text, model.units,
+                                                              choices.version.value_or(kPhysicsVersion), open_galaxy);
+  if (encounter->has_black_holes() && encounter->header().counts[kBlackHoleType] == 0) {
+    choices = without_hole_substeps(choices);
+  }
   choices.gas_as_collisionless = true;
   InitialConditions initial = open_source(encounter, ic, choices);
   notes.insert(notes.end(), encounter->notes().begin(), encounter->notes().end());
@@ -416,11 +439,14 @@ void read_model(const Model& model, const Grid& grid, const InitialConditions::S
 
 InitialConditions open_stored_model(const std::string& text, const PhysicsChoices& choices) {
   const std::shared_ptr<const Model> model = Model::parse(text, choices.G);
-  Physics physics = settle_physics(choices, model->defaults(), softened_types(model->defaults()));
+  const TypeSet present = softened_types(model->defaults());
+  const bool leaves_holes_out = model->softening_of_whole()[kBlackHoleType] > 0 && !present[kBlackHoleType];
+  Physics physics =
+      settle_physics(leaves_holes_out ? without_hole_substeps(choices) : choices, model->defaults(), present);
   if (!choices.dt) {
+    const Physics whole = physics_for_default_step(*model, choices, physics);
     physics.dt = std::copysign(
-        model->time_step(smallest_softening(physics), defaults_for(choices.version), physics.hole_substeps),
-        physics.dt);
+        model->time_step(smallest_softening(whole), defaults_for(choices.version), whole.hole_substeps), physics.dt);
     physics.guards_dt = !model->is_benchmark() && defaults_for(choices.version) == ModelDefaults::current;
   }
   physics.grid = choose_grid(model->extent(), physics);

@@ -96,8 +96,7 @@ void settle_masses(double in_header, MassSource source, Batch& batch) {
   for (size_t i = 0; i < batch.size(); ++i) {
     if (!(std::abs(batch.mass[i] / in_header - 1) > kTolerance)) continue;
     throw DataError(
-        "Header/MassTable gives type {} the mass {:.8g}, but Masses gives its particle {} the mass {:.8g}; say which "
-        "is "
+        "Header/MassTable gives type {} the mass {:.8g}, but its particle {} has the mass {:.8g}; say which is "
         "right with --masses-from header or --masses-from particles",
         batch.type, in_header, batch.id[i], batch.mass[i]);
   }
@@ -136,6 +135,7 @@ SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses)
                           : other.files != header_.files           ? "number of files"
                           : its_totals && its_totals != totals     ? "total counts"
                           : other.units != header_.units           ? "units"
+                          : other.hubble != header_.hubble         ? "Hubble parameter"
                           : other.provenance != header_.provenance ? "digest, step or physics"
                                                                    : nullptr;
     if (differs)

@@ -72,13 +72,9 @@ TypeReader::TypeReader(const hdf5::Handle& group, const std::string& name, int t
     }
   }
 
-  // Beside a mass in the header, a table with another name than GADGET's may mean something else.
-  if (const char* masses = find_name(group, Names(kMasses).first(common_mass_ == 0 ? kMasses.size() : 1))) {
+  if (const char* masses = find_name(group, kMasses)) {
     masses_.emplace(group, name, masses, count, 1);
-  } else if (common_mass_ == 0) {
-    if (!hdf5::has_child(group, "classes")) {
-      throw DataError("{}/Masses is missing, and Header/MassTable gives no mass for that type", name);
-    }
+  } else if (hdf5::has_child(group, "classes")) {
     const hdf5::Table classes(group, "classes");
     if (classes.rows() > kMaxClasses || classes.columns() != 1) throw DataError("{}/classes is too large", name);
     classes_.masses = classes.read_member<double>("mass");
@@ -87,6 +83,8 @@ TypeReader::TypeReader(const hdf5::Handle& group, const std::string& name, int t
     if (!classes_.of_particles && !std::ranges::is_sorted(classes_.first_ids)) {
       throw DataError("{}/classes are not in the order of their first IDs", name);
     }
+  } else if (common_mass_ == 0) {
+    throw DataError("{}/Masses is missing, and Header/MassTable gives no mass for that type", name);
   }
 
   // Residuals that no longer fit are the mark of an edit, and the digest will show it.
@@ -134,7 +132,8 @@ void TypeReader::read_ids(uint64_t first, std::vector<uint64_t>& ids) const {
 
 void TypeReader::read_masses(uint64_t first, Batch& batch) const {
   if (masses_) return masses_->read<double>(first, batch.mass);
-  if (common_mass_ != 0) return std::fill(batch.mass.begin(), batch.mass.end(), common_mass_);
+  if (common_mass_ != 0 && classes_.masses.empty())
+    return std::fill(batch.mass.begin(), batch.mass.end(), common_mass_);
   std::vector<uint64_t> numbers(batch.size());
   if (classes_.of_particles) {
     classes_.of_particles->read<uint64_t>(first, numbers);

@@ -1,6 +1,8 @@
 #include "formats/unit_choice.h"
 
+#include <array>
 #include <cmath>
+#include <tuple>
 
 #include "base/key_values.h"
 
@@ -9,6 +11,8 @@ namespace {
 
 // Outside this range a header's HubbleParam is junk, or is not in units of 100 km/s/Mpc.
 constexpr double kLeastHubble = 0.1, kGreatestHubble = 2;
+// Earlier versions always apply a galaxy's h, and take GADGET's units for those that its file leaves out.
+constexpr uint32_t kFirstVersionThatSettlesGalaxyUnits = 11;
 
 double usable_hubble(double hubble, std::vector<std::string>& notes) {
   if (hubble >= kLeastHubble && hubble <= kGreatestHubble) return hubble;
@@ -42,6 +46,28 @@ double hubble_beside_flags(double hubble, const Units& input, const PhysicsChoic
   return 1;
 }
 
+// A file that agrees with the run in what it states has the run's other units too. Otherwise those could be the run's
+// or GADGET's, so the two must be the same.
+Units completed_by(const Units& run, const InputUnits& input, const std::string& file) {
+  const std::array quantities{std::tuple(&Units::length_cm, input.stated.length, "UnitLength_in_cm"),
+                              std::tuple(&Units::mass_g, input.stated.mass, "UnitMass_in_g"),
+                              std::tuple(&Units::velocity_cm_s, input.stated.velocity, "UnitVelocity_in_cm_per_s")};
+  bool agrees = true;
+  for (const auto& [unit, is_stated, attribute] : quantities) {
+    if (is_stated && !is_same_unit(input.units.*unit, run.*unit)) agrees = false;
+  }
+  Units units = input.units;
+  for (const auto& [unit, is_stated, attribute] : quantities) {
+    if (is_stated) continue;
+    if (!agrees && !is_same_unit(run.*unit, Units{}.*unit)) {
+      throw InputError("{}: it states only some of its units, and they are not the run's: add Header/{}", file,
+                       attribute);
+    }
+    units.*unit = run.*unit;
+  }
+  return units;
+}
+
 }  // namespace
 
 double positive(const char* flag, double value) {
@@ -49,8 +75,8 @@ double positive(const char* flag, double value) {
   return value;
 }
 
-Units without_hubble(const Units& units, double hubble, std::vector<std::string>& notes) {
-  return divided_by(usable_hubble(hubble, notes), units);
+InputUnits units_in(const SnapshotHeader& header) {
+  return {header.units.value_or(Units{}), header.stated_units, header.hubble};
 }
 
 Units settle_units(const InputUnits& input, const PhysicsChoices& choices, double G, std::vector<std::string>& notes) {
@@ -88,6 +114,26 @@ Units settle_units(const InputUnits& input, const PhysicsChoices& choices, doubl
   return *units;
 }
 
+Units settle_galaxy_units(const std::string& file, const InputUnits& input, const ModelInUnits& encounter,
+                          const PhysicsChoices& choices, std::vector<std::string>& notes) {
+  const double hubble = usable_hubble(input.hubble, notes);
+  if (choices.version.value_or(kPhysicsVersion) < kFirstVersionThatSettlesGalaxyUnits) {
+    return divided_by(hubble, input.stated.any() ? input.units : encounter.units);
+  }
+  const Units units = completed_by(encounter.units, input, file);
+  if (hubble == 1) return units;
+  const bool states_scale = input.stated.length || input.stated.mass;
+  if (encounter.has_chosen_scale && !states_scale) {
+    notes.push_back(fmt::format("the flags give the units of {}, so its HubbleParam of {:g} is unused", file, hubble));
+    return units;
+  }
+  notes.push_back(
+      fmt::format("the lengths and masses of {} are divided by its Hubble parameter, h = {:g}; if they are "
+                  "not in units of 1/h, {}",
+                  file, hubble, states_scale ? "set its HubbleParam to 1" : "give --unit-length and --unit-mass"));
+  return divided_by(hubble, units);
+}
+
 ModelInUnits settle_model_units(const std::string& text, const PhysicsChoices& choices) {
   ModelInUnits model{.text = text};
   if (!is_model(text)) return model;  // Model::parse says what is wrong.
@@ -107,6 +153,7 @@ ModelInUnits settle_model_units(const std::string& text, const PhysicsChoices& c
   const double own_G = given.positive("G", chosen.agree_with(kGadgetG) ? kGadgetG : chosen.G());
   const double G = positive("--G", choices.G.value_or(own_G));
   model.units = settle_units({}, stated, G, model.notes);
+  model.has_chosen_scale = stated.unit_length_cm || stated.unit_mass_g;
 
   const auto add = [&](const char* key, double value) {
     if (!given.has(key)) model.text = with_entry(model.text, fmt::format("{}={}", key, value));

@@ -97,7 +97,7 @@ constexpr VersionConstants kVersions[] = {
      .heeds_weakest_field = true,
      .has_shortcuts = true,
      .sums_whole_masses = true},
-    // Version 11 places galaxies from files otherwise (formats/galaxy_centre.h).
+    // Version 11 places galaxies from files otherwise (formats/galaxy_measure.h).
     {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
      .lower = {.tolerance = 1.2e-3,
                .angle = 0.9,

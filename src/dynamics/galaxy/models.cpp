@@ -10,7 +10,8 @@ namespace driftwell::galaxy {
 namespace {
 
 constexpr double kMaxGalaxies = 16;
-constexpr double kFarthest = 1e12;  // Also the greatest speed.
+constexpr double kFarthest = 1e12;  // In kiloparsecs, or in the run's unit if that is longer.
+constexpr double kFastest = 1e12;
 
 // A close parabolic passage, from where the dense parts of two haloes like the Milky Way's do not yet overlap.
 constexpr double kPericentre = 10;
@@ -31,12 +32,14 @@ void shift(Placement& placement, const State& by, double factor) {
   }
 }
 
-State read_state(KeyValues& given) {
+double farthest(const DefaultUnits& units) { return kFarthest * std::max(1.0, units.length); }
+
+State read_state(KeyValues& given, const DefaultUnits& units) {
   State state;
   for (int axis = 0; axis < 3; ++axis) {
     const std::string name(1, "xyz"[axis]);
-    state.position[axis] = given.number(name, 0, -kFarthest, kFarthest);
-    state.velocity[axis] = given.number("v" + name, 0, -kFarthest, kFarthest);
+    state.position[axis] = given.number(name, 0, -farthest(units), farthest(units));
+    state.velocity[axis] = given.number("v" + name, 0, -kFastest, kFastest);
   }
   return state;
 }
@@ -53,16 +56,16 @@ struct Orbit {
   double separation = 0;  // At the start. 0 if it has not been given.
 
   // Returns this orbit with whatever `given` changes.
-  Orbit read(KeyValues& given) const {
-    return {{given.number("pericentre", shape.pericentre, 1e-12, kFarthest),
+  Orbit read(KeyValues& given, const DefaultUnits& units) const {
+    return {{given.number("pericentre", shape.pericentre, 1e-12, farthest(units)),
              given.number("eccentricity", shape.eccentricity, 0, 100)},
-            given.number("separation", separation, 1e-12, kFarthest)};
+            given.number("separation", separation, 1e-12, farthest(units))};
   }
 };
 
 // Also settles the separation.
 Orbit read_orbit(KeyValues& given, const Orbit& usual, const DefaultUnits& units) {
-  Orbit orbit = usual.read(given);
+  Orbit orbit = usual.read(given, units);
   const double pericentre = orbit.shape.pericentre, apocentre = orbit.shape.apocentre();
   if (orbit.separation == 0) orbit.separation = std::min(std::max(kSeparation * units.length, pericentre), apocentre);
   constexpr double kRounding = 1e-9;  // An apocentre that the user worked out may differ from ours in its last digits.
@@ -129,9 +132,10 @@ void share_particles(std::vector<GalaxyDescription>& galaxies, const KeyValues& 
 }  // namespace
 
 Recipe single_galaxy(KeyValues& given, uint64_t count, double G) {
-  GalaxyDescription galaxy = GalaxyDescription::read(given, DefaultUnits::read(given));
+  const DefaultUnits units = DefaultUnits::read(given);
+  GalaxyDescription galaxy = GalaxyDescription::read(given, units);
   galaxy.count = count;
-  shift(galaxy.placement, read_state(given), 1);
+  shift(galaxy.placement, read_state(given, units), 1);
   Recipe recipe = recipe_of_galaxies({galaxy}, given, G);
   recipe.cancels_momentum = read_version(given) >= kFirstVersionAtRest;
   return recipe;
@@ -143,7 +147,7 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
   const uint64_t number_of_galaxies = given.whole("galaxies", 2, 1, kMaxGalaxies);
   const uint64_t alone = given.whole("alone", 0, 1, static_cast<double>(number_of_galaxies));
   const DefaultUnits units = DefaultUnits::read(given);
-  const Orbit usual_orbit = Orbit{{kPericentre * units.length, kEccentricity}}.read(given);
+  const Orbit usual_orbit = Orbit{{kPericentre * units.length, kEccentricity}}.read(given, units);
 
   std::vector<GalaxyDescription> galaxies;
   MassModel earlier_components;
@@ -159,7 +163,7 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
     const MassModel components = is_imported ? MassModel{imported.at(number)} : galaxy.mass_profiles();
     const double mass = is_imported ? components.front().mass : galaxy.shape.mass();
     const auto read_start = [&] {
-      if (has_state(own)) return read_state(own);
+      if (has_state(own)) return read_state(own, units);
       const Orbit orbit = read_orbit(own, usual_orbit, units);
       if (has_point_masses)
         return orient(own, kepler_approach(orbit.shape, orbit.separation, G * (mass_so_far + mass)));
@@ -178,7 +182,7 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
     galaxies.push_back(std::move(galaxy));
   }
 
-  const State centre_of_mass = read_state(given);
+  const State centre_of_mass = read_state(given, units);
   for (GalaxyDescription& galaxy : galaxies) {
     if (alone > 0) galaxy.placement.centre = galaxy.placement.motion = {};
     shift(galaxy.placement, centre_of_mass, 1);
@@ -189,7 +193,10 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
     if (alone == 0 || alone == number) placements[number] = galaxies[number - 1].placement;
   }
   std::erase_if(galaxies, [&](const GalaxyDescription& galaxy) { return imported.contains(galaxy.number); });
-  if (galaxies.empty() && given.has("n")) throw given.error("all its galaxies come from files, so it takes no n");
+  for (const auto& [key, value] : given.entries()) {
+    if (galaxies.empty() && (key == "n" || key.ends_with("softening")))
+      throw given.error("all its galaxies come from files, so it takes no {}", key);
+  }
   share_particles(galaxies, given, count);
   Recipe recipe = recipe_of_galaxies(galaxies, given, G);
   recipe.imported = std::move(placements);

@@ -1,0 +1,211 @@
+#include "formats/galaxy_measure.h"
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+#include "gravity/force_pass.h"
+
+namespace driftwell {
+namespace {
+
+using Bodies = std::span<GalaxyParticle>;
+
+constexpr uint64_t kMostSampled = 1 << 18;
+// The nucleus is found by shrinking a sphere about its own centre of mass (Power et al. 2003), down to this share of
+// the particles.
+constexpr double kShrinking = 0.85, kShareInNucleus = 0.01;
+constexpr size_t kFewestInNucleus = 100;
+constexpr double kClearStandardErrors = 3;
+constexpr double kGrowthOfRows = 1.05;  // Of the mass, in the profile.
+constexpr double kAccuracyOfPotentials = 0.01;
+
+Vector mean(Bodies bodies, Vector GalaxyParticle::*member) {
+  Vector sum{};
+  double mass = 0;
+  for (const GalaxyParticle& body : bodies) {
+    mass += body.mass;
+    for (int axis = 0; axis < 3; ++axis) sum[axis] += body.mass * (body.*member)[axis];
+  }
+  return {sum[0] / mass, sum[1] / mass, sum[2] / mass};
+}
+
+double squared_distance(const Vector& a, const Vector& b) {
+  const Vector offset{a[0] - b[0], a[1] - b[1], a[2] - b[2]};
+  return offset[0] * offset[0] + offset[1] * offset[1] + offset[2] * offset[2];
+}
+
+void sort_about(const Vector& centre, Bodies bodies) {
+  for (GalaxyParticle& body : bodies) body.radius = std::sqrt(squared_distance(body.position, centre));
+  std::ranges::stable_sort(bodies, {}, &GalaxyParticle::radius);
+}
+
+struct Totals {
+  double mass = 0;
+  Vector velocity{};
+  uint64_t with_mass = 0;
+};
+
+Totals add_up(const InitialConditions& galaxy) {
+  Totals totals;
+  galaxy.read([&](const Particles& chunk) {
+    for (size_t i = 0; i < chunk.size(); ++i) {
+      const GalaxyParticle body = GalaxyParticle::of(galaxy.physics.grid, chunk, i);
+      totals.mass += body.mass;
+      totals.with_mass += body.mass > 0 ? 1 : 0;
+      for (int axis = 0; axis < 3; ++axis) totals.velocity[axis] += body.mass * body.velocity[axis];
+    }
+  });
+  for (double& momentum : totals.velocity) momentum /= totals.mass;
+  return totals;
+}
+
+// `weigh` takes a particle's mass and a random number, and returns the mass that it stands for, or 0 to leave it out.
+template <class Weigh>
+Particles draw(const InitialConditions& galaxy, const Weigh& weigh) {
+  Particles sample;
+  galaxy.read([&](const Particles& chunk) {
+    for (size_t i = 0; i < chunk.size(); ++i) {
+      const uint64_t lot = checksum({reinterpret_cast<const char*>(&chunk.id[i]), sizeof(uint64_t)});
+      Particle particle = chunk.get(i);
+      particle.mass = weigh(particle.mass, lot);
+      if (particle.mass > 0) sample.push_back(particle);
+    }
+  });
+  return sample;
+}
+
+// A heavy particle is always drawn, and a light one with a chance in proportion to its mass.
+Particles draw_by_mass(const InitialConditions& galaxy, const Totals& totals) {
+  const double least = totals.with_mass > kMostSampled ? totals.mass / kMostSampled : 0;
+  return draw(galaxy, [&](double mass, uint64_t lot) {
+    return std::ldexp(static_cast<double>(lot), -64) * least < mass ? std::max(mass, least) : 0;
+  });
+}
+
+Particles draw_by_number(const InitialConditions& galaxy) {
+  const uint64_t stride = galaxy.count / kMostSampled + 1;
+  return draw(galaxy, [&](double mass, uint64_t lot) { return lot % stride == 0 ? mass : 0; });
+}
+
+Vector deepest_point(const Physics& of_galaxy, const Particles& sample) {
+  const Physics physics{.softening = of_galaxy.softening,
+                        .accuracy = kAccuracyOfPotentials,
+                        .grid = of_galaxy.grid,
+                        .version = kFirstVersionThatPlacesByMass};
+  const std::vector<Force> forces = compute_forces(physics, sample);
+  const auto deepest = std::ranges::min_element(forces, {}, &Force::potential);
+  return GalaxyParticle::of(physics.grid, sample, deepest - forces.begin()).position;
+}
+
+// The sphere about a point that has the greatest circular speed. It holds a galaxy's body, and little of its debris.
+Bodies main_body(const Vector& centre, Bodies bodies) {
+  sort_about(centre, bodies);
+  size_t count = bodies.size();
+  double within = 0, greatest = 0;
+  for (size_t i = 0; i < bodies.size(); ++i) {
+    within += bodies[i].mass;
+    if (i + 1 < kFewestInNucleus || within <= greatest * bodies[i].radius) continue;
+    greatest = within / bodies[i].radius;
+    count = i + 1;
+  }
+  return bodies.first(count);
+}
+
+// Returns the last sphere.
+Bodies shrink(Bodies bodies) {
+  const auto share_of = [&](size_t count) { return static_cast<double>(count) / static_cast<double>(bodies.size()); };
+  Bodies inside = bodies;
+  while (inside.size() > kFewestInNucleus && share_of(inside.size()) > kShareInNucleus) {
+    sort_about(mean(inside, &GalaxyParticle::position), inside);
+    inside = inside.first(static_cast<size_t>(kShrinking * static_cast<double>(inside.size())));
+  }
+  return inside;
+}
+
+struct MeanVelocity {
+  Vector value;
+  double mass = 0;
+  double scatter = 0;  // The variance of `value`, times the square of `mass`, if all particles have one dispersion.
+  double heat = 0;     // The same if they have one kinetic energy, as a black hole among stars has.
+
+  explicit MeanVelocity(Bodies bodies) : value(mean(bodies, &GalaxyParticle::velocity)) {
+    for (const GalaxyParticle& body : bodies) {
+      mass += body.mass;
+      scatter += body.mass * body.mass * squared_distance(body.velocity, value);
+      heat += body.mass * squared_distance(body.velocity, value);
+    }
+    heat *= mass / static_cast<double>(bodies.size());
+  }
+
+  bool rules_out(const Vector& other, double noise) const {
+    return squared_distance(value, other) * mass * mass > kClearStandardErrors * kClearStandardErrors * noise;
+  }
+};
+
+// A larger sphere has less noise, but debris can pull its mean velocity away from the galaxy's. So this goes outward
+// from the nucleus until a smaller sphere clearly moves otherwise. The bodies are sorted about the nucleus.
+Vector velocity_of_nucleus(Bodies bodies, size_t in_nucleus, const Vector& of_all) {
+  std::vector<MeanVelocity> spheres;
+  const auto is_ruled_out = [&](const Vector& velocity) {
+    return std::ranges::any_of(spheres, [&](const MeanVelocity& sphere) {
+      return sphere.rules_out(velocity, std::max(sphere.scatter, sphere.heat));
+    });
+  };
+  for (size_t count = std::max(in_nucleus, kFewestInNucleus); count < bodies.size(); count *= 2) {
+    const MeanVelocity sphere(bodies.first(count));
+    if (is_ruled_out(sphere.value)) return spheres.back().value;
+    spheres.push_back(sphere);
+  }
+  return is_ruled_out(of_all) ? spheres.back().value : of_all;
+}
+
+// The rule of the versions before kFirstVersionThatPlacesByMass.
+Vector velocity_of_inner_half(Bodies bodies, const Vector& of_all) {
+  const Bodies inner = bodies.first((bodies.size() + 1) / 2);
+  const MeanVelocity half(inner);
+  return inner.size() >= kFewestInNucleus && half.rules_out(of_all, half.scatter) ? half.value : of_all;
+}
+
+// The bodies are sorted about the nucleus.
+Profile profile_of(Bodies bodies, double mass) {
+  Profile profile{.shape = Shape::sampled_sphere, .mass = mass, .rows = {Profile::Row{}}};
+  double within = 0;
+  for (const GalaxyParticle& body : bodies) {
+    within += body.mass;
+    const double least = profile.rows.back().share * (&body == &bodies.back() ? 1 : kGrowthOfRows);
+    if (within > least) profile.rows.push_back({within, body.radius});
+  }
+  for (Profile::Row& row : profile.rows) row.share /= within;
+  return profile;
+}
+
+}  // namespace
+
+GalaxyParticle GalaxyParticle::of(const Grid& grid, const Particles& particles, size_t index) {
+  GalaxyParticle body{.mass = particles.mass[index]};
+  for (int axis = 0; axis < 3; ++axis) {
+    body.position[axis] = grid.position(axis, particles.position[axis][index]);
+    body.velocity[axis] = grid.velocity(particles.velocity[axis][index]);
+  }
+  return body;
+}
+
+std::optional<MeasuredGalaxy> measure_galaxy(const InitialConditions& galaxy, uint32_t version) {
+  const bool by_mass = version >= kFirstVersionThatPlacesByMass;
+  const Totals totals = add_up(galaxy);
+  const Particles sample = by_mass ? draw_by_mass(galaxy, totals) : draw_by_number(galaxy);
+  if (sample.empty()) return std::nullopt;
+  std::vector<GalaxyParticle> bodies(sample.size());
+  for (size_t i = 0; i < sample.size(); ++i) bodies[i] = GalaxyParticle::of(galaxy.physics.grid, sample, i);
+
+  const Bodies nucleus = shrink(by_mass ? main_body(deepest_point(galaxy.physics, sample), bodies) : Bodies(bodies));
+  const Vector centre = mean(nucleus, &GalaxyParticle::position);
+  sort_about(centre, bodies);
+  return MeasuredGalaxy{.nucleus = centre,
+                        .velocity = by_mass ? velocity_of_nucleus(bodies, nucleus.size(), totals.velocity)
+                                            : velocity_of_inner_half(bodies, totals.velocity),
+                        .profile = profile_of(bodies, totals.mass)};
+}
+
+}  // namespace driftwell

@@ -1,0 +1,33 @@
+// Finds the nucleus, the velocity and the mass profile of a galaxy from a file, so that it can be put on an orbit.
+// The particles of an encounter depend on the result, so its bits never change within a physics version.
+#pragma once
+
+#include <optional>
+
+#include "formats/initial_conditions.h"
+
+namespace driftwell {
+
+// Earlier versions draw particles by number, and take the velocity of the inner half of them all.
+constexpr uint32_t kFirstVersionThatPlacesByMass = 11;
+
+struct MeasuredGalaxy {
+  Vector nucleus{};
+  Vector velocity{};
+  Profile profile;
+};
+
+// Nothing if too few of its particles have mass. `version` is the physics version of the encounter.
+std::optional<MeasuredGalaxy> measure_galaxy(const InitialConditions& galaxy, uint32_t version);
+
+// A particle in the user's units.
+struct GalaxyParticle {
+  Vector position;
+  Vector velocity;
+  double mass;
+  double radius = 0;  // From the centre about which it was last sorted.
+
+  static GalaxyParticle of(const Grid& grid, const Particles& particles, size_t index);
+};
+
+}  // namespace driftwell
