@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "formats/binary_file.h"
+#include "formats/split_replacement.h"
 
 namespace driftwell {
 namespace {
@@ -95,8 +96,7 @@ void settle_masses(double in_header, MassSource source, Batch& batch) {
   for (size_t i = 0; i < batch.size(); ++i) {
     if (!(std::abs(batch.mass[i] / in_header - 1) > kTolerance)) continue;
     throw DataError(
-        "Header/MassTable gives type {} the mass {:.8g}, but Masses gives its particle {} the mass {:.8g}; say which "
-        "is "
+        "Header/MassTable gives type {} the mass {:.8g}, but its particle {} has the mass {:.8g}; say which is "
         "right with --masses-from header or --masses-from particles",
         batch.type, in_header, batch.id[i], batch.mass[i]);
   }
@@ -117,15 +117,16 @@ void check_values(const Batch& batch) {
 
 }  // namespace
 
-SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses) : paths_{first_file}, masses_(masses) {
-  std::unique_ptr<SnapshotFile> file = open_any(first_file, nullptr);
+SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses)
+    : paths_{part_to_read(first_file, first_file)}, masses_(masses) {
+  std::unique_ptr<SnapshotFile> file = open_any(paths_[0], nullptr);
   header_ = file->header();
   std::optional<TypeCounts> totals = stated_totals(header_);
   const std::string name = first_file;
   if (!std::isfinite(header_.time)) throw InputError("{}: the header's time is non-finite", name);
   if (header_.files < 0) throw InputError("{}: the header's number of files is negative", name);
   for (int64_t number = 1; number < header_.files; ++number) {
-    const fs::path& path = paths_.emplace_back(sibling(first_file, number, header_.files));
+    const fs::path& path = paths_.emplace_back(part_to_read(first_file, sibling(first_file, number, header_.files)));
     file = open_any(path, std::move(file));
     const SnapshotHeader& other = file->header();
     const std::optional<TypeCounts> its_totals = stated_totals(other);
@@ -134,6 +135,7 @@ SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses) : 
                           : other.files != header_.files           ? "number of files"
                           : its_totals && its_totals != totals     ? "total counts"
                           : other.units != header_.units           ? "units"
+                          : other.hubble != header_.hubble         ? "Hubble parameter"
                           : other.provenance != header_.provenance ? "digest, step or physics"
                                                                    : nullptr;
     if (differs)
