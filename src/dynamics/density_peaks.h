@@ -11,6 +11,9 @@
 
 namespace driftwell {
 
+// Heavy particles that are fewer than this are taken for bodies, such as black holes, each of which may be a peak.
+constexpr double kFewestInAPopulation = 100;
+
 // One particle, or several that lie together.
 struct Parcel {
   Vector centre{};      // Of mass.

@@ -6,6 +6,7 @@
 
 #include "dynamics/neighbours.h"
 #include "dynamics/passing_clumps.h"
+#include "dynamics/weights.h"
 #include "gravity/force_pass.h"
 
 namespace driftwell {
@@ -14,13 +15,64 @@ namespace {
 constexpr size_t kMinParticles = 20;  // Halo finders usually drop smaller groups as noise.
 // The median velocity of this many of the deepest particles is a first estimate of the frame.
 constexpr size_t kSeedParticles = 31;
-// The frame is that of this fraction of the bound particles. Their mean velocity has a few percent of their dispersion
-// as noise.
-constexpr double kCoreFraction = 0.05;
-// But its velocity is that of at least this many, if so many are bound. A noisier frame wears a small remnant away.
+// The frame is the mean velocity of at least this many, if so many are bound. A noisier one wears a small remnant away.
 constexpr size_t kFewestForVelocity = 100;
 // Several equally deep clumps keep the frame moving, so the search for passing ones cannot wait until it has settled.
 constexpr int kRoundsBetweenSearches = 15;
+
+// The first particles of an order, with their weights.
+struct Core {
+  std::vector<size_t> members;
+  std::vector<double> weights;
+
+  template <class Value>
+  Vector mean(const Value& value_of) const {
+    const double total = std::accumulate(weights.begin(), weights.end(), 0.0);
+    Vector mean{};
+    for (size_t k = 0; k < members.size(); ++k) {
+      for (int axis = 0; axis < 3; ++axis) mean[axis] += weights[k] / total * value_of(members[k], axis);
+    }
+    return mean;
+  }
+};
+
+// Some of `order` must have mass.
+Core core_of(const Particles& particles, std::vector<size_t> order, size_t fewest) {
+  std::vector<double> masses;
+  for (const size_t i : order) masses.push_back(particles.mass[i]);
+  const bool has_heavy_centre = is_dominated(masses);
+  if (has_heavy_centre) {
+    // A heavy body is not deep in the potential, which is mostly its own.
+    const double light = std::ranges::max(masses) / static_cast<double>(kMinParticles);
+    std::ranges::stable_partition(order, [&](size_t i) { return particles.mass[i] > light; });
+    std::ranges::stable_partition(masses, [&](double mass) { return mass > light; });
+  }
+  std::vector<double> weights = weights_of(masses);
+  order.resize(size_of_core(weights, fewest));
+  weights = weights_in_core(std::span(has_heavy_centre ? masses : weights).first(order.size()));
+  return {std::move(order), std::move(weights)};
+}
+
+// The core may lie in several nuclei, and its mean in the empty space between them. This keeps the part that is about
+// as near to its first particle as a core of that size would be.
+Core first_nucleus_of(const Grid& grid, const Particles& particles, const Core& core) {
+  constexpr double kReachInRadii = 2;
+  const auto has_weight = [](double weight) { return weight > 0; };
+  const size_t first = core.members[std::ranges::find_if(core.weights, has_weight) - core.weights.begin()];
+  const Vector origin = position_of(grid, particles, first);
+  const auto squared_radius = [&](size_t i) { return squared_distance(position_of(grid, particles, i), origin); };
+  std::vector<double> squared_radii(particles.size());
+  for (size_t i = 0; i < particles.size(); ++i) squared_radii[i] = squared_radius(i);
+  const auto last = squared_radii.begin() + std::ssize(core.members) - 1;
+  std::ranges::nth_element(squared_radii, last);
+  Core nucleus;
+  for (size_t k = 0; k < core.members.size(); ++k) {
+    if (squared_radius(core.members[k]) > kReachInRadii * kReachInRadii * *last) continue;
+    nucleus.members.push_back(core.members[k]);
+    nucleus.weights.push_back(core.weights[k]);
+  }
+  return nucleus;
+}
 
 }  // namespace
 
@@ -59,29 +111,28 @@ std::vector<size_t> Unbinding::innermost_first() const {
 }
 
 // Most of the particles may be a tidal stream or a host's halo, so a fixed fraction of them all would reach beyond a
-// small remnant. The particles count equally, so that a few heavy halo particles do not outweigh the stars that mark
-// the centre.
+// small remnant.
 void Unbinding::find_frame() {
-  std::vector<size_t> core = innermost_first();
-  const Vector estimate = median_velocity(std::span(core).first(std::min(kSeedParticles, core.size())));
-  const auto bound =
-      std::stable_partition(core.begin(), core.end(), [&](size_t i) { return is_bound(i, estimate); }) - core.begin();
-  const size_t for_centre = std::max(kMinParticles, static_cast<size_t>(kCoreFraction * static_cast<double>(bound)));
-  const size_t for_velocity = std::max(for_centre, std::min(kFewestForVelocity, static_cast<size_t>(bound)));
-  for (int axis = 0; axis < 3; ++axis) {
-    double position = 0, velocity = 0;
-    for (size_t k = 0; k < for_centre; ++k)
-      position += physics_.grid.position(axis, remaining_.position[axis][core[k]]);
-    for (size_t k = 0; k < for_velocity; ++k) velocity += physics_.grid.velocity(remaining_.velocity[axis][core[k]]);
-    centre_[axis] = position / static_cast<double>(for_centre);
-    velocity_[axis] = velocity / static_cast<double>(for_velocity);
-  }
+  std::vector<size_t> order = innermost_first();
+  const Vector estimate = median_velocity(std::span(order).first(std::min(kSeedParticles, order.size())));
+  const auto bound = std::stable_partition(order.begin(), order.end(), [&](size_t i) { return is_bound(i, estimate); });
+  const auto massive = std::ranges::find_if(order, [&](size_t i) { return remaining_.mass[i] > 0; });
+  if (massive == order.end()) return;  // Nothing is bound, in any frame.
+  order.erase(std::max({bound, order.begin() + kMinParticles, massive + 1}), order.end());
+
+  const Grid& grid = physics_.grid;
+  const auto position = [&](size_t i, int axis) { return grid.position(axis, remaining_.position[axis][i]); };
+  const auto velocity = [&](size_t i, int axis) { return grid.velocity(remaining_.velocity[axis][i]); };
+  const Core wider_core = core_of(remaining_, order, kFewestForVelocity);
+  frame_ = wider_core.mean(velocity);
+  velocity_ = first_nucleus_of(grid, remaining_, wider_core).mean(velocity);
+  centre_ = first_nucleus_of(grid, remaining_, core_of(remaining_, order, kMinParticles)).mean(position);
 }
 
 Particles Unbinding::bound_particles() const {
   Particles bound;
   for (size_t i = 0; i < remaining_.size(); ++i) {
-    if (is_bound(i, velocity_)) bound.push_back(remaining_.get(i));
+    if (is_bound(i, frame_)) bound.push_back(remaining_.get(i));
   }
   return bound;
 }

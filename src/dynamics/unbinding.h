@@ -26,7 +26,7 @@ class Unbinding {
   bool finished() const { return finished_; }
 
   const Particles& remaining() const { return remaining_; }
-  // The mean position and velocity of the deepest particles. Both are NaN if none remain.
+  // The mean position and velocity of the particles of the deepest nucleus. Both are NaN if none remain.
   const Vector& centre() const { return centre_; }
   const Vector& velocity() const { return velocity_; }
 
@@ -42,6 +42,7 @@ class Unbinding {
   std::vector<double> potentials_;  // During a round, of the remaining particles.
   double mass_ = 0;                 // Likewise.
   std::optional<Vector> anchor_;
+  Vector frame_{};  // The mean velocity of the deepest particles, in whichever nuclei they lie.
   Vector centre_{};
   Vector velocity_{};
   size_t count_when_searched_ = 0;  // How many remained at the last search for passing clumps.

@@ -8,6 +8,7 @@
 
 #include "base/give_way.h"
 #include "dynamics/portable_math.h"
+#include "dynamics/weights.h"
 
 namespace driftwell {
 namespace {
@@ -15,7 +16,6 @@ namespace {
 constexpr double kDepthMargin = 1.3;  // The true potential is seldom deeper than the spherical one by more.
 constexpr double kReachInRadii = 2.5;
 // The frame is that of the innermost members, as in dynamics/unbinding.h.
-constexpr size_t kMembersPerCore = 20;
 constexpr size_t kFewestForCentre = 20;
 constexpr size_t kFewestForVelocity = 100;
 constexpr size_t kFewestInABin = 6;
@@ -45,12 +45,23 @@ std::vector<Keyed> by_radius(std::span<const Body> bodies, std::span<const uint3
   return keyed;
 }
 
-Vector mean_of(std::span<const Body> bodies, std::span<const Keyed> some, Vector Body::*field) {
+std::vector<double> masses_of(std::span<const Body> bodies, std::span<const Keyed> some) {
+  std::vector<double> masses(some.size());
+  std::ranges::transform(some, masses.begin(), [&](const Keyed& one) { return bodies[one.second].mass; });
+  return masses;
+}
+
+// `weights` begins with those of `some`.
+Vector mean_of(std::span<const Body> bodies, std::span<const Keyed> some, std::span<const double> weights,
+               Vector Body::*field) {
+  const std::vector<double> in_core = weights_in_core(weights.first(some.size()));
   Vector sum{};
-  for (const auto& [key, i] : some) {
-    for (int axis = 0; axis < 3; ++axis) sum[axis] += (bodies[i].*field)[axis];
+  double total = 0;
+  for (size_t k = 0; k < some.size(); ++k) {
+    total += in_core[k];
+    for (int axis = 0; axis < 3; ++axis) sum[axis] += in_core[k] * (bodies[some[k].second].*field)[axis];
   }
-  for (double& component : sum) component /= static_cast<double>(some.size());
+  for (double& component : sum) component /= total;
   return sum;
 }
 
@@ -80,18 +91,23 @@ void tabulate_potential(double G, std::span<const Body> bodies, std::span<const 
 GroupModel shape_of(double G, std::span<const Body> bodies, std::span<const uint32_t> members, const Vector& centre) {
   give_way();
   const std::vector<Keyed> shells = by_radius(bodies, members, centre);
-  const auto innermost = [&](size_t fewest) {
-    return std::span(shells).first(std::min(std::max(fewest, shells.size() / kMembersPerCore), shells.size()));
-  };
-  const std::span core = innermost(kFewestForCentre), wider_core = innermost(kFewestForVelocity);
-  GroupModel group{.centre = mean_of(bodies, core, &Body::position),
-                   .velocity = mean_of(bodies, wider_core, &Body::velocity),
+  const std::vector<double> masses = masses_of(bodies, shells), weights = weights_of(masses);
+  const std::span core = std::span(shells).first(size_of_core(weights, kFewestForCentre));
+  const std::span wider_core = std::span(shells).first(size_of_core(weights, kFewestForVelocity));
+  const bool has_heavy_centre = is_dominated(masses);
+  GroupModel group{.centre = mean_of(bodies, core, has_heavy_centre ? masses : weights, &Body::position),
+                   .velocity = mean_of(bodies, wider_core, has_heavy_centre ? masses : weights, &Body::velocity),
+                   .mass = std::accumulate(masses.begin(), masses.end(), 0.0),
                    .core_radius = core.back().first};
-  double squares = 0;
-  for (const auto& [radius, i] : wider_core) squares += squared_distance(bodies[i].velocity, group.velocity);
-  group.dispersion = std::sqrt(squares / static_cast<double>(wider_core.size()));
-  for (const auto& [radius, i] : shells) group.mass += bodies[i].mass;
+  double squares = 0, weight = 0;
+  for (size_t k = 0; k < wider_core.size(); ++k) {
+    squares += weights[k] * squared_distance(bodies[wider_core[k].second].velocity, group.velocity);
+    weight += weights[k];
+  }
+  group.dispersion = std::sqrt(squares / weight);
   tabulate_potential(G, bodies, shells, group);
+  // A heavy centre has half of the mass by itself, which says nothing of the system's size.
+  if (has_heavy_centre) group.half_mass_radius = shells[shells.size() / 2].first;
   group.reach = kReachInRadii * group.radii.back();
   return group;
 }
@@ -128,20 +144,39 @@ double likeliest_density(std::span<const Body> bodies, std::span<const double> b
   return low;
 }
 
-// `bound` is sorted by energy. The density falls steeply at both ends, so the bins are narrowest there.
+// Where the bins of these bodies end. The density falls steeply at both ends, so the bins are narrowest there. They are
+// filled by weight, or a rival's many light particles would leave no room in one for any of the group's own.
+std::vector<size_t> ends_of_bins(std::span<const double> masses) {
+  constexpr size_t kBins = 24, kGrowth = 3;
+  const std::vector<double> weights = weights_of(masses);
+  const double effective = effective_count(weights);
+  const double unit = std::accumulate(weights.begin(), weights.end(), 0.0) / effective;
+  const auto units = static_cast<size_t>(std::llround(effective));
+  std::vector<size_t> ends;
+  double filled = 0;
+  for (size_t begin = 0, end = 0; end < weights.size();) {
+    const size_t left = units - begin, fewest = begin == 0 ? kFewestInAGroup : kFewestInABin;
+    const size_t count = std::max(fewest, std::min({begin / kGrowth, left / kGrowth, units / kBins}));
+    begin += count;
+    const size_t least_end = left < count + kFewestInABin / 2 ? weights.size() : end + fewest;
+    while (end < weights.size() && (end < least_end || filled + 0.5 < static_cast<double>(begin)))
+      filled += weights[end++] / unit;
+    ends.push_back(end);
+  }
+  return ends;
+}
+
+// `bound` is sorted by energy.
 void tabulate_densities(std::span<const Body> bodies, std::span<const double> background, std::span<const Keyed> bound,
                         double reach, GroupModel& group) {
-  constexpr size_t kBins = 24, kGrowth = 3;
   constexpr double kLeastVolume = 1e-200;
   group.energies.clear();
   group.densities.clear();
+  if (bound.empty()) return;
   double volume_before = 0;
-  for (size_t begin = 0; begin < bound.size() && (begin == 0 || group.densities.back() > 0);) {
-    const size_t left = bound.size() - begin;
-    size_t count = std::max(begin == 0 ? kFewestInAGroup : kFewestInABin,
-                            std::min({begin / kGrowth, left / kGrowth, bound.size() / kBins}));
-    if (left < count + kFewestInABin / 2) count = left;
-    const std::span bin = bound.subspan(begin, count);
+  size_t begin = 0;
+  for (const size_t end : ends_of_bins(masses_of(bodies, bound))) {
+    const std::span bin = bound.subspan(begin, end - begin);
     const double volume = volume_below(group, bin.back().first, reach);
     group.energies.push_back(bin.back().first);
     const double density = likeliest_density(bodies, background, bin, std::max(volume - volume_before, kLeastVolume));
@@ -149,8 +184,9 @@ void tabulate_densities(std::span<const Body> bodies, std::span<const double> ba
     // chance.
     const auto own = std::ranges::count_if(bin, [&](const Keyed& one) { return density > background[one.second]; });
     group.densities.push_back(std::cmp_greater_equal(own, kFewestInABin / 2) ? density : 0);
+    if (group.densities.back() == 0) break;
     volume_before = volume;
-    begin += count;
+    begin = end;
   }
 }
 
@@ -205,6 +241,20 @@ std::vector<Body> bodies_of(const Physics& physics, const Particles& particles) 
     for (int axis = 0; axis < 3; ++axis) bodies[i].velocity[axis] = physics.grid.velocity(particles.velocity[axis][i]);
   }
   return bodies;
+}
+
+std::vector<double> masses_of(std::span<const Body> bodies) {
+  std::vector<double> masses(bodies.size());
+  std::ranges::transform(bodies, masses.begin(), &Body::mass);
+  return masses;
+}
+
+void remove_or_weigh_massless(std::vector<Body>& bodies) {
+  constexpr double kNegligible = 1e-18;
+  const std::vector<double> masses = masses_of(bodies);
+  const double least = is_dominated(masses) ? kNegligible * std::ranges::max(masses) : 0;
+  for (Body& body : bodies) body.mass = std::max(body.mass, least);
+  std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
 }
 
 double GroupModel::potential_at(double radius) const {
@@ -275,7 +325,7 @@ std::optional<size_t> owner_among(std::span<const Contender> contenders, const B
   return may_capture || std::ranges::none_of(contenders, had_it) ? densest : nobody;
 }
 
-const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group) {
+const GroupModel* host_around(std::span<const GroupModel> others, const GroupModel& group) {
   const Body centre{group.centre, group.velocity};
   const GroupModel* host = nullptr;
   double highest = 0;
@@ -285,6 +335,23 @@ const GroupModel* host_among(std::span<const GroupModel> others, const GroupMode
     if (!holds_it || other.density_at(centre) <= highest) continue;
     host = &other;
     highest = other.density_at(centre);
+  }
+  return host;
+}
+
+const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group) {
+  const GroupModel* host = host_around(others, group);
+  if (host) return host;
+  double strongest_tide = 0;
+  for (const GroupModel& other : others) {
+    if (!(other.mass > group.mass)) continue;
+    const double distance = std::sqrt(squared_distance(group.centre, other.centre));
+    // The two orbit each other with their reduced mass.
+    const double kinetic = squared_distance(group.velocity, other.velocity) / 2 / (1 + group.mass / other.mass);
+    const double tide = other.mass / (distance * distance * distance);
+    if (kinetic + other.potential_at(distance) >= 0 || tide <= strongest_tide) continue;
+    host = &other;
+    strongest_tide = tide;
   }
   return host;
 }
@@ -312,6 +379,23 @@ GroupModel shape_of(double G, std::span<const Body> bodies, const Vector& centre
   return shape_of(G, bodies, all, centre);
 }
 
+void sharpen_frame(std::span<const Body> members, GroupModel& group) {
+  constexpr int kMoves = 12;
+  constexpr double kFewestToGain = 4.0 * kFewestForVelocity;
+  for (int move = 0; move < kMoves; ++move) {
+    give_way();
+    std::vector<Keyed> core;
+    for (uint32_t i = 0; i < members.size(); ++i) {
+      const double squared_radius = squared_distance(members[i].position, group.centre);
+      if (squared_radius <= group.core_radius * group.core_radius) core.emplace_back(squared_radius, i);
+    }
+    const std::vector<double> masses = masses_of(members, core);
+    if (effective_count(weights_in_core(masses)) < kFewestToGain) return;
+    group.centre = mean_of(members, core, masses, &Body::position);
+    group.velocity = mean_of(members, core, masses, &Body::velocity);
+  }
+}
+
 std::optional<GroupModel> unbind_roughly(double G, std::span<const Body> bodies, std::vector<uint32_t>& members,
                                          Vector centre) {
   constexpr int kRoundsToCentre = 3;
@@ -327,7 +411,7 @@ std::optional<GroupModel> unbind_roughly(double G, std::span<const Body> bodies,
 
 std::optional<GroupModel> fit_group(double G, std::vector<Body> bodies, GroupModel group,
                                     std::span<const GroupModel> rivals) {
-  std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
+  remove_or_weigh_massless(bodies);
   std::vector<double> background(bodies.size()), strongest(bodies.size());
   for (const GroupModel& rival : rivals) {
     give_way();

@@ -22,6 +22,11 @@ struct Body {
 };
 std::vector<Body> bodies_of(const Physics& physics, const Particles& particles);
 
+std::vector<double> masses_of(std::span<const Body> bodies);
+// Only bodies with mass can be fitted. Massless ones are removed, unless a few bodies have most of the mass: tracers
+// may then be all that shows the system, and get a mass that is too small to have any effect.
+void remove_or_weigh_massless(std::vector<Body>& bodies);
+
 constexpr size_t kFewestInAGroup = 16;
 
 struct GroupModel {
@@ -67,13 +72,18 @@ struct Contender {
 // nothing from its host. If `earlier` is needed and null, this returns nothing.
 std::optional<size_t> owner_among(std::span<const Contender> contenders, const Body& body, const Body* earlier);
 
-// Of the heavier groups to which this one's centre is bound, that which is densest there. Null if there is none.
+// Of the heavier groups within which this one lies and is bound, that which is densest there. Null if there is none.
+const GroupModel* host_around(std::span<const GroupModel> others, const GroupModel& group);
+// That one, or else the one with the strongest tide of all the heavier groups to which it is bound, or else null.
 const GroupModel* host_among(std::span<const GroupModel> others, const GroupModel& group);
 // The group's centre and velocity, after that part of a whole turn about the host in the plane of its orbit.
 Body turned_about(const GroupModel& host, const GroupModel& group, double turns);
 
 // A model of all these bodies about `centre`, without densities. They must have some mass.
 GroupModel shape_of(double G, std::span<const Body> bodies, const Vector& centre);
+
+// Takes the centre and the velocity from a denser sample of the members in and about the core, if it has enough.
+void sharpen_frame(std::span<const Body> members, GroupModel& group);
 
 // Removes the bodies that are not bound in their spherical potential about `centre`, which moves to the densest place
 // nearby. Returns a model without densities, or nothing if too few are left. All bodies need mass.

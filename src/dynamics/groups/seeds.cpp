@@ -1,6 +1,9 @@
 #include "dynamics/groups/seeds.h"
 
+#include <numeric>
+
 #include "base/give_way.h"
+#include "dynamics/weights.h"
 
 namespace driftwell {
 namespace {
@@ -70,6 +73,52 @@ bool may_have_companions(double G, const Body& body, std::span<const Body> nearb
   return possible >= kCompanions / 2;
 }
 
+std::vector<Vector> positions_of(std::span<const Body> bodies) {
+  std::vector<Vector> positions(bodies.size());
+  std::ranges::transform(bodies, positions.begin(), &Body::position);
+  return positions;
+}
+
+// The bodies that outweigh as many typical ones of those about them as a probe has neighbours, heaviest first.
+std::vector<uint32_t> find_heavy(std::span<const Body> bodies, const PointTree& tree) {
+  std::vector<uint32_t> heavy;
+  std::vector<double> masses(std::min(kNeighbours, bodies.size()));
+  for (size_t begin = 0; begin < bodies.size(); begin += masses.size()) {
+    const size_t first = std::min(begin, bodies.size() - masses.size());
+    for (size_t k = 0; k < masses.size(); ++k) masses[k] = bodies[tree.point_at(first + k)].mass;
+    const auto median = masses.begin() + std::ssize(masses) / 2;
+    std::ranges::nth_element(masses, median);
+    for (size_t place = begin; place < first + masses.size(); ++place) {
+      if (bodies[tree.point_at(place)].mass > kNeighbours * *median) heavy.push_back(tree.point_at(place));
+    }
+  }
+  std::ranges::stable_sort(heavy, std::greater(), [&](uint32_t i) { return bodies[i].mass; });
+  return heavy;
+}
+
+// The stars about a black hole do not bind each other, so no probe finds them. The hole and its neighbours are a seed
+// if it holds most of them, which a coarse particle that passes through a finely sampled satellite does not.
+std::vector<GroupModel> seeds_at_heavy_bodies(double G, std::span<const Body> bodies) {
+  const auto [lightest, heaviest] = std::ranges::minmax(bodies, {}, &Body::mass);
+  if (heaviest.mass <= kNeighbours * lightest.mass) return {};
+  const PointTree tree(positions_of(bodies));
+  std::vector<GroupModel> seeds;
+  std::vector<Found> nearest;
+  for (const uint32_t heavy : find_heavy(bodies, tree)) {
+    give_way();
+    tree.find_nearest(bodies[heavy].position, kNeighbours, nearest);
+    std::vector<Body> near;
+    for (const auto& [squared_radius, i] : nearest) near.push_back(bodies[i]);
+    if (!is_dominated(masses_of(near))) continue;
+    remove_or_weigh_massless(near);
+    std::vector<uint32_t> members(near.size());
+    std::iota(members.begin(), members.end(), 0);
+    std::optional<GroupModel> seed = unbind_roughly(G, near, members, bodies[heavy].position);
+    if (seed && 2 * members.size() > near.size()) seeds.push_back(std::move(*seed));
+  }
+  return seeds;
+}
+
 class SeedSearch {
  public:
   SeedSearch(double G, std::span<const Body> bodies)
@@ -99,12 +148,6 @@ class SeedSearch {
   }
 
  private:
-  static std::vector<Vector> positions_of(std::span<const Body> bodies) {
-    std::vector<Vector> positions(bodies.size());
-    std::ranges::transform(bodies, positions.begin(), &Body::position);
-    return positions;
-  }
-
   // Those of the nearest bodies that move with the probe.
   std::vector<uint32_t> window_about(const Probe& probe, size_t count) {
     tree_.find_nearest(bodies_[probe.body].position, count, nearest_);
@@ -147,8 +190,12 @@ class SeedSearch {
 }  // namespace
 
 std::vector<GroupModel> find_seeds(double G, std::vector<Body> bodies) {
+  if (!(G > 0) || bodies.empty()) return {};
+  const std::vector<GroupModel> at_heavy_bodies = seeds_at_heavy_bodies(G, bodies);
   std::erase_if(bodies, [](const Body& body) { return !(body.mass > 0); });
-  return G > 0 ? SeedSearch(G, bodies).run() : std::vector<GroupModel>();
+  std::vector<GroupModel> seeds = SeedSearch(G, bodies).run();
+  seeds.insert(seeds.end(), at_heavy_bodies.begin(), at_heavy_bodies.end());
+  return seeds;
 }
 
 }  // namespace driftwell

@@ -46,7 +46,8 @@ constexpr int kMaxDrawsForASphere = 3;
 
 struct Point {
   Vector position;
-  double mass;
+  double mass;  // That it stands for.
+  double own_mass;
 };
 
 struct Clump {
@@ -66,9 +67,42 @@ std::vector<Point> points_of(const Grid& grid, const Particles& particles, const
   for (size_t i = 0; i < particles.size(); ++i) {
     if ((types >> particles.type[i] & 1) == 0) continue;
     const double mass = particles.mass[i] / chance_of_keeping(selection, share, particles.mass[i]);
-    points.push_back({{xyz[3 * i], xyz[3 * i + 1], xyz[3 * i + 2]}, mass});
+    points.push_back({{xyz[3 * i], xyz[3 * i + 1], xyz[3 * i + 2]}, mass, particles.mass[i]});
   }
   return points;
+}
+
+// The greatest mass that enough particles have to sample a system. A heavier one is a body, such as a black hole.
+double heaviest_common_mass(std::vector<Point> points, std::span<const Point> more) {
+  points.insert(points.end(), more.begin(), more.end());
+  std::ranges::stable_sort(points, std::greater(), &Point::own_mass);
+  double count = 0;
+  for (const Point& point : points) {
+    if (point.own_mass == 0) break;
+    count += point.mass / point.own_mass;
+    if (count >= kFewestInAPopulation) return point.own_mass;
+  }
+  return 0;
+}
+
+// A coarse particle that passes through a finely sampled nucleus would draw its sphere away. So no point of up to
+// `common_mass` keeps more than a small share of their weight.
+void limit_weights(std::span<Point> points, double common_mass) {
+  constexpr double kGreatestShare = 1.0 / 32;
+  constexpr int kMaxRounds = 16;
+  for (int round = 0; round < kMaxRounds; ++round) {
+    double total = 0, heaviest = 0, count = 0;
+    for (const Point& point : points) {
+      if (point.own_mass > common_mass || point.mass == 0) continue;
+      total += point.mass;
+      heaviest = std::max(heaviest, point.mass);
+      ++count;
+    }
+    if (heaviest <= 2 * kGreatestShare * total || count * kGreatestShare < 1) return;
+    for (Point& point : points) {
+      if (point.own_mass <= common_mass) point.mass = std::min(point.mass, kGreatestShare * total);
+    }
+  }
 }
 
 struct Sphere {
@@ -155,6 +189,7 @@ class SphereSettler {
         selection_(std::move(selection)),
         samples_{std::move(whole)},
         rare_(std::move(rare)),
+        common_mass_(heaviest_common_mass(samples_.front().points, rare_)),
         least_radius_(least_radius) {}
 
   double least_radius() const { return least_radius_; }
@@ -242,6 +277,7 @@ class SphereSettler {
       std::copy_if(points->begin(), points->end(), std::back_inserter(inside),
                    [&](const Point& point) { return squared_distance(point.position, centre) < radius * radius; });
     }
+    limit_weights(inside, common_mass_);
     return inside;
   }
 
@@ -253,6 +289,7 @@ class SphereSettler {
   const pb::Selection selection_;
   std::vector<CubeSample> samples_;  // The first covers everything.
   const std::vector<Point> rare_;
+  const double common_mass_;
   const double least_radius_;
 };
 

@@ -152,16 +152,17 @@ Catalogue make_catalogue(StepReader& reader, const SharedCatalogue& reference) {
 }
 
 // The exact members of a group that was measured in a sample are not known, so its spherical potential decides.
-IdSet members_by_model(StepReader& reader, std::span<const Contender> contest, Step reference_step, double share) {
-  const GroupModel& model = contest.front().model;
-  pb::Selection around = surroundings_of(model);
+IdSet members_by_model(StepReader& reader, std::span<const Contender> contest, Step reference_step,
+                       const GroupModel& measured, double share) {
+  const double limit = limit_of_energy(reader, contest, reference_step, measured);
+  pb::Selection around = surroundings_of(contest.front().model);
   thin(around, share);
   IdSet members;
   const auto take = [&](const Particles& particles) {
     const Particles claimed = claimed_by(reader, contest, reference_step, particles);
     const std::vector<Body> bodies = bodies_of(reader.physics(), claimed);
     for (size_t i = 0; i < bodies.size(); ++i) {
-      if (model.energy_of(bodies[i]) < 0) members.insert(claimed.id[i]);
+      if (measured.energy_of(bodies[i]) <= limit) members.insert(claimed.id[i]);
     }
     if (members.blocks() > kMaxBlocks) refuse_large_set();
   };
@@ -216,7 +217,8 @@ std::shared_ptr<const IdSet> Catalogues::members_of(StepReader reader, const Cat
   reader.set_urgency(pb::QueryTask::WIDE);
   return members_.get(fmt::format("{} {} {}", key_of(reader, catalogue.reference_step), id, share), kMembersLast, [&] {
     const std::vector<Contender> contest = catalogue.contest_of(group->contender);
-    if (!group->findings.is_exact()) return members_by_model(reader, contest, catalogue.reference_step, share);
+    if (!group->findings.is_exact())
+      return members_by_model(reader, contest, catalogue.reference_step, group->measured, share);
     IdSet members;
     for (const uint64_t member : measure_group(reader, contest, catalogue.reference_step).ids) members.insert(member);
     return members;

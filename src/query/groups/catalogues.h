@@ -2,7 +2,7 @@
 // IDs.
 //
 // The groups of a *reference step*, by default the run's first, are numbered by falling mass. A group of any other step
-// has the number of the one to which most of its particles belonged then, unless a heavier group has that number. So an
+// has the number of the one to which most of its mass belonged then, unless a heavier group has that number. So an
 // ID depends on two steps alone, and nothing has to be stored or to be computed in order.
 #pragma once
 

@@ -6,6 +6,7 @@
 #include "base/give_way.h"
 #include "dynamics/groups/seeds.h"
 #include "dynamics/unbinding.h"
+#include "dynamics/weights.h"
 #include "query/answers/parameters.h"
 #include "query/answers/samples.h"
 #include "store/wire.h"
@@ -28,10 +29,32 @@ constexpr size_t kMaxErrandsOfAServer = 3 * kErrandsAtOnce;
 constexpr size_t kMaxServers = 128;  // Nor are more errands under way, since each takes a thread here.
 constexpr Duration kErrandTimeout = 60s;
 
+// Makes `thin` keep heavy particles more often, so that a sample shows a coarse host beside its finely sampled
+// satellite, and has every black hole. The sample grows at most twofold. Returns how many particles are selected.
+double favour_heavy(StepReader& reader, pb::Selection& selection) {
+  const Cells types = count_types(reader, selection);
+  double count = 0, mass = 0;
+  for (size_t type = 0; type < kTypes; ++type) {
+    count += static_cast<double>(types.count(type));
+    mass += types.mass(type);
+  }
+  if (!(mass > 0)) return count;
+  // It is rounded up, so that a slightly different selection is likely to get the same particles.
+  selection.mutable_favour()->set_mean_mass(std::ldexp(2, std::ilogb(mass / count)));
+  selection.mutable_favour()->set_greatest_share(1);
+  return count;
+}
+
+// Each gets the mass that it stands for.
+void weigh(Particles& sample, const pb::Selection& selection, double share) {
+  for (double& mass : sample.mass) mass /= chance_of_keeping(selection, share, mass);
+}
+
 pb::GroupFindings search_box(StepReader& reader, const pb::GroupErrand& errand) {
   if (errand.box_size() != 6 || !(errand.share() > 0)) throw DataError("an errand is malformed");
   pb::Selection selection;
   *selection.mutable_box() = errand.box();
+  if (errand.share() < 1) favour_heavy(reader, selection);
   thin(selection, errand.share());
   std::vector<Bytes> packed;
   uint64_t count = 0;
@@ -47,8 +70,8 @@ pb::GroupFindings search_box(StepReader& reader, const pb::GroupErrand& errand) 
   reader.compute(kItemsToSearch * count, [&] {
     Particles particles;
     for (const Bytes& part : std::exchange(packed, {})) particles.append(unpack(part));
+    weigh(particles, selection, errand.share());
     std::vector<Body> bodies = bodies_of(reader.physics(), sorted_by_id(std::exchange(particles, {})));
-    for (Body& body : bodies) body.mass /= errand.share();
     for (const GroupModel& seed : find_seeds(reader.physics().G, std::move(bodies)))
       *findings.add_models() = to_wire(seed);
   });
@@ -75,11 +98,14 @@ constexpr Contrast kContrastOfAGroup{4, 1.5, 2};
 constexpr Contrast kContrastOfASeed{2, 0, 1};  // Its centre is still rough.
 
 // By its energy, a patch of a cold disc or cloud holds itself together. But there is about as much in phase space all
-// along its orbit, or right beside it.
-bool stands_out(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals, Contrast least) {
+// along its orbit, or right beside it. A group may stand out by its count, as the stars about a black hole do, or by
+// its mass, as a coarse satellite in a finely sampled host does. `around` is a sample that tells how noisy that mass
+// is.
+bool stands_out(StepReader& reader, const GroupModel& model, std::span<const GroupModel> rivals, Contrast least,
+                std::span<const Body> around = {}) {
   constexpr int kPlacesOnOrbit = 6;
   constexpr double kRadiusInCores = 2, kSpeedInDispersions = 1.3, kLeastShareOfTopSpeed = 0.1;
-  const GroupModel* host = host_among(rivals, model);
+  const GroupModel* host = host_around(rivals, model);
   if (!host) return true;
   const double radius = std::min(kRadiusInCores * model.core_radius, model.half_mass_radius);
   const double speed = std::max(kSpeedInDispersions * model.dispersion, kLeastShareOfTopSpeed * model.top_speed());
@@ -98,33 +124,72 @@ bool stands_out(StepReader& reader, const GroupModel& model, std::span<const Gro
 
   pb::Binning counting;
   counting.set_count(true);
-  std::vector<double> counts;
-  for (const Sums& sums : reader.bin_each(places, std::vector(places.size(), counting)))
-    counts.push_back(static_cast<double>(sums.words[0]));
-  const double on_orbit = std::accumulate(counts.begin() + 1, counts.end() - 1, 0.0) / (kPlacesOnOrbit - 1);
-  const double sure_count = std::max(counts.front() - least.noise * std::sqrt(counts.front()), 0.0);
-  return sure_count >= least.with_orbit * on_orbit && counts.front() >= least.with_side * counts.back();
+  counting.set_mass_words(2);
+  std::vector<double> counts, masses;
+  for (Sums& sums : reader.bin_each(places, std::vector(places.size(), counting))) {
+    const Cells place(counting, reader.physics().grid, std::move(sums));
+    counts.push_back(static_cast<double>(place.count(0)));
+    masses.push_back(place.mass(0));
+  }
+  std::vector<double> sampled;
+  for (const Body& body : around) {
+    if (squared_distance(body.position, model.centre) <= radius * radius &&
+        squared_distance(body.velocity, model.velocity) <= speed * speed)
+      sampled.push_back(body.mass);
+  }
+  const auto is_enough = [&](const std::vector<double>& amounts, double particles) {
+    const double on_orbit = std::accumulate(amounts.begin() + 1, amounts.end() - 1, 0.0) / (kPlacesOnOrbit - 1);
+    const double sure = amounts.front() * std::max(1 - least.noise / std::sqrt(particles), 0.0);
+    return sure >= least.with_orbit * on_orbit && amounts.front() >= least.with_side * amounts.back();
+  };
+  if (is_enough(counts, counts.front())) return true;
+  const double effective = around.empty() ? counts.front() : effective_count(sampled);
+  return effective > least.noise * least.noise && is_enough(masses, effective);
 }
 
-// A model is fitted many times, so this takes one full scan where `draw_weighted_sample` may take seven.
+// A model is fitted many times, so this takes two scans where `draw_weighted_sample` may take seven.
 Particles draw_rough_sample(StepReader& reader, pb::Selection selection) {
-  pb::Selection in_memory = selection;
-  thin(in_memory, kFixedSampleShare);
-  pb::Binning counting;
-  counting.set_count(true);
   const auto total = static_cast<double>(reader.commit().tally().count());
-  const double count =
-      total <= kSampleToFit ? total : static_cast<double>(reader.bin(in_memory, counting).words[0]) / kFixedSampleShare;
+  const double count = total <= kSampleToFit ? total : favour_heavy(reader, selection);
   double share = 1;
   while (share * count > kSampleToFit) share /= 2;  // So the next fit is likely to get the same particles.
+  if (share == 1) selection.clear_favour();
   thin(selection, share);
   Particles sample = std::move(reader.pick_each({&selection, 1}).front());
-  // The few heaviest may be black holes, which stand for no others.
-  constexpr size_t kLoners = 3;
-  std::array<double, kLoners + 1> heaviest{};
-  std::ranges::partial_sort_copy(sample.mass, heaviest, std::greater());
-  for (double& mass : sample.mass) mass = std::max(mass, std::min(mass, heaviest.back()) / share);
+  weigh(sample, selection, share);
   return sample;
+}
+
+// Each stands for the same share of the members' mass, so a heavy one may be named several times. But none counts for
+// more than in the smallest group, or a host's few coarse particles could outvote the satellite that they pass through.
+std::vector<uint64_t> draw_tracers(const Particles& members) {
+  constexpr double kGreatestShare = 0.01;
+  std::vector<double> weights = members.mass;
+  const double limit = kGreatestShare * std::accumulate(weights.begin(), weights.end(), 0.0);
+  for (double& weight : weights) weight = std::min(weight, limit);
+  std::vector<size_t> shuffled(members.size());
+  std::iota(shuffled.begin(), shuffled.end(), 0);
+  std::ranges::sort(shuffled, {}, [&](size_t i) { return std::pair(sample_hash(members.id[i], 0), i); });
+  const double share = std::accumulate(weights.begin(), weights.end(), 0.0) / kTracers;
+  std::vector<uint64_t> tracers;
+  double passed = 0;
+  for (const size_t i : shuffled) {
+    passed += weights[i];
+    while (tracers.size() < kTracers && passed > (static_cast<double>(tracers.size()) + 0.5) * share)
+      tracers.push_back(members.id[i]);
+  }
+  return tracers;
+}
+
+// The satellites of a host are tested in its frame. If that is off by as much as the dispersion of its disc, patches of
+// the disc seem to stand out. A sample of the whole host has too few particles in its core to prevent that.
+void sharpen_frame(StepReader& reader, std::span<Contender> contenders) {
+  constexpr double kReachInCores = 1.3;
+  GroupModel& model = contenders.front().model;
+  const Particles sample = draw_rough_sample(
+      reader, near_in_phase_space(model.centre, kReachInCores * model.core_radius, model.velocity, model.top_speed()));
+  const std::vector<Body> members = bodies_of(reader.physics(), claimed_by(reader, contenders, reader.step(), sample));
+  reader.compute(kItemsToFit * members.size(), [&] { sharpen_frame(members, model); });
 }
 
 pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contenders) {
@@ -135,21 +200,20 @@ pb::GroupFindings fit_model(StepReader& reader, std::vector<Contender> contender
   if (model.densities.empty() && !stands_out(reader, model, rivals, kContrastOfASeed)) return {};
   const pb::Selection around = surroundings_of(model);
   const Particles sample = draw_rough_sample(reader, around);
+  const std::vector<Body> bodies = bodies_of(reader.physics(), sample);
   std::optional<GroupModel> fitted;
-  reader.compute(kItemsToFit * sample.size(),
-                 [&] { fitted = fit_group(reader.physics().G, bodies_of(reader.physics(), sample), model, rivals); });
+  reader.compute(kItemsToFit * sample.size(), [&] { fitted = fit_group(reader.physics().G, bodies, model, rivals); });
   if (!fitted) return {};
   // The test takes several scans, so it is made only for a seed and for what may be the last fit.
-  const bool is_tested = model.densities.empty() || !is_growing(model, *fitted);
-  if (is_tested && !stands_out(reader, *fitted, rivals, kContrastOfAGroup)) return {};
+  const bool may_be_last = !is_growing(model, *fitted), is_tested = model.densities.empty() || may_be_last;
+  if (is_tested && !stands_out(reader, *fitted, rivals, kContrastOfAGroup, bodies)) return {};
 
   model = *fitted;
-  std::vector<uint64_t> shuffled = claimed_by(reader, contenders, reader.step(), sample).id;
-  std::ranges::sort(shuffled, {}, [](uint64_t id) { return sample_hash(id, 0); });
-  shuffled.resize(std::min(shuffled.size(), kTracers));
+  if (may_be_last && sample.size() > kSampleToFit / 3) sharpen_frame(reader, contenders);
+  const std::vector<uint64_t> tracers = draw_tracers(claimed_by(reader, contenders, reader.step(), sample));
   pb::GroupFindings findings;
   *findings.add_models() = to_wire(model);
-  findings.mutable_tracers()->Assign(shuffled.begin(), shuffled.end());
+  findings.mutable_tracers()->Assign(tracers.begin(), tracers.end());
   return findings;
 }
 
@@ -271,6 +335,26 @@ Particles claimed_by(StepReader& reader, std::span<const Contender> contenders, 
     }
   });
   return claimed;
+}
+
+double limit_of_energy(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
+                       const GroupModel& measured) {
+  const pb::Selection around = surroundings_of(contenders.front().model);
+  const WeightedSample sample = draw_weighted_sample(reader, around, count_types(reader, around), kSampleToMeasure);
+  std::vector<std::pair<double, double>> masses_by_energy;
+  for (const Body& body :
+       bodies_of(reader.physics(), claimed_by(reader, contenders, reference_step, sample.particles))) {
+    if (body.mass > 0) masses_by_energy.emplace_back(measured.energy_of(body), body.mass);
+  }
+  reader.compute(masses_by_energy.size(), [&] { std::ranges::sort(masses_by_energy); });
+  // Of the limits that give the same mass, that which is nearest to 0 serves massless particles best.
+  double limit = 0, taken = 0;
+  for (const auto& [energy, mass] : masses_by_energy) {
+    if (taken + mass / 2 > measured.mass) return std::min(limit, std::nextafter(energy, -INFINITY));
+    taken += mass;
+    limit = std::max(limit, energy);
+  }
+  return limit;
 }
 
 Measurement measure_group(StepReader& reader, std::span<const Contender> contenders, Step reference_step) {

@@ -31,6 +31,10 @@ struct Measurement {
 };
 // What the errand MEASURE does. Here and below, the first contender is meant, and the others are its rivals.
 Measurement measure_group(StepReader& reader, std::span<const Contender> contenders, Step reference_step);
+// The energy in the `measured` model up to which the particles that belong to it have its mass. That is not 0, since a
+// group that is far from spherical binds other particles than its model does.
+double limit_of_energy(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
+                       const GroupModel& measured);
 // Those of the particles that belong to it, in the same order.
 Particles claimed_by(StepReader& reader, std::span<const Contender> contenders, Step reference_step,
                      const Particles& particles);

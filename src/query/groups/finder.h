@@ -11,7 +11,7 @@ namespace driftwell {
 
 struct FoundModel {
   GroupModel model;
-  std::vector<uint64_t> tracers;  // The IDs of a few of its particles.
+  std::vector<uint64_t> tracers;  // The IDs of a few of its particles, drawn by mass. They may repeat.
 };
 
 // The heaviest comes first. Blocks, and throws as the reader does, or a 413 if there are too many particles or groups.
