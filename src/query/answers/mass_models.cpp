@@ -29,6 +29,7 @@ constexpr size_t kMostSampledInLeaf = 6;
 constexpr double kWantedRoughness = 4e-3, kWorstRoughness = 2e-2;
 constexpr size_t kMaxSplitCells = 24'000;  // The model then takes up to 4 MB, and the sums of a census 16 MB.
 constexpr int kMaxRounds = 16;
+constexpr uint64_t kFewestToFill = 64;  // About as many cells as a zoom on the whole of a lump makes.
 // A census counts masses in 2^-26 of this share of their total, which is as fine as its words allow.
 constexpr int kMassUnitBits = -34;
 constexpr double kOpeningOfEstimates = 1;
@@ -154,11 +155,15 @@ std::vector<RoughLump> find_rough_lumps(const pb::MassModel& model, const std::v
   return found;
 }
 
-// A leaf that is evenly filled has a radius of half its width, and its eight parts are a quarter as rough.
+// A leaf that is evenly filled has a radius of half its width, and its eight parts are a quarter as rough. But a few
+// particles would leave nearly all of so many cells empty. Only the cells that hold their centre are split, which parts
+// them as surely.
 CensusTree::Zoom zoom_into(const RoughLump& rough, const CensusTree& tree) {
   const Lump& lump = rough.lump;
+  const double half_width = std::ldexp(0.5, tree.leaves[lump.leaf].width_bits);
+  if (lump.count < kFewestToFill) return {lump.leaf, lump.centre, 0, std::min(lump.radius, half_width)};
   const double width = (rough.roughness > 4 * kWantedRoughness ? 0.8 : 1.6) * lump.radius;
-  return {lump.leaf, lump.centre, 2 * lump.radius, std::min(width, std::ldexp(0.5, tree.leaves[lump.leaf].width_bits))};
+  return {lump.leaf, lump.centre, 2 * lump.radius, std::min(width, half_width)};
 }
 
 // Splits as many of the roughest as there is room for. Returns false if that changes nothing.

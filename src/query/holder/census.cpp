@@ -158,7 +158,7 @@ std::vector<Lump> lumps_of(const pb::Census& census, const CensusTree& tree, con
     if (words[kMassiveCount] <= 1 || words[kMass] == 0) continue;
     const CensusTree::Leaf& leaf = tree.leaves[index];
     const double weight = static_cast<double>(words[kMass]), width = std::ldexp(1, leaf.width_bits);
-    Lump lump{index, leaf.low, weight / kMassSteps * census.mean_mass(), 0};
+    Lump lump{index, leaf.low, weight / kMassSteps * census.mean_mass(), 0, words[kMassiveCount]};
     double variance = static_cast<double>(words[kSquaredOffset]) / weight;
     for (int axis = 0; axis < 3; ++axis) {
       const double offset = std::min(static_cast<double>(words[kOffsetX + axis]) / weight, 1 - 0x1p-53);

@@ -75,7 +75,8 @@ struct Lump {
   uint32_t leaf;
   CensusTree::Corner centre;
   double mass;
-  double radius;  // The root mean square distance from the centre.
+  double radius;       // The root mean square distance from the centre.
+  uint64_t count = 1;  // Of the particles that have mass.
 };
 
 // One for each leaf that has mass, of a census that names loners. Throws DataError if the sums are not its own.
