@@ -57,7 +57,8 @@ HttpResponse answer_record(const PoolAccess& pool, DigestLog& digests, const Htt
   }
   const Duration before = pool.engine.thread_cpu_time();
   HttpResponse response = json_response(
-      record_json(*view.config, view.histories, view.run(), steps, std::bind_front(&DigestLog::find, &digests)));
+      record_json(*view.config, view.histories, view.run(), steps, std::bind_front(&DigestLog::find, &digests),
+                  [&](uint64_t bytes) { request.budget->reserve_answer(bytes, *request.cancellation); }));
   pool.engine.charge(WorkClass::wide, pool.engine.thread_cpu_time() - before, response.body.size());
   return response;
 }

@@ -10,6 +10,7 @@
 #include "query/alerts.h"
 #include "query/answers/parameters.h"
 #include "query/answers/snapshots.h"
+#include "query/client_wait.h"
 #include "query/records.h"
 #include "store/wire.h"
 
@@ -21,7 +22,8 @@ using namespace std::chrono_literals;
 constexpr Duration kStatusLasts = 300ms;
 constexpr uint64_t kPaceSteps = 20;
 constexpr uint64_t kCommitsAPage = 5000;
-constexpr uint64_t kBytesPerCommit = 1000;  // About what one takes in JSON.
+constexpr uint64_t kBytesPerCommit = 1000;                          // About what one takes in JSON.
+constexpr uint64_t kBytesPerKeptStep = 600, kBytesPerRun = 10'000;  // As a tree of JSON, and then as text.
 constexpr double kLongestWaitSeconds = 60;
 
 std::string lower(const std::string& name) { return boost::algorithm::to_lower_copy(name); }
@@ -321,7 +323,8 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request,
            Step{from} <= end_of_waiting_branch(now).value_or(Step{from});
   };
   if (longest > 0s && !has_news(*pool.watch.view())) request.budget->end_turn();
-  pool.watch.wait(std::chrono::duration_cast<Duration>(longest), has_news);
+  wait_for_client(pool.watch, *request.cancellation, std::chrono::duration_cast<Duration>(longest), has_news);
+  if (request.cancellation->cancelled()) throw ClientGone();
   const PoolView view = pool.view();
   std::vector<const pb::Commit*> commits = commits_since(*view.config, view.run(), view.histories, Step{from});
   if (const std::optional<Step> end = end_of_waiting_branch(view)) {
@@ -369,6 +372,7 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
       const auto pins_it = [&](const pb::Hold& hold) { return hold.run() == replay && is_clients_pin(hold); };
       if (std::ranges::any_of(config.retention().holds(), pins_it)) pinned.insert(step);
     }
+    request.budget->reserve_answer((kept.size() + lasting.size()) * kBytesPerKeptStep, *request.cancellation);
     const UnitChange change(*run, units_of(view.run()));
     for (const Step step : lasting) {
       if (&run_with_step(config, view.run(), step) != run) continue;
@@ -381,7 +385,7 @@ HttpResponse answer_step_list(const PoolAccess& pool, const HttpRequest& request
   }
   return json_response({{"oldest", oldest_recent_step(config, view.selected).value},
                         {"newest", view.history().empty() ? Json() : Json(view.history().newest().step())},
-                        {"kept", kept}});
+                        {"kept", std::move(kept)}});
 }
 
 HttpResponse answer_step(const PoolAccess& pool, const HttpRequest& request) {
@@ -470,6 +474,7 @@ HttpResponse answer_run_list(const PoolAccess& pool, const HttpRequest& request)
   parameters.finish();
   must_be_current ? pool.commands.require_current() : pool.commands.require_following();
   const PoolView view = pool.view();
+  request.budget->reserve_answer(view.config->runs_size() * kBytesPerRun, *request.cancellation);
   return json_response(run_list_json(*view.config, view.histories));
 }
 

@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint64_t kUsualDigests = 10'000;  // About 450 kB.
 constexpr uint64_t kMaxDigests = 200'000;
+constexpr uint64_t kBytesPerDigest = 350;  // As a tree of JSON, and then as text.
 
 Json physics_json(const pb::Physics& physics) {
   google::protobuf::util::JsonPrintOptions options;
@@ -67,7 +68,7 @@ void add_digests(const pb::Run& run, Step first, Step end, const RecordSteps& st
 }  // namespace
 
 Json record_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, RecordSteps steps,
-                 const DigestSource& source) {
+                 const DigestSource& source, const std::function<void(uint64_t bytes)>& reserve) {
   const History& history = history_of(histories, run.id());
   std::vector<const pb::Run*> stretches = stretches_of(config, run);
   // A branch that has yet to commit its first step has only the earlier ones.
@@ -84,6 +85,7 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
     throw InputError("a record lists at most {} digests: choose a shorter range, or a larger `every`", kMaxDigests);
   }
   steps.every = every;
+  if (reserve) reserve((steps.to - steps.from) / every * kBytesPerDigest);
 
   std::set<std::string> software;
   for (const pb::MemberEntry& member : config.members()) software.insert(member.server().software());

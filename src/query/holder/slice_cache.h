@@ -93,6 +93,7 @@ class SliceCache {
   MemoryAccount::Claim claim_;
   const uint64_t most_bytes_;
   uint64_t max_bytes_ = most_bytes_;  // What the account allows of that.
+  uint64_t counted_bytes_ = 0;        // What `free_one` last found, and the growth that `put` has seen since.
   bool follows_account_ = false;
   const std::function<bool(const Version&)> is_pinned_;
   std::map<SliceKey, Entry> entries_;
