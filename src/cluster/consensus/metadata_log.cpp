@@ -6,6 +6,7 @@
 #include "cluster/consensus/disputes.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/consensus/revocations.h"
+#include "store/serialize.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -14,6 +15,12 @@ namespace {
 constexpr const char* kJournalName = "witness";
 constexpr uint64_t kRewriteAfterBytes = 8 << 20;
 constexpr uint64_t kThinEverySteps = 512;
+// A protocol buffer ends at 2 GiB, which the histories of a few thousand long runs exceed.
+constexpr uint64_t kCommitBytesInARecord = 4 << 20;
+// The scrub reads this much, or one record, at a time. So a round takes about a minute, and four more for each GB.
+constexpr uint64_t kScrubPieceBytes = 128 << 10;
+constexpr Duration kScrubPieceEvery = std::chrono::seconds(1);
+constexpr Duration kRestAfterScrub = std::chrono::seconds(5);
 
 // A suspended run's later commits, if there are any, never reached a majority. A run that is gone needs none.
 void trim_histories(MetadataLog::State& state, const LogRules& rules) {
@@ -71,19 +78,31 @@ void add_committed_config(const MetadataLog::State& state, pb::MetadataRecord& r
   *record.mutable_committed_config() = abridged(state.committed, blocks_of(state.config));
 }
 
-Bytes whole_record(const MetadataLog::State& state) {
+std::vector<Bytes> whole_records(const MetadataLog::State& state) {
   pb::MetadataRecord record;
   record.set_promised(state.promised.value);
   *record.mutable_config() = *state.config;
-  for (const auto& entry : state.histories) {
-    for (const pb::Commit* commit : entry.second.since({})) *record.add_commits() = *commit;
-  }
   record.set_history_epoch(state.history_epoch.value);
-  record.set_incomplete(state.incomplete);
   add_committed_config(state, record);
   *record.mutable_floor() = state.floor;
   record.set_up_to_date_on(state.up_to_date_on);
-  return record.SerializeAsString();
+
+  std::vector<Bytes> records;
+  uint64_t commit_bytes = 0;
+  const auto end_record = [&] {
+    record.set_incomplete(state.incomplete);
+    records.push_back(serialize_for_disk(record));
+    record.Clear();
+    commit_bytes = 0;
+  };
+  for (const auto& entry : state.histories) {
+    for (const pb::Commit* commit : entry.second.since({})) {
+      if (commit_bytes >= kCommitBytesInARecord) end_record();
+      commit_bytes += (*record.add_commits() = *commit).ByteSizeLong();
+    }
+  }
+  end_record();
+  return records;
 }
 
 }  // namespace
@@ -113,7 +132,7 @@ MetadataLog::State MetadataLog::read_state(Disk& disk, const LogRules& rules) {
 }
 
 void MetadataLog::write_state(Disk& disk, const State& state) {
-  Journal(disk, kJournalName).rewrite(whole_record(state));
+  Journal(disk, kJournalName).rewrite(whole_records(state));
 }
 
 MetadataLog::MetadataLog(Context& context, const LogRules& rules,
@@ -323,6 +342,28 @@ void MetadataLog::save(Task done) {
 
 void MetadataLog::tick(bool was_paused) {
   if (was_paused && writing_since_) writing_since_ = context_.now();  // The disk is not to blame.
+  if (synced_end_ && context_.now() >= scrub_at_) scrub(*synced_end_);
+}
+
+void MetadataLog::scrub(const Journal::Place& end) {
+  if (scrubbed_.file != end.file) scrubbed_ = {.file = end.file};
+  const auto reached = std::make_shared<std::optional<Journal::Place>>();
+  auto job = [&disk = context_.disk, reached, from = scrubbed_, end] {
+    *reached = Journal::check(disk, kJournalName, from, end, kScrubPieceBytes);
+  };
+  // A read that fails counts as damage. If the whole disk fails, the rewrite says so.
+  auto done = [this, reached, end](const std::exception_ptr&) {
+    const bool round_has_ended = reached->value_or(end) == end;
+    scrubbed_ = round_has_ended ? Journal::Place{} : **reached;
+    scrub_at_ = context_.now() + (round_has_ended ? kRestAfterScrub : kScrubPieceEvery);
+    if (*reached || !synced_end_ || synced_end_->file != end.file) return;
+    spdlog::warn("The metadata log is damaged on the disk, so it is written anew");
+    context_.event("journal repaired");
+    must_rewrite_ = true;
+    save([] {});
+  };
+  scrub_at_ = Instant::max();
+  context_.attempt(Queue::background, std::move(job), std::move(done));
 }
 
 Duration MetadataLog::sync_time() const {
@@ -333,6 +374,8 @@ void MetadataLog::write() {
   unsaved_.set_promised(state_.promised.value);
   unsaved_.set_incomplete(state_.incomplete);
   if (unsaved_.has_config()) *unsaved_.mutable_config() = abridged(state_.config, saved_blocks_);
+  must_rewrite_ |= unsaved_.ByteSizeLong() > kRewriteAfterBytes;
+  if (must_rewrite_) synced_end_.reset();
   if (unsaved_.has_config() || must_rewrite_) saved_blocks_ = blocks_of(state_.config);
   if (std::exchange(committed_is_unsaved_, false)) add_committed_config(state_, unsaved_);
   if (std::exchange(floor_is_unsaved_, false)) *unsaved_.mutable_floor() = state_.floor;
@@ -340,9 +383,9 @@ void MetadataLog::write() {
   // The old file and the new one must fit in the disk's reserve together.
   const uint64_t max_bytes = std::min(kRewriteAfterBytes, context_.disk.space().reserve() / 4);
   auto job = [this, too_long, max_bytes, whole = must_rewrite_ ? std::optional(state_) : std::nullopt,
-              record = changed_ ? unsaved_.SerializeAsString() : Bytes()] {
+              record = changed_ && !must_rewrite_ ? serialize_for_disk(unsaved_) : Bytes()] {
     if (whole) {
-      journal_.rewrite(whole_record(*whole));
+      journal_.rewrite(whole_records(*whole));
     } else if (!record.empty()) {
       journal_.append(record);
     }
@@ -356,6 +399,7 @@ void MetadataLog::write() {
     } else {
       DW_CHECK(promised >= synced_promise_);  // Rule 1 of quorum.h: no promise is taken back.
       synced_promise_ = promised;
+      synced_end_ = journal_.end();
       for (const Task& waiter : waiters) waiter();
     }
     constexpr int kRecentWrites = 8;

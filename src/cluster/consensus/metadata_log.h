@@ -83,6 +83,7 @@ class MetadataLog {
   void save(Task done);
   // How long a write takes at present.
   Duration sync_time() const;
+  // Also scrubs the journal, and writes it anew from memory if it is damaged.
   void tick(bool was_paused);
 
   struct State {
@@ -103,6 +104,7 @@ class MetadataLog {
   std::optional<Duration> time_since_up_to_date() const;
   void announce_members();
   void write();
+  void scrub(const Journal::Place& end);
 
   Context& context_;
   const LogRules& rules_;
@@ -110,7 +112,10 @@ class MetadataLog {
   State state_;
   FinishedSteps finished_;
   WithdrawnCommits withdrawn_;
-  Journal journal_;  // Used on Queue::metadata.
+  Journal journal_;                           // Used on Queue::metadata while a write is under way.
+  std::optional<Journal::Place> synced_end_;  // Not set while the journal is being replaced.
+  Journal::Place scrubbed_;
+  Instant scrub_at_{};
   Epoch synced_promise_;
   pb::MetadataRecord unsaved_;
   std::set<uint64_t> saved_blocks_;  // Of the journal's last configuration.

@@ -74,6 +74,28 @@ TEST(MetadataLog, ThatHasForgottenItsHistoriesLendsItsEpochToNoOtherHistory) {
   EXPECT_EQ(digest_after_poll(MetadataLog(context, rules, {})), kShownDigest) << "after a restart";
 }
 
+TEST(MetadataLog, KeepsHistoriesThatNoSingleMessageCouldHold) {
+  constexpr uint64_t kCommits = 2100, kBytesOfEach = 1 << 20;
+  MemoryDisk disk;
+  {
+    const auto config = std::make_shared<pb::ClusterConfig>();
+    config->add_runs()->set_id(1);
+    MetadataLog::State state{Epoch{7}, config};
+    for (uint64_t step = 0; step < kCommits; ++step) {
+      pb::Commit commit;
+      commit.set_run(1);
+      commit.set_step(step);
+      commit.mutable_momentum()->Resize(kBytesOfEach / sizeof(double), 1);
+      state.histories[1].add(std::move(commit), {});
+    }
+    MetadataLog::write_state(disk, state);
+  }
+  const MetadataLog::State state = MetadataLog::read_state(disk, NoRules());
+  EXPECT_EQ(state.promised, Epoch{7});
+  EXPECT_FALSE(state.incomplete);
+  EXPECT_EQ(history_of(state.histories, 1).since({}).size(), kCommits);
+}
+
 // Only the second revision of the configuration lets the run take steps.
 struct RulesOfAnExtendedRun final : NoRules {
   std::string doubt_about(const KnownHistory&, const Config& accepted, const Config*, const Commits& commits,
