@@ -114,7 +114,7 @@ class Server {
       : config_(config),
         lock_(take_over_folder(config.dir)),
         credentials_(open_credentials(config)),
-        certificate_renewer_(loop_, credentials_),
+        certificate_renewer_(loop_, credentials_, config.invitation),
         disk_(store_folder(config.dir), config.disk_bytes),
         quota_({config.dir, config.snapshot_dir, config.disk_bytes}, disk_),
         store_(disk_, {}),

@@ -1,4 +1,5 @@
 // `driftwell token` and `driftwell revoke`: who may use a live pool. Both sign records with the pool's own key.
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <thread>
@@ -35,6 +36,7 @@ struct Options {
   std::string pool;
   std::string kind;
   std::string name;
+  std::string lab;
   std::string out;
   std::string key_out;
   bool for_operator = false;
@@ -226,10 +228,27 @@ std::set<std::string> hosts_of(const Member& server, const std::vector<Member>& 
   return hosts;
 }
 
-// Empty if the pool does not remember such a server.
-std::string lab_of(const pb::ClusterConfig& config, const std::string& server) {
-  if (const pb::MemberEntry* member = find_member(config, server_id(server))) return member->server().lab();
-  return find_former_member(config, server).value_or(Member()).lab();
+// The labs that the pool knows to have, or to have had, a server of this name.
+std::set<std::string> labs_of(const pb::ClusterConfig& config, const std::string& server) {
+  if (const pb::MemberEntry* member = find_member(config, server_id(server))) return {member->server().lab()};
+  std::set<std::string> labs;
+  for (const Member& former : former_servers_named(config, server)) labs.insert(former.lab());
+  return labs;
+}
+
+// A server keeps its lab's invitation, and can come back under another name unless that ends too.
+void report_unknown_lab(const pb::ClusterConfig& config, const std::string& server) {
+  std::set<std::string> labs = labs_of(config, server);
+  if (labs.empty()) labs = labs_with_former_guests(config);
+  if (labs.empty()) {
+    return spdlog::warn(
+        "the pool knows of no server named {}, so only that name is barred, and no invitation has ended", server);
+  }
+  throw InputError(
+      "the name {} is barred, but its machine can still enrol under another. Give this command again with --lab, to "
+      "say "
+      "whose invitation it has. That may be {}",
+      server, fmt::join(labs, ", "));
 }
 
 // Revoked servers can never vote again, so they are also taken out of the membership.
@@ -279,22 +298,30 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   } catch (const Error& error) {
     spdlog::debug("the runs could not be checked yet: {}", error.what());
   }
-  std::string lab = revoked.empty() ? "" : revoked.front().lab();
+  const pb::AccessRecord earlier = editor.access().find(kind, options.name).value_or(pb::AccessRecord());
+  std::string lab = revoked.empty() ? earlier.lab() : revoked.front().lab();
   const pb::Command::Note note = announce(pool, editor, kind, options, others, revoked, lab);
   // The first list may have come from a hostile server, and the lab may have enrolled more servers since.
   const pb::ClusterConfig config = pool.config();
   if (kind == pb::AccessRecord::SERVER && revoked.empty()) {
-    if (const std::optional<Member> former = find_former_member(config, options.name)) {
-      list_hosts(*former);
-    } else if (!is_repeated) {
+    const std::vector<Member> former = former_servers_named(config, options.name);
+    for (const Member& server : former) {
+      if (former.size() == 1 || server.lab() == options.lab) list_hosts(server);
+    }
+    if (former.empty() && !is_repeated) {
       spdlog::warn("clients cannot be told where {} was, so they must stop using its URL", options.name);
     }
   }
-  if (const std::string enrolled = lab_of(config, options.name);
-      kind == pb::AccessRecord::SERVER && !enrolled.empty() && enrolled != lab) {
-    lab = enrolled;
-    editor.catch_up();
-    announce(pool, editor, kind, options, others, {}, lab);
+  if (kind == pb::AccessRecord::SERVER) {
+    const std::set<std::string> labs = labs_of(config, options.name);
+    std::string found = lab;
+    if (lab.empty() && (labs.empty() ? labs_with_former_guests(config) : labs).contains(options.lab))
+      found = options.lab;
+    if (labs.size() == 1) found = *labs.begin();
+    if (std::exchange(lab, found) != found) {
+      editor.catch_up();
+      announce(pool, editor, kind, options, others, {}, lab);
+    }
   }
   size_t removed = 0;
   for (const pb::MemberEntry& member : config.members()) {
@@ -303,6 +330,11 @@ void revoke_servers(RemotePool& pool, const Options& options) {
     remove_revoked(pool, member.server().name());
   }
   editor.deliver_to_revoked(note, revoked);  // An honest server exits only if it has the signed record.
+  if (kind == pb::AccessRecord::SERVER && lab.empty()) report_unknown_lab(config, options.name);
+  if (!options.lab.empty() && options.lab != lab) {
+    throw InputError("{} is revoked as a server of the lab {}, so the invitations of {} have not ended", options.name,
+                     lab, options.lab);
+  }
   fmt::print("Revoked the {} {}, and removed {} enrolled servers.\n", options.kind, options.name, removed);
   if (kind == pb::AccessRecord::SERVER && !lab.empty()) {
     fmt::print(
@@ -348,6 +380,7 @@ void add_access_commands(CLI::App& app) {
   add_pool_option(revoke, options->pool)->required();
   revoke.add_option("kind", options->kind)->required()->check(CLI::IsMember({"server", "lab", "token"}));
   revoke.add_option("name", options->name)->required();
+  revoke.add_option("--lab", options->lab, "The lab of a guest that the pool no longer remembers");
   // Off by default, since it reverses the command. Turn it on to let a server or a lab back in once it is safe. The
   // gain was not measured. No journal entry covers it.
   revoke.add_flag("--undo", options->undo, "Let the server or the lab join again");
@@ -361,6 +394,7 @@ void add_access_commands(CLI::App& app) {
       ->transform(duration_in_seconds());
   revoke.callback([options] {
     check_name(options->name);
+    if (!options->lab.empty() && options->kind != "server") throw InputError("--lab is for `revoke server`");
     RemotePool pool(options->pool);
     options->kind == "token" ? revoke_token(pool, *options) : revoke_servers(pool, *options);
   });

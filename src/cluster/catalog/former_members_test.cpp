@@ -27,5 +27,20 @@ TEST(FormerMembers, ALabIsNotForgottenWhenAnotherUsesItsServersName) {
   }
 }
 
+TEST(FormerMembers, TheLatestGuestsAreRememberedInBoundedRoom) {
+  pb::ClusterConfig config;
+  pb::Server server;
+  server.set_is_guest(true);
+  for (int job = 0; job < 2000; ++job) {
+    server.set_name("job-" + std::to_string(job));
+    server.set_lab(job == 0 ? "north" : "south");
+    note_former_member(config, server);
+  }
+  EXPECT_LE(config.notes().at(kFormerGuestsNote).size(), kMaxFormerGuestsNoteBytes);
+  EXPECT_EQ(former_servers_named(config, "job-1900").at(0).lab(), "south");
+  EXPECT_TRUE(former_servers_named(config, "job-0").empty());
+  EXPECT_EQ(labs_with_former_guests(config), (std::set<std::string>{"north", "south"}));
+}
+
 }  // namespace
 }  // namespace driftwell

@@ -49,6 +49,7 @@ void ForkWatch::describe(pb::NodeStatus& status) const {
   status.set_seen_config_revision(context_.options.seen_config.second);
   status.set_seen_founding(context_.options.seen_founding);
   for (const pb::Server& seed : context_.options.seeds) {
+    if (is_guest(*config_at_start_, id_of(seed))) continue;  // Releases up to 0.6 noted guests as seeds.
     if (!is_listed_or_removed(*metadata_.config(), seed.name())) status.add_unlisted_seeds(seed.name());
   }
 }

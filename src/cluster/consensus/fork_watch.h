@@ -28,6 +28,7 @@ class ForkWatch {
   Context& context_;
   const MetadataLog& metadata_;
   const MemberRules& rules_;
+  const SharedConfig config_at_start_ = metadata_.config();
   std::optional<pb::NodeStatus> forgotten_;  // The last server that has shown this one's membership to be old.
   Instant next_roll_call_{};
   size_t roll_calls_ = 0;

@@ -108,7 +108,7 @@ std::string doubt_about(const pb::ClusterConfig& config, const pb::NodeStatus& s
   }
   for (const std::string& seed : status.unlisted_seeds()) {
     if (!is_listed_or_removed(config, seed)) {
-      return fmt::format("the seed {:.64} is no member, so this membership may be an old one", seed);
+      return fmt::format("the seed {:.64} is no member, so this membership may be an old one, says {}", seed, name);
     }
   }
   const bool is_of_this_pool = status.seen_founding() == 0 || status.seen_founding() == config.founding();

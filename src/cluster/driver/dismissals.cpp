@@ -21,7 +21,7 @@ pb::Reply Dismissals::send_away(const pb::Command& order) {
   const pb::MemberEntry* member = find_member(lead_.config(), id);
   const auto present = lead_.participants().find(id);
   if (present == lead_.participants().end()) {
-    if (!member && !departures_.contains(id)) return refuse(fmt::format("no server is named {}", name));
+    if (!member && !departures_.contains(id)) return strike_off(order);
     departures_.order(order, departures_.process_outside(id, context_.now(), context_.suspicion_timeout));
     commit_departures();
     return accept();
@@ -46,6 +46,17 @@ pb::Reply Dismissals::send_away(const pb::Command& order) {
   }
   departures_.order(order, present->second.incarnation());
   commit_departures();
+  return accept();
+}
+
+// A seed that is neither listed nor removed holds up every cold start. Only an operator can say that it is no member.
+pb::Reply Dismissals::strike_off(const pb::Command& order) {
+  const std::string& name = name_to_depart(order);
+  if (!order.has_remove() || !order.force() || is_listed_or_removed(lead_.config(), name))
+    return refuse(fmt::format("no server is named {}", name));
+  const std::string why = check_removal(lead_.config(), name, order.signed_request(), context_.signatures);
+  if (!why.empty()) return refuse(why);
+  (*lead_.replicator().amend().mutable_removals())[name] = order.signed_request();
   return accept();
 }
 
@@ -223,6 +234,7 @@ void Dismissals::confirm(const pb::Request& request) {
   const std::string& name = name_to_depart(request.command());
   const DepartureList::Entry* departure = departures_.find(server_id(name));
   if (departure && !departure->record.has_ended()) return;
+  if (lead_.config().removals().contains(name) && !metadata_.committed_config().removals().contains(name)) return;
   if (request.command().has_remove() && find_member(*metadata_.config(), server_id(name))) {
     return pending_.respond(request,
                             refuse(fmt::format("the removal of {} was called off; give the command again", name)));

@@ -36,6 +36,7 @@ class Dismissals {
   Instant last_departure() const { return last_departure_; }
 
  private:
+  pb::Reply strike_off(const pb::Command& order);
   void drop_absent_guests();
   void commit_departures();
   std::string why_spent(const pb::Command& order) const;

@@ -7,6 +7,7 @@
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/enrolments.h"
+#include "cluster/catalog/former_members.h"
 #include "cluster/catalog/member_rules.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/campaign.h"
@@ -113,8 +114,9 @@ void Joins::note_missing_changes(const pb::NodeStatus& node_status) {
 void Joins::note_newcomers() {
   std::set<ServerId> newcomers = ids_of(lead_.participants());
   for (const pb::MemberEntry& member : lead_.config().members()) newcomers.erase(id_of(member.server()));
-  // Nothing tells whether a guest has been here before, so one that is faulty puts all steps in doubt.
-  std::erase_if(newcomers, [&](ServerId id) { return lead_.participants().at(id).server().is_guest(); });
+  // Nothing tells when a guest first worked, so a faulty server that may have been one puts all steps in doubt.
+  std::erase_if(newcomers,
+                [&](ServerId id) { return may_have_been_guest(lead_.config(), lead_.participants().at(id).server()); });
   for (const ServerId id : newcomers) note_newcomer(lead_.replicator().amend(), metadata_.histories(), id);
 }
 

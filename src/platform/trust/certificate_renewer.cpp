@@ -19,12 +19,13 @@ constexpr Duration kReadDateEvery = 500ms;
 constexpr Duration kSeedsEvery = 1min;
 constexpr size_t kSeeds = 8;
 
-// From as many labs as possible.
+// From as many labs as possible. A guest goes without a removal, and would then look like a forgotten member.
 std::vector<Seed> choose_seeds(const pb::ClusterConfig& config, const std::string& self) {
   std::multimap<size_t, const pb::Server*> by_rank_in_lab;
   std::map<std::string, size_t> seen;
   for (const pb::MemberEntry& member : config.members()) {
-    if (member.server().name() != self) by_rank_in_lab.emplace(seen[member.server().lab()]++, &member.server());
+    if (has_vote(member) && member.server().name() != self)
+      by_rank_in_lab.emplace(seen[member.server().lab()]++, &member.server());
   }
   std::vector<Seed> seeds;
   for (auto entry = by_rank_in_lab.begin(); entry != by_rank_in_lab.end() && seeds.size() < kSeeds; ++entry) {
@@ -36,11 +37,17 @@ std::vector<Seed> choose_seeds(const pb::ClusterConfig& config, const std::strin
 
 }  // namespace
 
-CertificateRenewer::CertificateRenewer(Clock& clock, Credentials& credentials)
+CertificateRenewer::CertificateRenewer(Clock& clock, Credentials& credentials,
+                                       const std::optional<pb::Invitation>& given)
     : clock_(clock),
       credentials_(credentials),
       awaited_seeds_(credentials.invitation().seeds().begin(), credentials.invitation().seeds().end()),
       next_seeds_(clock.now()) {
+  // Any other seed was noted as a member, so it is not still to come. Releases up to 0.6 noted guests too.
+  const auto was_noted = [&](const Seed& seed) {
+    return given && std::ranges::count(given->seeds(), seed.name(), &Seed::name) == 0;
+  };
+  std::erase_if(awaited_seeds_, was_noted);
   schedule_renewal();
 }
 

@@ -15,7 +15,8 @@ namespace driftwell {
 // Used on the loop.
 class CertificateRenewer {
  public:
-  CertificateRenewer(Clock& clock, Credentials& credentials);
+  // `given` is the invitation as the operator made it, if the server was started with that.
+  CertificateRenewer(Clock& clock, Credentials& credentials, const std::optional<pb::Invitation>& given);
 
   struct Seen {
     ConfigVersion version;
