@@ -28,6 +28,7 @@ class Series:
     def __init__(self, servers: RunRoutes, description: dict[str, Any]) -> None:
         self._servers: Any = servers
         self.id: str = description["id"]
+        self._order: Optional[int] = description.get("order")
         self.query: str = description["query"]
         self.parameters: dict[str, str] = description["parameters"]
         self.steps = range(description["from"], description["to"] + 1, description["every"])
@@ -54,8 +55,8 @@ class Series:
         return self._fetch(partial=True)
 
     def delete(self) -> None:
-        """Ends its computation, and frees its room."""
-        self._servers.fetch(io.BytesIO(), f"series/{self.id}", None, "DELETE")
+        """Ends its computation, and frees its room. An equal series that was ordered after its deletion stays."""
+        self._servers.fetch(io.BytesIO(), f"series/{self.id}", {"order": self._order}, "DELETE")
 
     def _fetch(self, **parameters: Any) -> Rows:
         with tempfile.TemporaryFile() as file:
@@ -84,6 +85,8 @@ def _load(file: IO[bytes]) -> Arrays:
 
 def _pictures(arrays: Arrays) -> list[Picture]:
     lengths = arrays.get("png_lengths", [None] * len(arrays["steps"]))
+    for name in "centre", "width", "vmin", "vmax":  # The picture of a histogram lacks some.
+        arrays.setdefault(name, np.full((len(lengths), 3) if name == "centre" else len(lengths), np.nan))
     return [Picture(arrays["png"][row, :lengths[row]].tobytes(), int(step), tuple(arrays["centre"][row].tolist()),
                     float(arrays["width"][row]), float(arrays["vmin"][row]), float(arrays["vmax"][row]),
                     time=float(arrays["times"][row]))

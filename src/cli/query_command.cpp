@@ -120,6 +120,17 @@ StringMap series_parameters(QueryOptions options) {
   return parameters_of(options);
 }
 
+// The deletion names the order, so that no attempt which arrives late can end a later one. The number 0 ends only an
+// order of release 0.6, and otherwise finds out the right number.
+HttpResponse delete_series(const HttpClient& client, const std::string& path, const BodySink& write) {
+  HttpResponse response = request_patiently(client, "DELETE", path + "?order=0");
+  if (response.status == 202) {
+    response = request_patiently(client, "DELETE", path + "?order=" + Json::parse(response.body).at("order").dump());
+  }
+  write(response.body);
+  return response;
+}
+
 // Orders a series or takes up an earlier one, and waits until it is whole.
 HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, ByteView body, const BodySink& write) {
   constexpr std::chrono::milliseconds kPoll(250);
@@ -137,7 +148,7 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, B
     parameters = {{"id", Json::parse(order.body).at("id")}};
   }
   const std::string id = parameters.extract("id").mapped(), path = all + "/" + url_escape(id);
-  if (options.kind != "series") return request_patiently(client, "DELETE", path, {}, write);
+  if (options.kind != "series") return delete_series(client, path, write);
   if (options.out.extension() == ".npz") parameters.emplace("format", "npz");
   for (int poll = 1, refusals = 0;; ++poll) {
     HttpResponse response = client.get(http_target(path, parameters), write);

@@ -192,10 +192,11 @@ void QueryService::forget_digests() { parts_->digests.start_afresh(); }
 bool QueryService::lacks_digests() const { return parts_->digests.is_behind(); }
 
 Handover QueryService::handover(const Leaver& leaver) const {
-  if (leaver.is_down) return Handover::safe();  // Its snapshots are written again.
+  const Handover series = parts_->series ? parts_->series->handover(leaver) : Handover::safe();
+  if (leaver.is_down) return series;  // Its snapshots are written again.
   const std::optional<std::string> failure = parts_->snapshots.handover_of(leaver.id);
   if (!failure) return Handover::copying();
-  return failure->empty() ? Handover::safe() : Handover::lacking(*failure);
+  return series & (failure->empty() ? Handover::safe() : Handover::lacking(*failure));
 }
 
 void QueryService::stop() { parts_->watch.stop(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/series_pins.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -59,6 +60,7 @@ const pb::Hold* find_pin(const pb::Retention& retention, RunId run, Step step, c
 }
 
 bool is_same_pin(const pb::ClusterConfig& config, RunId taken, RunId asked) {
+  if (taken == kThroughSeries || asked == kThroughSeries) return taken == asked;
   const pb::Run* named = find_run(config, taken);
   return taken == asked || asked == 0 || !named || named->hidden();
 }

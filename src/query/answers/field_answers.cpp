@@ -80,14 +80,24 @@ Answerer ask_field(Parameters& parameters) {
   }
   return [=, format = parameters.choice("format", {"json", "npz"})](StepReader& reader, Room& room) {
     const uint64_t count = points.size() / 3;
-    const double on_server = reader.estimate_seconds({}) / query_params::kSecondsPerParticleScanned;
-    const auto most = std::max(static_cast<uint64_t>(kMaxPairsOnServer / on_server), kMaxRadii * kPointsOnCircle);
+    const auto points_for = [](double particles_on_server) {
+      return std::max(static_cast<uint64_t>(kMaxPairsOnServer / std::max(particles_on_server, 1.0)),
+                      kMaxRadii * kPointsOnCircle);
+    };
+    // A refusal is final, so it must not depend on how many servers are there just now. Fewer take several passes.
+    const uint64_t in_a_pass = points_for(reader.estimate_seconds({}) / query_params::kSecondsPerParticleScanned);
+    const auto members = static_cast<double>(reader.pool().watch.view()->config->members_size());
+    const uint64_t most =
+        std::max(in_a_pass, points_for(static_cast<double>(reader.commit().tally().count()) / members));
     if (count > most)
       throw HttpError(413, "in a run of this size, ask for {} points at a time, or for an expansion", most);
     std::vector<double> accelerations, potentials;
-    for (const Field& field : fields_at(reader, room, points)) {
-      accelerations.insert(accelerations.end(), field.acceleration.begin(), field.acceleration.end());
-      potentials.push_back(field.potential);
+    for (uint64_t first = 0; first < count; first += in_a_pass) {
+      const auto part = std::span(points).subspan(3 * first, 3 * std::min(in_a_pass, count - first));
+      for (const Field& field : fields_at(reader, room, {part.begin(), part.end()})) {
+        accelerations.insert(accelerations.end(), field.acceleration.begin(), field.acceleration.end());
+        potentials.push_back(field.potential);
+      }
     }
     return table_response(
         reader, {make_array("acceleration", accelerations, {count, 3}), make_array("potential", potentials)}, format);

@@ -5,6 +5,7 @@
 
 #include "cluster/catalog/replay_queue.h"
 #include "cluster/catalog/replays.h"
+#include "cluster/catalog/series_pins.h"
 #include "query/answers/parameters.h"
 #include "query/digests/run_record.h"
 #include "store/wire.h"
@@ -87,7 +88,7 @@ HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, c
   replay.mutable_pin()->set_step(step.value);
   replay.mutable_pin()->set_seconds(seconds);
   replay.mutable_pin()->set_owner(request.caller.name);
-  replay.mutable_pin()->set_through(pool.run);
+  replay.mutable_pin()->set_through(first_frame ? kThroughSeries : pool.run);
   replay.mutable_pin()->set_follows_default(!request.captures.contains("run"));
   const pb::Reply reply = pool.commands.send(command);
   if (reply.outcome() == pb::Reply::REFUSED)

@@ -7,7 +7,8 @@
 namespace driftwell {
 
 HttpResponse answer_record(const PoolAccess& pool, DigestLog& digests, const HttpRequest& request);
-// With a `first_frame`, a new replay keeps the stretch from there to the request's step (pb::Replay::first_frame).
+// Only a series gives a `first_frame`. A new replay then keeps the stretch from there to the request's step
+// (pb::Replay::first_frame).
 HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, const HttpRequest& request,
                                    std::optional<Step> first_frame = std::nullopt);
 HttpResponse answer_replay_progress(const PoolAccess& pool, const HttpRequest& request);

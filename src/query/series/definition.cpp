@@ -67,7 +67,7 @@ Answerer parse_query(Answerer (*ask)(Parameters&), const HttpRequest& request) {
 class Followed {
  public:
   // Takes the parameter `follow` out of the request.
-  explicit Followed(HttpRequest& request) {
+  Followed(const Query& query, HttpRequest& request) {
     const auto given = request.parameters.extract("follow");
     if (given.empty()) return;
     const size_t mark = given.mapped().find_first_of("=:");
@@ -81,7 +81,7 @@ class Followed {
     }
     HttpRequest catalogue{.parameters = {{"min_count", "1"}}};
     if (request.parameters.contains("since")) catalogue.parameters["since"] = request.parameters["since"];
-    if (!names_groups(request)) request.parameters.erase("since");
+    if (!names_groups(request) && query.name != "groups") request.parameters.erase("since");
     locate_ = parse_query(ask_groups, catalogue);
   }
 
@@ -143,12 +143,18 @@ class Followed {
 std::vector<Array> arrays_of_picture(const StepReader& reader, const HttpResponse& picture) {
   const HttpRequest headers{.parameters = picture.headers};
   Parameters said(headers);
-  const std::vector<double> range = said.numbers("Driftwell-Range", "vmin,vmax");
-  const Array file{
-      "png", Element::uint8, {picture.body.size()}, [png = picture.body](const BodySink& sink) { sink(png); }};
-  return with_provenance(reader, {file, make_array("centre", said.numbers("Driftwell-Centre", "x,y,z")),
-                                  make_scalar("width", said.numbers("Driftwell-Width", "width").at(0)),
-                                  make_scalar("vmin", range.at(0)), make_scalar("vmax", range.at(1))});
+  std::vector<Array> arrays{
+      {"png", Element::uint8, {picture.body.size()}, [png = picture.body](const BodySink& sink) { sink(png); }}};
+  // Only the picture of a projection has these.
+  if (const std::vector<double> centre = said.numbers("Driftwell-Centre", "x,y,z"); !centre.empty()) {
+    arrays.push_back(make_array("centre", centre));
+    arrays.push_back(make_scalar("width", said.numbers("Driftwell-Width", "width").at(0)));
+  }
+  if (const std::vector<double> range = said.numbers("Driftwell-Range", "vmin,vmax"); !range.empty()) {
+    arrays.push_back(make_scalar("vmin", range.at(0)));
+    arrays.push_back(make_scalar("vmax", range.at(1)));
+  }
+  return with_provenance(reader, std::move(arrays));
 }
 
 }  // namespace
@@ -185,8 +191,11 @@ pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& re
     parameter.set_value(value);
   }
 
+  if (const std::optional<Step> since = reference_step_of(series); since && since->value < earliest)
+    throw HttpError(410, "step {} was deleted with the run that this one branched from", since->value);
+
   HttpRequest row = request_of(series);
-  if (const Followed followed(row); followed) followed.move(query, row);
+  if (const Followed followed(query, row); followed) followed.move(query, row);
   parse_query(query.ask, row);
   const uint64_t bytes = estimate_bytes(series);
   if (bytes > kMaxBytes || bytes / rows > kMaxRowBytes) {
@@ -197,6 +206,12 @@ pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& re
         bytes >> 20, kMaxBytes >> 20, kMaxRowBytes >> 20);
   }
   return series;
+}
+
+std::optional<Step> reference_step_of(const pb::SeriesDefinition& series) {
+  const HttpRequest request = request_of(series);
+  const std::optional<uint64_t> since = Parameters(request).whole("since", 0, UINT64_MAX);
+  return since ? std::optional(Step{*since}) : std::nullopt;
 }
 
 uint64_t estimate_bytes(const pb::SeriesDefinition& series) {
@@ -239,7 +254,7 @@ uint64_t estimate_bytes(const pb::SeriesDefinition& series) {
 Bytes compute_row(const pb::SeriesDefinition& series, StepReader& reader, Room& room) {
   const Query& query = query_named(series.query());
   HttpRequest request = request_of(series);
-  Followed followed(request);
+  Followed followed(query, request);
   reader.answer_as_row(/*is_passing=*/query.scans == Query::Scans::one && !followed &&
                        !Followed::names_groups(request));
   if (followed) {

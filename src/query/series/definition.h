@@ -17,6 +17,8 @@ inline Step step_of_row(const pb::SeriesDefinition& series, uint32_t row) {
 
 // `view` has the request's run selected. Throws a 400 or a 413, without asking the pool anything.
 pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& request);
+// The step that every row reads besides its own, unless that is the run's first, which always stays.
+std::optional<Step> reference_step_of(const pb::SeriesDefinition& series);
 // About what all rows will take.
 uint64_t estimate_bytes(const pb::SeriesDefinition& series);
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/catalog/replays.h"
+#include "cluster/catalog/standing.h"
 #include "query/answers/replay_answers.h"
 #include "query/answers/run_answers.h"
 
@@ -15,6 +16,8 @@ constexpr Duration kTurn = 1s;  // Live frames and replayed ones take turns of t
 constexpr Duration kPauseAfterFailure = 300ms;
 constexpr Duration kSlowRow = 5s;
 constexpr int kFailuresOfALostStep = 5;
+// The pauses between them double from a second, so a series fails after four minutes.
+constexpr int kMaxSetbacks = 9;
 // A pin is short and renewed, so a walk that dies holds the disks only for a minute.
 constexpr std::chrono::seconds kPin = 60s;
 constexpr Duration kRenewPinEvery = 20s;
@@ -74,6 +77,7 @@ FrameWalk::FrameWalk(const PoolAccess& pool, Room& room, const pb::SeriesDefinit
   for (uint32_t row = 0; row < series.rows(); ++row) {
     if (!rows.has(row)) missing_.insert(missing_.end(), row);
   }
+  if (const std::optional<Step> since = reference_step_of(series)) reference_ = Replay{*since, *since};
 }
 
 void FrameWalk::run() {
@@ -93,6 +97,7 @@ void FrameWalk::advance() {
   pool_.commands.require_following();
   const PoolView view = pool_.view();
   if (view.run().id() == 0 || view.run().hidden()) throw HttpError(404, "the run has been deleted");
+  if (!missing_.empty() && !hold_reference(view)) return pool_.watch.sleep(kPauseAfterFailure);
   bool has_read = false;
   if (replay_) {
     has_read = read_some(std::vector(replay_->rows));  // A failure may end the replay.
@@ -118,6 +123,44 @@ void FrameWalk::advance() {
     }
   }
   if (!has_read && !missing_.empty()) await_news(view);
+}
+
+// Returns whether rows can be read.
+bool FrameWalk::hold_reference(const PoolView& view) {
+  if (!reference_) return true;
+  const Step step = reference_->last;
+  if (step >= std::max(view.history().end(), Step{view.run().first_step()})) {
+    hooks_.on_waiting(fmt::format("step {}, which `since` names, has not been committed yet", step.value));
+    return false;
+  }
+  if (step.value < lineage_of(*view.config, view.run()).front()->first_step())
+    throw HttpError(409, "step {} was deleted with the run that this one branched from", step.value);
+  const RunId origin = origin_of(view, step);
+  const bool is_there = is_stored(view, step);
+  const pb::Run* job = find_replay(*view.config, origin, step);
+  if (!is_there && job && job->replay().stage() == pb::Replay::FAILED) {
+    note_setback(fmt::format("the replay of step {} failed: {}", step.value, job->failure()));
+    reference_->renew_at = {};
+  }
+  if (pool_.watch.now() >= reference_->renew_at || (!is_there && !job)) {
+    const bool stays =
+        is_held_as(view, pb::Hold::KEPT, {origin, step}) || is_held_as(view, pb::Hold::INITIAL, {origin, step});
+    try {
+      if (!is_there || !stays) ask_for(*reference_);
+    } catch (const HttpError&) {
+      if (!is_there) throw;  // Without a pin it may go, and is then replayed.
+    }
+  }
+  if (!is_there) hooks_.on_waiting(fmt::format("step {}, which `since` names, is being replayed", step.value));
+  return is_there;
+}
+
+// A faulty server can cause these, and is then barred or removed. So only an error that keeps coming back is final.
+void FrameWalk::note_setback(const std::string& why) {
+  if (++setbacks_ == kMaxSetbacks) throw HttpError(409, "{}", why);
+  hooks_.on_waiting(why + "; it will be tried again");
+  const Instant until = pool_.watch.now() + kTurn * (1 << (setbacks_ - 1));
+  while (pool_.watch.now() < until && !asker_.cancellation->cancelled()) pool_.watch.sleep(kPauseAfterFailure);
 }
 
 std::vector<uint32_t> FrameWalk::committed_rows(const PoolView& view) {
@@ -168,12 +211,17 @@ void FrameWalk::read(uint32_t row) {
     is_slow_ |= pool_.watch.now() - began > kSlowRow;
     note_failure(step, error);
     throw HttpError(error.status, "at step {}: {}", step.value, error.what());
+  } catch (const DiskError&) {
+    throw;
+  } catch (const std::exception& error) {
+    if (asker_.cancellation->cancelled()) throw;
+    return note_setback(fmt::format("at step {}: {}", step.value, error.what()));
   }
   is_slow_ = pool_.watch.now() - began > kSlowRow;
   hooks_.store(row, contents);
   pool_.engine.charge(WorkClass::answering, pool_.engine.thread_cpu_time() - cpu_before, contents.size());
   missing_.erase(row);
-  failures_ = 0;
+  failures_ = setbacks_ = 0;
   hooks_.on_waiting("");
 }
 
@@ -254,8 +302,13 @@ void FrameWalk::review_replay() {
   const Replay& replay = *replay_;
   const pb::Run* job = find_replay(*view.config, origin_of(view, replay.last), replay.last);
   if (job && job->replay().stage() == pb::Replay::FAILED) {
-    if (replay.first == replay.last)
-      throw HttpError(409, "the replay of step {} failed: {}", replay.last.value, job->failure());
+    if (replay.first == replay.last) {
+      const std::string why = fmt::format("the replay of step {} failed: {}", replay.last.value, job->failure());
+      // No sound server can arrive at the digest of a wrong step.
+      if (standing_of(*view.config, view.run(), replay.last).kind() == pb::Standing::WRONG)
+        throw HttpError(409, "{}", why);
+      note_setback(why);
+    }
     longest_stretch_ = steps_between(replay.first, replay.last) / 2;
     return replay_.reset();
   }
@@ -271,7 +324,7 @@ void FrameWalk::review_replay() {
   call_off_replay();
 }
 
-// Once the step is stored, the token's owner may have pinned it too, so the pin only gives its place back.
+// Once the step is stored, another series of the token may need it too, so the pin only gives its place back.
 void FrameWalk::call_off_replay() {
   const std::optional<Replay> replay = std::exchange(replay_, std::nullopt);
   if (!replay) return;

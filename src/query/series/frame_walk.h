@@ -2,6 +2,7 @@
 //
 // Frames that are stored are read at once, and those of a live run as they are committed. That takes no pin. For the
 // others the pool replays a *stretch* of steps, whose frames are read as it passes them (pb::Replay::first_frame).
+// The step `since`, which every row reads, is pinned or replayed for as long as the walk lasts.
 // Nothing here is worth saving: a walk can be ended at any time, and another goes on from the rows that exist.
 #pragma once
 
@@ -40,6 +41,8 @@ class FrameWalk {
   };
 
   void advance();
+  bool hold_reference(const PoolView& view);
+  void note_setback(const std::string& why);
   std::vector<uint32_t> committed_rows(const PoolView& view);
   const pb::Run* stretch_with(const PoolView& view, Step step) const;
   bool is_readable(const PoolView& view, Step step) const;
@@ -65,6 +68,8 @@ class FrameWalk {
   std::optional<Replay> replay_;
   uint64_t longest_stretch_;  // It is halved when a stretch is refused or fails, and doubled when one succeeds.
   std::set<RunId> spoiled_stretches_;
+  std::optional<Replay> reference_;
+  int setbacks_ = 0;      // Failed replays and unexpected errors since the last row.
   int failures_ = 0;      // Since the last row.
   bool is_slow_ = false;  // The last row took so long that a recent step might go meanwhile.
 };

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "cluster/consensus/quorum.h"
 #include "cluster/consensus/revocations.h"
 #include "env/own_files.h"
@@ -16,28 +18,34 @@ using namespace series_params;
 namespace fs = std::filesystem;
 using State = pb::SeriesState;
 
-constexpr size_t kKeepers = 2;
 constexpr size_t kMaxCalls = 16;
 constexpr Duration kLongestCopying = 10s;  // For a client, who then asks again.
 constexpr Duration kTidyEvery = 3s;
 constexpr size_t kReopenedAtOnce = 4;  // An empty disk may lack thousands of series, and each open one takes a thread.
 
 // The best of each lab come first, then the second best of each, and so on.
-std::vector<ServerId> ranking(const pb::ClusterConfig& config, SeriesId id) {
-  std::map<uint64_t, const pb::Server*> by_hash;
-  for (const pb::MemberEntry& member : config.members()) {
-    if (!member.barred().empty() || member.server().is_guest()) continue;
-    by_hash[checksum(series_id_text(id) + member.server().name())] = &member.server();
-  }
-  std::map<std::string, size_t> of_lab;
-  std::multimap<size_t, ServerId> by_place;
-  for (const auto& [hash, server] : by_hash) by_place.emplace(of_lab[server->lab()]++, server_id(server->name()));
+constexpr uint64_t kLeastScrubbedAtOnce = 8 << 20;
+constexpr uint64_t kBytesToOpenAFile = 64 << 10;
+
+// The last keepers come first, also if they are departing.
+std::vector<ServerId> sources_of(const pb::ClusterConfig& config, const State& state) {
   std::vector<ServerId> servers;
-  for (const auto& [place, server] : by_place) servers.push_back(server);
+  for (const ServerId keeper : state.keepers()) {
+    if (const pb::MemberEntry* member = find_member(config, keeper); member && member->barred().empty())
+      servers.push_back(keeper);
+  }
+  std::ranges::copy_if(ranking(config, state), std::back_inserter(servers),
+                       [&](ServerId server) { return std::ranges::count(state.keepers(), server) == 0; });
   return servers;
 }
 
 }  // namespace
+
+uint64_t room_for_rows(Room& room, const fs::path& folder) {
+  std::error_code unknown;
+  const uint64_t of_disk = fs::space(folder.parent_path(), unknown).capacity;
+  return std::min(of_disk, room.disk_quota() ? room.disk_quota()->most_scratch_room() : UINT64_MAX) / kDiskPerSeries;
+}
 
 SeriesKeeper::SeriesKeeper(const PoolAccess& pool, Room& room, OrderBook& orders, net::Rpc& rpc, fs::path folder,
                            std::function<bool(const std::string&)> is_revoked_token)
@@ -76,12 +84,15 @@ void SeriesKeeper::review_all(const PoolView& view) {
   std::erase_if(review_at_, [&](const auto& entry) { return !is_open(entry.first); });
   std::erase_if(computations_, [](const auto& entry) { return entry.second.is_over.load(); });
   for (auto& [id, computation] : computations_) {
-    if (!is_open(id) || computation.revocations != revocations_checksum(*view.config))
+    const SeriesOrder order = orders_.find(id);
+    if (!order.definition || order.state.stage() != State::OPEN || is_dormant(*view.config, *order.definition) ||
+        computation.revocations != revocations_checksum(*view.config))
       computation.asker.cancellation->cancel();
   }
   const bool is_time_to_tidy = pool_.watch.now() >= tidy_at_;
   size_t may_reopen = is_time_to_tidy && review_at_.size() < kOfThePool.open / 2 ? kReopenedAtOnce : 0;
-  for (const SeriesOrder& order : orders_.undeleted()) {
+  const std::vector<SeriesOrder> orders = orders_.undeleted();
+  for (const SeriesOrder& order : orders) {
     try {
       if (is_revoked_token_(order.definition->owner())) {
         if (view.leader == view.self) orders_.publish_deletion(order.state);
@@ -95,17 +106,88 @@ void SeriesKeeper::review_all(const PoolView& view) {
       spdlog::debug("Series {} will be reviewed later: {}", series_id_text(order.state.id()), error.what());
     }
   }
-  if (is_time_to_tidy) tidy(view.self);
+  if (!is_time_to_tidy) return;
+  tidy_at_ = pool_.watch.now() + kTidyEvery;
+  tidy(view.self, kSpareCopyLasts);
+  scrub(orders, view.self);
+  call_keepers(view.leader == view.self ? orders : std::vector<SeriesOrder>());
 }
 
-// Each keeper answers for its own file, and the leader for the keepers that have left.
+// Each keeper answers for its own file, and the leader for the keepers that are away or have left.
 bool SeriesKeeper::has_lost_a_copy(const PoolView& view, const SeriesOrder& order) {
+  const SeriesId id = order.state.id();
+  const bool leads = view.leader == view.self;
+  if (leads && std::cmp_less(order.state.keepers_size(), keepers_needed(*view.config))) return true;
   return std::ranges::any_of(order.state.keepers(), [&](ServerId keeper) {
-    if (keeper != view.self) return view.leader == view.self && !find_member(*view.config, keeper);
+    if (keeper != view.self) {
+      const bool stays_away =
+          silent_since_.contains(keeper) && pool_.watch.now() - silent_since_[keeper] > kKeeperMayBeAway;
+      return leads && (stays_away || !find_member(*view.config, keeper));
+    }
     std::error_code missing;
-    const uint64_t bytes = fs::file_size(path_of(order.state.id()), missing);
-    return (missing || bytes < order.state.bytes()) && !rows_of(order)->is_whole();
+    if (const uint64_t bytes = fs::file_size(path_of(id), missing); missing || bytes < order.state.bytes()) {
+      rows_of(order)->reload();
+    }
+    std::unique_lock lock(mutex_);
+    const std::shared_ptr<RowFile> rows = copies_.contains(id) ? copies_[id].rows : nullptr;
+    lock.unlock();
+    return rows && !rows->is_whole();
   });
+}
+
+void SeriesKeeper::call_keepers(const std::vector<SeriesOrder>& orders) {
+  std::set<ServerId> silent;
+  for (const SeriesOrder& order : orders) silent.insert(order.state.keepers().begin(), order.state.keepers().end());
+  for (const ServerId server : orders_.roll_call(silent)) silent.erase(server);
+  std::erase_if(silent_since_, [&](const auto& entry) { return !silent.contains(entry.first); });
+  for (const ServerId server : silent) silent_since_.try_emplace(server, pool_.watch.now());
+}
+
+// Reads the next few files of the whole series that this server keeps. One that lacks rows stays open, which is how
+// `has_lost_a_copy` learns of it. `orders` rise by their IDs.
+void SeriesKeeper::scrub(const std::vector<SeriesOrder>& orders, ServerId self) {
+  const uint64_t most = std::max<uint64_t>(kLeastScrubbedAtOnce, stored_bytes_ / (kScrubRound / kTidyEvery));
+  uint64_t bytes = 0;
+  for (const SeriesOrder& order : orders) {
+    const SeriesId id = order.state.id();
+    if (id <= scrubbed_ || order.state.stage() != State::WHOLE || std::ranges::count(order.state.keepers(), self) == 0)
+      continue;
+    if (bytes >= most) return;
+    bytes += std::max(order.state.bytes(), kBytesToOpenAFile);
+    scrubbed_ = id;
+    std::unique_lock lock(mutex_);
+    const bool was_open = copies_.contains(id);
+    lock.unlock();
+    try {
+      std::shared_ptr<RowFile> rows = rows_of(order);
+      if (was_open) rows->reload();
+      if (!rows->is_whole()) spdlog::warn("{} is damaged, so its rows are fetched again", path_of(id).string());
+      if (was_open || !rows->is_whole()) continue;
+      lock.lock();
+      if (rows.use_count() == 2) copies_.erase(id);
+    } catch (const DiskError& error) {
+      spdlog::warn("{} cannot be read: {}", path_of(id).string(), error.what());
+      reopen(order.state);
+    }
+  }
+  scrubbed_ = 0;
+}
+
+uint64_t SeriesKeeper::count_missing_rows(const SeriesOrder& order, std::vector<ServerId> servers, size_t copies) {
+  std::stable_partition(servers.begin(), servers.end(),
+                        [&](ServerId server) { return std::ranges::count(order.state.keepers(), server) > 0; });
+  const uint32_t rows = order.definition->rows();
+  std::vector<uint64_t> missing(copies, rows);
+  size_t answers = 0;
+  for (const ServerId server : servers) {
+    if (answers > kKeepers || missing.back() == 0) break;
+    const std::optional<pb::SeriesRows> found = call(server, order.state.id());
+    if (!found) continue;
+    answers += found->is_unfit() ? 0 : 1;
+    missing.back() = std::min<uint64_t>(missing.back(), rows - std::min(rows, count_rows(found->held())));
+    std::ranges::sort(missing);
+  }
+  return std::accumulate(missing.begin(), missing.end(), uint64_t{0});
 }
 
 void SeriesKeeper::reopen(State state) {
@@ -118,7 +200,7 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   const SeriesId id = order.state.id();
   const bool is_new = !review_at_.contains(id);
   if (!is_new && pool_.watch.now() < review_at_[id]) return;
-  const std::vector<ServerId> servers = ranking(*view.config, id);
+  const std::vector<ServerId> servers = ranking(*view.config, order.state);
   const ptrdiff_t rank = std::ranges::find(servers, view.self) - servers.begin();
   review_at_[id] = pool_.watch.now() + std::max<ptrdiff_t>(rank * rank, 1) * kReviewEvery;
   if (is_new && rank > 0) return;  // The order may not have reached the others yet.
@@ -135,8 +217,21 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   review_at_[id] = pool_.watch.now() + kReviewEvery;
 
   const std::shared_ptr<RowFile> rows = rows_of(order);
+  const auto declare_whole = [&](const std::vector<ServerId>& keepers) {
+    State whole = order.state;
+    whole.set_stage(State::WHOLE);
+    whole.set_bytes(rows->bytes());
+    whole.mutable_keepers()->Assign(keepers.begin(), keepers.end());
+    orders_.publish(whole);
+  };
   if (before.empty()) {
+    if (rows->is_whole() && keepers_needed(*view.config) == 1) declare_whole({view.self});
     if (computations_.contains(id) || rows->is_whole()) return;
+    // The rows of a replaced run can only be copied.
+    if (is_dormant(*view.config, *order.definition)) {
+      if (!order.state.keepers().empty()) gather(order, {});
+      return;
+    }
     Computation& computation = computations_[id];
     computation.asker.user = order.definition->owner();
     computation.revocations = rows->salt();
@@ -152,14 +247,7 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   }
   const auto [computer, its_rows] = before.front();
   if (its_rows != count_rows(own->held())) copy_from(computer, id, *rows, kReviewEvery);
-  if (its_rows < order.definition->rows() || !rows->is_whole()) return;
-  State whole = order.state;
-  whole.set_stage(State::WHOLE);
-  whole.set_bytes(rows->bytes());
-  whole.clear_keepers();
-  whole.add_keepers(computer);
-  whole.add_keepers(view.self);
-  orders_.publish(whole);
+  if (its_rows == order.definition->rows() && rows->is_whole()) declare_whole({computer, view.self});
 }
 
 void SeriesKeeper::compute(const SeriesOrder& order, const Asker& asker) {
@@ -192,12 +280,9 @@ SeriesKeeper::Progress SeriesKeeper::gather(const SeriesOrder& order, const Want
   const ViewPtr view = pool_.watch.trusted_view();
   Progress progress{.rows = rows_of(order)};
   RowFile& rows = *progress.rows;
-  std::vector<ServerId> servers = ranking(*view->config, id);
-  std::stable_partition(servers.begin(), servers.end(),
-                        [&](ServerId server) { return std::ranges::count(order.state.keepers(), server) > 0; });
   // One more than the keepers is asked, since one of those may have just come back with nothing.
   size_t answers = 0;
-  for (const ServerId server : servers) {
+  for (const ServerId server : sources_of(*view->config, order.state)) {
     if (answers > kKeepers || (wanted.only_row ? rows.has(*wanted.only_row) : rows.is_whole())) break;
     const std::optional<pb::SeriesRows> found = call(server, id);
     if (!found) continue;
@@ -286,22 +371,21 @@ std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& order) {
   lock.unlock();
   std::error_code ignored;
   if (rows) fs::remove(path_of(id), ignored);  // Whoever still uses the old rows keeps their file.
-  rows = std::make_shared<RowFile>(path_of(id), order.definition->rows(), revocations);
+  rows = std::make_shared<RowFile>(path_of(id), order.definition->rows(), revocations,
+                                   RowFile::Subject{.series = id, .may_be_unnamed = order.state.order() == 0});
   lock.lock();
   return copies_[id].rows = rows;
 }
 
-uint64_t SeriesKeeper::most_bytes() const {
-  std::error_code unknown;
-  const uint64_t of_disk = fs::space(folder_.parent_path(), unknown).capacity;
-  return std::min(of_disk, room_.disk_quota() ? room_.disk_quota()->most_scratch_room() : UINT64_MAX) / kDiskPerSeries;
-}
-
 void SeriesKeeper::store(SeriesId id, RowFile& rows, uint32_t row, ByteView contents) try {
-  std::error_code unknown;
-  const uint64_t needed = stored_bytes_ + contents.size();
   // The rows leave at least as much of the file system free as they take.
-  if (needed > std::min<uint64_t>(most_bytes(), fs::space(folder_, unknown).available)) {
+  const auto has_room = [&] {
+    std::error_code unknown;
+    return stored_bytes_ + contents.size() <=
+           std::min<uint64_t>(room_for_rows(room_, folder_), fs::space(folder_, unknown).available);
+  };
+  if (!has_room()) tidy(pool_.watch.view()->self, Duration::zero());
+  if (!has_room()) {
     throw DiskFullError("a server has no room for more rows; delete a series");
   }
   if (room_.disk_quota()) room_.disk_quota()->reserve(DiskQuota::Use::scratch, contents.size());
@@ -320,15 +404,15 @@ void SeriesKeeper::note_waiting(SeriesId id, std::string why) {
 }
 
 // Removes the rows of deleted series and the spare copies of whole ones, and closes the files that nobody uses.
-void SeriesKeeper::tidy(ServerId self) {
+void SeriesKeeper::tidy(ServerId self, Duration spare_copy_lasts) {
   const Instant now = pool_.watch.now();
-  tidy_at_ = now + kTidyEvery;
   const std::lock_guard opening(opening_);
   std::set<SeriesId> in_use;
   {
     const std::lock_guard lock(mutex_);
     std::erase_if(copies_, [&](const auto& entry) {
-      const bool is_unused = now - entry.second.used > kSpareCopyLasts && entry.second.rows.use_count() <= 1;
+      const bool is_unused = now - entry.second.used >= spare_copy_lasts && entry.second.rows.use_count() <= 1 &&
+                             now >= entry.second.unfit_until;
       return is_unused || !orders_.find(entry.first).definition;
     });
     for (const auto& [id, copy] : copies_) in_use.insert(id);

@@ -1,15 +1,18 @@
 // Has the open series computed, and their rows kept on two servers.
 //
-// Each series ranks the servers by a hash, so that the first ones are in different labs. The first that answers
+// Each series ranks the servers (placement.h). The first that answers
 // computes the rows. The second copies them as they come, and declares the series whole when both have all. Nobody is
 // told to do so: each server asks those before it whether they are there. If two both compute, they get the same rows.
-// A whole series is opened again when a keeper has lost its file or left the pool, and so gets a second copy back.
+// A whole series is opened again when a keeper has lost rows, stays away or has left, and so gets a second copy back.
 #pragma once
 
 #include "query/series/order_book.h"
 #include "query/series/row_file.h"
 
 namespace driftwell {
+
+// The most that all rows in this folder may take.
+uint64_t room_for_rows(Room& room, const std::filesystem::path& folder);
 
 // Any thread but the loop.
 class SeriesKeeper {
@@ -30,8 +33,9 @@ class SeriesKeeper {
   // Brings rows to this server for a client. Opens the series again if it was whole and its rows cannot be had.
   Progress gather(const SeriesOrder& order, const Wanted& wanted);
 
-  // The most that all rows on this server may take.
-  uint64_t most_bytes() const;
+  // How many rows the best `copies` of these servers lack together. It asks the keepers and the first few.
+  uint64_t count_missing_rows(const SeriesOrder& order, std::vector<ServerId> servers, size_t copies);
+  void reopen(pb::SeriesState state);
 
  private:
   struct Copy {
@@ -51,8 +55,9 @@ class SeriesKeeper {
   void review_all(const PoolView& view);
   void review(const PoolView& view, const SeriesOrder& order);
   bool has_lost_a_copy(const PoolView& view, const SeriesOrder& order);
-  void reopen(pb::SeriesState state);
-  void tidy(ServerId self);
+  void call_keepers(const std::vector<SeriesOrder>& orders);
+  void scrub(const std::vector<SeriesOrder>& orders, ServerId self);
+  void tidy(ServerId self, Duration spare_copy_lasts);
   void compute(const SeriesOrder& order, const Asker& asker);
 
   std::filesystem::path path_of(SeriesId id) const;
@@ -75,10 +80,12 @@ class SeriesKeeper {
   std::map<SeriesId, Copy> copies_;
   std::atomic<uint64_t> stored_bytes_ = 0;
 
-  // These three are used by `thread_` alone.
+  // These are used by `thread_` alone.
   std::map<SeriesId, Instant> review_at_;
   std::map<SeriesId, Computation> computations_;
   Instant tidy_at_{};
+  std::map<ServerId, Instant> silent_since_;  // The keepers that do not answer the leader.
+  SeriesId scrubbed_ = 0;
 
   BackgroundCalls calls_;
   Threads::Handle thread_;

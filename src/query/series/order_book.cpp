@@ -6,8 +6,6 @@
 
 #include "cluster/consensus/quorum.h"
 #include "env/own_files.h"
-#include "formats/destination.h"
-#include "query/answers/files.h"
 #include "query/series/params.h"
 #include "store/wire.h"
 
@@ -18,10 +16,7 @@ using namespace series_params;
 using State = pb::SeriesState;
 
 constexpr size_t kMaxCalls = 32;
-
-bool is_later(const State& a, const State& b) {
-  return std::pair(a.serial(), a.stage()) > std::pair(b.serial(), b.stage());
-}
+constexpr const char* kDeletionsFile = "deletions";
 
 bool has_its_run(const PoolView& view, const pb::SeriesDefinition& series) {
   const pb::Run* run = find_run(*view.config, series.run());
@@ -37,18 +32,21 @@ pb::SeriesOrder to_wire(const State& state, const pb::SeriesDefinition* definiti
 
 }  // namespace
 
-uint64_t next_serial(const State& state) { return std::max<uint64_t>(state.serial() + 1, std::time(nullptr)); }
-
-OrderBook::OrderBook(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder)
+OrderBook::OrderBook(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder,
+                     std::function<uint64_t()> room)
     : pool_(pool),
       folder_(std::move(folder)),
+      room_(std::move(room)),
       changed_(pool.watch.threads().make_condition()),
-      calls_(pool.watch.threads(), kMaxCalls) {
+      calls_(pool.watch.threads(), kMaxCalls),
+      admissions_(pool.watch.threads(), kMaxCalls) {
   load();
   tree.serve(pb::METHOD_SERIES_ORDERS,
              appending_service([this](const net::TreeTask& task, const net::Responder& responder) {
-               calls_.answer(responder, [this, question = task.question] {
-                 return answer(parse<pb::SeriesOrders>(*question)).SerializeAsString();
+               pb::SeriesOrders question;
+               if (!question.ParseFromString(*task.question)) return responder.refuse("the question is malformed");
+               (question.has_to_admit() ? admissions_ : calls_).answer(responder, [this, question] {
+                 return (question.has_to_admit() ? decide(question) : answer(question)).SerializeAsString();
                });
              }));
 }
@@ -57,22 +55,43 @@ std::filesystem::path OrderBook::path_of(SeriesId id) const { return folder_ / (
 
 void OrderBook::load() {
   std::error_code ignored;
-  for (const auto& draft : entries_named(folder_, R"(\.[0-9a-f]{16}\.order\.[0-9-]+\.partial)")) {
+  for (const auto& draft : entries_named(folder_, R"(\.([0-9a-f]{16}\.order|deletions)\.[0-9-]+\.partial)")) {
     std::filesystem::remove(draft, ignored);
   }
-  for (const std::filesystem::path& path : entries_named(folder_, R"([0-9a-f]{16}\.order)")) {
-    try {
-      const OpenFile file(path);
-      const Bytes contents = file.read(0, file.size());
-      ByteReader reader(contents);
-      const auto expected = reader.get<uint64_t>();
-      if (checksum(reader.rest()) != expected) throw DataError("its checksum is wrong");
-      take(parse<pb::SeriesOrder>(reader.rest()), /*is_on_disk=*/true);
-    } catch (const Error& error) {
-      spdlog::warn("{} will be fetched again: {}", path.string(), error.what());
-      std::filesystem::remove(path, ignored);
+  const auto read = [&](const char* pattern, const std::function<void(ByteView)>& use) {
+    for (const std::filesystem::path& path : entries_named(folder_, pattern)) {
+      try {
+        use(read_sealed(path));
+      } catch (const Error& error) {
+        spdlog::warn("{} will be fetched again: {}", path.string(), error.what());
+        std::filesystem::remove(path, ignored);
+      }
     }
-  }
+  };
+  read(kDeletionsFile,
+       [&](ByteView bytes) { deletions_ = std::make_shared<pb::SeriesDeletions>(parse<pb::SeriesDeletions>(bytes)); });
+  read(R"([0-9a-f]{16}\.order)", [&](ByteView bytes) {
+    const auto order = parse<pb::SeriesOrder>(bytes);
+    if (is_covered_by(*deletions_, order.state())) return drop(order.state().id());
+    take(order, /*is_on_disk=*/true);
+  });
+}
+
+bool OrderBook::is_empty() const {
+  const std::lock_guard lock(mutex_);
+  return orders_.empty() && deletions_->until_serial() == 0;
+}
+
+OrderBook::Deletions OrderBook::deletions() const {
+  const std::lock_guard lock(mutex_);
+  return deletions_;
+}
+
+// The date makes it later than most states that this server has not seen.
+uint64_t OrderBook::next_serial(const State& state) const {
+  const std::lock_guard lock(mutex_);
+  return std::max<uint64_t>(std::max({state.serial(), deletions_->until_serial(), closed_until_}) + 1,
+                            std::time(nullptr));
 }
 
 SeriesOrder OrderBook::find(SeriesId id) const {
@@ -99,15 +118,17 @@ uint64_t OrderBook::summary() const {
   ByteWriter states;
   for (const auto& [id, order] : orders_)
     states.put(std::array<uint64_t, 3>{id, order.state.serial(), static_cast<uint64_t>(order.state.stage())});
-  return checksum(states.take());
+  return checksum(states.take()) + deletions_->until_serial();
 }
 
-// Returns whether this server now has that state or a later one. It has not if it lacks the definition.
+// Returns whether this server now has that state or a later one. It has not if it lacks the definition, or
+// if the order is among those whose deletions are summed up.
 bool OrderBook::take(const pb::SeriesOrder& order, bool is_on_disk) {
   const std::lock_guard writing(writing_);
   const SeriesId id = order.state().id();
   SeriesOrder known = find(id);
   if (!is_later(order.state(), known.state)) return true;
+  if (is_covered_by(*deletions(), order.state())) return order.state().stage() == State::DELETED;
   known.state = order.state();
   if (known.state.stage() == State::DELETED) {
     known.definition = nullptr;
@@ -126,18 +147,38 @@ bool OrderBook::take(const pb::SeriesOrder& order, bool is_on_disk) {
       if (!fits || !has_its_run(*pool_.watch.view(), series)) return false;
     }
   }
-  if (!is_on_disk) {
-    const Bytes contents = to_wire(known.state, known.definition.get()).SerializeAsString();
-    ByteWriter header;
-    header.put(checksum(contents));
-    if (std::filesystem::create_directories(folder_)) Draft(folder_.string() + ".new").sync_folder();
-    write_output(path_of(id), [&](std::ostream& file) { file << header.take() << contents; });
-  }
+  if (!is_on_disk) write_sealed(path_of(id), to_wire(known.state, known.definition.get()).SerializeAsString());
   const std::lock_guard lock(mutex_);
   orders_[id] = std::move(known);
   has_changed_ = true;
   changed_->notify_all();
   return true;
+}
+
+void OrderBook::take_deletions(const pb::SeriesOrders& message) {
+  for (const pb::SeriesDeletions& newer : message.deletions()) {
+    const std::lock_guard writing(writing_);
+    if (newer.until_serial() <= deletions()->until_serial()) continue;
+    if (!std::ranges::is_sorted(newer.spared())) throw DataError("the deletions of series are malformed");
+    write_sealed(folder_ / kDeletionsFile, newer.SerializeAsString());
+    {
+      const std::lock_guard lock(mutex_);
+      deletions_ = std::make_shared<pb::SeriesDeletions>(newer);
+    }
+    for (const auto& [id, order] : all()) {
+      if (is_covered_by(newer, order.state)) drop(id);
+    }
+  }
+}
+
+// `sender` has the orders that name no server, as those of release 0.6 do not.
+void OrderBook::take_all(const pb::SeriesOrders& answers, ServerId sender) {
+  for (const pb::SeriesOrder& order : answers.orders()) {
+    if (take(order) || is_covered_by(*deletions(), order.state())) continue;
+    const ServerId server = order.server() != 0 ? order.server() : sender;
+    if (server == 0) throw HttpError(503, "a series has not reached this server yet");
+    fetch(order.state().id(), server);
+  }
 }
 
 void OrderBook::drop(SeriesId id) {
@@ -160,15 +201,11 @@ void OrderBook::keep_up() {
   compare_at_ = pool_.watch.now() + (has_compared_ ? kCompareOrdersEvery : kReviewEvery);
   {
     const std::lock_guard writing(writing_);
-    const std::map<SeriesId, SeriesOrder> orders = all();
-    if (orders.empty() && has_compared_) return;  // So a pool without series sends nothing for them.
-    std::set<std::pair<uint64_t, SeriesId>> deletions;
+    if (is_empty() && has_compared_) return;    // So a pool without series sends nothing for them.
     const ViewPtr newest = pool_.watch.view();  // No order was taken with a newer one.
-    for (const auto& [id, order] : orders) {
-      if (!order.definition) deletions.emplace(order.state.serial(), id);
+    for (const auto& [id, order] : all()) {
       if (order.definition && !has_its_run(*newest, *order.definition)) drop(id);
     }
-    while (deletions.size() > kMaxDeletions) drop(deletions.extract(deletions.begin()).value().second);
   }
   net::TreeTargets others = targets_of(*view, Audience::working);
   others.erase(view->self);
@@ -178,24 +215,88 @@ void OrderBook::keep_up() {
     compare_with(std::next(others.begin(), static_cast<ptrdiff_t>(random_() % others.size()))->first);
   }
   has_compared_ = true;
+  scrub();
+  if (view->leader == view->self) sum_up_deletions();
 }
 
-void OrderBook::compare_with(ServerId other) {
+// Memory has every order, so a file is simply written again.
+void OrderBook::scrub() {
+  constexpr uint64_t kAtOnce = (2 * kOfThePool.stored + kMaxDeletions) / (kScrubRound / kCompareOrdersEvery) + 1;
+  const auto mend = [](const std::filesystem::path& path, const Bytes& contents) {
+    try {
+      if (read_sealed(path) == contents) return;
+    } catch (const Error& error) {
+      spdlog::warn("{} is damaged, so it is written anew: {}", path.string(), error.what());
+    }
+    write_sealed(path, contents);
+  };
+  const std::lock_guard writing(writing_);
+  if (const Deletions old = deletions(); old->until_serial() > 0)
+    mend(folder_ / kDeletionsFile, old->SerializeAsString());
+  const std::map<SeriesId, SeriesOrder> orders = all();
+  auto next = orders.upper_bound(scrubbed_);
+  for (uint64_t count = 0; count < kAtOnce && next != orders.end(); ++count, ++next) {
+    scrubbed_ = next->first;
+    mend(path_of(next->first), to_wire(next->second.state, next->second.definition.get()).SerializeAsString());
+  }
+  if (next == orders.end()) scrubbed_ = 0;
+}
+
+// The majority that answers has every confirmed order, and confirms none that is old enough to be covered meanwhile.
+void OrderBook::sum_up_deletions() {
+  std::vector<uint64_t> serials;
+  for (const auto& [id, order] : all()) {
+    if (!order.definition) serials.push_back(order.state.serial());
+  }
+  if (serials.size() <= kMaxDeletions) return;
+  std::ranges::sort(serials, std::greater());
+  pb::SeriesOrders question;
+  question.set_summary(summary());
+  question.set_closes_until(std::max(serials[kMaxDeletions / 2], deletions()->until_serial() + 1));
+  const pb::SeriesOrders answers = ask_majority(question);
+  take_deletions(answers);
+  std::map<SeriesId, State> latest;
+  for (const auto& [id, order] : all()) latest[id] = order.state;
+  for (const pb::SeriesOrder& order : answers.orders()) {
+    if (State& state = latest[order.state().id()]; is_later(order.state(), state)) state = order.state();
+  }
+  pb::SeriesOrders news;
+  pb::SeriesDeletions& summed = *news.add_deletions();
+  summed.set_until_serial(question.closes_until());
+  for (const auto& [id, state] : latest) {
+    if (state.stage() != State::DELETED && !is_covered_by(*deletions(), state)) summed.add_spared(id);
+  }
+  ask_majority(news);
+}
+
+bool OrderBook::is_closed_to(const State& state) const {
+  const std::lock_guard lock(mutex_);
+  return state.stage() != State::DELETED && serial_for_deletions(state) <= closed_until_ &&
+         deletions_->until_serial() < closed_until_ && pool_.watch.now() < closed_at_ + kReservationLasts;
+}
+
+bool OrderBook::compare_with(ServerId other) {
   pb::SeriesOrders question;
   question.set_summary(summary());
   const pb::SeriesOrders theirs = ask_one(question, other);
-  if (theirs.summary() == question.summary()) return;
-  std::map<SeriesId, State> their_states;
-  for (const pb::SeriesOrder& order : theirs.orders()) {
-    their_states[order.state().id()] = order.state();
-    if (!take(order)) fetch(order.state().id(), other);
+  if (theirs.summary() == question.summary()) return true;
+  take_deletions(theirs);
+  take_all(theirs, other);
+  bool has_all = true;
+  if (const Deletions own = deletions(); own->until_serial() > theirs.deletions_until()) {
+    pb::SeriesOrders news;
+    *news.add_deletions() = *own;
+    has_all &= ask_one(news, other).servers_size() > 0;
   }
+  std::map<SeriesId, State> their_states;
+  for (const pb::SeriesOrder& order : theirs.orders()) their_states[order.state().id()] = order.state();
   for (const auto& [id, order] : all()) {
     if (!is_later(order.state, their_states[id])) continue;
     pb::SeriesOrders news;
     *news.add_orders() = to_wire(order.state, order.definition.get());
-    ask_one(news, other);
+    has_all &= ask_one(news, other).servers_size() > 0;
   }
+  return has_all;
 }
 
 void OrderBook::fetch(SeriesId id, ServerId server) {
@@ -206,7 +307,8 @@ void OrderBook::fetch(SeriesId id, ServerId server) {
   for (const pb::SeriesOrder& order : found.orders()) take(order);
 }
 
-pb::SeriesOrders OrderBook::ask(const pb::SeriesOrders& question, net::TreeTargets targets) const {
+pb::SeriesOrders OrderBook::ask(pb::SeriesOrders question, net::TreeTargets targets) const {
+  question.set_deletions_until(deletions()->until_serial());
   const net::TreeResult result =
       pool_.engine.ask(pb::METHOD_SERIES_ORDERS, question.SerializeAsString(), std::move(targets), kPollTimeout,
                        query_params::kMaxSilenceOfDoubtful);
@@ -224,7 +326,9 @@ pb::SeriesOrders OrderBook::ask_majority(const pb::SeriesOrders& question) const
   const Instant deadline = pool_.watch.now() + kPollTimeout;
   for (int attempt = 1;; ++attempt) {
     const ViewPtr view = pool_.watch.trusted_view();
-    pb::SeriesOrders answers = ask(question, targets_of(*view, Audience::everyone));
+    // A question that changes nothing need not wait for the servers that are away.
+    const bool asks_few = attempt == 1 && question.orders().empty() && question.deletions().empty();
+    pb::SeriesOrders answers = ask(question, targets_of(*view, asks_few ? Audience::working : Audience::everyone));
     if (is_majority(*view->config, {answers.servers().begin(), answers.servers().end()})) return answers;
     if (attempt == kAttempts || pool_.watch.now() > deadline) {
       throw HttpError(503, "a series needs a majority of the servers, and only {} answer", answers.servers_size());
@@ -237,13 +341,61 @@ SeriesOrder OrderBook::look_up(SeriesId id) try {
   pb::SeriesOrders question;
   question.add_wanted(id);
   const pb::SeriesOrders answers = ask_majority(question);
+  take_deletions(answers);
+  take_all(answers, 0);
   for (const pb::SeriesOrder& order : answers.orders()) {
-    if (!take(order)) fetch(id, order.server());
-    if (!take(order)) throw HttpError(503, "the series has not reached this server yet");
+    if (!take(order) && !is_covered_by(*deletions(), order.state()))
+      throw HttpError(503, "the series has not reached this server yet");
   }
   return find(id);
 } catch (const DiskError& error) {
   throw HttpError(503, "this server cannot store the series now: {}", error.what());
+}
+
+pb::SeriesOrders OrderBook::catch_up() try {
+  pb::SeriesOrders question;
+  question.set_summary(summary());
+  pb::SeriesOrders answers = ask_majority(question);
+  take_deletions(answers);
+  take_all(answers, 0);
+  return answers;
+} catch (const DiskError& error) {
+  throw HttpError(503, "this server cannot store the series now: {}", error.what());
+}
+
+std::set<ServerId> OrderBook::roll_call(const std::set<ServerId>& servers) const {
+  net::TreeTargets targets = targets_of(*pool_.watch.view(), Audience::everyone);
+  std::erase_if(targets, [&](const auto& target) { return !servers.contains(target.first); });
+  if (targets.empty()) return {};
+  targets[pool_.watch.view()->self];  // So that somebody answers.
+  const pb::SeriesOrders answers = ask({}, std::move(targets));
+  std::set<ServerId> present(answers.servers().begin(), answers.servers().end());
+  std::erase_if(present, [&](ServerId server) { return !servers.contains(server); });
+  return present;
+}
+
+State OrderBook::admit(const pb::SeriesDefinition& series, const SeriesOrder& earlier) {
+  State state;
+  state.set_id(id_of(series));
+  state.set_serial(next_serial(earlier.state));
+  state.set_order(earlier.definition ? earlier.state.order() : state.serial());
+  pb::SeriesOrders question;
+  *question.mutable_to_admit() = to_wire(state, &series);
+  question.mutable_to_admit()->set_follows_serial(earlier.state.serial());
+  pb::SeriesOrders answer = ask_one(question, pool_.watch.trusted_view()->leader);
+  if (answer.refusal_status() == 0 && !answer.has_to_admit()) {
+    // A leader of release 0.6 admits nothing, so this server does.
+    answer = decide(question);
+  }
+  if (answer.refusal_status() == 0) return answer.to_admit().state();
+  throw HttpError(static_cast<int>(std::clamp(answer.refusal_status(), 400U, 503U)), "{}", answer.refusal());
+}
+
+pb::SeriesOrders OrderBook::decide(const pb::SeriesOrders& question) {
+  const pb::SeriesOrders answers = catch_up();
+  return admission_.answer(question.to_admit(), *pool_.watch.view()->config,
+                           {answers.rooms().begin(), answers.rooms().end()}, pool_.watch.now(),
+                           [this] { return all(); });
 }
 
 void OrderBook::publish(const State& state, const pb::SeriesDefinition* definition) {
@@ -261,7 +413,14 @@ void OrderBook::publish_deletion(State state) {
 pb::SeriesOrders OrderBook::answer(const pb::SeriesOrders& question) {
   const ServerId self = pool_.watch.view()->self;
   bool counts = has_compared_;
-  for (const pb::SeriesOrder& order : question.orders()) counts &= take(order);
+  take_deletions(question);
+  if (question.closes_until() > 0) {
+    const std::lock_guard lock(mutex_);
+    closed_until_ = std::max(closed_until_, question.closes_until());
+    closed_at_ = pool_.watch.now();
+  }
+  // An order that passes this test was taken before the book closed, so the answer to the closing has it.
+  for (const pb::SeriesOrder& order : question.orders()) counts &= take(order) && !is_closed_to(order.state());
   pb::SeriesOrders answer;
   if (counts) answer.add_servers(self);
   for (const SeriesId id : question.wanted()) {
@@ -271,10 +430,17 @@ pb::SeriesOrders OrderBook::answer(const pb::SeriesOrders& question) {
         .set_server(self);
     if (answer.ByteSizeLong() > kBytesInACall) break;
   }
-  if (!question.has_summary()) return answer;
-  answer.set_summary(summary());
-  if (answer.summary() == question.summary()) return answer;
-  for (const auto& [id, order] : all()) *answer.add_orders() = to_wire(order.state, nullptr);
+  if (question.has_summary()) {
+    answer.set_summary(summary());
+    (*answer.mutable_rooms())[self] = room_();
+  }
+  if (answer.summary() != question.summary()) {
+    for (const auto& [id, order] : all()) (*answer.add_orders() = to_wire(order.state, nullptr)).set_server(self);
+  }
+  // This comes last, since a deletion may just have passed from the orders into it.
+  const Deletions own = deletions();
+  answer.set_deletions_until(own->until_serial());
+  if (own->until_serial() > question.deletions_until()) *answer.add_deletions() = *own;
   return answer;
 }
 

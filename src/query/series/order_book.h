@@ -1,72 +1,95 @@
 // The series that clients have asked for, and how each stands. Every server stores them all, each in a small file.
 //
-// They need no leader, since any two states of a series have an order (pb::SeriesState) and the later one wins. A
-// change is confirmed once a majority has synced it. A server that missed it learns of it when it compares its orders
-// with another's. After it starts, a server counts toward a majority only once it has done that.
+// They need no leader, since of any two states of a series one is the later (states.h), and that wins. A change is
+// confirmed once a majority has synced it. A server that missed it learns of it when it compares its orders with
+// another's. After it starts, a server counts toward a majority only once it has done that. No deletion is ever
+// forgotten: the old ones are summed up in one pb::SeriesDeletions, which spreads in the same way.
 #pragma once
 
 #include <filesystem>
 #include <random>
 
 #include "query/background.h"
-#include "query/series/definition.h"
+#include "query/series/admission.h"
+#include "query/series/states.h"
 
 namespace driftwell {
-
-struct SeriesOrder {
-  pb::SeriesState state;
-  std::shared_ptr<const pb::SeriesDefinition> definition;  // Null if the series is deleted or unknown.
-  uint64_t estimated_bytes = 0;
-};
 
 // Any thread but the loop. Methods block.
 class OrderBook {
  public:
-  // Serves METHOD_SERIES_ORDERS.
-  OrderBook(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder);
+  // Serves METHOD_SERIES_ORDERS. `room` says how many bytes of rows this server can keep.
+  OrderBook(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder,
+            std::function<uint64_t()> room);
 
-  // These two give what this server knows.
+  // These give what this server knows.
   SeriesOrder find(SeriesId id) const;
   std::vector<SeriesOrder> undeleted() const;
+  bool is_empty() const;
+  // For a state that is to follow this one.
+  uint64_t next_serial(const pb::SeriesState& state) const;
 
-  // These two ask all servers, and throw a 503 unless a majority answers.
+  // These ask the other servers, and throw a 503 unless a majority answers. After the second, this server has every
+  // change that was confirmed before it began.
   SeriesOrder look_up(SeriesId id);
+  pb::SeriesOrders catch_up();
   // Only a series that is new or was deleted needs its definition.
   void publish(const pb::SeriesState& state, const pb::SeriesDefinition* definition = nullptr);
   void publish_deletion(pb::SeriesState state);
 
-  // For one thread. The first drops the series of deleted runs, and compares with another server if it is time.
+  // Has the leader set aside a place and room for the order that follows `earlier`, and returns the state to publish.
+  // Throws its refusal.
+  pb::SeriesState admit(const pb::SeriesDefinition& series, const SeriesOrder& earlier);
+  // Those of the servers that answer.
+  std::set<ServerId> roll_call(const std::set<ServerId>& servers) const;
+  // Each takes the other's later states. Returns whether the other has been seen to store all that this server had.
+  bool compare_with(ServerId other);
+
+  // For one thread. The first drops the series of deleted runs, scrubs a few files, and compares with another server,
+  // if it is time.
   void keep_up();
   void await_change(Duration longest);
 
  private:
+  using Deletions = std::shared_ptr<const pb::SeriesDeletions>;
+
   std::filesystem::path path_of(SeriesId id) const;
   std::map<SeriesId, SeriesOrder> all() const;
+  Deletions deletions() const;
   uint64_t summary() const;
   void load();
   bool take(const pb::SeriesOrder& order, bool is_on_disk = false);
+  void take_deletions(const pb::SeriesOrders& message);
+  void take_all(const pb::SeriesOrders& answers, ServerId sender);
   void drop(SeriesId id);
-  void compare_with(ServerId other);
-  pb::SeriesOrders ask(const pb::SeriesOrders& question, net::TreeTargets targets) const;
+  void scrub();
+  void sum_up_deletions();
+  pb::SeriesOrders ask(pb::SeriesOrders question, net::TreeTargets targets) const;
   pb::SeriesOrders ask_one(const pb::SeriesOrders& question, ServerId server) const;
   pb::SeriesOrders ask_majority(const pb::SeriesOrders& question) const;
   void fetch(SeriesId id, ServerId server);
+  bool is_closed_to(const pb::SeriesState& state) const;
+  pb::SeriesOrders decide(const pb::SeriesOrders& question);
   pb::SeriesOrders answer(const pb::SeriesOrders& question);
 
   const PoolAccess& pool_;
   const std::filesystem::path folder_;
+  const std::function<uint64_t()> room_;
   std::mutex writing_;        // Held while the folder changes. It is taken before the next.
-  mutable std::mutex mutex_;  // Guards the next two.
+  mutable std::mutex mutex_;  // Guards the next five.
   std::map<SeriesId, SeriesOrder> orders_;
+  Deletions deletions_ = std::make_shared<pb::SeriesDeletions>();
+  uint64_t closed_until_ = 0;  // See pb::SeriesOrders::closes_until.
+  Instant closed_at_{};
   bool has_changed_ = false;
   const std::unique_ptr<Condition> changed_;
   std::atomic<bool> has_compared_ = false;
   Instant compare_at_{};
+  SeriesId scrubbed_ = 0;
   std::mt19937 random_{std::random_device()()};
+  SeriesAdmission admission_;
   BackgroundCalls calls_;
+  BackgroundCalls admissions_;  // These make calls themselves, so they must not take the others' threads.
 };
-
-// The present date serves as a serial number, so that it is also beyond those of deletions that are forgotten.
-uint64_t next_serial(const pb::SeriesState& state);
 
 }  // namespace driftwell

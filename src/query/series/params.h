@@ -22,7 +22,9 @@ struct Quota {
 };
 constexpr Quota kOfAToken{.open = 16, .stored = 1000, .definition_bytes = 8 << 20, .row_bytes = 4 * kMaxBytes};
 constexpr Quota kOfThePool{.open = 256, .stored = 10'000, .definition_bytes = 64 << 20, .row_bytes = UINT64_MAX};
-// So many deletions are remembered, lest a server that was away bring a series back.
+constexpr uint64_t kRoomForOtherTokens = 4;  // One token leaves this part of a server's room to the others.
+constexpr size_t kKeepers = 2;
+// Beyond so many deletions, the older half is summed up in a pb::SeriesDeletions.
 constexpr size_t kMaxDeletions = 2048;
 
 constexpr Duration kCallTimeout = 20s;
@@ -31,6 +33,10 @@ constexpr Duration kCompareOrdersEvery = 3s;
 // The server of rank r looks after an open series every r * r of these. So all servers together make about two calls
 // in that time, however many there are.
 constexpr Duration kReviewEvery = 1s;
+constexpr Duration kReservationLasts = 30s;  // From an order's admission until a majority has it, or never will.
+constexpr Duration kKeeperMayBeAway = 20s;   // As long as the repair of steps waits.
+constexpr Duration kHandoverStalls = 60s;    // If no row has been copied for so long.
+constexpr Duration kScrubRound = 10min;      // For all of a server's files of series. Few or small ones take less.
 constexpr Duration kUnfitFor = 60s;          // After a server has failed to store a row.
 constexpr Duration kSpareCopyLasts = 10min;  // On a server that has fetched the rows only for a client.
 

@@ -13,8 +13,14 @@ uint32_t count_rows(ByteView rows) {
   return count;
 }
 
-RowFile::RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt)
-    : path_(std::move(path)), rows_(rows), salt_(salt) {
+RowFile::RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt, Subject subject)
+    : path_(std::move(path)), rows_(rows), salt_(salt), subject_(subject) {
+  reload();
+}
+
+void RowFile::reload() {
+  const std::lock_guard lock(mutex_);
+  offsets_.clear();
   std::ofstream(path_, std::ios::app).close();
   file_ = std::make_unique<OpenFile>(path_, OpenFile::Access::append);
   uint64_t end = 0;
@@ -49,7 +55,8 @@ std::optional<std::pair<uint32_t, Bytes>> RowFile::record_at(uint64_t offset) co
   const auto header = ByteReader(file_->read(offset, sizeof(Header))).get<Header>();
   if (header.row >= rows_ || offset + sizeof(Header) + header.size > file_->size()) return std::nullopt;
   Bytes contents = file_->read(offset + sizeof(Header), header.size);
-  if (checksum_of(header.row, contents) != header.checksum) return std::nullopt;
+  const uint64_t series = header.checksum - unnamed_checksum(header.row, contents);
+  if (series != subject_.series && !(series == 0 && subject_.may_be_unnamed)) return std::nullopt;
   return std::pair(header.row, std::move(contents));
 } catch (const DiskError&) {
   return std::nullopt;
@@ -82,7 +89,7 @@ void RowFile::add(uint32_t row, ByteView contents) {
   if (row >= rows_ || offsets_.contains(row)) return;
   const uint64_t offset = file_->size();
   ByteWriter header;
-  header.put(Header{row, static_cast<uint32_t>(contents.size()), checksum_of(row, contents)});
+  header.put(Header{row, static_cast<uint32_t>(contents.size()), unnamed_checksum(row, contents) + subject_.series});
   try {
     file_->append(header.take().append(contents));
   } catch (const DiskError&) {

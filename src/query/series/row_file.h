@@ -20,9 +20,16 @@ uint32_t count_rows(ByteView rows);
 // Any thread. Methods block, and throw DiskError.
 class RowFile {
  public:
-  // Keeps what is intact of an earlier file, up to its first flaw. Rows count only with the `salt` that they were
-  // written with.
-  RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt);
+  struct Subject {
+    uint64_t series = 0;
+    bool may_be_unnamed = false;  // Releases up to 0.6 left the series out of a row's checksum.
+  };
+  // Keeps what is intact of an earlier file, up to its first flaw. Rows count only with the `salt` and the series that
+  // they were written with.
+  RowFile(std::filesystem::path path, uint32_t rows, uint64_t salt, Subject subject = {0, false});
+
+  // Reads whatever file has the path now, as the constructor does.
+  void reload();
 
   uint64_t salt() const { return salt_; }
   Bytes held() const;
@@ -42,7 +49,7 @@ class RowFile {
     uint64_t checksum = 0;
   };
 
-  uint64_t checksum_of(uint32_t row, ByteView contents) const { return checksum(contents) + salt_ + row; }
+  uint64_t unnamed_checksum(uint32_t row, ByteView contents) const { return checksum(contents) + salt_ + row; }
   std::optional<std::pair<uint32_t, Bytes>> record_at(uint64_t offset) const;
   void cut_off_at(uint64_t size);
   void sync_if_whole();
@@ -50,6 +57,7 @@ class RowFile {
   const std::filesystem::path path_;
   const uint32_t rows_;
   const uint64_t salt_;
+  const Subject subject_;
   mutable std::mutex mutex_;
   std::unique_ptr<OpenFile> file_;
   std::map<uint32_t, uint64_t> offsets_;

@@ -42,5 +42,12 @@ TEST_F(RowFileTest, ForgetsARowThatHasRottedAndTakesItAgain) {
 
 TEST_F(RowFileTest, RowsDoNotCountWithAnotherSalt) { EXPECT_EQ(count_rows(RowFile(path, 10, 8).held()), 0U); }
 
+TEST_F(RowFileTest, RowsCountOnlyForTheirSeriesUnlessAnOlderReleaseWroteThem) {
+  RowFile(path, 10, 7, {.series = 1234, .may_be_unnamed = true}).add(0, "new");
+  EXPECT_EQ(count_rows(RowFile(path, 10, 7, {.series = 1234, .may_be_unnamed = true}).held()), 4U);
+  EXPECT_FALSE(RowFile(path, 10, 7, {.series = 5678, .may_be_unnamed = true}).has(0));
+  EXPECT_EQ(count_rows(RowFile(path, 10, 7, {.series = 1234}).held()), 0U);
+}
+
 }  // namespace
 }  // namespace driftwell

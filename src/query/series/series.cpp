@@ -40,6 +40,7 @@ Json describe(const pb::SeriesDefinition& series, const State& state) {
   Json parameters = Json::object();
   for (const auto& parameter : series.parameters()) parameters[parameter.name()] = parameter.value();
   return {{"id", series_id_text(state.id())},
+          {"order", state.order()},
           {"query", series.query()},
           {"from", series.first_step()},
           {"to", last_step_of(series).value},
@@ -50,6 +51,10 @@ Json describe(const pb::SeriesDefinition& series, const State& state) {
                     : state.stage() == State::WHOLE ? "whole"
                                                     : "failed"},
           {"failure", state.failure()}};
+}
+
+HttpError no_such_series(const HttpRequest& request) {
+  return {404, "this run has no series '{:.40}'; .../series lists yours", request.captures.at("id")};
 }
 
 HttpResponse not_whole_yet(const pb::SeriesDefinition& series, const PoolView& view,
@@ -65,49 +70,15 @@ HttpResponse not_whole_yet(const pb::SeriesDefinition& series, const PoolView& v
 
 }  // namespace
 
-void Series::check_quota(const pb::SeriesDefinition& series) const {
-  const uint64_t bytes = estimate_bytes(series);
-  if (bytes > keeper_.most_bytes()) {
-    throw HttpError(413, "this series would take about {} MiB, and this server's disk allows {} MiB; raise every",
-                    bytes >> 20, keeper_.most_bytes() >> 20);
-  }
-  const std::vector<SeriesOrder> orders = orders_.undeleted();
-  for (const bool of_token : {true, false}) {
-    Quota taken{1, 1, series.ByteSizeLong(), bytes};
-    for (const SeriesOrder& order : orders) {
-      if (of_token && order.definition->owner() != series.owner()) continue;
-      taken.open += order.state.stage() == State::OPEN ? 1 : 0;
-      ++taken.stored;
-      taken.definition_bytes += order.definition->ByteSizeLong();
-      taken.row_bytes += order.estimated_bytes;
-    }
-    const Quota& most = of_token ? kOfAToken : kOfThePool;
-    const char* const who = of_token ? "this token" : "the pool";
-    if (taken.stored > most.stored || taken.definition_bytes > most.definition_bytes ||
-        taken.row_bytes > most.row_bytes) {
-      throw HttpError(413, "{} has {} series of about {} MiB, which leaves no room for this one; delete some", who,
-                      taken.stored - 1, (taken.row_bytes - bytes) >> 20);
-    }
-    if (taken.open > most.open) {
-      throw HttpError(429, "{} has {} series under way, which is the most; wait, or delete one", who, most.open);
-    }
-  }
-}
-
 HttpResponse Series::answer_order(const PoolAccess& pool, const HttpRequest& request) {
   const PoolView view = pool.view();
   if (view.run().id() == 0) throw HttpError(404, "the pool has no run yet that is its default");
   const pb::SeriesDefinition series = read_definition(view, request);
   const SeriesId id = id_of(series);
-  if (!orders_.find(id).definition) check_quota(series);
   request.budget->charge(query_params::kSecondsPerChange);
   const SeriesOrder earlier = orders_.look_up(id);
-  State state = earlier.state;
-  if (!earlier.definition || state.stage() == State::FAILED) {
-    state = {};
-    state.set_id(id);
-    state.set_serial(next_serial(earlier.state));
-  }
+  const bool stands = earlier.definition && earlier.state.stage() != State::FAILED;
+  const State state = stands ? earlier.state : orders_.admit(series, earlier);
   orders_.publish(state, &series);  // An earlier request may have reached only a few servers.
   Json answer = describe(series, state);
   if (const std::string obstacle = obstacle_to(series, view); !obstacle.empty()) answer["note"] = obstacle;
@@ -116,6 +87,7 @@ HttpResponse Series::answer_order(const PoolAccess& pool, const HttpRequest& req
 
 HttpResponse Series::answer_list(const PoolAccess& pool, const HttpRequest& request) {
   Parameters(request).finish();
+  orders_.catch_up();
   Json list = Json::array();
   for (const SeriesOrder& order : orders_.undeleted()) {
     const bool may_see = order.definition->owner() == request.caller.name || request.caller.role >= Role::administrator;
@@ -125,23 +97,27 @@ HttpResponse Series::answer_list(const PoolAccess& pool, const HttpRequest& requ
 }
 
 HttpRequest Series::naming_its_run(HttpRequest request) {
-  if (request.captures.contains("run") || !request.captures.contains("id") || id_in(request) == 0) return request;
+  if (!request.captures.contains("id") || id_in(request) == 0) return request;
+  const bool names_run = request.captures.contains("run"), is_deletion = request.method == "DELETE";
+  if (names_run && !is_deletion) return request;
   SeriesOrder order = orders_.find(id_in(request));
   if (!order.definition) order = orders_.look_up(id_in(request));
-  if (order.definition) request.captures["run"] = run_id_text(order.definition->run());
+  if (!order.definition) return request;
+  const std::string run = run_id_text(order.definition->run());
+  if (names_run && request.captures["run"] != run) return request;
+  request.captures["run"] = run;
+  // No route finds a replaced run, and yet its series take their owner's room.
+  if (is_deletion && is_dormant(*watch_.view()->config, *order.definition)) request.captures.erase("run");
   return request;
 }
 
-// A refusal is final, so it does not rest on this server's orders alone.
-SeriesOrder Series::find(const PoolAccess& pool, const HttpRequest& request) {
+// Neither rows nor a refusal may rest on this server's orders alone, since it may have missed a change.
+SeriesOrder Series::look_up(const HttpRequest& request) {
   const SeriesId id = id_in(request);
-  SeriesOrder order = orders_.find(id);
-  if (id != 0 && (!order.definition || order.state.stage() == State::FAILED || request.method == "DELETE")) {
+  if (id == 0) return {};
+  if (request.method == "DELETE" || !orders_.find(id).definition)
     request.budget->charge(query_params::kSecondsPerChange);
-    order = orders_.look_up(id);
-  }
-  if (order.definition && order.definition->run() == pool.run) return order;
-  throw HttpError(404, "this run has no series '{:.40}'; .../series lists yours", request.captures.at("id"));
+  return orders_.look_up(id);
 }
 
 HttpResponse Series::answer_rows(const PoolAccess& pool, const HttpRequest& request) try {
@@ -150,7 +126,8 @@ HttpResponse Series::answer_rows(const PoolAccess& pool, const HttpRequest& requ
   const std::optional<uint64_t> step = parameters.whole("step", 0, UINT64_MAX);
   SeriesKeeper::Wanted wanted{.even_if_partial = parameters.choice("partial", {"false", "true"}) == "true"};
   parameters.finish();
-  const SeriesOrder order = find(pool, request);
+  const SeriesOrder order = look_up(request);
+  if (!order.definition || order.definition->run() != pool.run) throw no_such_series(request);
   const pb::SeriesDefinition& series = *order.definition;
   if (step) {
     if (*step < series.first_step() || Step{*step} > last_step_of(series) ||
@@ -176,13 +153,29 @@ HttpResponse Series::answer_rows(const PoolAccess& pool, const HttpRequest& requ
 }
 
 HttpResponse Series::answer_deletion(const PoolAccess& pool, const HttpRequest& request) {
-  Parameters(request).finish();
-  const SeriesOrder order = find(pool, request);
+  Parameters parameters(request);
+  const std::optional<uint64_t> meant = parameters.whole("order", 0, UINT64_MAX);
+  parameters.finish();
+  const SeriesOrder order = look_up(request);
+  const Json deleted{{"id", series_id_text(id_in(request))}, {"stage", "deleted"}};
+  // An order that is gone stays so. This may be a repeated request, whose first answer was lost.
+  if (meant.value_or(0) > 0 && !order.definition) {
+    if (order.state.serial() > 0) orders_.publish(order.state);  // That request may have reached only a few servers.
+    return json_response(deleted);
+  }
+  if (!order.definition || (order.definition->run() != pool.run && !is_dormant(*pool.view().config, *order.definition)))
+    throw no_such_series(request);
   if (order.definition->owner() != request.caller.name && request.caller.role != Role::key_holder) {
     throw HttpError(403, "only the token that asked for a series, or an operator's key, can delete it");
   }
+  if (meant && *meant != order.state.order()) {
+    const std::string note = fmt::format(
+        "the series has been ordered again, and that order stays; to end it, give order={}", order.state.order());
+    return json_response({{"id", deleted["id"]}, {"order", order.state.order()}, {"note", note}}, 202);
+  }
+  if (!request.is_awaited()) throw ClientGone();  // Its client has given up, and may have ordered the series again.
   orders_.publish_deletion(order.state);
-  return json_response({{"id", series_id_text(order.state.id())}, {"stage", "deleted"}});
+  return json_response(deleted);
 }
 
 }  // namespace driftwell

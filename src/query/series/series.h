@@ -1,7 +1,7 @@
 // The routes under /v1/series. docs/internals/queries.md explains how the parts of this folder work together.
 #pragma once
 
-#include "query/series/keeper.h"
+#include "query/series/handover.h"
 
 namespace driftwell {
 
@@ -9,8 +9,11 @@ namespace driftwell {
 class Series {
  public:
   Series(const PoolAccess& pool, Room& room, net::Endpoint& net, const QueryConfig& config)
-      : orders_(pool, net.tree, config.series_folder),
-        keeper_(pool, room, orders_, net.rpc, config.series_folder, config.is_revoked_token) {}
+      : orders_(pool, net.tree, config.series_folder,
+                [&room, folder = config.series_folder] { return room_for_rows(room, folder); }),
+        keeper_(pool, room, orders_, net.rpc, config.series_folder, config.is_revoked_token),
+        handover_(pool, orders_, keeper_),
+        watch_(pool.watch) {}
 
   // In these, `pool` names the request's run.
   HttpResponse answer_order(const PoolAccess& pool, const HttpRequest& request);
@@ -21,12 +24,16 @@ class Series {
   // A series stays with its run when another becomes the default. This gives the request with that run named.
   HttpRequest naming_its_run(HttpRequest request);
 
+  // Any thread. Never blocks.
+  Handover handover(const Leaver& leaver) { return handover_.of(leaver); }
+
  private:
-  SeriesOrder find(const PoolAccess& pool, const HttpRequest& request);
-  void check_quota(const pb::SeriesDefinition& series) const;
+  SeriesOrder look_up(const HttpRequest& request);
 
   OrderBook orders_;
   SeriesKeeper keeper_;
+  SeriesHandover handover_;
+  const ViewWatch& watch_;
 };
 
 }  // namespace driftwell

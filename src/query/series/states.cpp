@@ -1,0 +1,46 @@
+#include "query/series/states.h"
+
+#include <algorithm>
+
+#include "formats/destination.h"
+#include "query/answers/files.h"
+
+namespace driftwell {
+
+using State = pb::SeriesState;
+
+bool is_later(const State& a, const State& b) {
+  if (a.order() != 0 && b.order() != 0) {
+    if (a.order() != b.order()) return a.order() > b.order();
+    if ((a.stage() == State::DELETED) != (b.stage() == State::DELETED)) return a.stage() == State::DELETED;
+  }
+  return std::pair(a.serial(), a.stage()) > std::pair(b.serial(), b.stage());
+}
+
+uint64_t serial_for_deletions(const State& state) {
+  return state.stage() == State::DELETED || state.order() == 0 ? state.serial() : state.order();
+}
+
+bool is_covered_by(const pb::SeriesDeletions& deletions, const State& state) {
+  return serial_for_deletions(state) <= deletions.until_serial() &&
+         !std::ranges::binary_search(deletions.spared(), state.id());
+}
+
+Bytes read_sealed(const std::filesystem::path& path) {
+  const OpenFile file(path);
+  const Bytes contents = file.read(0, file.size());
+  ByteReader reader(contents);
+  const auto expected = reader.get<uint64_t>();
+  if (checksum(reader.rest()) != expected) throw DataError("its checksum is wrong");
+  return Bytes(reader.rest());
+}
+
+void write_sealed(const std::filesystem::path& path, ByteView contents) {
+  const std::filesystem::path folder = path.parent_path();
+  if (std::filesystem::create_directories(folder)) Draft(folder.string() + ".new").sync_folder();
+  ByteWriter header;
+  header.put(checksum(contents));
+  write_output(path, [&](std::ostream& file) { file << header.take() << contents; });
+}
+
+}  // namespace driftwell

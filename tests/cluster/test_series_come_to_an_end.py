@@ -1,0 +1,102 @@
+"""An accepted series has its room and its inputs, and takes nothing from its owner's other work."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import driftwell as client
+from support.program import wait_until
+from support.queries import fetch, target
+from support.runs import Runs
+from support.stored_steps import pool_of, wait_for_step
+
+
+def order(runs, run=None, **parameters):
+    answer = runs.ask(run, target("series", **parameters).removeprefix("/v1/"), "POST")
+    assert answer.status == 202, answer.body
+    return json.loads(answer.body)["id"]
+
+
+def without_recent_steps(start_pool, *flags):
+    runs = Runs(start_pool("--name", "past", "--stay", *flags))
+    runs.wait_for("past")
+    runs.operate("submit", "--ic", "plummer:n=100", "--name", "other", "--steps", 1)
+    runs.wait_for("other")
+    assert runs.pool.stop() == 0
+    runs = Runs(start_pool("--steps", 1, "--stay"))
+    runs.operate("delete", "other")
+    assert runs.ask("past", "steps/1/sums").status == 410
+    return runs
+
+
+def test_the_step_since_is_replayed_if_it_has_gone(start_pool):
+    runs = without_recent_steps(start_pool, "--ic", "encounter:n=1500", "--steps", 6)
+    name = order(runs, query="groups", since=2, follow="group:1", **{"from": 6})
+    assert [row["since"] for row in runs.get(None, f"series/{name}")["rows"]] == [2]
+
+
+def test_deleting_a_series_leaves_its_owners_replay_alone(start_pool):
+    runs = without_recent_steps(start_pool, "--ic", "plummer:n=200", "--steps", 6)
+    own = json.loads(runs.ask(None, "steps/3/replay?seconds=3600", "POST").body)
+    name = order(runs, query="groups", since=3, **{"from": 6, "to": 7})
+    wait_until(lambda: runs.ask(None, f"series/{name}?step=6").status == 200, "the first row")
+    assert runs.ask(None, f"series/{name}", "DELETE").status == 200
+    assert runs.ask(None, f"steps/3/pin?pin={own['pin']}", "DELETE").status == 200, "the series has renumbered the pin"
+
+
+def test_histograms_can_be_pictures(start_pool):
+    pool = Runs(start_pool("--ic", "plummer:n=200", "--steps", 1, "--keep-every", 1, "--stay")).pool
+    asked = dict(x="x", xrange=[-2, 2], y="y", yrange=[-2, 2], format="png")
+    run = client.connect(pool.servers[0].url, pool.token, progress=False)
+    series = run.series("histogram", wait=False, **asked)
+    assert fetch(pool, f"series/{series.id}", step=1).body == fetch(pool, "steps/1/histogram", **asked).body
+    assert [picture.step for picture in series.result()] == [0, 1]
+
+
+def test_the_series_of_a_replaced_run_take_no_place_and_can_be_deleted(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=200", "--name", "old", "--steps", 1, "--stay"))
+    old = runs.wait_for("old")["id"]
+    names = [order(runs, query="sums", to=last) for last in range(10, 26)]
+    runs.operate("submit", "--ic", "plummer:n=100", "--name", "new", "--steps", 1, "--replace")
+    wait_until(lambda: list(runs.listed()) == ["new"], "the old run to go")
+    order(runs, "new", query="sums")
+    assert [runs.ask(run, f"series/{name}", "DELETE").status for run, name in zip((None, old), names)] == [200, 200]
+
+
+def test_orders_that_come_at_once_stay_within_the_limit(start_pool):
+    pool = Runs(start_pool("--ic", "plummer:n=200", "--steps", 1, "--stay")).pool
+
+    def status_of(number):
+        path, server = f"/v1/series?query=sums&from=9&to={10 + number}", pool.servers[number % 3]
+        return wait_until(lambda: (status := pool.request(path, server, "POST").status) != 503 and status, "a verdict")
+    with ThreadPoolExecutor(48) as threads:
+        assert list(threads.map(status_of, range(48))).count(202) <= 16
+    assert len(json.loads(fetch(pool, "series").body)["series"]) <= 16
+
+
+def test_a_series_is_accepted_only_with_room_and_leaves_some_to_other_tokens(tmp_path):
+    with pool_of(tmp_path, "abc", "--disk", "200MB") as labs:
+        labs.operate("submit", "--ic", "plummer:n=200", "--steps", 1, "--keep-every", 1)
+        wait_for_step(labs, 1)
+        ada, bob = (labs.operate("token", name).stdout.strip() for name in ("ada", "bob"))
+
+        def ask(token, path, body=None):
+            return wait_until(lambda: (got := labs.request("a", path, body, token)).status not in (429, 503) and got,
+                              path)
+
+        def is_accepted(token, width):
+            status = ask(token, f"/v1/series?query=projection&pixels=512&width={width}", b"").status
+            assert status in (202, 413)
+            return status == 202
+
+        accepted = sum(is_accepted(ada, width) for width in range(1, 15))
+        assert 2 <= accepted < 14
+        assert is_accepted(bob, 1)
+        for token, count in (ada, accepted), (bob, 1):
+            wait_until(lambda: [one["stage"] for one in json.loads(ask(token, "/v1/series").body)["series"]]
+                       == ["whole"] * count, "all accepted series")
+
+
+def test_a_pool_of_one_server_finishes_its_series(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=200", "--steps", 0, "--stay", "--servers", 1))
+    order(runs, query="sums")
+    wait_until(lambda: runs.get(None, "series")["series"][0]["stage"] == "whole", "the whole series")
