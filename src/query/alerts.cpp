@@ -5,8 +5,11 @@
 #include <algorithm>
 
 #include "cluster/catalog/accuracy_marks.h"
+#include "cluster/catalog/alert_text.h"
 #include "cluster/catalog/guests.h"
+#include "cluster/catalog/run_queue.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/retention/retention_policy.h"
 #include "query/answers/snapshots.h"
 
 namespace driftwell {
@@ -38,6 +41,35 @@ std::vector<std::string> describe_marks(const pb::AccuracyMarks& marks) {
   return warnings;
 }
 
+bool is_shown(const pb::Run& run, RunId selected) {
+  return !run.hidden() && (run.submitter().empty() || run.id() == selected);
+}
+
+// These are the submitter's own affair. Lost or doubtful steps are the pool's, whosever they are.
+bool is_about_a_runs_wishes(const pb::Alert& alert) {
+  return alert.key() == waiting_alert(alert.run()) || alert.key() == failure_alert(alert.run());
+}
+
+// They follow from the runs' slots, so they last as long as any run has the thinned steps.
+std::vector<std::string> thinning_alerts(const pb::ClusterConfig& config, RunId selected) {
+  std::set<RunId> thinned;
+  for (const pb::Slots& slots : config.retention().slots()) {
+    if (!slots.thinning().empty()) thinned.insert(slots.run());
+  }
+  std::vector<std::string> alerts;
+  for (const pb::Run& run : config.runs()) {
+    if (thinned.empty() || !is_shown(run, selected)) continue;
+    for (const pb::Run* source : lineage_of(config, run)) {
+      if (!thinned.contains(source->id()) || (source != &run && is_shown(*source, selected))) continue;
+      pb::Run named = *source;
+      if (source != &run) named.set_name(fmt::format("{} before step {}", run.name(), run.first_step()));
+      if (std::string text = describe_thinning(config.retention(), named); !text.empty())
+        alerts.push_back(std::move(text));
+    }
+  }
+  return alerts;
+}
+
 }  // namespace
 
 std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, const pb::Run& run, const History& history,
@@ -65,9 +97,15 @@ std::string describe_dt_pause(const pb::Run& run) {
 }
 
 std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Histories& histories, RunId selected) {
-  std::vector<std::string> alerts = alert_texts(config);
+  std::vector<std::string> alerts;
+  for (const pb::Alert& alert : config.alerts()) {
+    const pb::Run* run = is_about_a_runs_wishes(alert) ? find_run(config, alert.run()) : nullptr;
+    const bool is_submitters = run && !run->submitter().empty() && run->id() != selected;
+    if (!is_submitters && alert.key() != thinning_alert(alert.run())) alerts.push_back(alert.text());
+  }
+  std::ranges::move(thinning_alerts(config, selected), std::back_inserter(alerts));
   for (const pb::Run& run : config.runs()) {
-    if (run.hidden() || (!run.submitter().empty() && run.id() != selected)) continue;
+    if (!is_shown(run, selected)) continue;
     const History& history = history_of(histories, run.id());
     for (const std::string& warning : describe_marks(own_marks(run, history, newest_or_first(run, history)))) {
       alerts.push_back(fmt::format("In the run {}: {}", run.name(), warning));

@@ -139,6 +139,9 @@ pb::ClusterConfig upgrade_config(pb::ClusterConfig config, Step legacy_floor) {
   upgrade_to_holds(config, legacy_floor);
   upgrade_to_slots(config);
   drop_reserved_fields(config);
+  // Release 0.5 ran etcd, and only it would withdraw this alert.
+  auto& alerts = *config.mutable_alerts();
+  alerts.erase(std::ranges::remove(alerts, "etcd", &pb::Alert::key).begin(), alerts.end());
   if (config.has_succession()) config.mutable_succession()->DiscardUnknownFields();
   for (pb::Run& run : *config.mutable_runs()) {
     if (!run.has_replay()) continue;

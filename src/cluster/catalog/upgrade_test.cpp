@@ -49,6 +49,14 @@ TEST(Upgrade, DeletedFieldsGoAndThoseOfALaterReleaseStay) {
   expect_upgrade(stored, expected);
 }
 
+TEST(Upgrade, TheAlertAboutEtcdGoes) {
+  pb::ClusterConfig expected;
+  expected.add_alerts()->set_key("full disks");
+  pb::ClusterConfig stored = expected;
+  stored.add_alerts()->set_key("etcd");
+  expect_upgrade(stored, expected);
+}
+
 TEST(Upgrade, AReplayThatHadThePoolBecomesASideRun) {
   pb::ClusterConfig config;
   pb::Run& replay = *config.add_runs();

@@ -98,9 +98,10 @@ void StorageManager::review_holds() {
   driftwell::review_holds(retention, known);
   replicator.set_retention(std::move(retention));
 
-  // The alert is committed together with the thinning, so that neither a new leader nor another run can come between.
+  // Clients get this alert from the slots (query/alerts.h). The stored one is for the log and for servers of release
+  // 0.6, and must not crowd out others.
   for (const pb::Run& run : replicator.config().runs()) {
-    if (run.has_suspended_at() || run.hidden()) continue;
+    if (run.has_suspended_at() || run.hidden() || replicator.config().alerts_size() >= kMaxAlerts / 4) continue;
     const std::string text = describe_thinning(replicator.config().retention(), run);
     if (replicator.set_alert(thinning_alert(run.id()), text, run.id())) parts_.context.event("kept steps thinned");
   }
