@@ -29,6 +29,7 @@
 #include "platform/trust/peer_authorizer.h"
 #include "platform/trust/pool_signatures.h"
 #include "platform/trust/references.h"
+#include "platform/trust/refusals.h"
 #include "proto/cluster.pb.h"
 #include "query/scheduler.h"
 #include "query/service.h"
@@ -161,7 +162,7 @@ class Server {
             .bytes_per_second = config_.bytes_per_second,
             .max_strangers = room_for_strangers(usable_memory_bytes(config_), max_open_files()),
             .max_unfinished_bytes = usable_memory_bytes(config_) / kPacketShareOfMemory,
-            .judge = [this](const Identity& peer) { return peer_authorizer_.judge(peer); },
+            .judge = [this](const Identity& peer) { return with_founding(peer_authorizer_.judge(peer), founding_); },
             .on_refused = [this](const std::string& why) { heed_refusal(why); },
             .last_epoch = [this] { return last_epoch_.load(); },
             .on_namesake =
@@ -252,6 +253,7 @@ class Server {
     signatures_.set_clock_error(error);
     if (view->caught_up) authenticator_.note_median_date(node_->median_date().value_or(0));
     if (view->last_append.first > last_epoch_) last_epoch_ = view->last_append.first;
+    founding_ = view->config->founding();
     peer_authorizer_.update(*view);
     if (view->caught_up) pin_memory_.observe(view->config);
     queries_.update(view);
@@ -334,11 +336,16 @@ class Server {
     // One of the two clocks is wrong, and may yet be set.
     if (why.ends_with(kInvitationExpired) && system_clock::now() <= credentials_.identity().join_by) return;
     loop_.after(kLeaderless, [this, why] {
+      if (is_of_another_founding(why, founding_)) {
+        if (std::exchange(has_told_of_founding_, true)) return;
+        return spdlog::warn("The pool was founded twice, so this server stays although {}", why);
+      }
       const AccessList& access = credentials_.access();
       const bool is_revoked = access.is_revoked(pb::AccessRecord::SERVER, config_.name) ||
                               access.is_revoked(pb::AccessRecord::LAB, credentials_.identity().lab);
       // A server that has not caught up may itself have missed the withdrawal of its revocation.
-      const bool is_final = node_->view()->caught_up ? is_revoked : !why.ends_with(kMayBeOutOfDate);
+      const bool is_dropped_guest = config_.is_guest && why.ends_with(kInvitationExpired);
+      const bool is_final = node_->view()->caught_up ? is_revoked || is_dropped_guest : !why.ends_with(kMayBeOutOfDate);
       if (leaderless() && is_final) exit(kRefusedStatus, why);
     });
   }
@@ -372,6 +379,8 @@ class Server {
   Descriptor lock_;
   EventLoop loop_;
   const Instant started_ = loop_.now();
+  std::atomic<uint64_t> founding_ = 0;  // Of this server's configuration. The network's thread reads it.
+  bool has_told_of_founding_ = false;
   MemoryWatch memory_watch_{MemoryAccount::of_process(), usable_memory_bytes(config_)};
   Credentials credentials_;
   CertificateRenewer certificate_renewer_;

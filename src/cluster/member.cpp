@@ -82,8 +82,13 @@ void Member::serve_peers() {
     store_worker_.serve_copy(*metadata_.config(), request, responder);
   });
   rpc.serve(pb::METHOD_COMMAND, [this](const net::Request& request, const net::Responder& responder) {
-    if (!roles_.leader()) return responder.refuse("it does not lead");
     auto command = parse<pb::Request>(*request.body);
+    if (command.command().has_trust_disks()) {
+      return roles_.trust_disks(command.command(), [responder](const pb::Reply& reply) {
+        responder.respond(share(reply.SerializeAsString()));
+      });
+    }
+    if (!roles_.leader()) return responder.refuse("it does not lead");
     command.mutable_from()->set_server(request.from);
     const bool only_reads = command.command().has_status() || command.command().has_read_barrier();
     if (!only_reads) note_sender(*metadata_.config(), "The command " + describe(command.command()), request.path);
@@ -121,7 +126,9 @@ void Member::take_datagram(const net::Path& path, pb::Datagram datagram) {
     case pb::Datagram::kLeadershipTransfer:
       return roles_.take_transfer(path, datagram.leadership_transfer());
     case pb::Datagram::kDecommission:
-      if (!membership_.must_obey(datagram.decommission(), publisher_.draft().caught_up)) return;
+      if (!membership_.must_obey(datagram.decommission(), publisher_.draft().caught_up,
+                                 publisher_.draft().is_in_touch(context_.now())))
+        return;
       return roles_.become_dismissed(datagram.decommission());
     case pb::Datagram::kAudit:
       return take_audit(path, std::move(*datagram.mutable_audit()));
@@ -166,7 +173,12 @@ void Member::take_audit(const net::Path& path, pb::Audit audit) {
 }
 
 void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
-  if (command.has_trust_disks()) return roles_.trust_disks(command, std::move(done));
+  if (command.has_trust_disks()) {
+    // The operator may reach only servers with empty disks. These cannot lead, but they know who tries to.
+    const bool passes_on = leader() == 0 && last_candidate_ != 0 && !roles_.may_stand();
+    if (passes_on) return leader_client_.submit(std::move(command), last_candidate_, std::move(done));
+    return roles_.trust_disks(command, std::move(done));
+  }
   membership_.note_command(command);
   leader_client_.submit(std::move(command), leader(), std::move(done));
 }
@@ -193,6 +205,7 @@ std::optional<VoterState::Following> Member::following() const {
 
 // A server that has the operator's word defers to nobody.
 void Member::candidate_heard(const pb::Poll::Question& question, bool vouched) {
+  if (question.origin().server() != context_.self) last_candidate_ = question.origin().server();
   if (!roles_.has_trust()) search_.defer_to_candidate(question, vouched);
 }
 
@@ -216,6 +229,7 @@ void Member::committed(const pb::Append& append) {
   roles_.committed();
   if (!forks_.is_in_fork()) metadata_.note_date(append.date());
   metadata_.mark_committed();
+  metadata_.mark_complete();  // An append alone may come from a deposed leader, and make an empty disk look sound.
   progress_watch_.rejoined();
   auditor_.committed();
   domains_.review();

@@ -60,6 +60,7 @@ class Roles {
   bool has_trust() const { return trust_.is_given(); }
   void committed() { trust_.end(pb::Reply::DONE, ""); }
   void end_lapsed_trust();
+  bool may_stand() const;
 
  private:
   // Only the functions with such names change `role_`.
@@ -67,7 +68,6 @@ class Roles {
   void become_candidate(const std::optional<pb::Relief>& inherited);
   void become_leader(Campaign::Outcome won, const std::optional<pb::Relief>& inherited);
   void stand_on_trust();
-  bool may_stand() const;
 
   const Parts parts_;
   Context& context_ = parts_.context;

@@ -39,6 +39,7 @@ def note_seed_as_release_0_6_did(labs, server, guest):
     invitation = json.loads(kept_invitation(labs, server).read_text())
     invitation["seeds"].append({"name": guest, "address": f"{labs.host(guest)}:{PEER_PORT}"})
     kept_invitation(labs, server).write_text(json.dumps(invitation))
+    kept_invitation(labs, server).with_suffix(".sums").unlink(missing_ok=True)
 
 
 def seeds_of(labs, name):

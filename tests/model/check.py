@@ -57,6 +57,7 @@ SEARCHES = {
     "outage": Bounds("ABC", (2, 1), restarts=3, old=2, empty=1, pre_votes=True, excuses=True, overlaps=True),
     "old_and_empty_disks": Bounds("ABC", (2, 1, 1), restarts=2, old=2, empty=2),
     "empty_majority": Bounds("ABC", (2, 1), restarts=2, empty=2, overlaps=True, assumes_a_copy=False),
+    "empty_majority_and_a_deposed_leader": Bounds("ABC", (2, 1, 1), restarts=2, empty=2, assumes_a_copy=False),
     "four_servers": Bounds("ABCD", (2, 1), restarts=2, old=2, empty=1),
     "five_servers": Bounds("ABCDE", (2, 1), restarts=1, old=1),
     "growing": Bounds("A ABC", (3, 2), restarts=1, old=1, empty=1),
@@ -92,6 +93,7 @@ PLANTED_BUGS = {
     "minority_has_synced": Bounds("ABC", (2, 1), restarts=2, excuses=True),
     "released_too_early": Bounds("ABC", (2, 1), restarts=1, old=1),
     "lost_majority_goes_on": Bounds("ABC", (2, 1), restarts=2, empty=2, assumes_a_copy=False),
+    "refilled_before_the_commit": Bounds("ABC", (2, 1, 1), restarts=2, empty=2, assumes_a_copy=False),
     "trust_disks_undone": Bounds("ABC", (1, 2, 1, 1), restarts=1, empty=1, orders=1),
 }
 

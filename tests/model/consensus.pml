@@ -45,7 +45,7 @@ mtype = {
   promise_not_synced, no_epoch_fence, no_joint_majority, change_in_one_append,
   no_catch_up_rule, caught_up_before_the_commit, promises_not_repeated, seen_membership_ignored,
   newest_entry_not_learned, witness_spared, plan_for_an_earlier_incarnation, minority_has_synced,
-  released_too_early, lost_majority_goes_on, trust_disks_undone
+  released_too_early, lost_majority_goes_on, refilled_before_the_commit, trust_disks_undone
 };
 #define PLANTED(bug) (BUG == bug)
 
@@ -88,6 +88,7 @@ byte promised[SERVERS], synced_promised[SERVERS];
 byte config[SERVERS], synced_config[SERVERS];
 byte trusted_at[SERVERS], synced_trusted_at[SERVERS];  /* The last `trust-disks` that it knows to be committed. */
 byte seen_config[SERVERS];  /* The last entry in which it saw the members change. It is kept apart from the disk. */
+byte blank, synced_blank;   /* The servers that have seen no append committed since their disks were empty. */
 byte caught_up;             /* The servers whose present process has seen an append committed. */
 
 /* Of each epoch. */
@@ -157,7 +158,8 @@ inline review_cover() {
 inline save(server) {
   synced_promised[server] = promised[server];
   synced_config[server] = config[server];
-  synced_trusted_at[server] = trusted_at[server]
+  synced_trusted_at[server] = trusted_at[server];
+  synced_blank = (synced_blank & ~BIT(server)) | (blank & BIT(server))
 }
 
 inline close_session() { for (i : 0 .. EPOCHS - 1) { DROP(followers[i], s) } }
@@ -193,7 +195,7 @@ inline answer() {
   promise();
   ADD(present[e], s);
   witnesses[e] = witnesses[e] | (caught_up & BIT(s));
-  emptied[e] = emptied[e] | ((config[s] == 0) << s);
+  emptied[e] = emptied[e] | (PLANTED(refilled_before_the_commit) -> (config[s] == 0) << s : blank & BIT(s));
   doubting[e] = doubting[e] | (DOUBTS(entry[e]) << s);
   repeated[e] = repeated[e] | (asked_before[e] & BIT(s));
   newest_heard[e] = (config[s] > entry[e] && config[s] > newest_heard[e] -> config[s] : newest_heard[e])
@@ -201,6 +203,7 @@ inline answer() {
 
 inline see_commit(server) {
   ADD(caught_up, server);
+  DROP(blank, server);
   trusted_at[server] = trusted[config[server]];
   seen_config[server] = (LISTED(config[server]) == LISTED(seen_config[server]) -> seen_config[server] : config[server])
 }
@@ -232,6 +235,7 @@ inline restart() {
   promised[s] = synced_promised[s];
   config[s] = synced_config[s];
   trusted_at[s] = synced_trusted_at[s];
+  blank = blank | (synced_blank & BIT(s));
   review_cover()
 }
 
@@ -240,6 +244,8 @@ inline replace_disk(backup) {
   synced_config[s] = backup;
   synced_promised[s] = (backup == 0 -> 0 : EPOCH_OF(backup) + (backup > 1));
   synced_trusted_at[s] = 0;
+  synced_blank = (synced_blank & ~BIT(s)) | ((backup == 0) << s);
+  DROP(blank, s);
   answered[s] = 0;
   restart()
 }
@@ -348,7 +354,7 @@ inline tidy() {
 init {
   d_step {
     line[1] = BIT(1); before[1] = MEMBERS_1; after[1] = MEMBERS_1; confirmed = 1; caught_up = MEMBERS_1;
-    stage[0] = OPEN; entry[0] = 1; committed[0] = 1
+    blank = LAST_SET & ~MEMBERS_1; stage[0] = OPEN; entry[0] = 1; committed[0] = 1
   }
   /* Any majority works in epoch 0. The other members have the same entry from an earlier epoch. */
   atomic {
@@ -429,7 +435,8 @@ init {
           :: else -> s = 0; e = 0; pick = 0
           fi
 
-       /* LogReplicator::update_membership makes a pending change final, or else may begin one. */
+       /* LogReplicator::update_membership makes a pending change final, or else may begin one. It enrols a newcomer
+        * only after a confirmed append, which matters for speed alone, so the model allows more. */
        ACTION(LEADS && MAY_ISSUE) issue(after[entry[e]], after[entry[e]], trusted[entry[e]]) END
        ACTION(LEADS && MAY_CHANGE_TO(MEMBERS_1)) change_to(MEMBERS_1) END
        ACTION(LEADS && MAY_CHANGE_TO(MEMBERS_2)) change_to(MEMBERS_2) END

@@ -152,6 +152,32 @@ void split_during_a_change(const Actors& actors) {
   for (const auto& [host, event] : *events) judge(*host, event);
 }
 
+void crash_during_a_wave_of_joins(const Actors& actors) {
+  World& world = actors.world;
+  advance(actors, 5);
+  ServerId leader = 0;
+  std::set<ServerId> newcomers;
+  for (Host& host : world.hosts) {
+    if (!host.up()) newcomers.insert(host.id);
+    host.wanted = true;
+    host.start();
+  }
+  std::set<ServerId> told;
+  {
+    const MessageTap tap(world.fabric, [&](ServerId, ServerId to, Epoch, const pb::Message& message) {
+      if (std::cmp_equal(message.append().config().members_size(), world.hosts.size())) told.insert(to);
+    });
+    await(world, "list the newcomers", [&] { return std::ranges::includes(told, newcomers); });
+  }
+  for (const Host& host : world.hosts) {
+    if (host.view()->leader == host.id) leader = host.id;
+  }
+  Host& victim = *std::ranges::find(world.hosts, leader == 0 ? world.hosts.front().id : leader, &Host::id);
+  victim.crash();
+  advance(actors, 10);
+  victim.start();
+}
+
 void overtake_an_append(const Actors& actors) {
   World& world = actors.world;
   advance(actors, 5);

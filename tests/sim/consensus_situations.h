@@ -14,6 +14,10 @@ void cut_power_after_a_promise(const Actors& actors);
 // appends. One side is a majority before the change, and the other after it. They must not both commit.
 void split_during_a_change(const Actors& actors);
 
+// Rule 5. Three servers join three members at once, and the leader dies just as they are listed. It needs three spare
+// servers in place of five members. No other server has restarted, so the five must go on.
+void crash_during_a_wave_of_joins(const Actors& actors);
+
 // A server's first plan and append of an epoch come so late that it has stood for election, and has learned the
 // append's configuration from the answers. It must still take the append.
 void overtake_an_append(const Actors& actors);

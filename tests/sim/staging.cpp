@@ -27,6 +27,7 @@ class Stage : Actors {
   void receive_guests_in_a_storm() { sim::receive_guests_in_a_storm(*this); }
   void outnumber_the_members() { sim::outnumber_the_members(*this); }
   void restart_in_turn() { sim::restart_in_turn(*this); }
+  void crash_during_a_wave_of_joins() { sim::crash_during_a_wave_of_joins(*this); }
   void overtake_an_append() { sim::overtake_an_append(*this); }
   void split_during_a_change() { sim::split_during_a_change(*this); }
 
@@ -1572,6 +1573,8 @@ const std::map<std::string, Situation>& situations() {
           set_up_labs(scenario, 5, 0);
           scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::fixed));  // For a flat relay tree.
         }}},
+      {"wave-of-joins",
+       {&Stage::crash_during_a_wave_of_joins, [](Scenario& scenario) { set_up_labs(scenario, 3, 3); }}},
       {"split-during-a-change",
        {&Stage::split_during_a_change, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
       {"restored-founders", {&Stage::restore_founders, found_one_by_one}},

@@ -19,18 +19,26 @@ pb::Enrolment OwnMembership::enrolment() const {
   return context_.signatures.sign_enrolment(self, std::max(earlier_removal_, followed));
 }
 
-bool OwnMembership::must_obey(const pb::Decommission& order, bool has_taken_part) {
+bool OwnMembership::must_obey(const pb::Decommission& order, bool has_taken_part, bool is_in_touch) {
   if (order.incarnation() != context_.incarnation) return false;
   const pb::Command& command = order.command();
-  if (order.is_carried_out() && !has_taken_part) {
-    note_earlier_removal(command.signed_request());
-    return false;
+  if (order.is_carried_out()) {
+    const Order removal = read_own_removal(command.signed_request());
+    // A process that has never taken part was started in order to join, so the removal was meant for an earlier one.
+    if (!has_taken_part) {
+      earlier_removal_ = std::max(earlier_removal_, removal.serial);
+      return false;
+    }
+    // It may be from before this process started, but it has ended the membership in which this process took part.
+    const bool may_order = removal.lab.empty() || removal.lab == context_.options.self.lab();
+    if (!is_in_touch && may_order && removal.serial > enrolment().signed_at()) return true;
   }
   const bool names_this_server =
       (command.has_drain() ? command.drain() : command.remove()) == context_.options.self.name();
   const auto& is_signed = context_.options.is_signed;
   if (order.refused()) {
-    require_sender(!has_taken_part);
+    const bool is_dropped_guest = context_.options.self.is_guest() && !is_in_touch;
+    require_sender(!has_taken_part || (is_dropped_guest && order.why() == kInvitationExpired));
     // One of the two clocks is wrong, and may yet be set.
     if (order.why() == kInvitationExpired && !context_.signatures.had_expired(enrolment().lab_certificate(), {}))
       return false;
@@ -46,11 +54,10 @@ void OwnMembership::note_command(const pb::Command& command) {
   asked_to_leave_ |= command.has_drain() && command.drain() == context_.options.self.name();
 }
 
-// A process that has never taken part was started in order to join, so the removal was meant for an earlier one.
-void OwnMembership::note_earlier_removal(const pb::Command::SignedRequest& request) {
-  const Order order = context_.signatures.read_order(request);
+Order OwnMembership::read_own_removal(const pb::Command::SignedRequest& request) const {
+  Order order = context_.signatures.read_order(request);
   require_sender(order.command.has_remove() && order.command.remove() == context_.options.self.name());
-  earlier_removal_ = std::max(earlier_removal_, order.serial);
+  return order;
 }
 
 }  // namespace driftwell

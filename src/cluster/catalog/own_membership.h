@@ -12,15 +12,15 @@ class OwnMembership {
   // It never follows a removal that came after this process took part, so a removed server cannot return by itself.
   pb::Enrolment enrolment() const;
   // No server can make another exit. That takes the server's own wish, or an operator's signature. Only a server that
-  // has just started, and has never been taken in, gives up when the leader refuses it. Throws DataError if the order
-  // is forged.
-  bool must_obey(const pb::Decommission& order, bool has_taken_part);
+  // has never been taken in gives up when the leader refuses it, or a guest that has lost both its place and its
+  // invitation. Throws DataError if the order is forged.
+  bool must_obey(const pb::Decommission& order, bool has_taken_part, bool is_in_touch);
   // Takes each command that this server sends to the leader.
   void note_command(const pb::Command& command);
   bool has_asked_to_leave() const { return asked_to_leave_; }
 
  private:
-  void note_earlier_removal(const pb::Command::SignedRequest& request);
+  Order read_own_removal(const pb::Command::SignedRequest& request) const;
 
   const Context& context_;
   const MetadataLog& metadata_;

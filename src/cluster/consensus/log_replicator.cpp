@@ -156,7 +156,14 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
   }
 
   for (const ServerId id : tree) {
-    if (enrolled_.insert(id).second) enrol_participant(id);
+    // A member that is no witness yet counts against rule 5. With several, the leader's crash would stop the pool.
+    const bool is_too_new =
+        !find_member(draft_, id) && !participants_.at(id).server().is_guest() && !committed_plan_->parents.contains(id);
+    if (is_too_new) {
+      waiters_.push_back([this] { schedule(); });
+    } else if (enrolled_.insert(id).second) {
+      enrol_participant(id);
+    }
   }
   for (pb::MemberEntry& member : members) {
     if (!member.has_departure()) continue;

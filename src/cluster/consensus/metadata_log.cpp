@@ -152,6 +152,7 @@ MetadataLog::MetadataLog(Context& context, const LogRules& rules,
   }
   is_amended_ = state_.committed != state_.config;
   if (state_.incomplete) context_.event("journal damaged");
+  state_.incomplete |= state_.config->members().empty();
   announce_members();
 }
 
@@ -306,8 +307,9 @@ void MetadataLog::forget_revoked_majority() {
 }
 
 void MetadataLog::mark_complete() {
-  changed_ |= state_.incomplete;
-  state_.incomplete = false;
+  if (!std::exchange(state_.incomplete, false)) return;
+  changed_ = true;
+  save([] {});
 }
 
 void MetadataLog::drop_given_up_commits(const std::map<RunId, Step>& ends) {

@@ -74,6 +74,29 @@ TEST(MetadataLog, ThatHasForgottenItsHistoriesLendsItsEpochToNoOtherHistory) {
   EXPECT_EQ(digest_after_poll(MetadataLog(context, rules, {})), kShownDigest) << "after a restart";
 }
 
+TEST(MetadataLog, ThatWasEmptyCountsAsEmptyUntilItHasSeenACommit) {
+  net::TestPool pool{{1}};
+  SlowExecutor executor{pool};
+  NoSignatures signatures;
+  MemoryDisk disk;
+  Store store{disk, {}};
+  Context context{{pool, executor, pool[1], disk, store, signatures}, {}};
+  const NoRules rules;
+  MetadataLog log(context, rules, {});
+  pb::MetadataRecord append;
+  append.mutable_config()->set_epoch(7);
+  append.mutable_config()->add_members()->mutable_server()->set_name("a");
+  log.learn(append);
+  log.save([] {});
+  pool.run(3s);
+  EXPECT_FALSE(log.informed());
+  EXPECT_FALSE(MetadataLog(context, rules, {}).informed()) << "after a restart";
+
+  log.mark_complete();
+  pool.run(3s);
+  EXPECT_TRUE(MetadataLog(context, rules, {}).informed());
+}
+
 TEST(MetadataLog, KeepsHistoriesThatNoSingleMessageCouldHold) {
   constexpr uint64_t kCommits = 2100, kBytesOfEach = 1 << 20;
   MemoryDisk disk;

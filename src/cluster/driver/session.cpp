@@ -219,7 +219,6 @@ void Session::take_append(ServerId from, pb::Append append) {
   news.mutable_commits()->Swap(append.mutable_commits());
   news.set_history_epoch(epoch().value);
   parts_.metadata.learn(std::move(news));
-  parts_.metadata.mark_complete();
   if (parts_.metadata.config()->disks_trusted().signed_at() >
       parts_.metadata.committed_config().disks_trusted().signed_at()) {
     parts_.metadata.drop_given_up_commits(history_ends(append, *parts_.metadata.config()));

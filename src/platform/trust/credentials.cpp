@@ -10,10 +10,46 @@
 namespace driftwell {
 namespace {
 
-// A new invitation replaces the one that was kept.
-pb::Invitation combine(const std::optional<pb::Invitation>& given, const std::filesystem::path& kept_file) {
+bool holds(const std::filesystem::path& file, const std::string& text) {
+  return std::filesystem::exists(file) && read_file(file) == text;
+}
+
+// It lists the checksums of the kept invitation and of the one before it, since the two files cannot change at once.
+// Releases up to 0.6 wrote none.
+std::filesystem::path checksums_beside(const std::filesystem::path& kept_file) {
+  return std::filesystem::path(kept_file).replace_extension(".sums");
+}
+
+std::string checksum_text(const std::string& text) { return fmt::format("{:016x}", checksum(text)); }
+// It comes twice, so that one flaw in that file condemns no sound invitation.
+std::string checksum_line(const std::string& text) { return fmt::format("{0} {0}\n", checksum_text(text)); }
+
+bool is_intact(const std::filesystem::path& kept_file) {
+  const std::filesystem::path sums = checksums_beside(kept_file);
+  return !std::filesystem::exists(sums) || holds(sums, "") ||
+         read_file(sums).find(checksum_text(read_file(kept_file))) != std::string::npos;
+}
+
+void keep_invitation(const std::filesystem::path& kept_file, const pb::Invitation& invitation) {
+  const std::string text = to_json(invitation);
+  const bool replaces = std::filesystem::exists(kept_file) && is_intact(kept_file);
+  if (replaces && holds(kept_file, text) && std::filesystem::exists(checksums_beside(kept_file))) return;
+  write_secret(checksums_beside(kept_file),
+               checksum_line(text) + (replaces ? checksum_line(read_file(kept_file)) : ""));
+  write_secret(kept_file, text);
+}
+
+// A new invitation replaces the one that was kept, and so does any of the same pool if that one is damaged.
+pb::Invitation combine(const std::optional<pb::Invitation>& given, const std::filesystem::path& kept_file,
+                       const std::filesystem::path& pool_file) {
   if (!std::filesystem::exists(kept_file)) {
     if (!given) throw InputError("this server has not joined a pool yet, so it needs --invitation");
+    return *given;
+  }
+  if (!is_intact(kept_file)) {
+    if (!given || !holds(pool_file, given->pool_certificate()))
+      throw InputError("{} is damaged, so this server needs an --invitation to its pool", kept_file.string());
+    spdlog::warn("{} is damaged, so the given invitation replaces it", kept_file.string());
     return *given;
   }
   pb::Invitation kept = read_invitation(kept_file);
@@ -24,16 +60,12 @@ pb::Invitation combine(const std::optional<pb::Invitation>& given, const std::fi
   return *given;
 }
 
-bool holds(const std::filesystem::path& file, const std::string& text) {
-  return std::filesystem::exists(file) && read_file(file) == text;
-}
-
 }  // namespace
 
 Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation,
                          std::string name, std::vector<std::string> hosts, std::chrono::seconds lifetime)
     : folder_(std::filesystem::absolute(folder)),
-      invitation_(combine(invitation, invitation_file(folder_))),
+      invitation_(combine(invitation, invitation_file(folder_), pool_file())),
       name_(std::move(name)),
       hosts_(std::move(hosts)),
       lifetime_(lifetime) {
@@ -48,8 +80,13 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   if (!std::filesystem::exists(key_file())) write_secret(key_file(), make_key());
   key_ = read_file(key_file());
   try {
-    identity_ = verify_chain(invitation_.pool_certificate(), make_chain());
     sign_ = make_server_signer(key_);
+  } catch (const DataError& error) {
+    throw InputError("{} is damaged: {}. Delete it, and start the server with an invitation that is in force",
+                     key_file().string(), error.what());
+  }
+  try {
+    identity_ = verify_chain(invitation_.pool_certificate(), make_chain());
     pool_ = pool_id(invitation_.pool_certificate());
   } catch (const DataError& error) {
     throw InputError("the invitation cannot be used: {}", error.what());
@@ -66,7 +103,7 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
   try {
     write_secret(chain_file(), chain_);
     save_access();
-    write_invitation(invitation_file(folder_), invitation_);
+    keep_invitation(invitation_file(folder_), invitation_);
   } catch (const DiskError& error) {
     if (!exist(folder_)) throw;
     spdlog::warn("cannot update the credentials: {}", error.what());
@@ -145,7 +182,7 @@ void Credentials::add_reference(const pb::Reference& reference) {
 void Credentials::remember_seeds(const std::vector<Seed>& seeds) const {
   pb::Invitation updated = invitation_;
   updated.mutable_seeds()->Assign(seeds.begin(), seeds.end());
-  write_invitation(invitation_file(folder_), updated);
+  keep_invitation(invitation_file(folder_), updated);
 }
 
 }  // namespace driftwell
