@@ -12,8 +12,7 @@ No check of safety saw either, in the unit tests, eight staged situations and 1,
 ## What the model found
 
 - [One flaw](bugs/deposed-leader-with-a-newcomer.md), which is mended.
-- **One limit.** A pool waits if a majority has empty disks, but that guard can be passed. B and C confirm an append without A, and both lose their disks. A, which still believes that it leads, fills C's journal,
-  and then only one disk looks empty. The append had no copy left by then, so no rule could keep it, but the pool goes on without asking for `trust-disks`. It takes three epochs, and a leader that has noticed nothing.
+- **One fault.** A deposed leader could make an empty disk look sound, so that a pool went back in silence. It took three epochs, and [has been fixed](bugs/deposed-leader-hid-an-empty-majority.md).
 
 ## Making the searches fit
 
@@ -22,7 +21,7 @@ Spin visits about 100,000 states a second on one core of a busy machine.
 
 | Attempt | Result |
 |---|---|
-| Every interleaving, with three epochs or four servers | None of eleven searches was complete in 45 s. One ended early, with the limit above |
+| Every interleaving, with three epochs or four servers | None of eleven searches was complete in 45 s. One ended early, with the fault above |
 | Forget the state of an epoch that can confirm nothing more | Three servers, three epochs and one replaced disk take 371,000 states |
 | Also let nothing happen during an election | Five servers with an old disk take 1.6 million states. This leaves out behaviour, so searches of three servers keep the overlaps |
 
