@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "platform/files.h"
+#include "platform/proto_json.h"
 #include "platform/trust/tls_session.h"
 #include "store/wire.h"
 
