@@ -8,8 +8,7 @@
 
 **Fix.** The leader has a series copied when its keeper has been silent for 20 s. A departure waits until the servers that stay have been
 seen to hold the orders, and the rows that the leaver keeps. It is refused if that makes no progress for a minute. Rows that only a dead
-server had hold up nothing, since they are computed again either way. In a pool of one server, a series is now called whole with its one
-copy.
+server had hold up nothing, since they are computed again either way.
 
 **Test.** `test_a_keeper_that_stays_away_is_replaced` and `test_a_keeper_goes_only_when_two_others_have_its_rows` in
 `tests/cluster/test_series_lose_nothing.py`.

@@ -18,7 +18,7 @@ def test_logs_that_rot_while_their_servers_run_are_written_anew(tmp_path):
         rotten = [log_of(labs, name) for name in "abc"]
         for log in rotten:
             with open(log, "r+b") as file:
-                file.seek(60)
+                file.seek(24)  # A newcomer's first record is short, and its padding does not matter.
                 file.write(b"rotten")
         wait_until(lambda: not any(log.exists() for log in rotten), "new logs")
         kill(labs, "abc")

@@ -94,9 +94,3 @@ def test_a_series_is_accepted_only_with_room_and_leaves_some_to_other_tokens(tmp
         for token, count in (ada, accepted), (bob, 1):
             wait_until(lambda: [one["stage"] for one in json.loads(ask(token, "/v1/series").body)["series"]]
                        == ["whole"] * count, "all accepted series")
-
-
-def test_a_pool_of_one_server_finishes_its_series(start_pool):
-    runs = Runs(start_pool("--ic", "plummer:n=200", "--steps", 0, "--stay", "--servers", 1))
-    order(runs, query="sums")
-    wait_until(lambda: runs.get(None, "series")["series"][0]["stage"] == "whole", "the whole series")

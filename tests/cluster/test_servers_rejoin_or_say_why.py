@@ -21,7 +21,7 @@ def labs(tmp_path):
         yield pool
 
 
-@pytest.mark.parametrize("sound, damaged", [(b'"name":"b"', b'"name":"x"'), (b"{", b"[")])
+@pytest.mark.parametrize("sound, damaged", [(b'"name": "b"', b'"name": "x"'), (b"{", b"[")])
 def test_a_damaged_invitation_is_replaced_by_the_given_one(labs, sound, damaged):
     kill(labs, "abc")
     kept = labs.folder / "c.credentials" / "invitation.json"

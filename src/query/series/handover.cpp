@@ -84,8 +84,7 @@ std::string SeriesHandover::spread_orders(const Leaver& leaver, const std::set<S
   if (orders_.is_empty()) return "";
   const ViewPtr view = pool_.watch.view();
   // Whoever asks a majority after the removal must meet one of them.
-  size_t missing = leaver.is_own_wish ? 1 : (stayers.size() + 1) / 2;
-  missing = std::max(missing, leaver.is_own_wish ? 1 : std::min(kKeepers, stayers.size()));
+  size_t missing = leaver.is_own_wish ? 1 : std::max((stayers.size() + 1) / 2, std::min(kKeepers, stayers.size()));
   for (const ServerId server : orders_.roll_call(stayers)) {
     if ((server == view->self || orders_.compare_with(server)) && --missing == 0) return "";
   }

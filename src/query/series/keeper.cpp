@@ -117,7 +117,6 @@ void SeriesKeeper::review_all(const PoolView& view) {
 bool SeriesKeeper::has_lost_a_copy(const PoolView& view, const SeriesOrder& order) {
   const SeriesId id = order.state.id();
   const bool leads = view.leader == view.self;
-  if (leads && std::cmp_less(order.state.keepers_size(), keepers_needed(*view.config))) return true;
   return std::ranges::any_of(order.state.keepers(), [&](ServerId keeper) {
     if (keeper != view.self) {
       const bool stays_away =
@@ -217,15 +216,7 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   review_at_[id] = pool_.watch.now() + kReviewEvery;
 
   const std::shared_ptr<RowFile> rows = rows_of(order);
-  const auto declare_whole = [&](const std::vector<ServerId>& keepers) {
-    State whole = order.state;
-    whole.set_stage(State::WHOLE);
-    whole.set_bytes(rows->bytes());
-    whole.mutable_keepers()->Assign(keepers.begin(), keepers.end());
-    orders_.publish(whole);
-  };
   if (before.empty()) {
-    if (rows->is_whole() && keepers_needed(*view.config) == 1) declare_whole({view.self});
     if (computations_.contains(id) || rows->is_whole()) return;
     // The rows of a replaced run can only be copied.
     if (is_dormant(*view.config, *order.definition)) {
@@ -247,7 +238,14 @@ void SeriesKeeper::review(const PoolView& view, const SeriesOrder& order) {
   }
   const auto [computer, its_rows] = before.front();
   if (its_rows != count_rows(own->held())) copy_from(computer, id, *rows, kReviewEvery);
-  if (its_rows == order.definition->rows() && rows->is_whole()) declare_whole({computer, view.self});
+  if (its_rows < order.definition->rows() || !rows->is_whole()) return;
+  State whole = order.state;
+  whole.set_stage(State::WHOLE);
+  whole.set_bytes(rows->bytes());
+  whole.clear_keepers();
+  whole.add_keepers(computer);
+  whole.add_keepers(view.self);
+  orders_.publish(whole);
 }
 
 void SeriesKeeper::compute(const SeriesOrder& order, const Asker& asker) {

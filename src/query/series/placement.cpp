@@ -83,10 +83,6 @@ std::vector<ServerId> ranking(const pb::ClusterConfig& config, const State& stat
   return servers;
 }
 
-size_t keepers_needed(const pb::ClusterConfig& config) {
-  return std::min<size_t>(kKeepers, std::ranges::count_if(config.members(), may_keep));
-}
-
 bool is_dormant(const pb::ClusterConfig& config, const pb::SeriesDefinition& series) {
   const pb::Run* run = find_run(config, series.run());
   return run == nullptr || run->hidden();
