@@ -229,7 +229,6 @@ void Member::committed(const pb::Append& append) {
   roles_.committed();
   if (!forks_.is_in_fork()) metadata_.note_date(append.date());
   metadata_.mark_committed();
-  metadata_.mark_complete();  // An append alone may come from a deposed leader, and make an empty disk look sound.
   progress_watch_.rejoined();
   auditor_.committed();
   domains_.review();

@@ -286,14 +286,15 @@ void MetadataLog::learn(pb::MetadataRecord news) {
 }
 
 void MetadataLog::mark_committed() {
-  if (state_.committed == state_.config) return;
+  const bool was_incomplete = std::exchange(state_.incomplete, false);
+  if (state_.committed == state_.config && !was_incomplete) return;
   state_.committed = state_.config;
   const auto elapsed = std::chrono::duration_cast<std::chrono::milliseconds>(context_.now() - floor_clock_read_);
   floor_clock_read_ += elapsed;
   state_.floor.set_clock_ms(state_.floor.clock_ms() + elapsed.count());
   floor_is_unsaved_ |= rules_.raise_floor(state_.floor, *state_.config, state_.histories, context_.options.timing);
   committed_is_unsaved_ |= std::exchange(is_amended_, false);
-  if (!floor_is_unsaved_ && !committed_is_unsaved_) return;
+  if (!floor_is_unsaved_ && !committed_is_unsaved_ && !was_incomplete) return;
   changed_ = true;
   save([] {});
 }
@@ -304,12 +305,6 @@ void MetadataLog::forget_revoked_majority() {
   state_.config = std::make_shared<pb::ClusterConfig>(std::move(*config));
   must_rewrite_ = true;
   announce_members();
-}
-
-void MetadataLog::mark_complete() {
-  if (!std::exchange(state_.incomplete, false)) return;
-  changed_ = true;
-  save([] {});
 }
 
 void MetadataLog::drop_given_up_commits(const std::map<RunId, Step>& ends) {

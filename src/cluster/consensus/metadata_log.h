@@ -65,14 +65,13 @@ class MetadataLog {
   // Takes what is new, and ignores the rest. Throws DataError, and changes nothing, if it objects to the configuration.
   // That may be abridged (run_blocks.h).
   void learn(pb::MetadataRecord news);
-  // The present configuration is committed.
+  // The present configuration is committed. Only this makes an empty or damaged journal count as filled, since an
+  // append alone may come from a deposed leader.
   void mark_committed();
   // If the members that are not revoked could never be a majority, this takes the revoked ones out of the present
   // configuration. No leader could do that, as none could be elected. It takes the operator's word that the pool has no
   // other members than this server knows.
   void forget_revoked_majority();
-  // A leader has told this server all that it knows.
-  void mark_complete();
   // The operator has given up, with `trust-disks`, whatever this server alone knew. Drops the commits that the pool
   // lacks. `ends` says where the pool's histories of the runs that are not suspended end.
   void drop_given_up_commits(const std::map<RunId, Step>& ends);

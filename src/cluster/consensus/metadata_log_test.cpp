@@ -92,7 +92,7 @@ TEST(MetadataLog, ThatWasEmptyCountsAsEmptyUntilItHasSeenACommit) {
   EXPECT_FALSE(log.informed());
   EXPECT_FALSE(MetadataLog(context, rules, {}).informed()) << "after a restart";
 
-  log.mark_complete();
+  log.mark_committed();
   pool.run(3s);
   EXPECT_TRUE(MetadataLog(context, rules, {}).informed());
 }
