@@ -1,4 +1,6 @@
 #include "tests/sim/host.h"
+
+#include "proto/cluster.pb.h"
 #include "tests/sim/wrong_hedged_walks.h"
 
 namespace driftwell::sim {
@@ -48,7 +50,6 @@ Host::Process::Process(World& world, Host& host)
   const std::filesystem::path nowhere = "/dev/null/nowhere";
   const QueryConfig config{.memory_bytes = world.query_options.memory_bytes,
                            .scratch_folder = nowhere,
-                           .snapshot_folder = nowhere,
                            .digests_folder = nowhere,
                            .seed = world.timeline.chance.bits(),
                            .small_run_particles_per_server = world.query_options.small_run_particles_per_server,
@@ -118,9 +119,9 @@ NodeOptions Host::config() {
     timeline.count(name(), event);
     world_.on_event(*this, event);
   };
-  config.on_dismissed = [this, &timeline, start = starts_](bool refused, const std::string& why) {
-    timeline.count(name(), refused ? "(sim) exits, refused" : "(sim) exits, dismissed");
-    timeline.trace("{}: because {}", name(), why);
+  config.on_dismissed = [this, &timeline, start = starts_](const pb::Decommission& order) {
+    timeline.count(name(), order.refused() ? "(sim) exits, refused" : "(sim) exits, dismissed");
+    timeline.trace("{}: because {}", name(), order.why());
     timeline.after({}, [this, start] { start == starts_ ? crash() : void(); });
     timeline.after(timeline.chance.between(1s, 5s), [this] { world_.on_exit(*this); });
   };
