@@ -141,7 +141,7 @@ pb::ClusterConfig upgrade_config(pb::ClusterConfig config, Step legacy_floor) {
   drop_reserved_fields(config);
   // Release 0.5 ran etcd, and only it would withdraw this alert.
   auto& alerts = *config.mutable_alerts();
-  alerts.erase(std::ranges::remove(alerts, "etcd", &pb::Alert::key).begin(), alerts.end());
+  if (const auto old = std::ranges::find(alerts, "etcd", &pb::Alert::key); old != alerts.end()) alerts.erase(old);
   if (config.has_succession()) config.mutable_succession()->DiscardUnknownFields();
   for (pb::Run& run : *config.mutable_runs()) {
     if (!run.has_replay()) continue;
