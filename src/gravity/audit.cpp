@@ -28,10 +28,22 @@ bool walk_all(const Walk& walk) {
   return true;
 }
 
+void copy_moments(const Cell& from, Cell& to) {
+  to.centre = from.centre;
+  to.remainder = from.remainder;
+  to.finest = from.finest;
+  to.widest = from.widest;
+  to.mass = from.mass;
+  to.variance = from.variance;
+  to.quadrupole = from.quadrupole;
+  set_radius(to, from.radius);
+}
+
 class SampleWriter : public WalkObserver {
  public:
-  SampleWriter(const TopTree& top, std::span<const uint32_t> branch_nodes, std::span<const Force> forces)
-      : top_(top), branch_nodes_(branch_nodes), forces_(forces) {}
+  SampleWriter(const TopTree& top, std::span<const uint32_t> branch_nodes, std::span<const Force> forces,
+               const Misfits& misfits)
+      : top_(top), branch_nodes_(branch_nodes), forces_(forces), misfits_(misfits) {}
 
   Bytes write(const Rules& rules) {
     const Cell& root = top_.cell(TopTree::kRoot);
@@ -42,6 +54,10 @@ class SampleWriter : public WalkObserver {
     put_sources(root, false);
     put_targets(root);
     writer_.put(checksum_of(found_), 64);
+    for (const auto& [number, cell] : opened_misfits_) {
+      writer_.put_number(number);
+      put_moments(writer_, *cell);
+    }
     return writer_.take();
   }
 
@@ -57,7 +73,10 @@ class SampleWriter : public WalkObserver {
   void put_sources(const Cell& cell, bool in_target_bucket) {
     const bool whole = in_target_bucket || is_target(cell);
     if (cell.is_stub() || (!whole && !opened_.contains(&cell))) return put_stub(writer_, cell);
-    put_opened(writer_, cell);
+    const auto misfit = misfits_.find(&cell);
+    if (misfit != misfits_.end()) opened_misfits_[opened_cells_] = &cell;
+    ++opened_cells_;
+    put_opened(writer_, misfit == misfits_.end() ? cell : misfit->second);
     if (cell.is_leaf) return;
     for (int i = 0; i < 2; ++i) put_sources(cell.children[i], whole && !cell.is_upper);
   }
@@ -84,8 +103,11 @@ class SampleWriter : public WalkObserver {
   const TopTree& top_;
   std::span<const uint32_t> branch_nodes_;
   std::span<const Force> forces_;
+  const Misfits& misfits_;
   CellSet opened_;
-  std::vector<Force> found_;  // Of the targets, in the order of the tree.
+  uint64_t opened_cells_ = 0;                       // That have been written.
+  std::map<uint64_t, const Cell*> opened_misfits_;  // By their numbers among those.
+  std::vector<Force> found_;                        // Of the targets, in the order of the tree.
   BitWriter writer_ = start_message(Message::audit);
 };
 
@@ -99,6 +121,11 @@ class Auditor {
     SubtreeReader{reader_, rules.keeps_remainders, memory, 0, 0, names}.get(&root_);
     get_targets(root_);
     claimed_checksum_ = reader_.get(64);
+    while (!reader_.rest().empty()) {
+      const uint64_t number = reader_.get_number();
+      misfits_[number] = get_moments(reader_, rules.keeps_remainders);
+    }
+    if (!misfits_.empty()) restore_misfits(root_);
   }
 
   bool agrees() const {
@@ -109,6 +136,23 @@ class Auditor {
   }
 
  private:
+  // Returns whether the cell's moments have changed, so that those of its parent must follow.
+  bool restore_misfits(const Cell& cell) {
+    if (cell.is_stub()) return false;
+    const auto misfit = misfits_.find(opened_cells_++);
+    bool is_stale = false;
+    for (int i = 0; i < 2 && !cell.is_leaf; ++i) is_stale |= restore_misfits(cell.children[i]);
+    if (misfit != misfits_.end()) {
+      if (!have_same_form(misfit->second, cell)) throw DataError("a misfit in an audit is another kind of cell");
+      copy_moments(misfit->second, const_cast<Cell&>(cell));
+    } else if (is_stale) {
+      Cell parent;
+      set_radius(make_parent(cell.children, &parent), cell.radius);
+      copy_moments(parent, const_cast<Cell&>(cell));
+    }
+    return is_stale || misfit != misfits_.end();
+  }
+
   // These give the cells, which the auditor made itself, what only targets need.
   void get_targets(const Cell& cell) {
     targets_.insert(&cell);
@@ -137,6 +181,8 @@ class Auditor {
   Arena arena_;
   Cell root_;
   CellSet targets_;
+  std::map<uint64_t, Cell> misfits_;
+  uint64_t opened_cells_ = 0;
   uint32_t slots_ = 0;
   uint64_t claimed_checksum_ = 0;
 };
@@ -144,8 +190,8 @@ class Auditor {
 }  // namespace
 
 Bytes make_audit_sample(const Rules& rules, const TopTree& top, std::span<const uint32_t> branch_nodes,
-                        std::span<const Force> forces) {
-  return SampleWriter(top, branch_nodes, forces).write(rules);
+                        std::span<const Force> forces, const Misfits& misfits) {
+  return SampleWriter(top, branch_nodes, forces, misfits).write(rules);
 }
 
 }  // namespace driftwell::fmm

@@ -135,6 +135,10 @@ class ForcePass {
   // Once finished: a rough description of where this server's particles are, for `GroupSummaries` in a later pass.
   virtual Bytes targets() const = 0;
 
+  // Once finished: whether other servers' cells have contradicted each other. Some server then computes wrongly, and
+  // the forces must not be used. A sample still shows whether this server has done its own part rightly.
+  virtual bool is_spoiled() const { return false; }
+
   // Once finished, and until the next pass begins: the inputs and results of a random part of this server's work,
   // `share` of it on average, for `audit` on another server. Empty when the draw picks nothing.
   virtual Bytes audit_sample(double share, uint64_t seed) const = 0;

@@ -300,7 +300,7 @@ Bytes Pass::audit_sample(double share, uint64_t seed) const {
   for (size_t i = 0, first = random() % own.size(); i < count; ++i)
     branch_nodes.push_back(own[(first + i) % own.size()]);
   std::sort(branch_nodes.begin(), branch_nodes.end());
-  return branch_nodes.empty() ? Bytes() : make_audit_sample(rules_, *top_, branch_nodes, forces_);
+  return branch_nodes.empty() ? Bytes() : make_audit_sample(rules_, *top_, branch_nodes, forces_, remote_->misfits());
 }
 
 ForcePass::Progress Pass::progress() const {

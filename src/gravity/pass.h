@@ -33,6 +33,7 @@ class Pass : public ForcePass {
   std::vector<uint32_t> doubtful_forces(size_t i) const override;
   std::vector<Piece> profile(size_t i, size_t pieces) const override;
   Bytes targets() const override;
+  bool is_spoiled() const override { return remote_ && !remote_->misfits().empty(); }
   Bytes audit_sample(double share, uint64_t seed) const override;
 
   Progress progress() const override;

@@ -4,6 +4,7 @@
 
 #include "gravity/exchange/cell_codec.h"
 #include "gravity/threads.h"
+#include "gravity/tree/leaf.h"
 #include "world/prefetch.h"
 
 namespace driftwell::fmm {
@@ -50,15 +51,11 @@ std::map<ServerId, std::vector<Target>> targets_by_keeper(const Rules& rules, co
   return result;
 }
 
-void attach(const Cell& stub, const Cell& whole) {
-  if (whole.is_stub() || whole.is_leaf != stub.is_leaf || whole.centre != stub.centre || whole.radius != stub.radius) {
-    throw DataError("a reply does not hold the cell that was asked for");
-  }
-
-  Cell& cell = const_cast<Cell&>(stub);  // No walk runs meanwhile.
-  cell.count = whole.count;
-  cell.lost_mass = whole.lost_mass;
-  whole.is_leaf ? void(cell.leaf = whole.leaf) : void(cell.children = whole.children);
+bool have_same_moments(const Cell& a, const Cell& b) {
+  const auto same = [](float x, float y) { return x == y || (std::isnan(x) && std::isnan(y)); };
+  return a.centre == b.centre && a.finest == b.finest && a.widest == b.widest && same(a.mass, b.mass) &&
+         same(a.radius, b.radius) && same(a.variance, b.variance) &&
+         std::ranges::equal(a.remainder, b.remainder, same) && std::ranges::equal(a.quadrupole, b.quadrupole, same);
 }
 
 // One part of a reply: subtrees, as deep as they are asked for or predicted to be opened.
@@ -102,6 +99,15 @@ std::span<const Cell* const> cells_of_part(std::span<const Cell* const> cells, s
 }
 
 }  // namespace
+
+// A leaf's radius says in which form it keeps its particles.
+bool have_same_form(const Cell& a, const Cell& b) {
+  const auto form = [](const Cell& cell) {
+    return std::tuple(cell.is_leaf, cell.is_leaf && cell.radius >= kWideRadius,
+                      cell.is_leaf && cell.radius >= kHugeRadius);
+  };
+  return form(a) == form(b);
+}
 
 RemoteCells::RemoteCells(const Rules& rules, const Publication& own, Workspace& workspace)
     : rules_(rules), own_(own), workspace_(workspace) {}
@@ -238,6 +244,20 @@ Bytes RemoteCells::answer(Peer& peer, ByteView request) const {
   reply.reserve(reply.size() + size);
   for (const Bytes& part : parts) reply += part;
   return reply;
+}
+
+void RemoteCells::attach(const Cell& stub, const Cell& whole) {
+  if (whole.is_stub() || !have_same_form(whole, stub))
+    throw DataError("a reply does not hold the cell that was asked for");
+  if (!have_same_moments(whole, stub)) {
+    const std::lock_guard lock(misfits_mutex_);
+    misfits_[&stub] = whole;
+  }
+
+  Cell& cell = const_cast<Cell&>(stub);  // No walk runs meanwhile.
+  cell.count = whole.count;
+  cell.lost_mass = whole.lost_mass;
+  whole.is_leaf ? void(cell.leaf = whole.leaf) : void(cell.children = whole.children);
 }
 
 void RemoteCells::fill_in(ServerId from, Peer& peer, ByteView reply) {

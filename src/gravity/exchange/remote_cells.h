@@ -8,12 +8,16 @@
 // From its second pass on, a server sends those first requests *early*, before the top of the tree is known. It goes
 // by the top of its last pass and names no cells, and the peer answers from the nodes that it has published. So most
 // bytes travel while both wait for the slowest server. The true top then shows what is still to be asked for.
+//
+// The moments of a stub must be those that follow from what is later sent to fill it. If they are not, the cell is a
+// *misfit*, and some server computes wrongly. The walk goes on all the same, so that audits can show which one it is.
 #pragma once
 
 #include <tbb/concurrent_vector.h>
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <unordered_set>
 #include <vector>
 
@@ -22,6 +26,11 @@
 #include "gravity/workspace.h"
 
 namespace driftwell::fmm {
+
+// For each misfit in the tree, the cell that follows from its contents.
+using Misfits = std::map<const Cell*, Cell>;
+// Whether the contents of one cell can be read as those of the other.
+bool have_same_form(const Cell& a, const Cell& b);
 
 class RemoteCells {
  public:
@@ -47,6 +56,7 @@ class RemoteCells {
   Bytes answer_hedged_walk(uint64_t hedged_walk, ByteView request) {
     return answer(hedged_walks_[hedged_walk], request);
   }
+  const Misfits& misfits() const { return misfits_; }
 
  private:
   struct Request {
@@ -68,6 +78,7 @@ class RemoteCells {
   std::vector<const Cell*> choose_published(std::span<const Target> targets, BitWriter& heading) const;
   Bytes answer(Peer& peer, ByteView request) const;
 
+  void attach(const Cell& stub, const Cell& whole);
   void fill_in(ServerId from, Peer& peer, ByteView reply);
   void place_early_cells();
 
@@ -79,6 +90,8 @@ class RemoteCells {
   std::map<uint64_t, Peer> hedged_walks_;
   std::unordered_set<const Cell*> asked_;
   tbb::concurrent_vector<Prefix> names_;
+  std::mutex misfits_mutex_;  // Several threads read replies.
+  Misfits misfits_;
 };
 
 }  // namespace driftwell::fmm
