@@ -46,7 +46,9 @@ void recheck(const Options& options) {
   if (!begun.empty()) spdlog::info("{} It goes on if this command is interrupted.", begun);
 
   const pb::ClusterConfig config = await_verdict(pool, run.id);
-  const pb::Standing standing = standing_of(doubts_of(config, *find_run(config, run.id)), {}, {run.step.value_or(0)});
+  const pb::Run& checked = *find_run(config, run.id);
+  // A branch that waits for its turn has committed nothing, but has its parent's steps.
+  const pb::Standing standing = standing_of(doubts_of(config, checked), {}, {run.step.value_or(checked.first_step())});
   if (is_sound(standing)) return fmt::print("Every step of run {} is sound.\n", run.name);
   const auto alert = std::ranges::find(config.alerts(), recheck_alert(run.id), &pb::Alert::key);
   throw Error("{}", alert != config.alerts().end() ? alert->text() : "The recheck has ended early. " + standing.why());

@@ -62,9 +62,9 @@ Json doubt_json(StepSpan steps, const Doubts& alone) {
           {"why", standing_of(alone, {steps.first}, {steps.last}).why()}};
 }
 
-Json wrong_json(uint64_t first) {
-  if (first == 0) return nullptr;
-  return {{"first_step", first}, {"why", standing_of({.first_wrong = first}, {first}, {first}).why()}};
+Json wrong_json(std::optional<uint64_t> first) {
+  if (!first) return nullptr;
+  return {{"first_step", *first}, {"why", standing_of({.first_wrong = first}, {*first}, {*first}).why()}};
 }
 
 }  // namespace

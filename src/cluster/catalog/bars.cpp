@@ -6,8 +6,14 @@
 #include "cluster/catalog/former_members.h"
 #include "cluster/consensus/context.h"
 #include "cluster/consensus/quorum.h"
+#include "cluster/consensus/revocations.h"
 
 namespace driftwell {
+namespace {
+
+constexpr const char* kFaultNote = "last fault";
+
+}  // namespace
 
 bool are_bars_ignored(const pb::ClusterConfig& config) {
   const auto barred = std::ranges::count_if(config.members(), [](auto& member) { return !member.barred().empty(); });
@@ -71,6 +77,15 @@ std::set<ServerId> faulty_servers(const pb::ClusterConfig& config) {
     if (!member.failed_audit().empty()) faulty.insert(id_of(member.server()));
   }
   return faulty;
+}
+
+void note_fault(pb::ClusterConfig& config) {
+  (*config.mutable_notes())[kFaultNote] = fmt::format("{} {}", config.epoch(), config.revision());
+}
+
+uint64_t distrust_checksum(const pb::ClusterConfig& config) {
+  const auto fault = config.notes().find(kFaultNote);
+  return revocations_checksum(config) + (fault == config.notes().end() ? 0 : checksum(fault->second));
 }
 
 }  // namespace driftwell

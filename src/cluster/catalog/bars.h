@@ -27,4 +27,10 @@ constexpr const char* kBarNote = "barred/";
 // For a member that has just been enrolled.
 void restore_bar(pb::ClusterConfig& config, pb::MemberEntry& member);
 
+// Records that some server has been found to compute wrongly. No pardon or removal undoes that.
+void note_fault(pb::ClusterConfig& config);
+// Changes with each such fault and each revocation. Nothing checks a server's part in an answer, so no answer, row or
+// catalogue may be used across a change.
+uint64_t distrust_checksum(const pb::ClusterConfig& config);
+
 }  // namespace driftwell

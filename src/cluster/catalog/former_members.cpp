@@ -65,7 +65,9 @@ void note_unconfirmed_steps(pb::ClusterConfig& config, const std::map<uint64_t, 
   std::string& note = (*config.mutable_notes())[kUnconfirmedNote] = "";
   for (const auto& [run, step] : newest_step_by_run) note += fmt::format("{} {}\n", run, step);
   for (pb::Run& run : *config.mutable_runs()) {
-    if (run.has_findings()) run.mutable_findings()->clear_confirmed_until();
+    if (!run.has_findings()) continue;
+    run.mutable_findings()->clear_confirmed_until();
+    run.mutable_findings()->clear_step_0_is_confirmed();
   }
 }
 

@@ -1,4 +1,5 @@
 #include "cluster/catalog/standing.h"
+#include "cluster/catalog/bars.h"
 
 #include <fmt/format.h>
 
@@ -11,11 +12,27 @@
 namespace driftwell {
 namespace {
 
+const pb::Run& root_of(const pb::ClusterConfig& config, const pb::Run& run) { return *lineage_of(config, run).front(); }
+
+// Whoever may have worked on step 1 may also have made the step 0 of a model. Releases up to 0.6 did not note that.
+StepSpan with_step_0(const pb::Run& run, const pb::Run& root, StepSpan steps) {
+  if (steps.first == 1 && !steps.empty() && !root.model().empty() && !run.findings().step_0_is_confirmed())
+    steps.first = 0;
+  return steps;
+}
+
+std::optional<uint64_t> first_wrong_step(const pb::Run& run) {
+  if (run.findings().first_wrong() == 0) return std::nullopt;
+  return run.findings().step_0_is_wrong() ? 0 : run.findings().first_wrong();
+}
+
 Doubts noted_doubts(const pb::ClusterConfig& config, const pb::Run& run) {
-  return {.unconfirmed = {run.findings().confirmed_until() + 1, last_unconfirmed_step(config, run)},
-          .in_doubt = span_of(run.doubt()),
-          .false_energies = span_of(run.findings().false_energies()),
-          .first_wrong = run.findings().first_wrong()};
+  const pb::Run& root = root_of(config, run);
+  return {
+      .unconfirmed = with_step_0(run, root, {run.findings().confirmed_until() + 1, last_unconfirmed_step(config, run)}),
+      .in_doubt = with_step_0(run, root, span_of(run.doubt())),
+      .false_energies = span_of(run.findings().false_energies()),
+      .first_wrong = first_wrong_step(run)};
 }
 
 template <class... Args>
@@ -42,10 +59,10 @@ Doubts doubts_of(const pb::ClusterConfig& config, const pb::Run& run) {
 
 pb::Standing standing_of(const Doubts& doubts, Step first, Step last) {
   const auto is_reached = [&](StepSpan steps) { return !steps.empty() && steps.first <= last.value; };
-  if (doubts.first_wrong != 0 && doubts.first_wrong <= last.value) {
+  if (doubts.first_wrong && *doubts.first_wrong <= last.value) {
     return standing(pb::Standing::WRONG,
                     "Step {} is wrong, and so is every later step: two recomputations agree on other particles.",
-                    doubts.first_wrong);
+                    *doubts.first_wrong);
   }
   if (is_reached(doubts.false_energies) && first.value <= doubts.false_energies.last) {
     return standing(pb::Standing::FALSE_ENERGIES,
@@ -77,9 +94,11 @@ void add_doubt(pb::Run& run, StepSpan steps) {
 }
 
 void doubt_unless_explained(pb::ClusterConfig& config, RunId origin, StepSpan steps) {
-  if (!is_sound(standing_of(config, *find_run(config, origin), {steps.last}))) return;
+  const pb::Run& replayed = *find_run(config, origin);
+  if (!is_sound(standing_of(config, replayed, {steps.last}))) return;
+  if (steps.first == 1 && !replayed.model().empty()) steps.first = 0;  // The replay has made its own step 0.
   for (pb::Run& run : *config.mutable_runs()) {
-    add_doubt(run, up_to(steps, last_shared_step(config, run, origin).value_or(0)));
+    if (const auto shared = last_shared_step(config, run, origin)) add_doubt(run, up_to(steps, *shared));
   }
 }
 
@@ -90,13 +109,21 @@ void confirm_steps(pb::Run& run, uint64_t last, Step newest, StepSpan false_ener
     run.mutable_doubt()->set_last_step(std::min(run.doubt().last_step(), UINT64_MAX - 1));  // A leader may have lied.
     const uint64_t cleared = is_whole ? run.doubt().last_step() : last;
     run.mutable_doubt()->set_first_step(std::max(run.doubt().first_step(), cleared + 1));
+    run.mutable_doubt()->clear_has_step_0();
   }
   pb::Run::Findings& findings = *run.mutable_findings();
   findings.set_confirmed_until(std::max(findings.confirmed_until(), last));
+  findings.set_step_0_is_confirmed(true);
   if (is_whole || findings.first_wrong() <= last) findings.clear_first_wrong();
+  findings.clear_step_0_is_wrong();
   StepSpan later = is_whole ? StepSpan{} : span_of(findings.false_energies());
   later.first = std::max(later.first, last + 1);
   *findings.mutable_false_energies() = to_wire(cover(up_to(false_energies, last), later));
+}
+
+void note_wrong_step(pb::Run& run, uint64_t step) {
+  run.mutable_findings()->set_first_wrong(std::max<uint64_t>(step, 1));
+  run.mutable_findings()->set_step_0_is_wrong(step == 0);
 }
 
 void restart_rechecks(pb::ClusterConfig& config) {
@@ -109,11 +136,12 @@ void restart_rechecks(pb::ClusterConfig& config) {
 
 void inherit_doubts(pb::Run& branch, const pb::Run& parent) {
   const uint64_t shared = branch.first_step();
-  add_doubt(branch, up_to(span_of(parent.doubt()), shared));
+  add_doubt(branch, up_to(with_step_0(parent, parent, span_of(parent.doubt())), shared));
   if (!parent.has_findings()) return;
   pb::Run::Findings& findings = *branch.mutable_findings();
   findings.set_confirmed_until(std::min(parent.findings().confirmed_until(), shared));
-  if (parent.findings().first_wrong() <= shared) findings.set_first_wrong(parent.findings().first_wrong());
+  findings.set_step_0_is_confirmed(parent.findings().step_0_is_confirmed());
+  if (const auto wrong = first_wrong_step(parent); wrong && *wrong <= shared) note_wrong_step(branch, *wrong);
   *findings.mutable_false_energies() = to_wire(up_to(span_of(parent.findings().false_energies()), shared));
 }
 
@@ -126,13 +154,16 @@ std::optional<uint64_t> last_shared_step(const pb::ClusterConfig& config, const 
   return shared;
 }
 
-StepSpan span_of(const pb::Run::Steps& steps) { return {std::max<uint64_t>(steps.first_step(), 1), steps.last_step()}; }
+StepSpan span_of(const pb::Run::Steps& steps) {
+  return {steps.has_step_0() ? 0 : std::max<uint64_t>(steps.first_step(), 1), steps.last_step()};
+}
 
 pb::Run::Steps to_wire(StepSpan steps) {
   pb::Run::Steps wire;
   if (steps.empty()) return wire;
   wire.set_first_step(steps.first);
   wire.set_last_step(steps.last);
+  wire.set_has_step_0(steps.first == 0);
   return wire;
 }
 
@@ -161,12 +192,21 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
       !faulty.failed_audit().empty()
           ? fmt::format("{} has failed an audit, and cannot be barred: {}.", name, faulty.failed_audit())
           : fmt::format("{} is put out of work: {}, as two other servers agree.", name, faulty.barred());
+  return doubt_steps_of(config, histories, name, verdict, last_begun);
+}
+
+std::vector<pb::Alert> doubt_steps_of(pb::ClusterConfig& config, const Histories& histories, const std::string& name,
+                                      const std::string& verdict, Step last_begun) {
+  note_fault(config);
   restart_rechecks(config);
   std::vector<pb::Alert> alerts;
   for (pb::Run& run : *config.mutable_runs()) {
     if (run.hidden() && !is_recoverable(run)) continue;
     const auto joined = run.joined_after().find(server_id(name));
-    const Step first_doubtful{joined == run.joined_after().end() ? 1 : joined->second + 1};
+    Step first_doubtful{joined == run.joined_after().end() ? 1 : joined->second + 1};
+    const pb::Run& root = root_of(config, run);
+    const bool has_begun = !run.has_suspended_at() || !history_of(histories, root.id()).empty();
+    if (first_doubtful.value == 1 && !root.model().empty() && has_begun) first_doubtful = {};
     const Step newest = newest_or_first(run, history_of(histories, run.id()));
     const Step begun = is_side_run(run) ? newest + kRunAheadSteps : last_begun;
     const Step last = run.has_suspended_at() ? newest : std::max(newest, begun);
@@ -179,6 +219,11 @@ std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& h
     alert.set_run(run.id());
     std::string text = fmt::format("{} Steps {} to {} are in doubt in run {}, and so is every later one.", verdict,
                                    first_doubtful.value, last.value, run.name());
+    if (first_doubtful == Step{}) {
+      alert.set_text(text +
+                     " The servers have computed even its step 0, so submit it again or give `driftwell recheck`.");
+      continue;
+    }
     const pb::Run& source = run_with_step(config, run, first_doubtful - 1);
     std::set<Step> sound = lasting_steps(config, source.id(), first_doubtful);
     if (is_held(config, source.id(), first_doubtful - 1)) sound.insert(first_doubtful - 1);

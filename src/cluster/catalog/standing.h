@@ -1,7 +1,8 @@
 // How far a committed step can be trusted. Every answer, export, snapshot and record takes its mark from `standing_of`.
 //
 // A step follows from all the earlier ones, so what casts doubt on its particles casts it on every later step too. Each
-// run carries all that is known about its steps, including those that it shares with its ancestors.
+// run carries all that is known about its steps, including those that it shares with its ancestors. The servers
+// compute step 0 too, if it comes from a built-in model.
 #pragma once
 
 #include <algorithm>
@@ -12,7 +13,7 @@
 
 namespace driftwell {
 
-// Both ends count. No run has computed its step 0, so the default is empty.
+// Both ends count. The default is empty.
 struct StepSpan {
   uint64_t first = 1;
   uint64_t last = 0;
@@ -22,10 +23,10 @@ struct StepSpan {
 
 // What speaks against the steps of one run.
 struct Doubts {
-  StepSpan unconfirmed;      // A member that has since been revoked may have worked on them.
-  StepSpan in_doubt;         // A faulty server may have worked on them.
-  StepSpan false_energies;   // A recheck has confirmed the particles, but not the energies at either end.
-  uint64_t first_wrong = 0;  // A recheck has found other particles there. 0 if there is no such step.
+  StepSpan unconfirmed;                 // A member that has since been revoked may have worked on them.
+  StepSpan in_doubt;                    // A faulty server may have worked on them.
+  StepSpan false_energies;              // A recheck has confirmed the particles, but not the energies at either end.
+  std::optional<uint64_t> first_wrong;  // A recheck has found other particles there.
 };
 Doubts doubts_of(const pb::ClusterConfig& config, const pb::Run& run);
 
@@ -57,12 +58,16 @@ void note_removal(pb::ClusterConfig& config, ServerId server);
 // holds the last stored step before them, and returns an alert.
 std::vector<pb::Alert> doubt_steps(pb::ClusterConfig& config, const Histories& histories, const pb::MemberEntry& faulty,
                                    Step last_begun);
+// The same for any server, even one that is gone or unknown. Each alert begins with `verdict`.
+std::vector<pb::Alert> doubt_steps_of(pb::ClusterConfig& config, const Histories& histories, const std::string& name,
+                                      const std::string& verdict, Step last_begun);
 void add_doubt(pb::Run& run, StepSpan steps);
 // For a replay that has come out wrong across these steps of `origin`. If they pass for sound, they are now in doubt in
 // every run that has them.
 void doubt_unless_explained(pb::ClusterConfig& config, RunId origin, StepSpan steps);
 // The particles of all steps up to `last` are true, and so are their energies, apart from `false_energies`.
 void confirm_steps(pb::Run& run, uint64_t last, Step newest, StepSpan false_energies);
+void note_wrong_step(pb::Run& run, uint64_t step);
 // For when a server that may have computed for them can no longer be trusted. It also repeats those that have ended
 // with a verdict against their run.
 void restart_rechecks(pb::ClusterConfig& config);

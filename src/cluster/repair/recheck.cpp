@@ -40,11 +40,12 @@ bool has_energies_of(const pb::Commit& recorded, const pb::Commit& computed) {
 StepSpan steps_to_check(const RetentionInputs& inputs, const pb::Run& run) {
   const Doubts doubts = doubts_of(inputs.config, run);
   StepSpan steps = cover(cover(doubts.unconfirmed, doubts.in_doubt), doubts.false_energies);
-  if (doubts.first_wrong != 0) steps = cover(steps, {doubts.first_wrong, doubts.first_wrong});
+  // Once step 0 agrees after all, step 1 still counts as wrong.
+  if (doubts.first_wrong) steps = cover(steps, {*doubts.first_wrong, std::max<uint64_t>(*doubts.first_wrong, 1)});
   if (steps.empty()) return {};
   // The doubt may begin at a step that was under way and has never been committed.
   const uint64_t newest = newest_or_first(run, history_of(inputs.histories, run.id())).value;
-  return {std::max<uint64_t>(std::min(steps.first, newest), 1), std::min(steps.last, newest)};
+  return {std::min(steps.first, std::max<uint64_t>(newest, 1)), std::min(steps.last, newest)};
 }
 
 template <class Test>
@@ -56,9 +57,9 @@ void withdraw_alerts(pb::ClusterConfig& config, Test test) {
 // Some steps of a run that one physics has computed: the run's own, or those that it shares with one ancestor.
 class Stretch {
  public:
-  // The one that leads on from `step`.
+  // The one in which `step` was computed.
   Stretch(const RetentionInputs& inputs, const pb::Run& run, Step step)
-      : origin_(run_with_step(inputs.config, run, step)),
+      : origin_(step == Step{} ? *lineage_of(inputs.config, run).front() : run_with_step(inputs.config, run, step - 1)),
         history_(history_of(inputs.histories, origin_.id())),
         last_(last_shared_step(inputs.config, run, origin_.id()).value()) {
     const std::vector<const pb::Run*> lineage = lineage_of(inputs.config, run);
@@ -99,12 +100,12 @@ class Review {
         run_(run),
         alerts_(alerts),
         steps_(steps_to_check(inputs, run)),
-        checked_(std::max(run.recheck().checked_until(), steps_.first - 1)),
+        next_(steps_.first == 0 ? 0 : std::max(run.recheck().checked_until() + 1, steps_.first)),
         false_energies_(span_of(run.recheck().false_energies())),
-        stretch_(inputs, run, {checked_}) {}
+        stretch_(inputs, run, {next_}) {}
 
   void proceed() {
-    if (checked_ >= steps_.last) return conclude();
+    if (next_ > steps_.last) return conclude();
     const pb::Run* replay = find_run(inputs_.config, run_.recheck().replay());
     // The recheck of a relative may have carried this one past the replay's stretch.
     if (!replay || replay->replay().run() != stretch_.origin().id()) return begin_replay();
@@ -115,9 +116,10 @@ class Review {
   pb::Run& draft() { return *find_run(amend_(), run_.id()); }
 
   void begin_replay() {
-    std::optional<ReplayRoute> route = route_from_before(inputs_, stretch_.origin(), {checked_});
+    const Step start{std::max<uint64_t>(next_, 1) - 1};  // A replay from a model makes its own step 0.
+    std::optional<ReplayRoute> route = route_from_before(inputs_, stretch_.origin(), start);
     if (!route && inputs_.config.retention().losses().are_certain()) {
-      return give_up(fmt::format("no step up to {} is stored, from which to start", checked_));
+      return give_up(fmt::format("no step up to {} is stored, from which to start", start.value));
     }
     if (!route || inputs_.disks.full) return;
     route->steps = {stretch_.end_for(steps_.last)};
@@ -128,9 +130,9 @@ class Review {
   }
 
   void follow(const pb::Run& replay) {
-    const uint64_t noted = checked_;
+    const uint64_t noted = next_;
     const History& computed = history_of(inputs_.histories, replay.id());
-    for (const pb::Commit* commit : computed.since({checked_ + 1})) {
+    for (const pb::Commit* commit : computed.since({next_})) {
       const pb::Commit* recorded = stretch_.recorded(commit->step());
       if (!recorded) continue;
       const bool has_true_particles = have_same_particles(*recorded, *commit);
@@ -140,40 +142,39 @@ class Review {
         return is_seconded(*commit) ? refute(*commit) : dissent(*commit);
       }
       if (!has_true_energies) false_energies_ = cover(false_energies_, {commit->step(), commit->step()});
-      checked_ = commit->step();
+      next_ = commit->step() + 1;
     }
 
     const bool has_ended = !wants_steps(replay, computed);
-    if (has_ended || checked_ >= noted + kStepsBetweenNotes) note_progress();
+    if (has_ended || next_ >= noted + kStepsBetweenNotes) note_progress();
     if (!has_ended) return;
     if (replay.state() == pb::Run::FAILED) return give_up("its replay failed: " + replay.failure());
-    if (checked_ >= steps_.last) return conclude();
+    if (next_ > steps_.last) return conclude();
     if (const Step end = stretch_.end_for(steps_.last); end.value > replay.last_step()) {
       return find_run(amend_(), replay.id())->set_last_step(end.value);
     }
-    if (checked_ < replay.last_step()) return give_up(fmt::format("step {} has no commit", replay.last_step()));
+    if (next_ <= replay.last_step()) return give_up(fmt::format("step {} has no commit", replay.last_step()));
     draft().mutable_recheck()->clear_replay();
   }
 
-  // A faulty server can repeat its mistake to the bit, and a dispute ends with the run that it is about. So a replay
-  // that disagrees is halted, and stays until its samples have been judged. A conviction restarts the recheck.
+  // A replay that disagrees is halted, and counts only once its samples have been judged. A conviction restarts the
+  // recheck.
   bool awaits_audits(const pb::Run& replay) {
     if (replay.state() == pb::Run::RUNNING) {
       pb::Run& halted = *find_run(amend_(), replay.id());
       halted.set_state(pb::Run::PAUSED);
       halted.mutable_replay()->set_stage_began_ms(inputs_.clock_ms);
     }
-    const auto is_its_dispute = [&](const pb::Alert& alert) {
-      return alert.run() == replay.id() && alert.key().starts_with(kDisputeAlert);
-    };
-    const bool is_disputed = std::ranges::any_of(inputs_.config.alerts(), is_its_dispute);
+    const auto is_dispute = [](const pb::Alert& alert) { return alert.key().starts_with(kDisputeAlert); };
+    const bool is_disputed = std::ranges::any_of(inputs_.config.alerts(), is_dispute);
     const std::chrono::milliseconds wait = is_disputed ? kTimeForADispute : kTimeForAudits;
     return replay.audit_share() > 0 && inputs_.clock_ms < replay.replay().stage_began_ms() + wait.count();
   }
 
   bool is_seconded(const pb::Commit& commit) const {
     const pb::Commit& earlier = run_.recheck().dissent();
-    return earlier.step() == commit.step() && have_same_particles(earlier, commit) && has_energies_of(earlier, commit);
+    return run_.recheck().has_dissent() && earlier.step() == commit.step() && have_same_particles(earlier, commit) &&
+           has_energies_of(earlier, commit);
   }
 
   // One result against another decides nothing, since a server may be computing wrongly now.
@@ -183,6 +184,8 @@ class Review {
     (*recheck.mutable_dissent() = commit).clear_costs();
     recheck.set_dissents(recheck.dissents() + 1);
     recheck.clear_replay();
+    *recheck.mutable_dissenters() = recheck.workers();
+    recheck.clear_workers();
     if (recheck.dissents() >= kMaxDissents) {
       give_up("its recomputations disagree with each other, so a server still computes wrongly");
     }
@@ -197,12 +200,13 @@ class Review {
   }
 
   void note_progress() {
+    if (next_ == 0) return;
     pb::Run::Recheck& recheck = *draft().mutable_recheck();
-    recheck.set_checked_until(checked_);
+    recheck.set_checked_until(next_ - 1);
     *recheck.mutable_false_energies() = to_wire(false_energies_);
     for_each_relative([&](pb::Run& run, uint64_t last) {
       const Step newest = newest_or_first(run, history_of(inputs_.histories, run.id()));
-      confirm_steps(run, std::min(checked_, last), newest, false_energies_);
+      confirm_steps(run, std::min(next_ - 1, last), newest, false_energies_);
       withdraw_alerts(amend_(), [&](const pb::Alert& alert) {
         if (alert.key() == recheck_alert(run.id())) return steps_to_check(inputs_, run).empty();
         return alert.run() == run.id() && alert.key().starts_with(kDoubtAlert) && span_of(run.doubt()).empty();
@@ -215,7 +219,7 @@ class Review {
     draft().clear_recheck();
     for_each_relative([&](pb::Run& run, uint64_t last) {
       if (last < commit.step()) return;
-      run.mutable_findings()->set_first_wrong(commit.step());
+      note_wrong_step(run, commit.step());
       halt(run, {commit.step()});
     });
   }
@@ -230,13 +234,17 @@ class Review {
     if (run.state() == pb::Run::RUNNING && wants_steps(run, history_of(inputs_.histories, run.id()))) {
       run.set_state(pb::Run::PAUSED);
     }
-    raise(run,
-          fmt::format("Run {0} has failed its recheck{1}. {2} The last step that is known to be true is {3}. To go "
-                      "on from it, give `driftwell query replay --run {4} --step {3}` and then `driftwell submit "
-                      "--run {4} --branch {3} --replace`.",
-                      run.name(), run.state() == pb::Run::PAUSED ? ", and is paused" : "",
-                      standing_of(inputs_.config, run, false_step).why(),
-                      false_energies_.empty() ? checked_ : false_energies_.first - 1, run_id_text(run.id())));
+    const uint64_t true_steps = false_energies_.empty() ? next_ : false_energies_.first;
+    const std::string cure =
+        true_steps == 0
+            ? "No step is known to be true, so submit the run again."
+            : fmt::format(
+                  "The last step that is known to be true is {0}. To go on from it, give `driftwell query "
+                  "replay --run {1} --step {0}` and then `driftwell submit --run {1} --branch {0} --replace`.",
+                  true_steps - 1, run_id_text(run.id()));
+    raise(run, fmt::format("Run {} has failed its recheck{}. {} {}", run.name(),
+                           run.state() == pb::Run::PAUSED ? ", and is paused" : "",
+                           standing_of(inputs_.config, run, false_step).why(), cure));
   }
 
   void give_up(const std::string& why) {
@@ -256,7 +264,7 @@ class Review {
   const pb::Run& run_;
   std::vector<pb::Alert>& alerts_;
   const StepSpan steps_;
-  uint64_t checked_;  // The particles of every step up to this one are true.
+  uint64_t next_;  // The particles of every step before this one are true.
   StepSpan false_energies_;
   const Stretch stretch_;
 };

@@ -1,7 +1,7 @@
 // A recheck settles the standing of a run's steps (catalog/standing.h). Replays compute them again, forward from the
 // last stored step that is sound, and the leader compares the digests and energies with the run's commits. Steps that
 // agree become sound. A step is found wrong only if two replays agree with each other against the run, which is then
-// paused.
+// paused. No server computes for both (driver/panel.h).
 //
 // These are pure functions on the leader's draft of the cluster configuration. All of a recheck's state is in there, so
 // it needs no client and outlasts any leader.
