@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/standing.h"
@@ -21,8 +22,20 @@ std::string in_alert_key(ServerId server) { return fmt::format(" {:08x}", server
 
 }  // namespace
 
+std::string dispute_alert(ServerId subject, ServerId auditor) {
+  return fmt::format("{}{}{}", kDisputeAlert, in_alert_key(subject), in_alert_key(auditor));
+}
+
+std::string AuditJudge::name_of(ServerId server) const {
+  const pb::MemberEntry* member = find_member(config(), server);
+  return member ? member->server().name() : "a server that has left";
+}
+
+std::string AuditJudge::quarrel(ServerId subject, ServerId auditor) const {
+  return fmt::format("{} and {} disagree on forces", name_of(subject), name_of(auditor));
+}
+
 void AuditJudge::take(const net::Path& path, pb::Audit audit) {
-  if (!find_member(config(), audit.subject()) || !find_member(config(), audit.auditor())) return;
   const std::set<ServerId> faulty = faulty_servers(config());
   if (faulty.contains(audit.subject()) || faulty.contains(audit.auditor())) return;
   if (!is_signed_by_sender(context_.options, config(), audit, path.origin)) {
@@ -37,11 +50,12 @@ void AuditJudge::take(const net::Path& path, pb::Audit audit) {
   // Only a server that was asked can decide a dispute.
   const auto appeal = appeals_.find({audit.subject(), audit.auditor(), audit.step(), audit.subject_signature()});
   if (appeal == appeals_.end() || std::ranges::count(appeal->second.asked, path.origin) == 0) return;
-  appeals_.erase(appeal);
+  const Appeal decided = std::move(appeals_.extract(appeal).mapped());
   const ServerId loser = audit.stage() == pb::Audit::REJECTED ? audit.subject() : audit.auditor();
   spdlog::info("The dispute between {} and its auditor {} was decided by {}", name_and_lab(config(), audit.subject()),
                name_and_lab(config(), audit.auditor()), describe(config(), path));
-  convict(loser, {.why = fmt::format("it computed wrong forces for step {}", audit.step()),
+  convict(loser, {.name = loser == audit.subject() ? decided.subject : decided.auditor,
+                  .why = fmt::format("it computed wrong forces for step {}", audit.step()),
                   .is_proven = true,
                   .last_begun = handlers_.last_step_begun()});
 }
@@ -50,11 +64,40 @@ void AuditJudge::begin_epoch() {
   for (const auto& [server, conviction] : std::map(convictions_)) convict(server, conviction);
 }
 
+void AuditJudge::tick() {
+  if (!handlers_.replicator()) return;
+  std::map<std::string, Instant> known = std::exchange(last_heard_, {});
+  for (const pb::Alert& alert : config().alerts()) {
+    if (alert.key().starts_with(kDisputeAlert))
+      last_heard_.insert(*known.try_emplace(alert.key(), context_.now()).first);
+  }
+  for (const auto& [key, heard] : last_heard_) {
+    if (context_.now() < heard + health::kAppealTimeouts * context_.suspicion_timeout) continue;
+    context_.event("dispute left undecided");
+    ServerId subject = 0, auditor = 0;
+    std::istringstream(key.substr(kDisputeAlert.size())) >> std::hex >> subject >> auditor;
+    const std::string verdict = quarrel(subject, auditor) + ", and no verdict has followed, so test both machines.";
+    handlers_.replicator()->set_alert(key, "");
+    for (const ServerId server : {subject, auditor}) {
+      raise_doubts(doubt_steps_of(handlers_.replicator()->amend(), metadata_.histories(), name_of(server), verdict,
+                                  handlers_.last_step_begun()));
+    }
+  }
+}
+
+void AuditJudge::raise_doubts(const std::vector<pb::Alert>& alerts) {
+  LogReplicator& replicator = *handlers_.replicator();
+  for (const pb::Alert& alert : alerts) {
+    replicator.set_alert(alert.key(), alert.text(), alert.run());
+    schedule_recheck(*find_run(replicator.amend(), alert.run()), metadata_.clock_ms());
+  }
+}
+
 // Nothing more that the server has computed may be committed, so the steps under way are given up. The next epoch gives
 // it no work if it is barred, and otherwise waits (recovery_point.h).
 void AuditJudge::convict(ServerId server, const Conviction& conviction) {
   const pb::MemberEntry* member = find_member(config(), server);
-  if (!member || barred_servers(config()).contains(server) || !member->failed_audit().empty()) {
+  if (faulty_servers(config()).contains(server)) {
     return void(convictions_.erase(server));
   }
   convictions_[server] = conviction;
@@ -65,15 +108,17 @@ void AuditJudge::convict(ServerId server, const Conviction& conviction) {
     if (alert.key().starts_with(kDisputeAlert) && alert.key().find(in_alert_key(server)) != std::string::npos)
       replicator.set_alert(alert.key(), "");
   }
-  if (!conviction.is_proven || !bar(server, conviction.why)) {
+  if (!member) {
+    (*replicator.amend().mutable_notes())[kBarNote + conviction.name] = conviction.why;
+  } else if (!conviction.is_proven || !bar(server, conviction.why)) {
     context_.event("run waits for a server that failed an audit");
     find_member(replicator.amend(), server)->set_failed_audit(conviction.why);
   }
-  for (const pb::Alert& alert :
-       doubt_steps(replicator.amend(), metadata_.histories(), *member, conviction.last_begun)) {
-    replicator.set_alert(alert.key(), alert.text(), alert.run());
-    schedule_recheck(*find_run(replicator.amend(), alert.run()), metadata_.clock_ms());
-  }
+  pb::MemberEntry former;
+  former.mutable_server()->set_name(conviction.name);
+  former.set_barred(conviction.why);
+  raise_doubts(
+      doubt_steps(replicator.amend(), metadata_.histories(), member ? *member : former, conviction.last_begun));
   handlers_.hold_steps();
   replicator.refuse_further_steps();
   replicator.when_committed([this, server] {
@@ -83,6 +128,9 @@ void AuditJudge::convict(ServerId server, const Conviction& conviction) {
 }
 
 void AuditJudge::take_dispute(const net::Path& path, pb::Audit audit) {
+  // An auditor that learns that the subject has left brings the dispute up again without it.
+  if (audit.subject() == 0) return note_dispute(audit);
+  if (!find_member(config(), audit.subject())) return;
   if (!is_signed_by_subject(context_.options, config(), audit)) {
     spdlog::warn("A sample that {} has not signed was disputed by {}", name_and_lab(config(), audit.subject()),
                  describe(config(), path));
@@ -92,36 +140,39 @@ void AuditJudge::take_dispute(const net::Path& path, pb::Audit audit) {
                                       who + " disputed a forged audit sample, so it may be hostile: revoke it.");
     return;
   }
-  if (!find_run(config(), audit.run())) return;
-  const auto name_of = [&](ServerId id) { return find_member(config(), id)->server().name(); };
-  const std::string quarrel =
-      fmt::format("{} and {} disagree on forces", name_of(audit.subject()), name_of(audit.auditor()));
+  if (!find_run(config(), audit.run())) return note_dispute(audit);
   if (appeals_.size() >= kMaxAppeals) appeals_.erase(appeals_.begin());
   Appeal& appeal = appeals_[{audit.subject(), audit.auditor(), audit.step(), audit.subject_signature()}];
+  appeal.subject = name_of(audit.subject());
+  appeal.auditor = name_of(audit.auditor());
   if (appeal.asked.empty() || context_.now() >= appeal.next_turn ||
       !handlers_.participants().contains(appeal.asked.back())) {
     const ServerId third = choose_third(audit, appeal.asked);
     if (third == 0) {
-      const std::string why = fmt::format("{} of step {}, and no third server can decide", quarrel, audit.step());
+      const std::string why = fmt::format("{} of step {}, and no third server can decide",
+                                          quarrel(audit.subject(), audit.auditor()), audit.step());
       for (const ServerId id : {audit.subject(), audit.auditor()})
-        convict(id, {.why = why, .last_begun = handlers_.last_step_begun()});
+        convict(id, {.name = name_of(id), .why = why, .last_begun = handlers_.last_step_begun()});
       return;
     }
     std::erase(appeal.asked, third);
     appeal.asked.push_back(third);
     appeal.next_turn = context_.now() + health::kAppealTimeouts * context_.suspicion_timeout;
   }
-  // The auditor may die with the only copy of the sample.
-  handlers_.replicator()->set_alert(
-      fmt::format("{}{}{}", kDisputeAlert, in_alert_key(audit.subject()), in_alert_key(audit.auditor())),
-      quarrel +
-          ", so one of them computes wrongly. If no verdict follows, test both machines, doubt every step that "
-          "they have worked on, and end this alert with `driftwell pardon --all`.",
-      audit.run());
+  note_dispute(audit);
   pb::Datagram datagram;
   *datagram.mutable_audit() = std::move(audit);
   datagram.mutable_audit()->set_stage(pb::Audit::APPEAL);
   context_.notify(appeal.asked.back(), datagram, Lane::background);
+}
+
+// The alert outlasts the run, both servers and this leader. The auditor may die with the only copy of the sample.
+void AuditJudge::note_dispute(const pb::Audit& audit) {
+  const std::string key = dispute_alert(audit.subject(), audit.auditor());
+  last_heard_[key] = context_.now();
+  handlers_.replicator()->set_alert(key, quarrel(audit.subject(), audit.auditor()) +
+                                             ", so one of them computes wrongly. If no verdict follows, every step "
+                                             "that they have worked on will be in doubt.");
 }
 
 // One that has not been asked yet, and is in another lab than both, if there is such a one. Returns 0 if there is none.

@@ -2,6 +2,7 @@
 
 #include "cluster/catalog/bars.h"
 #include "cluster/consensus/quorum.h"
+#include "cluster/health/audit_judge.h"
 #include "cluster/health/audit_signatures.h"
 #include "cluster/health/params.h"
 #include "cluster/repair/store_worker.h"
@@ -40,7 +41,9 @@ void Auditor::send_sample(ServerId auditor, const Version& version, Bytes sample
   ++signing_;
   const auto datagram = std::make_shared<pb::Datagram>();
   pb::Audit& audit = *datagram->mutable_audit();
-  audit.set_run(version.run);
+  // A recheck's replay has the physics of its run, and may be gone before a dispute is decided.
+  const pb::Run* run = find_run(*metadata_.config(), version.run);
+  audit.set_run(run && run->replay().rechecks() != 0 ? run->replay().run() : version.run);
   audit.set_step(version.step.value);
   audit.set_subject(context_.self);
   audit.set_auditor(auditor);
@@ -55,8 +58,8 @@ void Auditor::send_sample(ServerId auditor, const Version& version, Bytes sample
 }
 
 void Auditor::check(pb::Audit request) {
-  if (!busy_ || request.stage() == pb::Audit::APPEAL) return repeat(std::move(request));
-  put_off_.push_back({std::move(request), context_.now() + kLongestPutOff});
+  if (!busy_ || request.stage() == pb::Audit::APPEAL) return repeat({std::move(request), metadata_.config()});
+  put_off_.push_back({std::move(request), metadata_.config(), context_.now() + kLongestPutOff});
   if (put_off_.size() > kMaxPutOff) begin_those_due(put_off_.front().due);
   context_.clock.after(kLongestPutOff, [this] { begin_those_due(context_.now()); });
 }
@@ -68,19 +71,19 @@ void Auditor::idle() {
 
 void Auditor::begin_those_due(Instant time) {
   for (; !put_off_.empty() && put_off_.front().due <= time; put_off_.pop_front()) {
-    repeat(std::move(put_off_.front().audit));
+    repeat(std::move(put_off_.front()));
   }
 }
 
 // Another run may have the pool by now.
-void Auditor::repeat(pb::Audit request) {
-  const std::shared_ptr<const pb::ClusterConfig> config = metadata_.config();
-  const pb::Run* run = find_run(*config, request.run());
+void Auditor::repeat(Request request) {
+  const std::shared_ptr<const pb::ClusterConfig> config = std::move(request.config);
+  const pb::Run* run = find_run(*config, request.audit.run());
   if (!run) return;
   if (waiting_ >= kMaxWaitingSamples) return context_.event("audit skipped");
   ++waiting_;
   const auto datagram = std::make_shared<pb::Datagram>();
-  *datagram->mutable_audit() = std::move(request);
+  *datagram->mutable_audit() = std::move(request.audit);
   const auto agrees = std::make_shared<bool>(false);
   const auto tells_leader = std::make_shared<bool>(false);
 
@@ -118,23 +121,30 @@ void Auditor::committed() {
   std::erase_if(disputes_, [this](const auto& entry) { return is_settled(entry.second); });
 }
 
-// Also if nobody could decide it any more. A sample that was signed with an earlier key would pass for a forged one.
+// Nobody could check the sample's signature any more, so it would pass for a forged one.
+void Auditor::forget_subject_if_gone(Dispute& dispute) {
+  pb::Audit& audit = *dispute.message.mutable_audit();
+  const pb::MemberEntry* subject = find_member(*metadata_.config(), audit.subject());
+  if (audit.subject() == 0 || (subject && subject->server().credential() == dispute.subjects_key)) return;
+  audit.clear_subject();
+  audit.clear_sample();
+  sign_as_sender(context_.options, audit);
+}
+
 bool Auditor::is_settled(const Dispute& dispute) const {
   const pb::Audit& audit = dispute.message.audit();
-  const pb::MemberEntry* subject = find_member(*metadata_.config(), audit.subject());
-  if (!subject || subject->server().credential() != dispute.subjects_key) return true;
-  if (!find_run(*metadata_.config(), audit.run())) return true;
   const pb::ClusterConfig& committed = metadata_.committed_config();
-  const auto is_convicted = [&](ServerId id) {
-    const pb::MemberEntry* member = find_member(committed, id);
-    return member && (!member->failed_audit().empty() || (!member->barred().empty() && !are_bars_ignored(committed)));
-  };
-  return is_convicted(audit.subject()) || is_convicted(audit.auditor());
+  const std::set<ServerId> faulty = faulty_servers(committed);
+  if (faulty.contains(audit.subject()) || faulty.contains(audit.auditor())) return true;
+  const bool can_be_decided = audit.subject() != 0 && find_run(committed, audit.run());
+  return !can_be_decided &&
+         std::ranges::count(committed.alerts(), dispute_alert(audit.subject(), audit.auditor()), &pb::Alert::key) > 0;
 }
 
 void Auditor::raise_disputes() {
   for (auto& [subject, dispute] : disputes_) {
     if (leader_ == 0 || context_.now() < dispute.due || is_settled(dispute)) continue;
+    forget_subject_if_gone(dispute);
     dispute.due = context_.now() + health::kDisputeRepeatedTimeouts * context_.suspicion_timeout;
     context_.notify(leader_, dispute.message, Lane::background);
   }

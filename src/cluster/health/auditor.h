@@ -1,6 +1,7 @@
 // Repeats samples of other servers' force work, to catch hardware that computes wrong answers. A sample that gives
 // other bits goes to the leader, which has a third server decide. Messages are lost and leaders change, so the auditor
-// keeps each dispute, and brings it up again until a verdict has been committed.
+// keeps each dispute, and brings it up again until a verdict has been committed. If the subject or the run is gone by
+// then, it does so until the pool has noted the dispute.
 #pragma once
 
 #include <deque>
@@ -28,7 +29,8 @@ class Auditor {
  private:
   struct Request {
     pb::Audit audit;
-    Instant due;
+    std::shared_ptr<const pb::ClusterConfig> config;  // As it was when the sample came.
+    Instant due{};
   };
   struct Dispute {
     pb::Datagram message;
@@ -37,7 +39,8 @@ class Auditor {
   };
 
   void begin_those_due(Instant time);
-  void repeat(pb::Audit request);
+  void repeat(Request request);
+  void forget_subject_if_gone(Dispute& dispute);
   bool is_settled(const Dispute& dispute) const;
   void raise_disputes();
 
