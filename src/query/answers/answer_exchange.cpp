@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cctype>
 
-#include "cluster/consensus/revocations.h"
+#include "cluster/catalog/bars.h"
 #include "query/params.h"
 #include "store/id_table.h"
 #include "store/wire.h"
@@ -60,7 +60,7 @@ AnswerExchange::AnswerExchange(net::Rpc& rpc, const ViewWatch& watch, EngineClie
 HttpResponse AnswerExchange::get(const std::string& question, Scope scope, Cancellation& cancellation,
                                  const std::function<HttpResponse()>& make) {
   if (scope == Scope::request) return make();
-  const std::string key = fmt::format("{:x} {}", revocations_checksum(*watch_.view()->config), question);
+  const std::string key = fmt::format("{:x} {}", distrust_checksum(*watch_.view()->config), question);
   for (bool is_own = false;;) {
     try {
       return lend(answers_.get(key, kAnswersLast, [&] {

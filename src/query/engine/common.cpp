@@ -1,5 +1,7 @@
 #include "query/engine/common.h"
 
+#include "cluster/catalog/bars.h"
+
 namespace driftwell {
 
 ViewPtr empty_view() {
@@ -25,6 +27,8 @@ net::TreeService appending_service(std::function<void(const net::TreeTask&, net:
 bool is_working(const PoolView& view, ServerId server) {
   return view.plan->parents.empty() || view.plan->parents.contains(server);
 }
+
+bool is_barred(const PoolView& view) { return barred_servers(*view.config).contains(view.self); }
 
 net::TreeTargets targets_of(const PoolView& view, Audience audience) {
   net::TreeTargets targets;

@@ -46,6 +46,8 @@ net::TreeService appending_service(std::function<void(const net::TreeTask&, net:
 enum class Audience { working, everyone };
 net::TreeTargets targets_of(const PoolView& view, Audience audience);
 bool is_working(const PoolView& view, ServerId server);
+// Whether this server has been barred for computing wrongly. It then has no part in any answer about particles.
+bool is_barred(const PoolView& view);
 
 // Whether a hold with that reason covers the step.
 bool is_held_as(const PoolView& view, pb::Hold::Reason reason, const StepKey& step);

@@ -6,15 +6,19 @@
 #include <set>
 #include <unordered_map>
 
+#include "cluster/catalog/bars.h"
 #include "store/whole_version.h"
 #include "store/wire.h"
 
 namespace driftwell {
 namespace {
 
-std::map<Version, std::vector<Listing>> by_version(const pb::Inventory& inventory, RunId run, Step step) {
+std::map<Version, std::vector<Listing>> by_version(const pb::Inventory& inventory, const PoolView& view, Step step) {
+  const RunId run = view.run().id();
+  const std::set<ServerId> barred = barred_servers(*view.config);
   std::map<Version, std::vector<Listing>> versions;
   for (const auto& holdings : inventory.holdings()) {
+    if (barred.contains(holdings.server())) continue;
     for (const pb::SliceInfo& wire : holdings.slices()) {
       const SliceInfo info = from_wire(wire);
       if (info.version.run != run || info.version.step != step || info.tally.count == 0) continue;
@@ -53,12 +57,16 @@ Copies copies_listed(const pb::Inventory& inventory, const Version& version, con
 
 // Puts first the holder that is to serve each slice. That is the one that computed it, since only that one indexes it
 // unasked. A server that has restarted no longer knows what it computed, but it still has the indexed base.
-void choose_holders(const Plan& plan, const pb::Inventory& inventory, const Version& version, HeldSlices& slices) {
+void choose_holders(const PoolView& view, const pb::Inventory& inventory, const Version& version, HeldSlices& slices) {
   const Copies made_here = copies_listed(inventory, version, [](const auto& of) { return of.made_here(); });
   const Copies with_base = copies_listed(inventory, version, [](const auto& of) { return of.with_base(); });
   std::unordered_map<SliceId, ServerId> owners;
-  for (const SlicePlan& slice : plan.slices) owners[slice.id] = slice.owner;
+  for (const SlicePlan& slice : view.plan->slices) owners[slice.id] = slice.owner;
+  const std::set<ServerId> faulty = faulty_servers(*view.config);
+  const auto is_faulty = [&](ServerId server) { return faulty.contains(server); };
   for (auto& [id, copies] : slices) {
+    // Both servers of an undecided dispute have failed their audit, and they may be all that the pool has.
+    if (!std::ranges::all_of(copies.holders, is_faulty)) std::erase_if(copies.holders, is_faulty);
     std::ranges::sort(copies.holders, {}, [&, slice = id](ServerId server) {
       const std::pair copy(slice, server);
       return std::tuple(!made_here.contains(copy), !with_base.contains(copy), server != owners[slice], server);
@@ -79,14 +87,14 @@ void describe(const HeldSlice& copies, const Grid& grid, pb::StepMap::Slice& sli
 
 std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& commit, const pb::Inventory& inventory) {
   std::optional<std::pair<Version, HeldSlices>> best;
-  for (const auto& [version, listings] : by_version(inventory, view.run().id(), Step{commit.step()})) {
+  for (const auto& [version, listings] : by_version(inventory, view, Step{commit.step()})) {
     std::optional<HeldSlices> slices = whole_slices(listings, from_wire(commit.tally()));
     if (slices && (!best || fewest_copies(*slices) >= fewest_copies(best->second)))
       best = {version, std::move(*slices)};
   }
   if (!best) return std::nullopt;
 
-  choose_holders(*view.plan, inventory, best->first, best->second);
+  choose_holders(view, inventory, best->first, best->second);
   const Grid grid = from_wire(view.run().physics()).grid;
   pb::StepMap map;
   *map.mutable_version() = to_wire(best->first);

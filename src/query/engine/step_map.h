@@ -9,7 +9,8 @@
 namespace driftwell {
 
 // Takes a version of the view's run only if its slices' tallies add up exactly to the commit's. Of several it takes
-// the one with the most copies. Throws DataError on nonsense.
+// the one with the most copies. A barred server computes nothing, so its copies do not count. Throws DataError on
+// nonsense.
 std::optional<pb::StepMap> map_step(const PoolView& view, const pb::Commit& commit, const pb::Inventory& inventory);
 
 // Whether a map from another server is well formed, and is of that commit.

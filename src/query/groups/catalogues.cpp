@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/consensus/revocations.h"
+#include "cluster/catalog/bars.h"
 #include "query/answers/samples.h"
 
 namespace driftwell {
@@ -24,10 +24,10 @@ constexpr double kStrippedBelow = 0.8;    // Of its ancestor's mass.
 constexpr double kRegrownDeeperBy = 1.3;  // A stripped satellite is far from spherical.
 constexpr int kVotesOfAMerger = 3;        // Of a group's 48 tracers.
 
-// Nothing checks another server's part in a catalogue, so none is used across a revocation.
+// Nothing checks another server's part in a catalogue, so none is used across a revocation or a failed audit.
 std::string key_of(const StepReader& reader, Step reference_step) {
   return fmt::format("{} {} {} {}", reader.pool().run, reader.step().value, reference_step.value,
-                     revocations_checksum(*reader.pool().watch.view()->config));
+                     distrust_checksum(*reader.pool().watch.view()->config));
 }
 
 StepReader open_reference(const StepReader& reader, std::optional<uint64_t> step) {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/catalog/bars.h"
 #include "cluster/consensus/quorum.h"
-#include "cluster/consensus/revocations.h"
 #include "env/own_files.h"
 #include "query/series/frame_walk.h"
 #include "query/series/params.h"
@@ -76,7 +76,7 @@ void SeriesKeeper::review_all(const PoolView& view) {
   std::erase_if(review_at_, [&](const auto& entry) { return !is_open(entry.first); });
   std::erase_if(computations_, [](const auto& entry) { return entry.second.is_over.load(); });
   for (auto& [id, computation] : computations_) {
-    if (!is_open(id) || computation.revocations != revocations_checksum(*view.config))
+    if (!is_open(id) || computation.revocations != distrust_checksum(*view.config))
       computation.asker.cancellation->cancel();
   }
   const bool is_time_to_tidy = pool_.watch.now() >= tidy_at_;
@@ -274,11 +274,11 @@ pb::SeriesRows SeriesKeeper::answer(const pb::SeriesRows& request) {
 
 fs::path SeriesKeeper::path_of(SeriesId id) const { return folder_ / (series_id_text(id) + ".rows"); }
 
-// Nothing checks another server's part in a row, so no row outlasts the revocation of a member.
+// Nothing checks another server's part in a row, so no row outlasts a revocation or a failed audit.
 std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& order) {
   const SeriesId id = order.state.id();
   const std::lock_guard opening(opening_);
-  const uint64_t revocations = revocations_checksum(*pool_.watch.trusted_view()->config);
+  const uint64_t revocations = distrust_checksum(*pool_.watch.trusted_view()->config);
   std::unique_lock lock(mutex_);
   copies_[id].used = pool_.watch.now();
   std::shared_ptr<RowFile> rows = copies_[id].rows;
