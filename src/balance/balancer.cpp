@@ -1,6 +1,7 @@
 #include "balance/balancer.h"
 
 #include <algorithm>
+#include <climits>
 #include <random>
 #include <utility>
 
@@ -28,13 +29,15 @@ struct Balancer::State {
   Partition partition;
   SliceIds ids;
   uint64_t revisions = 0;
-  int steps_ahead = 0;      // Of the newest plan, beyond the newest step observed.
-  int preview_steps = 0;    // For which previews are still wanted.
-  bool observed = false;    // The costs are those of this epoch's latest observed step.
-  bool is_opening = false;  // No step of this epoch has been observed.
-  bool moving = false;      // Particles are still on their way to the domains, which must stand still meanwhile.
-  bool split_due = false;   // In the fixed mode, the domains have not been sized for the present servers.
-  size_t servers = 0;       // In the newest plan.
+  int steps_ahead = 0;                     // Of the newest plan, beyond the newest step observed.
+  int preview_steps = 0;                   // For which previews are still wanted.
+  int next_preview_steps = kPreviewSteps;  // After the next step that is given up.
+  bool is_surprised = false;               // A step has been given up since the last opening.
+  bool observed = false;                   // The costs are those of this epoch's latest observed step.
+  bool is_opening = false;                 // No step of this epoch has been observed.
+  bool moving = false;     // Particles are still on their way to the domains, which must stand still meanwhile.
+  bool split_due = false;  // In the fixed mode, the domains have not been sized for the present servers.
+  size_t servers = 0;      // In the newest plan.
   std::map<ServerId, double> planned_counts;
   std::map<SliceId, ServerId> new_backups;  // Of the newest plan.
 
@@ -120,6 +123,7 @@ struct Balancer::State {
       partition.basis = opening.basis;
     }
     steps_ahead = 0;  // This plan is for a step that has been taken.
+    if (std::exchange(is_surprised, false)) next_preview_steps = std::min(next_preview_steps, INT_MAX / 4) * 4;
     observed = false;
     is_opening = true;
     split_due = true;
@@ -176,7 +180,8 @@ void Balancer::observe(const Plan& plan, const std::vector<ServerLoad>& loads) {
   state.speeds.observe(samples);
   if (state.mode != BalanceMode::adaptive) return;
   state.hot_regions.observe(state.costs.bins(), plan.parents.size());
-  if (consecutive && net_churn(before, state.costs.bins(), plan) > kPreviewChurn) surprised();
+  if (consecutive && net_churn(before, state.costs.bins(), plan) > kPreviewChurn)
+    state.preview_steps = std::max(state.preview_steps, kPreviewSteps);
 }
 
 Plan Balancer::revise(const WorkerSet& worker_set, const Plan& current) {
@@ -218,7 +223,10 @@ Plan Balancer::revise_with_preview(const WorkerSet& worker_set, const Plan& curr
 
 void Balancer::slowed(ServerId server, double factor) { state_->speeds.slowed(server, factor); }
 
-void Balancer::surprised() { state_->preview_steps = kPreviewSteps; }
+void Balancer::surprised() {
+  state_->preview_steps = state_->next_preview_steps;
+  state_->is_surprised = true;
+}
 
 double Balancer::preview_share() const {
   const double keys = std::min(kPreviewKeysEach * static_cast<double>(state_->servers), kMaxPreviewKeys);

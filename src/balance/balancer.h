@@ -38,6 +38,8 @@ struct ServerTraits {
   double cpu_share = 0;        // Of a core, by its last CPU probe before the epoch opened, or 0.
   bool is_guest = false;       // Every slice must also have a holder that is none.
   bool only_backs_up = false;  // Unless the others cannot do without it.
+  // Its results must not be used. It is `draining`, and stays so even if all the others are.
+  bool is_distrusted = false;
 };
 
 // The servers that can take part now.
@@ -116,7 +118,8 @@ class Balancer {
   double preview_share() const;
   // As `revise`. `preview` holds, sorted, the keys that a random sample of the particles will have in that step.
   Plan revise_with_preview(const WorkerSet& worker_set, const Plan& current, const std::vector<Key>& preview);
-  // A step had to be given up, because it broke an allowance. The next plans wait for previews, in any mode.
+  // A step had to be given up, because it broke an allowance. The next plans wait for previews, in any mode, and
+  // four times as many do each time that it happens again.
   void surprised();
   // For the newest plan.
   Allowance allowance(const ServerTraits& server) const;

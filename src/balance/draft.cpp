@@ -72,6 +72,10 @@ Draft::Draft(const WorkerSet& worker_set, const std::vector<SpeedEstimate>& spee
     for (Worker& worker : workers) worker.fitness = Fitness::fit;
   }
   if (std::ranges::none_of(workers, &Worker::may_own)) {
+    for (const ServerTraits& server : worker_set.servers) workers[find(server.id)].draining = server.is_distrusted;
+  }
+  // Even then there has to be a plan, though no step may be computed by it.
+  if (std::ranges::none_of(workers, &Worker::may_own)) {
     for (Worker& worker : workers) worker.draining = false;
   }
 }

@@ -219,6 +219,8 @@ void Leader::tick(bool was_paused) {
   joins_.welcome();
   dismissals_.dismiss_departed();
   review_.review_epoch();
+  audits_.tick();
+  transfer_.review_own_bar();
 
   if (!coordinator() || !in_epoch()) return;
   transfer_.review_own_speed();

@@ -71,10 +71,10 @@ class Leader final : private Leadership {
   AuditJudge audits_{context_, metadata_, departures_, audit_handlers()};
   WorkerChoice workers_{context_, metadata_, *this, departures_, disks_, health_, slow_links_};
   LeadTransfer transfer_{context_, metadata_, *this, departures_, health_, parts_.own_speed};
-  FaultReview faults_{context_, metadata_, *this, workers_, health_, slow_links_, parts_.step_pace};
   Dismissals dismissals_{context_, metadata_, *this, departures_, disks_, health_, pending_};
   Joins joins_{context_, metadata_, *this, parts_.polls, departures_, dismissals_, health_, slow_links_};
   RunDrivers runs_;
+  FaultReview faults_{context_, metadata_, *this, workers_, runs_, health_, slow_links_, parts_.step_pace};
   EpochReview review_{context_, metadata_, *this, departures_, disks_, workers_, joins_, runs_};
   CommandRunner commands_{context_, metadata_, *this, pending_, dismissals_, workers_};
   StatusReporter status_{context_, *this, departures_, disks_, health_, slow_links_, joins_, usage_};

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/errors.h"
+#include "dynamics/leapfrog.h"
 
 namespace driftwell {
 namespace {
@@ -68,6 +69,12 @@ void turn_until_balanced(std::vector<Vector>& velocities) {
       if (square > 0) velocity = scaled(shifted, std::sqrt(squared_length(velocity) / square));
     }
   }
+}
+
+// Whoever submits a run chooses its grid.
+int64_t fitting(std::optional<int64_t> on_grid) {
+  if (!on_grid) throw OffGridError("the model's particles do not fit the run's grid");
+  return *on_grid;
 }
 
 size_t rounded(double value) { return static_cast<size_t>(value + 0.5); }
@@ -184,7 +191,7 @@ Vector Component::velocity(const Site& site, std::span<const double, 4> uniforms
 GridVector Component::place(const Grid& grid, const Vector& position) const {
   const Vector placed = sum(placement_.rotate(position), placement_.centre);
   GridVector integers{};
-  for (int axis = 0; axis < 3; ++axis) integers[axis] = position_on_grid(grid, axis, placed[axis]).value();
+  for (int axis = 0; axis < 3; ++axis) integers[axis] = fitting(position_on_grid(grid, axis, placed[axis]));
   return integers;
 }
 
@@ -198,7 +205,7 @@ void Component::store(const Grid& grid, const Vector& position, const Vector& ve
   const Vector moving = sum(placement_.rotate(velocity), placement_.motion);
   for (int axis = 0; axis < 3; ++axis) {
     out.position[axis][index] = placed[axis];
-    out.velocity[axis][index] = velocity_on_grid(grid, moving[axis]).value();
+    out.velocity[axis][index] = fitting(velocity_on_grid(grid, moving[axis]));
   }
 }
 

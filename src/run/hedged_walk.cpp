@@ -21,6 +21,7 @@ HedgedWalkTurn HedgedWalk::advance(CellMessages replies, const Audit& audit) {
   for (auto& [from, bytes] : replies) pass_->receive_cell_message(from, std::move(bytes));
   HedgedWalkTurn turn{pass_->advance()};
   if (!pass_->finished()) return turn;
+  if (pass_->is_spoiled()) throw DataError("the cells of a hedged walk contradict each other");
   turn.output.cell_messages.clear();
   turn.audit_sample = pass_->audit_sample(audit.share, audit.seed);
   const SliceStepper::Finished finished =

@@ -588,8 +588,15 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
     output.hedges_used += slice.is_hedged ? 1 : 0;
   }
   if (assignment.groups.size() > 1) output.targets = targets_ = pass_->targets();
+  output.is_spoiled = pass_->is_spoiled();
   finished_pass_ = std::move(pass_);
   return output;
+}
+
+Bytes LocalDomain::audit_sample(double share, uint64_t least_particles, uint64_t seed) const {
+  const double least_share =
+      static_cast<double>(least_particles) / static_cast<double>(std::max<uint64_t>(owned_count(), 1));
+  return finished_pass_->audit_sample(std::max(share, least_share), seed);
 }
 
 void LocalDomain::add_substep(Slice& slice, SharedBytes change) const {

@@ -41,6 +41,7 @@ struct StepOutput {
   Takeovers takeovers;
   std::vector<double> costs;  // Of each owned slice's walk.
   uint32_t hedges_used = 0;
+  bool is_spoiled = false;  // See ForcePass::is_spoiled.
 };
 
 struct Departures {
@@ -128,7 +129,7 @@ class LocalDomain {
 
   // These use the pass of the last `finish`. A sample can be drawn only until the next pass is first advanced.
   std::vector<ForcePass::CellMessage> answer_from_finished_pass(CellMessages messages);
-  Bytes audit_sample(double share, uint64_t seed) const { return finished_pass_->audit_sample(share, seed); }
+  Bytes audit_sample(double share, uint64_t least_particles, uint64_t seed) const;
 
   // Copies an owned slice for a reader, who winds the copy back to `version`. It may be called between any two other
   // calls. The result is empty if that version is no longer in memory.

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "env/network.h"
+#include "env/runtime.h"
 #include "proto/step.pb.h"
 #include "store/store.h"
 
@@ -28,9 +29,11 @@ class RunHost {
   // Takes a report to the leader.
   virtual void report(pb::Report report) = 0;
   virtual void request_audit(ServerId auditor, const Version& version, Bytes sample) = 0;
-  // The epoch cannot go on, because of this Error.
+  // The run's steps cannot go on, because of this exception.
   virtual void fail(const std::exception_ptr& failure) = 0;
 
+  // How long to wait before a further leapfrog step of the present step. It is asked again after that.
+  virtual Duration rest_before_substep() { return {}; }
   // Whether the step is waiting for other servers, so that work which is in no hurry may use the CPU.
   virtual void set_idle(bool idle) = 0;
   // A stretch of force work of this cost has taken this long.

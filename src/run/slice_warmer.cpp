@@ -62,7 +62,7 @@ void SliceWarmer::read(SliceId slice, const Version& version) {
   const auto load = [&store = store_, state, slice, physics = physics_, version] {
     try {
       *state = store.load(physics, slice, version);
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       spdlog::debug("Slice {} could not be made hot, and will be read when it is needed: {}", slice, error.what());
     }
   };

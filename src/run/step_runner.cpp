@@ -11,6 +11,10 @@
 namespace driftwell {
 namespace {
 
+// After an error that a faulty server may have caused: sixteen buckets, and time for a peer's sample to get under way.
+constexpr uint64_t kParticlesOfALargeSample = 1 << 16;
+constexpr std::chrono::milliseconds kLeastTimeForSamples(500);
+
 // The slices that pass from one owner to another with this step.
 std::vector<SliceId> handovers(const Assignment& assignment, const auto& concerns) {
   std::vector<SliceId> slices;
@@ -49,7 +53,7 @@ template <class Action>
 void StepRunner::attempt(const Action& action) {
   try {
     action();
-  } catch (const Error&) {
+  } catch (const std::exception&) {
     has_failed_ = true;
     replicator_.send_all();
     context_.host.fail(std::current_exception());
@@ -81,7 +85,8 @@ StepRunner::StepRunner(const Parts& parts, Epoch epoch, const pb::StepPlan& plan
       helper_(context_, parts.clock, hedging_of(run_), run_.audit_share(), random_()),
       forecasters_(plan.start().forecasters().begin(), plan.start().forecasters().end()),
       step_{plan.step()},
-      committed_(start_.step) {
+      committed_(start_.step),
+      suspects_a_fault_(plan.start().is_retry()) {
   if (is_scrambled(run_)) context_.least_count_to_build_early = 0;
   // They are used only once, so that a bad one cannot spoil epoch after epoch.
   KeptForecasts kept = std::exchange(kept_forecasts_, {});
@@ -153,7 +158,7 @@ void StepRunner::prepare_takeover(SliceId slice, Step step) {
   const auto load = [&store = store_, state, slice, physics = context_.physics, version = version(newest)] {
     try {
       *state = store.load(physics, slice, version);
-    } catch (const Error& error) {
+    } catch (const std::exception& error) {
       spdlog::debug("Slice {} could not be prepared, and will be read when it is needed: {}", slice, error.what());
     }
   };
@@ -238,7 +243,7 @@ void StepRunner::run(Job job) {
   auto work = [&domain = context_.domain, work = std::move(job.work), failure] {
     try {
       work();
-    } catch (const Error&) {
+    } catch (const std::exception&) {
       domain.clear();
       *failure = std::current_exception();
     }
@@ -251,6 +256,7 @@ void StepRunner::run(Job job) {
       done();
       follow_walk();
       if (const std::optional<Round> round = task_ ? task_->take_finished_round() : std::nullopt) keep_pass(*round);
+      if (task_ && task_->is_spoiled()) return give_up_spoiled_step();
       if (task_ && task_->stage() == StepTask::Stage::done) finish_task();
       awaited_ = task_ ? task_->awaited() : "wait_plan";
     });
@@ -260,7 +266,7 @@ void StepRunner::run(Job job) {
 
 std::optional<Job> StepRunner::next_job() {
   if (std::optional<Job> job = answer_late_peers()) return job;
-  if (has_failed_) return std::nullopt;
+  if (has_failed_) return task_ && task_->is_spoiled() ? draw_sample() : std::nullopt;
   if (std::optional<Job> job = hedge()) return job;
   if (hedger_.holds_walk()) return std::nullopt;
   if (std::optional<Job> job = advance_step()) return job;
@@ -329,15 +335,24 @@ std::optional<Job> StepRunner::answer_late_peers() {
 
 std::optional<Job> StepRunner::advance_step() {
   if (!task_) return begin_step();
+  if (task_->substep() > 0 && task_->stage() == StepTask::Stage::drift && rests()) return std::nullopt;
   // The next sort overwrites the forces from which a sample is drawn.
   if (task_->stage() == StepTask::Stage::build && finished_pass_ && finished_pass_->auditor) {
-    if (passes_without_audit_ >= kMaxPassesWithoutAudit) return draw_sample();
+    if (passes_without_audit_ >= kMaxPassesWithoutAudit || suspects_a_fault_) return draw_sample();
     finished_pass_->auditor.reset();
   }
   std::optional<Job> job = task_->next_job();
   // Until now, records would have delayed the summaries of a late server, for which everyone waits.
   if (task_->stage() == StepTask::Stage::walk) replicator_.send_before(step_);
   return job;
+}
+
+bool StepRunner::rests() {
+  if (is_resting_) return true;
+  const Duration rest = context_.host.rest_before_substep();
+  if (rest <= Duration{}) return false;
+  clock_.after(rest, lifetime_.guard([this] { handle([this] { is_resting_ = false; }); }));
+  return is_resting_ = true;
 }
 
 std::optional<Job> StepRunner::begin_step() {
@@ -371,8 +386,10 @@ std::optional<Job> StepRunner::draw_sample() {
   if (!finished_pass_ || !finished_pass_->auditor) return std::nullopt;
   const ServerId auditor = *std::exchange(finished_pass_->auditor, std::nullopt);
   const double share = run_.audit_share() * std::exchange(passes_without_audit_, 0);
+  const uint64_t least = std::exchange(suspects_a_fault_, false) ? kParticlesOfALargeSample : 0;
   return make_job(
-      "audit", [&domain = context_.domain, share, seed = random_()] { return domain.audit_sample(share, seed); },
+      "audit",
+      [&domain = context_.domain, share, least, seed = random_()] { return domain.audit_sample(share, least, seed); },
       [this, auditor, version = version(finished_pass_->round.step)](Bytes sample) {
         if (!sample.empty()) context_.host.request_audit(auditor, version, std::move(sample));
       });
@@ -386,6 +403,19 @@ void StepRunner::keep_pass(Round round) {
   if (layout.owned.empty() || !(run_.audit_share() > 0)) return;
   finished_pass_->auditor = layout.auditor(random_());
   ++passes_without_audit_;
+}
+
+// The report ends the step on all servers. It waits until they have had time to finish their passes and draw samples.
+void StepRunner::give_up_spoiled_step() {
+  if (std::exchange(has_failed_, true)) return;
+  context_.host.event("step spoiled by misfits");
+  suspects_a_fault_ = true;
+  replicator_.send_all();
+  const std::chrono::duration<double> pass(context_.meter.busy_s() / task_->substep());
+  clock_.after(kLeastTimeForSamples + std::chrono::duration_cast<Duration>(pass), lifetime_.guard([this] {
+    context_.host.fail(
+        std::make_exception_ptr(DataError("the servers disagree on a cell, so one of them computes wrongly")));
+  }));
 }
 
 void StepRunner::finish_task() {

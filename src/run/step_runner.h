@@ -82,7 +82,7 @@ class StepRunner {
   void adopt_kept_forecast(const Assignment& first);
   std::set<ServerId> informed_servers(const Assignment& assignment) const;
 
-  // Runs `action`, and tells the host if it throws an Error.
+  // Runs `action`, and tells the host if it throws.
   template <class Action>
   void attempt(const Action& action);
   // The same, and then starts the next job if there is one and none is running.
@@ -95,11 +95,13 @@ class StepRunner {
   std::optional<Job> answer_hedged_walks(LocalDomain::Tree tree, Round round);
   std::optional<Job> hedge();
   std::optional<Job> advance_step();
+  bool rests();
   std::optional<Job> begin_step();
   std::optional<Job> draw_sample();
 
   void follow_walk();
   void keep_pass(Round round);
+  void give_up_spoiled_step();
   void finish_task();
   pb::Report loads_of(const StepOutput& output);
   void end_step(StepOutput output, std::optional<pb::Report> loads = std::nullopt);
@@ -124,6 +126,7 @@ class StepRunner {
   SharedDistribution start_distribution_;  // and this server's own, if it has.
 
   bool is_computing_ = false;
+  bool is_resting_ = false;
   // It begins no more work, but still does what earlier steps need in order to commit.
   bool has_failed_ = false;
   const char* awaited_ = "wait_plan";  // The phase to which the time before the next job is charged.
@@ -135,6 +138,7 @@ class StepRunner {
   std::optional<FinishedPass> finished_pass_;
   std::optional<Round> hedged_round_;  // The last in which `hedger_` and `helper_` began.
   uint32_t passes_without_audit_ = 0;
+  bool suspects_a_fault_;  // The next sample is a large one, and is not put off.
   std::map<Step, Unstored> unstored_;
   Lifetime lifetime_;
 };

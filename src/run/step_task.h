@@ -58,6 +58,8 @@ class StepTask {
   void wake_pass() { pass_has_work_ = true; }
   // The round of a force pass that has been kicked since the last call, if there is one.
   std::optional<Round> take_finished_round() { return std::exchange(finished_round_, std::nullopt); }
+  // Its last force pass was (ForcePass::is_spoiled), so it must not go on.
+  bool is_spoiled() const { return output_.is_spoiled; }
   // Once done.
   StepOutput take_output();
 

@@ -57,6 +57,8 @@ void Context::attempt(Queue queue, Task job, std::function<void(const std::excep
           job();
         } catch (const Error&) {
           *failure = std::current_exception();
+        } catch (const std::exception& error) {
+          *failure = std::make_exception_ptr(Error("{}", error.what()));
         }
       },
       [failure, done = std::move(done)] { done(*failure); });

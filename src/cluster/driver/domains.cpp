@@ -3,8 +3,21 @@
 #include <algorithm>
 
 #include "cluster/catalog/run_queue.h"
+#include "cluster/catalog/submitters.h"
 
 namespace driftwell {
+namespace {
+
+double most_cores_of(const pb::ClusterConfig& config, const pb::Run& run) {
+  const std::optional<pb::Submitter> limits = limits_of(config, run.submitter());
+  if (!limits) return 0;
+  const auto is_beside = [&](const pb::Run& other) {
+    return !other.has_suspended_at() && other.submitter() == run.submitter();
+  };
+  return limits->cores() / static_cast<double>(std::ranges::count_if(config.runs(), is_beside));
+}
+
+}  // namespace
 
 Domains::Domains(Context& context, const MetadataLog& metadata) : context_(context), metadata_(metadata) {
   slots_.push_back(std::make_shared<Slot>(Slot{Queue::compute}));
@@ -41,6 +54,7 @@ void Domains::review() {
       if (slot.use_count() == 1) release(*slot);
     } else if (slot->queue != Queue::compute) {
       context_.executor.set_weight(slot->queue, weight_of(config, metadata_.histories(), *run, has_work));
+      slot->most_cores = most_cores_of(config, *run);
     }
   }
 }

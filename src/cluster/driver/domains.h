@@ -15,7 +15,8 @@ class Domains {
     RunId run = 0;
     std::shared_ptr<LocalDomain> domain;  // Null without a run.
     KeptForecasts kept_forecasts;
-    bool has_work = true;  // The run's newest plan gives this server particles.
+    bool has_work = true;   // The run's newest plan gives this server particles.
+    double most_cores = 0;  // The run's part of its submitter's limit, on all servers together. 0 if there is none.
   };
 
   Domains(Context& context, const MetadataLog& metadata);

@@ -13,7 +13,7 @@ struct EpochContext {
   const Epoch epoch;
   const uint32_t stint;  // See pb::Message.
   Links& links;
-  // Tells the leader that the epoch cannot go on, because of this Error.
+  // Tells the leader that the stint cannot go on, because of this exception.
   std::function<void(const std::exception_ptr&)> fail;
 
   std::map<Step, SharedLayout> layouts;  // Of the steps that are under way, without gaps.

@@ -19,7 +19,7 @@ net::Handle FailureReports::call(pb::FailureReport failure_report) {
 void FailureReports::make(pb::FailureReport failure_report) {
   const auto [entry, is_new] = made_.try_emplace({failure_report.kind_case(), failure_report.stint()});
   if (!is_new) return;
-  if (failure_report.has_stuck()) stuck_since_ = context_.now();
+  if (failure_report.has_stuck() && failure_report.stint() == 0) stuck_since_ = context_.now();
   entry->second = call(std::move(failure_report));
 }
 

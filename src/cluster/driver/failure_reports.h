@@ -18,7 +18,7 @@ class FailureReports {
   void mention_overdue(Step step);
   // Call this at every tick. Delays come and go, so the present ones are simply sent again every so often.
   void report_delays(const pb::Delays& delays);
-  // Whether this server has long been stuck, and the leader has done nothing about it.
+  // Whether the epoch has long been stuck here, and the leader has done nothing about it.
   bool unheard() const;
 
  private:

@@ -15,15 +15,21 @@ void FaultReview::take(const net::Path& path, const pb::FailureReport& failure_r
   spdlog::info("The failure report {} came from {}", quote_briefly(failure_report.ShortDebugString()),
                describe(lead_.config(), path));
   const Stint* stint = lead_.find_stint(failure_report.stint());
-  if (failure_report.has_off_grid()) {
-    if (stint) stint->coordinator->fail_at({failure_report.step()}, failure_report.off_grid());
-  } else if (failure_report.has_no_room_for()) {
-    if (stint) overflow(from, failure_report.no_room_for(), stint->planner);
+  if (stint && stint->coordinator->abandoned()) return;
+  const std::string name = lead_.participant(from)->server().name();
+  if (failure_report.has_off_grid() && stint) {
+    const Step step{failure_report.step()};
+    if (step > stint->coordinator->start().step) return stint->coordinator->fail_at(step, failure_report.off_grid());
+    runs_.set_back(*stint, {Setback::Kind::final, failure_report.off_grid()});
+  } else if (failure_report.has_no_room_for() && stint) {
+    overflow(name, failure_report.no_room_for(), *stint);
   } else if (failure_report.has_overdue()) {
     lead_.epoch()->stragglers.add(from, {failure_report.step()}, context_.now());
   } else if (failure_report.has_stuck()) {
-    lead_.reopen(fmt::format("{} says that {}", lead_.participant(from)->server().name(),
-                             quote_briefly(failure_report.stuck())));
+    const Setback setback{failure_report.is_of_run() ? Setback::Kind::error : Setback::Kind::passing,
+                          quote_briefly(failure_report.stuck()), name};
+    if (stint) return runs_.set_back(*stint, setback);
+    if (failure_report.stint() == 0) lead_.reopen(setback.text());
   }
 }
 
@@ -70,7 +76,11 @@ bool FaultReview::has_advanced() const {
 
 void FaultReview::review_health() {
   const Instant now = context_.now();
-  if (lead_.replicator().committed_version()) {
+  const auto has_stored = [&](const auto& entry) {
+    return lead_.replicator().committed_version(entry.first).has_value();
+  };
+  if (lead_.replicator().committed_version() ||
+      (!lead_.coordinator() && std::ranges::any_of(lead_.epoch()->stints, has_stored))) {
     has_relieved_in_vain_ = false;
     if (told_to_give_up_in_ != lead_.number()) told_to_give_up_in_.reset();
   }
@@ -113,10 +123,29 @@ void FaultReview::review_stragglers() {
   lead_.reopen(fmt::format("{} turned very slow", slow.size() == 1 && first ? first->server().name() : "some servers"));
 }
 
+// Until a stint's start is committed, its slices may lack their second copies. A model's step 0 has none at first.
 bool FaultReview::may_have_an_only_copy(ServerId server) const {
-  if (lead_.replicator().committed_version()) return false;
-  const std::optional<WholeVersion>& found = lead_.epoch()->recovery_point.found;
-  return !found || std::ranges::count(found->slices, std::vector{server}, &FoundSlice::holders) > 0;
+  return std::ranges::any_of(lead_.epoch()->stints, [&](const auto& entry) {
+    const auto& [run, stint] = entry;
+    if (lead_.replicator().committed_version(run)) return false;
+    const bool makes_step_0 = stint.number == 0U && stint.coordinator && !lead_.epoch()->recovery_point.found;
+    return makes_step_0 || stint.sole_holders.contains(server);
+  });
+}
+
+// The runs whose steps under way have passed their usual time by `limit`, and may be waiting for this server.
+std::vector<RunId> FaultReview::runs_held_up(ServerId server, Duration limit) const {
+  const Instant now = context_.now();
+  std::vector<RunId> runs;
+  for (const auto& [run, stint] : lead_.epoch()->stints) {
+    const StepCoordinator* steps = stint.coordinator.get();
+    const bool is_held_up =
+        stint.number == 0U ? lead_.steps_under_way() && step_pace_.overdue(now) - overwork_.delay(now, server) >= limit
+                           : steps && find_run(lead_.config(), run) && !steps->failing() && !steps->quiet() &&
+                                 stint.pace.overdue(now) >= limit;
+    if (is_held_up) runs.push_back(run);
+  }
+  return runs;
 }
 
 // A server whose work is blocked is waited for as long as a silent one. If many are blocked, or the others cannot do
@@ -131,8 +160,9 @@ void FaultReview::review_block(ServerId server, const pb::Delays& report) {
     return now - entry.second > health::kEvidenceLasts * timeout || !lead_.participant(entry.first);
   });
   const Duration limit = server == context_.self ? health::kLeaderBlockedTimeouts * timeout : timeout;
-  const Duration overdue = step_pace_.overdue(now) - overwork_.delay(now, server);
-  if (!lead_.is_running() || !lead_.steps_under_way() || std::min(blocked, overdue) < limit) return;
+  if (!lead_.is_running() || blocked < limit) return;
+  const std::vector<RunId> held_up = runs_held_up(server, limit);
+  if (held_up.empty()) return;
   if (report.is_spinning() && !has_advanced()) return;  // Loading slices is one long job.
   if (last_blocked_.size() > std::max<size_t>(1, participants.size() / health::kRelievedUpToOneIn)) return;
   // If leaving out one server has not led to a stored step, leaving out the next will hardly do better.
@@ -140,7 +170,13 @@ void FaultReview::review_block(ServerId server, const pb::Delays& report) {
   if (was_in_vain || may_have_an_only_copy(server) || !are_enough(lead_.config(), participants, {server})) return;
   std::set<ServerId> without = workers_.draining_among(participants);
   without.insert(server);
-  if (!lack_of_memory(lead_.epoch()->recovery_point.particles, participants, without).empty()) return;
+  const auto would_fit = [&](RunId run) {
+    const uint64_t beside = run == lead_.epoch()->run
+                                ? 0
+                                : particles_of(lead_.config(), metadata_.histories(), *find_run(lead_.config(), run));
+    return lack_of_memory(lead_.epoch()->recovery_point.particles + beside, participants, without).empty();
+  };
+  if (std::ranges::none_of(held_up, would_fit)) return;
   context_.event("blocked server told to give up");
   told_to_give_up_in_ = lead_.number();
   pb::Datagram datagram;
@@ -148,13 +184,13 @@ void FaultReview::review_block(ServerId server, const pb::Delays& report) {
   context_.notify(server, datagram);
 }
 
-void FaultReview::overflow(ServerId server, uint64_t count, const std::shared_ptr<Planner>& planner) {
+void FaultReview::overflow(const std::string& server, uint64_t count, const Stint& stint) {
   context_.event("step given up for lack of memory");
   context_.executor.submit(
-      Queue::plan, [planner] { planner->surprised(); }, [] {});
-  const pb::NodeStatus* node_status = lead_.participant(server);
-  lead_.reopen(fmt::format("{} would get {} particles, which is more than it has memory for",
-                           node_status ? node_status->server().name() : "a server", count));
+      Queue::plan, [planner = stint.planner] { planner->surprised(); }, [] {});
+  runs_.set_back(stint,
+                 {Setback::Kind::passing,
+                  fmt::format("{} would get {} particles, which is more than it has memory for", server, count)});
 }
 
 }  // namespace driftwell

@@ -1,8 +1,9 @@
-// Takes the servers' reports of failures and delays, asks the parts of health/ what they prove, and ends an epoch that
-// is held up.
+// Takes the servers' reports of failures and delays, asks the parts of health/ what they prove, and ends an epoch or
+// a stint that is held up.
 #pragma once
 
 #include "cluster/driver/leadership.h"
+#include "cluster/driver/run_drivers.h"
 #include "cluster/driver/worker_choice.h"
 #include "cluster/health/overwork.h"
 
@@ -11,11 +12,12 @@ namespace driftwell {
 class FaultReview {
  public:
   FaultReview(Context& context, const MetadataLog& metadata, Leadership& lead, const WorkerChoice& workers,
-              HealthMonitor& health, SlowLinks& slow_links, const StepPace& step_pace)
+              RunDrivers& runs, HealthMonitor& health, SlowLinks& slow_links, const StepPace& step_pace)
       : context_(context),
         metadata_(metadata),
         lead_(lead),
         workers_(workers),
+        runs_(runs),
         health_(health),
         slow_links_(slow_links),
         step_pace_(step_pace) {}
@@ -30,13 +32,15 @@ class FaultReview {
   void review_block(ServerId server, const pb::Delays& report);
   bool has_advanced() const;
   bool may_have_an_only_copy(ServerId server) const;
+  std::vector<RunId> runs_held_up(ServerId server, Duration limit) const;
   bool lacks_cpu(ServerId server) const;
-  void overflow(ServerId server, uint64_t count, const std::shared_ptr<Planner>& planner);
+  void overflow(const std::string& server, uint64_t count, const Stint& stint);
 
   Context& context_;
   const MetadataLog& metadata_;
   Leadership& lead_;
   const WorkerChoice& workers_;
+  RunDrivers& runs_;
   HealthMonitor& health_;
   SlowLinks& slow_links_;
   const StepPace& step_pace_;

@@ -22,6 +22,18 @@ void LeadTransfer::review_succession() {
   }
 }
 
+// A leader works out the energies of each commit, and the boxes by which queries find their slices.
+void LeadTransfer::review_own_bar() {
+  if (!lead_.is_running() || !barred_servers(metadata_.committed_config()).contains(context_.self)) return;
+  const auto can_lead = [&](const auto& entry) {
+    return !shunned(entry.first) && is_voter(metadata_.committed_config(), entry.first);
+  };
+  if (!lead_.replicator().committed_plan() || std::ranges::none_of(lead_.participants(), can_lead)) return;
+  spdlog::warn("This server is barred, and lets another lead");
+  context_.event("barred leader stepped down");
+  lead_.retire();
+}
+
 void LeadTransfer::review_own_speed() {
   if (!lead_.stepping() || context_.now() < next_cpu_probe_ ||
       !lead_.coordinator()->latest().very_slow.contains(context_.self)) {

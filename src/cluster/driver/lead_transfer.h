@@ -20,6 +20,8 @@ class LeadTransfer {
 
   // Voters are the first to stand for election, and every round of a step waits for the leader.
   void review_succession();
+  // Gives up the lead if this server is barred.
+  void review_own_bar();
   // Retires a leader that has turned very slow.
   // Its own account must agree with the balancer's, to which a leader's other duties look like slowness. By now it may
   // have no work left to judge itself by, so it measures its share of a core.

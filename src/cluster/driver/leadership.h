@@ -8,6 +8,7 @@
 
 #include "cluster/driver/recovery_point.h"
 #include "cluster/driver/step_coordinator.h"
+#include "cluster/health/step_pace.h"
 #include "cluster/health/stragglers.h"
 #include "cluster/repair/storage_manager.h"
 
@@ -18,9 +19,12 @@ struct Stint {
   std::set<ServerId> servers;  // Of a side run. The active run has all participants.
   std::set<ServerId> workers;  // Those of them that are to have slices.
   std::set<ServerId> owners;   // Those of these that compute. Empty if all do.
+  std::set<ServerId> panel;    // If not empty, no other server may compute (WorkerChoice::choose_panel).
   WorkerSet worker_set;        // As last chosen.
   Instant next_choice{};
   std::shared_ptr<Planner> planner;
+  StepPace pace;                                 // Of a side run.
+  std::set<ServerId> sole_holders;               // Of some slice of its start.
   std::optional<uint32_t> number;                // See pb::Message. Absent until its start has been found.
   std::unique_ptr<StepCoordinator> coordinator;  // Null until its first plan has been announced, or without steps.
   Lifetime lifetime;

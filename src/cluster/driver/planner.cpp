@@ -47,6 +47,43 @@ ServerLoad weighted(ServerLoad load, uint64_t particle_weight) {
   return load;
 }
 
+std::set<ServerId> distrusted_in(const WorkerSet& worker_set) {
+  std::set<ServerId> distrusted;
+  for (const ServerTraits& server : worker_set.servers) {
+    if (server.is_distrusted) distrusted.insert(server.id);
+  }
+  return distrusted;
+}
+
+// Makes sure that the slice gets a trusted owner, or else a trusted backup.
+void prefer_trusted_holders(const std::set<ServerId>& distrusted, FoundSlice& slice) {
+  const ServerId first = slice.holders.front();
+  std::erase_if(slice.holders, [&](ServerId holder) { return distrusted.contains(holder); });
+  if (!slice.holders.empty()) return;
+  slice.holders = {first};
+  slice.unable.insert(slice.unable.end(), distrusted.begin(), distrusted.end());
+}
+
+// Lets backups take over from distrusted owners, and changes nothing else. The balancer would take several steps, or
+// dissolve a slice, whose particles the old owner then has to move.
+Plan with_trusted_owners(const std::set<ServerId>& distrusted, Plan plan) {
+  for (SlicePlan& slice : plan.slices) {
+    const auto heir =
+        std::ranges::find_if(slice.backups, [&](ServerId backup) { return !distrusted.contains(backup); });
+    if (distrusted.contains(slice.owner) && heir != slice.backups.end()) std::swap(slice.owner, *heir);
+  }
+  return plan;
+}
+
+bool has_owner_among(const std::set<ServerId>& servers, const Plan& plan) {
+  return std::ranges::any_of(plan.slices, [&](const SlicePlan& slice) { return servers.contains(slice.owner); });
+}
+
+void require_trusted_owners(const std::set<ServerId>& distrusted, const Plan& plan) {
+  if (has_owner_among(distrusted, plan))
+    throw Error("no server that may compute the run can take over all of its slices");
+}
+
 Planned whole_plan(Plan plan) {
   validate(plan);
   Planned planned{std::make_shared<const Plan>(std::move(plan))};
@@ -67,14 +104,20 @@ Planned Planner::open(const pb::Run& run, const WorkerSet& worker_set, const std
     const auto last_mode = static_cast<uint32_t>(BalanceMode::scrambled);
     balancer_ = std::make_unique<Balancer>(static_cast<BalanceMode>(std::min(run.balance_mode(), last_mode)), seed_);
   }
+  const std::set<ServerId> distrusted = distrusted_in(worker_set);
   if (!found) {
     const auto model = Model::parse(run.model());
     const std::vector<Key> sample = sample_of(*model, from_wire(run.physics()).grid, worker_set.servers.size());
-    return asking_for_preview(whole_plan(balancer_->first_plan(worker_set, sample, particle_weight_ * model->count())));
+    Plan plan = balancer_->first_plan(worker_set, sample, particle_weight_ * model->count());
+    require_trusted_owners(distrusted, plan);
+    return asking_for_preview(whole_plan(std::move(plan)));
   }
 
   std::vector<FoundSlice> slices = found->slices;
-  for (FoundSlice& slice : slices) slice.count *= particle_weight_;
+  for (FoundSlice& slice : slices) {
+    slice.count *= particle_weight_;
+    prefer_trusted_holders(distrusted, slice);
+  }
   Planned planned = whole_plan(balancer_->recover(worker_set, slices, previous));
   planned.very_slow = very_slow_in(worker_set, *balancer_);
   std::map<SliceId, const FoundSlice*> by_id;
@@ -124,12 +167,16 @@ Planned Planner::next(const WorkerSet& worker_set, std::shared_ptr<const Plan> c
   }
 
   Plan plan;
-  if (previews.empty()) {
+  const std::set<ServerId> distrusted = distrusted_in(worker_set);
+  if (has_owner_among(distrusted, *current)) {
+    plan = with_trusted_owners(distrusted, *current);
+  } else if (previews.empty()) {
     plan = balancer_->revise(worker_set, *current);
     for (const ServerTraits& server : worker_set.servers) planned.allowances[server.id] = balancer_->allowance(server);
   } else {
     plan = balancer_->revise_with_preview(worker_set, *current, merged(previews));
   }
+  require_trusted_owners(distrusted, plan);
   planned = asking_for_preview(std::move(planned));
   planned.very_slow = very_slow_in(worker_set, *balancer_);
   if (plan == *current) {

@@ -1,5 +1,8 @@
 // Runs the balancer for the leader, and puts its plans into the form in which they are sent. A Planner lasts as long as
 // its leader, and is used only on Queue::plan.
+//
+// A distrusted server (ServerTraits) has no part in any step that is computed. It may own a slice in the opening plan,
+// if nobody else holds that one, since it then only passes on particles whose digest is known.
 #pragma once
 
 #include <map>

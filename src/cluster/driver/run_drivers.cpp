@@ -5,11 +5,21 @@
 #include "cluster/catalog/capacity.h"
 
 namespace driftwell {
+namespace {
+
+// Thousands of runs may wait, and the configuration has room for few alerts.
+constexpr size_t kMaxWaitingAlerts = 16;
+
+}  // namespace
 
 void RunDrivers::open_epoch(Participants present) {
   if (const RunId run = active_run(lead_.config()).id(); run != active_->id())
     active_.emplace(parts_, run, std::shared_ptr(active_->last_plan()));
   active_->open_epoch(std::move(present));
+}
+
+void RunDrivers::set_back(const Stint& stint, const Setback& setback) {
+  (stint.number == 0U ? *active_ : sides_.at(stint.coordinator->start().run)).set_back(setback);
 }
 
 SideChoice RunDrivers::choose() {
@@ -37,6 +47,8 @@ void RunDrivers::review() {
                 [&](const auto& side) { return !choice.shares.contains(side.first) && !stints.contains(side.first); });
 
   for (const pb::Alert& alert : lead_.config().alerts()) choice.crowded_out.try_emplace(alert.run());
+  size_t waiting = 0;
+  size_t waiting_of_submitters = 0;
   for (const pb::Run& run : lead_.config().runs()) {
     const RunId id = run.id();
     const bool rests = run.has_suspended_at() && !choice.shares.contains(id) && !choice.crowded_out.contains(id);
@@ -54,8 +66,12 @@ void RunDrivers::review() {
       find_run(replicator.amend(), id)->set_suspended_at(parts_.metadata.history(id).end().value);
     }
     if (run.hidden()) continue;  // A replay needs no help: it borrows memory, or begins again from another step.
+    size_t& count = run.submitter().empty() ? waiting : waiting_of_submitters;
+    if (!why.empty() && ++count > kMaxWaitingAlerts) why.clear();
     replicator.set_alert(waiting_alert(id), why.empty() ? why : fmt::format("Run {} waits: {}", run.name(), why), id);
   }
+  const size_t unnamed = waiting - std::min(waiting, kMaxWaitingAlerts);
+  replicator.set_alert(waiting_alert(0), unnamed == 0 ? "" : fmt::format("{} more runs with a share wait.", unnamed));
 }
 
 // Replays keep the memory for at least one step. The runs then have it for twice as long.

@@ -14,6 +14,8 @@ class RunDrivers {
   void open_epoch(Participants present);
   // Begins, drives and ends stints. Call it at every tick and after every commit.
   void review();
+  // See RunDriver::set_back. The stint must have a coordinator.
+  void set_back(const Stint& stint, const Setback& setback);
   // Whether a side run waits for memory that other runs take.
   bool lack_memory() const { return lack_memory_; }
   // Whether the active run must give up its memory for a while, since no replay fits beside it.

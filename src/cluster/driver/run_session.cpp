@@ -104,9 +104,15 @@ void RunSession::take_plan(const pb::StepPlan& step_plan) {
 
 void RunSession::begin(const pb::StepPlan& step_plan, SharedLayout layout) {
   slot_ = parts_.domains.take(start_.run().id(), epoch_context_.is_side_run());
-  const Worker::Parts parts{
-      epoch_context_,      *slot_->domain, slot_->kept_forecasts,     slot_->queue,
-      parts_.store_worker, parts_.auditor, parts_.straggler_detector, std::bind_front(&RunSession::report, this)};
+  const Worker::Parts parts{epoch_context_,
+                            *slot_->domain,
+                            slot_->kept_forecasts,
+                            slot_->queue,
+                            slot_->most_cores,
+                            parts_.store_worker,
+                            parts_.auditor,
+                            parts_.straggler_detector,
+                            std::bind_front(&RunSession::report, this)};
   worker_ = std::make_unique<Worker>(parts, step_plan, std::move(layout));
   for (auto& [from, message] : std::exchange(early_work_, {})) worker_->runner().receive(from, std::move(message));
 }
@@ -132,9 +138,11 @@ void RunSession::pass_on(const pb::StepPlan& step_plan, const Layout& layout, co
 
 void RunSession::report(pb::Report report) {
   if (closed_) return;
+  const bool is_of_epoch = report.has_acked();
   try {
     relay_.receive(epoch_context_.context.self, std::move(report));
-  } catch (const DataError&) {
+  } catch (const std::exception&) {
+    if (is_of_epoch && !is_error<DataError>(std::current_exception())) throw;
     epoch_context_.fail(std::current_exception());
   }
 }

@@ -115,7 +115,17 @@ void Session::dispatch(ServerId from, pb::Message message, SharedBytes payload) 
   if (message.has_record() && !message.record().has_parent()) patience_.note_whole_slice();
   // No stint begins until all of its servers know of it, so one that is not known has ended.
   const uint32_t stint = message.stint();
-  if (stints_.contains(stint)) stints_.at(stint)->take(from, std::move(message), std::move(payload));
+  if (!stints_.contains(stint)) return;
+  const bool is_of_epoch = stint == 0 && message.report().has_acked();
+  try {
+    stints_.at(stint)->take(from, std::move(message), std::move(payload));
+  } catch (const std::exception&) {
+    if (is_of_epoch) throw;
+    fail_in(stint, std::current_exception());
+    // The active run's stint is the epoch, and the caller knows by which way the message came.
+    if (stint == 0 && is_error<DataError>(std::current_exception())) throw;
+    spdlog::warn("A message that ends a stint came from {}", name_and_lab(*parts_.metadata.config(), from));
+  }
 }
 
 // The active run's plans also say who takes part in the epoch, and how patient they are to be.
@@ -283,9 +293,9 @@ void Session::stored() {
   }
 }
 
-void Session::fail_in(uint32_t stint, const std::exception_ptr& failure) {
+void Session::fail_in(std::optional<uint32_t> stint, const std::exception_ptr& failure) {
   pb::FailureReport failure_report;
-  failure_report.set_stint(stint);
+  failure_report.set_stint(stint.value_or(0));
   try {
     std::rethrow_exception(failure);
   } catch (const DiskFullError& error) {
@@ -297,11 +307,15 @@ void Session::fail_in(uint32_t stint, const std::exception_ptr& failure) {
     failure_report.set_no_room_for(error.count);
   } catch (const OffGridError& error) {
     failure_report.set_off_grid(error.what());
-    failure_report.set_step(stints_.at(stint)->worker()->runner().step().value);
-  } catch (const Error& error) {
-    spdlog::warn("This epoch cannot go on: {}", error.what());
+    const auto failed = stints_.find(failure_report.stint());
+    if (Worker* worker = failed == stints_.end() ? nullptr : failed->second->worker())
+      failure_report.set_step(worker->runner().step().value);
+    if (!stint) failure_report.set_stuck(error.what());  // It may be about any run.
+  } catch (const std::exception& error) {
+    spdlog::warn("{} cannot go on: {}", failure_report.stint() == 0 ? "This epoch" : "A side run", error.what());
     parts_.context.event("epoch stuck");
     failure_report.set_stuck(error.what());
+    failure_report.set_is_of_run(stint.has_value());
   }
   complain(std::move(failure_report));
 }

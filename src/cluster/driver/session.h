@@ -53,7 +53,9 @@ class Session {
   // The leader's own way in.
   void announce(pb::Message message);
   void stored();
-  void fail(const std::exception_ptr& failure) { fail_in(0, failure); }
+  // The first ends the epoch. The second is for an error in one run's work, and ends only its stint.
+  void fail(const std::exception_ptr& failure) { fail_in(std::nullopt, failure); }
+  void fail_in(std::optional<uint32_t> stint, const std::exception_ptr& failure);
   void complain(pb::FailureReport failure_report);
   // Tells the servers under this one to close too.
   void close();
@@ -79,7 +81,6 @@ class Session {
   bool has_left(ServerId server) const;
   Duration grace_for(ServerId peer, Duration time_left);
   void report_delays(bool was_paused);
-  void fail_in(uint32_t stint, const std::exception_ptr& failure);
 
   Parts parts_;
   const ServerId leader_;

@@ -36,6 +36,18 @@ void describe_epoch(const Participants& participants, const BlockedReason& block
   }
 }
 
+void fail_run(Context& context, LogReplicator& replicator, const History& history, RunId id, const std::string& why) {
+  const pb::Run* known = find_run(replicator.config(), id);
+  if (!known || known->state() == pb::Run::FAILED) return;
+  context.event("run failed");
+  pb::Run& run = *find_run(replicator.amend(), id);
+  run.set_state(pb::Run::FAILED);
+  run.set_failure(shortened(why));
+  if (!run.submitter().empty()) return;  // Alerts are for the operator.
+  const std::string sequel = has_advanced(run, history) ? "" : describe_failed_replacement(replicator.config(), run);
+  replicator.set_alert(failure_alert(id), sequel.empty() ? run.failure() : run.failure() + ". " + sequel, id);
+}
+
 StepCoordinator::StepCoordinator(Parts parts, Version start, Planned opening, std::vector<pb::Commit> adopted)
     : parts_(std::move(parts)),
       start_(start),
@@ -85,26 +97,22 @@ bool StepCoordinator::quiet() const {
   return !planning_ && committed && committed->step == planned_;
 }
 
+bool StepCoordinator::has_gained_a_step() const {
+  return parts_.replicator.committed_version(start_.run).value_or(start_).step > start_.step;
+}
+
 void StepCoordinator::fail_at(Step step, const std::string& why) {
   if (!fail_at_ || step < fail_at_->first) fail_at_ = {step, why};
   proceed();
 }
 
-void StepCoordinator::fail_run(const std::string& why) {
-  if (run().id() == 0 || failing()) return;
-  parts_.context.event("run failed");
-  pb::Run& run = *find_run(parts_.replicator.amend(), start_.run);
-  run.set_state(pb::Run::FAILED);
-  run.set_failure(why);
-  if (!run.submitter().empty()) return;  // Alerts are for the operator.
-  const std::string sequel =
-      has_advanced(run, history()) ? "" : describe_failed_replacement(parts_.replicator.config(), run);
-  parts_.replicator.set_alert(failure_alert(run.id()), sequel.empty() ? why : why + ". " + sequel, run.id());
+void StepCoordinator::fail(const std::string& why) {
+  fail_run(parts_.context, parts_.replicator, history(), run().id(), why);
 }
 
 void StepCoordinator::proceed() {
   const std::optional<Version> committed = parts_.replicator.committed_version(start_.run);
-  if (fail_at_ && committed && committed->step + 1 >= fail_at_->first) fail_run(fail_at_->second);
+  if (fail_at_ && committed && committed->step + 1 >= fail_at_->first) fail(fail_at_->second);
 
   // A step is planned while the one before it runs, from the loads of the one before that.
   const Step next = planned_ + 1;
@@ -121,7 +129,7 @@ void StepCoordinator::proceed() {
         *planned = planner->next(worker_set, current, observations, previews);
       },
       lifetime_.guard([this, planned](const std::exception_ptr& failure) {
-        failure ? parts_.session.fail(failure) : announce(std::move(*planned));
+        failure ? parts_.session.fail_in(parts_.stint, failure) : announce(std::move(*planned));
       }));
 }
 
@@ -175,6 +183,7 @@ void StepCoordinator::add_groups(const Plan& plan, pb::StepPlan& step_plan) cons
 }
 
 void StepCoordinator::take(pb::Report report) {
+  if (abandoned_) return;
   const Step step{report.step()};
   if (latest_.wants_preview && step == planned_ && report.has_loads()) {
     parts_.context.event("step previewed");
@@ -199,10 +208,11 @@ void StepCoordinator::note_finished(const pb::Report::Loads& loads) {
   commit.set_step(observed_.value);
   *commit.mutable_tally() = to_wire(from_wire(loads.totals().tally()));
   *commit.mutable_costs() = mean_costs(loads.totals());
-  core_s_ += commit.costs().core_s();
   describe(Diagnostics::decode(loads.diagnostics()).result(physics_), commit);
   const Instant now = parts_.context.now();
   commit.set_interval_s(seconds(now - std::exchange(last_finished_, now)));
+  work_.core_s += commit.costs().core_s();
+  work_.elapsed_s += commit.interval_s();
   if (parts_.stint == 0) parts_.metadata.note_finished(commit);  // A side run computes such a step again.
   finished_.push_back(std::move(commit));
 }
@@ -256,9 +266,9 @@ bool StepCoordinator::verify(Step step, const pb::Report::Stored& report, std::v
     const pb::Commit* before = history.find(step);
     if (step != start_.step) parts_.context.event("committed step recomputed");
     if (!before || from_wire(before->tally()) == tally) return true;
-    fail_run(fmt::format("steps {} to {} are lost: step {} was recomputed with digest {}, but was committed with {}",
-                         step.value, history.newest().step(), step.value, tally.state.hex(),
-                         from_wire(before->tally()).state.hex()));
+    fail(fmt::format("steps {} to {} are lost: step {} was recomputed with digest {}, but was committed with {}",
+                     step.value, history.newest().step(), step.value, tally.state.hex(),
+                     from_wire(before->tally()).state.hex()));
     return false;
   }
 

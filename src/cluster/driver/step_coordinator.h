@@ -17,6 +17,9 @@ namespace driftwell {
 void describe_epoch(const Participants& participants, const BlockedReason& blocked, const Plan& plan,
                     pb::StepPlan& step_plan);
 
+// Does nothing if the run is gone, or has failed already.
+void fail_run(Context& context, LogReplicator& replicator, const History& history, RunId id, const std::string& why);
+
 class StepCoordinator {
  public:
   struct Parts {
@@ -42,18 +45,27 @@ class StepCoordinator {
   // Begins no more steps.
   void hold() { held_ = true; }
   bool held() const { return held_; }
+  // Gives up the steps that are not stored yet, too.
+  void abandon() { held_ = abandoned_ = true; }
+  bool abandoned() const { return abandoned_; }
   // Begins no steps while the disks are full.
   void wait_for_room(bool waits) { waiting_for_room_ = waits; }
   // Puts off the next step, although the run wants it.
   void throttle(bool waits) { is_throttled_ = waits; }
-  // The CPU time of the steps that have been computed since the last call.
-  double take_core_s() { return std::exchange(core_s_, 0); }
-  // Step `step` cannot be computed, so the run ends with the one before.
+  struct Work {
+    double core_s = 0;
+    double elapsed_s = 0;
+  };
+  // Of the steps that have been computed since the last call.
+  Work take_work() { return std::exchange(work_, {}); }
+  // Step `step`, which lies after the start, cannot be computed, so the run ends with the one before.
   void fail_at(Step step, const std::string& why);
 
   bool wants_more_steps() const;
   // Every step that was begun is committed.
   bool quiet() const;
+  // A step after the start is committed.
+  bool has_gained_a_step() const;
   // Whether a step that is not stored yet gives some slice a new holder, to which it is sent whole. An opening may.
   bool is_filling() const { return checked_ <= last_fill_; }
   // The run has failed, so the step under way will never be committed.
@@ -63,6 +75,7 @@ class StepCoordinator {
   // Whether the server holds a slice of a step that is not stored yet, or will in the next.
   bool has_slices_for(ServerId server) const;
   uint32_t substeps() const { return physics_.substeps; }
+  const Version& start() const { return start_; }
   Step planned() const { return planned_; }
   // Every server has computed the steps up to this one.
   Step observed() const { return observed_; }
@@ -80,7 +93,7 @@ class StepCoordinator {
   bool verify(Step step, const pb::Report::Stored& report, std::vector<pb::Commit>& commits);
   // Marks the run if the step was inaccurate, and pauses it if Driftwell chose a time step that is too coarse.
   void judge_accuracy(const pb::Commit& commit);
-  void fail_run(const std::string& why);
+  void fail(const std::string& why);
 
   Parts parts_;
   const Version start_;
@@ -91,9 +104,10 @@ class StepCoordinator {
   Step last_fill_ = planned_;
   bool planning_ = false;
   bool held_ = false;
+  bool abandoned_ = false;
   bool waiting_for_room_ = false;
   bool is_throttled_ = parts_.stint != 0;
-  double core_s_ = 0;
+  Work work_;
   std::optional<std::pair<Step, std::string>> fail_at_;
 
   std::map<Step, std::shared_ptr<const Plan>> plans_;  // Until the step is checked.

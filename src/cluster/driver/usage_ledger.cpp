@@ -14,12 +14,16 @@ void UsageLedger::take(const pb::DiskReport& report) {
   server.reported_ms = report.cpu_ms();
 }
 
-// A submitter who has rested may catch up on one second, so that waiting for the next tick costs it nothing.
-void UsageLedger::charge(const pb::ClusterConfig& config, const std::string& submitter, double core_s) {
+// A submitter who has rested may catch up on the time that the work took, and on one second at least, so that waiting
+// for the next tick costs it nothing.
+void UsageLedger::charge(const pb::ClusterConfig& config, const std::string& submitter, double core_s,
+                         double elapsed_s) {
   if (submitter.empty() || !std::isfinite(core_s) || core_s <= 0) return;
   OfSubmitter& own = submitters_[submitter];
   const double cores = limits_of(config, submitter).value_or(pb::Submitter()).cores();
-  const double owed_s = cores > 0 ? std::max(own.owed_at(context_.now()), -cores) + core_s : 0;
+  if (own.cores == 0) own = {own.unsaved_s, -cores * elapsed_s, cores, context_.now()};
+  const double owed_s =
+      cores > 0 ? std::max(own.owed_at(context_.now()), -cores * std::max(elapsed_s, 1.0)) + core_s : 0;
   own = {own.unsaved_s + core_s, owed_s, cores, context_.now()};
 }
 

@@ -12,7 +12,8 @@ class UsageLedger {
   explicit UsageLedger(const Context& context) : context_(context) {}
 
   void take(const pb::DiskReport& report);
-  void charge(const pb::ClusterConfig& config, const std::string& submitter, double core_s);
+  // The work was spread over the last `elapsed_s`.
+  void charge(const pb::ClusterConfig& config, const std::string& submitter, double core_s, double elapsed_s);
   // Whether the submitter's runs must wait, until what they have used is no more than their cores could have done.
   bool is_over_limit(const std::string& submitter) const;
 

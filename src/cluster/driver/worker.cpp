@@ -1,6 +1,12 @@
 #include "cluster/driver/worker.h"
 
 namespace driftwell {
+namespace {
+
+// The leader holds a submitter to its cores between steps. Only a step that costs more than this is also slowed down.
+constexpr double kUnpacedCoreSeconds = 10;
+
+}  // namespace
 
 Worker::Worker(Parts parts, const pb::StepPlan& plan, SharedLayout layout)
     : parts_(std::move(parts)),
@@ -47,6 +53,17 @@ void Worker::request_audit(ServerId auditor, const Version& version, Bytes sampl
   parts_.auditor.send_sample(auditor, version, std::move(sample));
 }
 
+Duration Worker::rest_before_substep() {
+  constexpr double kLongestRestS = 1;  // The limit may be changed meanwhile.
+  if (!(parts_.most_cores > 0)) return {};
+  if (!substeps_began_) substeps_began_ = context_.now();
+  const SharedLayout layout = parts_.epoch_context.layout(runner_.step());
+  const auto workers = static_cast<double>(layout ? layout->workers.size() : 1);
+  const double core_s = workers * seconds(context_.executor.core_time(parts_.queue) - core_time_);
+  const double rest_s = (core_s - kUnpacedCoreSeconds) / parts_.most_cores - seconds(context_.now() - *substeps_began_);
+  return times(std::clamp(rest_s, 0.0, kLongestRestS), std::chrono::seconds(1));
+}
+
 void Worker::set_idle(bool idle) {
   if (!is_side_run()) idle ? parts_.auditor.idle() : parts_.auditor.busy();
 }
@@ -61,6 +78,7 @@ void Worker::moved_many_particles() {
 
 void Worker::step_ended(double cost, pb::Costs& costs) {
   if (is_side_run()) {
+    substeps_began_.reset();
     const Duration before = std::exchange(core_time_, context_.executor.core_time(parts_.queue));
     return costs.set_core_s(seconds(core_time_ - before));
   }

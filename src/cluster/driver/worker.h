@@ -18,6 +18,7 @@ class Worker final : private RunHost {
     LocalDomain& local_domain;
     KeptForecasts& kept_forecasts;
     Queue queue;
+    const double& most_cores;  // See Domains::Slot.
     StoreWorker& store_worker;
     Auditor& auditor;
     StragglerDetector& straggler_detector;
@@ -39,6 +40,7 @@ class Worker final : private RunHost {
   void report(pb::Report report) override;
   void request_audit(ServerId auditor, const Version& version, Bytes sample) override;
   void fail(const std::exception_ptr& failure) override;
+  Duration rest_before_substep() override;
   void set_idle(bool idle) override;
   void worked(double cost, double busy_s) override;
   void moved_many_particles() override;
@@ -50,6 +52,7 @@ class Worker final : private RunHost {
   uint64_t bytes_sent_;  // By the end of the last step.
   uint64_t bytes_written_;
   Duration core_time_ = context_.executor.core_time(parts_.queue);
+  std::optional<Instant> substeps_began_;  // When the present step reached its second leapfrog step.
   Lifetime lifetime_;
   StepRunner runner_;
 };

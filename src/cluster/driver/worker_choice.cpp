@@ -8,6 +8,7 @@
 #include "cluster/catalog/capacity.h"
 #include "cluster/catalog/run_queue.h"
 #include "cluster/consensus/succession.h"
+#include "cluster/driver/panel.h"
 #include "cluster/driver/reservations.h"
 #include "cluster/retention/storage_params.h"
 
@@ -144,6 +145,12 @@ WorkerSet WorkerChoice::worker_set(const pb::Run& run) const {
   // Otherwise a departing server would be kept for ever, for the sake of a third copy.
   worker_set.copies = std::clamp<uint32_t>(machines.size(), 2, worker_set.copies);
   spare_servers(worker_set, run);
+  const auto stint = lead_.epoch()->stints.find(run.id());
+  const bool has_panel = stint != lead_.epoch()->stints.end() && !stint->second.panel.empty();
+  for (ServerTraits& server : worker_set.servers) {
+    server.is_distrusted = faulty.contains(server.id) || (has_panel && !stint->second.panel.contains(server.id));
+    server.draining |= server.is_distrusted;
+  }
   return worker_set;
 }
 
@@ -180,6 +187,10 @@ std::set<ServerId> WorkerChoice::draining_among(const Participants& participants
 bool WorkerChoice::lacks_memory() const {
   const Participants& participants = lead_.participants();
   return !lack_of_memory(lead_.epoch()->recovery_point.particles, participants, draining_among(participants)).empty();
+}
+
+bool WorkerChoice::is_any_departing(const std::set<ServerId>& servers) const {
+  return std::ranges::any_of(departures_.all(), [&](const auto& entry) { return servers.contains(entry.first); });
 }
 
 void WorkerChoice::review_disks(const Participants& participants) {
@@ -241,6 +252,29 @@ void WorkerChoice::spare_servers(WorkerSet& worker_set, const pb::Run& run) cons
 }
 
 // ---- Side runs ----
+
+std::string WorkerChoice::choose_panel(const pb::Run& run) {
+  const pb::Run* rechecked = run.replay().rechecks() == 0 ? nullptr : find_run(lead_.config(), run.replay().rechecks());
+  if (!rechecked || rechecked->recheck().replay() != run.id()) return "";
+  Stint& stint = lead_.epoch()->stints.at(run.id());
+  const uint64_t particles = particles_of(lead_.config(), metadata_.histories(), run);
+  const auto suffice = [&](const std::set<ServerId>& servers) {
+    std::set<ServerId> others = ids_of(lead_.participants());
+    for (const ServerId server : servers) others.erase(server);
+    const uint64_t of_active_run =
+        lead_.epoch()->recovery_point.particles * servers.size() / lead_.participants().size();
+    return lack_of_memory(particles + of_active_run, lead_.participants(), others).empty();
+  };
+  std::vector<ServerTraits> servers = worker_set(run).servers;
+  std::erase_if(servers, [&](const ServerTraits& server) { return !stint.servers.contains(server.id); });
+  stint.panel = driftwell::choose_panel(std::move(servers), rechecked->recheck(), suffice);
+  if (stint.panel.empty()) {
+    return "a first recomputation has disagreed with the run, and the servers that had no part in it are too few for a "
+           "second one";
+  }
+  add_workers(*find_run(lead_.replicator().amend(), rechecked->id())->mutable_recheck(), stint.panel);
+  return "";
+}
 
 // The start was chosen for the servers of the poll. Whoever has come or gone since is left to the next stint.
 void WorkerChoice::choose_servers_of_stint(const pb::Run& run, const std::optional<WholeVersion>& start) {

@@ -30,12 +30,16 @@ class WorkerChoice {
   // Those that are to own no particles. If that would be all, the sound servers must work, even if they are leaving.
   std::set<ServerId> draining_among(const Participants& participants) const;
   bool lacks_memory() const;
+  bool is_any_departing(const std::set<ServerId>& servers) const;
   // Decides which servers get no slices because their disks are full.
   void review_disks(const Participants& participants);
   bool is_disk_review_due() const { return context_.now() >= next_disk_review_; }
 
   // These are for side runs.
   bool may_take_part(ServerId server) const;
+  // No server computes for two of a recheck's replays that could condemn a run together. This chooses those that may
+  // compute in the stint, or says why there are too few. It does nothing for other runs.
+  std::string choose_panel(const pb::Run& run);
   void choose_servers_of_stint(const pb::Run& run, const std::optional<WholeVersion>& start);
   WorkerSet worker_set_of_stint(const pb::Run& run);
 

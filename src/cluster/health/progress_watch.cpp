@@ -41,7 +41,7 @@ void ProgressWatch::tick(Duration elapsed) {
 Duration ProgressWatch::longest_block() const {
   Duration longest{};
   for (const WatchedQueue& watched : queues_) {
-    if (!watched.is_urgent) continue;
+    if (watched.queue == Queue::background) continue;
     longest = std::max({longest, watched.blocked.length, std::min(watched.running.length, disk_.length)});
   }
   return longest;
@@ -56,7 +56,7 @@ Duration ProgressWatch::longest_spin() const { return std::ranges::max(queues_, 
 void ProgressWatch::call_overdue(Duration blocked) {
   disk_.is_overdue |= disk_.length >= blocked;
   for (WatchedQueue& watched : queues_) {
-    watched.blocked.is_overdue |= watched.is_urgent && watched.blocked.length >= blocked;
+    watched.blocked.is_overdue |= watched.queue != Queue::background && watched.blocked.length >= blocked;
     watched.running.is_overdue |= watched.spin() >= blocked;
   }
 }

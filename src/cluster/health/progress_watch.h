@@ -52,7 +52,7 @@ class ProgressWatch {
   struct WatchedQueue {
     Queue queue;
     const char* name;
-    // Whether the steps wait for each job. If not, a job may take any time as long as it never stands still for long.
+    // If not, it gives way to other work, so a job may take any time as long as it never stands still for long.
     bool is_urgent = true;
     uint64_t effort = 0;
     Delay blocked{};
