@@ -14,4 +14,4 @@ A second tester found that the first fix left out the kept steps that a branch s
 **Test.** The last two tests of `tests/cluster/test_resuming_one_of_several_runs.py`. The bug is a race, so without the fix they fail only
 in some runs.
 
-**Cost.** If those steps cannot be recomputed, the command prints the alert that says so, and waits until it is interrupted.
+**Cost.** If those steps cannot be recomputed, the command printed the alert that says so, and waited until it was interrupted. [It now ends](run-waits-for-steps-that-cannot-return.md).

@@ -215,6 +215,7 @@ bool bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record,
     if (run_id_text(run.id()) == id) {
       spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", run.name());
       const DiskOutlook disks{.usable_bytes = std::filesystem::space(folder.root()).available};
+      config.mutable_retention()->clear_losses();  // They were found without this run.
       recover_run(config, {config, record.histories, Timing(), config.retention().clock_ms(), disks}, run);
       return true;
     }

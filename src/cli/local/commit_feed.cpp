@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <numeric>
 
+#include "api/admin_routes.h"
 #include "api/client.h"
 #include "cli/admin/remote_pool.h"
 #include "cluster/catalog/runs.h"
+#include "platform/proto_json.h"
 
 namespace driftwell {
 namespace {
@@ -120,6 +122,17 @@ bool CommitFeed::is_settled(Step step) const try {
   const std::string target = fmt::format("{}/steps/{}", run_path(run_id_text(run_)), step.value);
   const auto status = clients_[by_freshness().front()].get(target).status;
   return status == 200 || status == 404 || status == 410;
+} catch (const Error&) {
+  return false;
+}
+
+bool CommitFeed::has_lost_steps_for_good() const try {
+  const auto config = from_json<pb::ClusterConfig>(clients_[by_freshness().front()].get(kConfigPath).body);
+  const auto has_failed_to_restore = [](const pb::Run& run) {
+    return run.replay().stage() == pb::Replay::FAILED && !run.replay().lost_steps().empty();
+  };
+  const pb::Losses& losses = config.retention().losses();
+  return losses.are_certain() && (!losses.has_since_ms() || std::ranges::any_of(config.runs(), has_failed_to_restore));
 } catch (const Error&) {
   return false;
 }

@@ -30,6 +30,8 @@ class CommitFeed {
 
   // Whether a server gives the step, or says for certain that it is not kept.
   bool is_settled(Step step) const;
+  // Whether every server lacks some steps, and the pool has no way to recompute them.
+  bool has_lost_steps_for_good() const;
 
   // Indices of the URLs, the best to ask first.
   std::vector<size_t> by_freshness() const;

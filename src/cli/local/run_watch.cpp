@@ -88,6 +88,13 @@ void RunWatch::report_waiting(const pb::HistoryPage& page) {
   spdlog::warn("the run waits: {}", why);
 }
 
+void RunWatch::review_awaited_steps() {
+  const bool is_hopeless = feed_.has_lost_steps_for_good();  // It is asked first, since a step may return meanwhile.
+  while (!awaited_.empty() && feed_.is_settled(*awaited_.begin())) awaited_.erase(awaited_.begin());
+  if (awaited_.empty() || !is_hopeless) return;
+  throw Error("the run is back, but its step {} is lost, and cannot be recomputed", awaited_.begin()->value);
+}
+
 void RunWatch::judge_end(const pb::HistoryPage& page) {
   const pb::Run& run = page.run();
   dt_pause_ = is_paused_for_dt(run) && !run.hidden() ? describe_dt_pause(run) : "";
@@ -109,7 +116,7 @@ void RunWatch::judge_end(const pb::HistoryPage& page) {
                                                                                        : "ended");
   }
   const bool is_idle = has_ended && !page.pool_has_work();
-  while (is_idle && !awaited_.empty() && feed_.is_settled(*awaited_.begin())) awaited_.erase(awaited_.begin());
+  if (is_idle && !awaited_.empty()) review_awaited_steps();
   finished_ = is_idle && awaited_.empty();
   if (finished_) printer_.clear_progress();
 }

@@ -25,7 +25,7 @@ class RunWatch {
   // These are being computed again. The pool has work until they are back, even before it has found that out itself.
   void await_steps(std::set<Step> steps) { awaited_ = std::move(steps); }
 
-  // Takes in the news of a moment. Throws Error if the run has failed.
+  // Takes in the news of a moment. Throws Error if the run has failed, or if an awaited step cannot come back.
   void poll();
   // Whether no more steps are to come, of this run or of another in the pool, and their snapshots are written.
   bool finished() const { return finished_; }
@@ -42,6 +42,7 @@ class RunWatch {
   void report_commits(const pb::HistoryPage& page);
   void report_alerts(const pb::HistoryPage& page);
   void report_waiting(const pb::HistoryPage& page);
+  void review_awaited_steps();
   void judge_end(const pb::HistoryPage& page);
 
   const RunFolder& folder_;
