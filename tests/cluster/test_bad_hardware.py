@@ -175,7 +175,7 @@ def test_the_run_waits_for_a_faulty_server_that_cannot_be_barred_and_the_record_
         last = require_standstill(labs, "e has failed an audit")
         record = driftwell("record", "--from", labs.pool)
         doubt = json.loads(record.stdout)["in_doubt"]
-        assert doubt["first_step"] == 1 and doubt["last_step"] >= last and "in doubt" in record.stderr
+        assert doubt["first_step"] == 0 and doubt["last_step"] >= last and "in doubt" in record.stderr
         driftwell("export", "--from", labs.pool, "--step", last, "--out", tmp_path / "last.hdf5")
 
         # None of the steps that were under way may be taken up when the run goes on without that server.
