@@ -1,5 +1,6 @@
 #include "tests/sim/copy_referee.h"
 
+#include "cluster/catalog/holds.h"
 #include "proto/cluster.pb.h"
 #include "store/wire.h"
 
@@ -24,7 +25,23 @@ bool CopyReferee::has_ended(Process process) const {
   return !host->up() || incarnations_.at(process.server).back() != process.incarnation;
 }
 
+// A server rightly deletes the copies of a step that nothing holds any more, and a revocation may hold that step again.
+void CopyReferee::forget_released_copies(ServerId receiver) {
+  auto copy = copies_.lower_bound({receiver, {}, {}});
+  if (copy == copies_.end() || std::get<0>(copy->first) != receiver) return;
+  const auto host = std::ranges::find(world_.hosts, receiver, &Host::id);
+  if (!host->up()) return;
+  const auto view = host->view();
+  while (copy != copies_.end() && std::get<0>(copy->first) == receiver) {
+    const Version& version = std::get<1>(copy->first);
+    const bool is_held_now = is_held(*view->config, version.run, version.step);
+    const bool is_released = std::exchange(copy->second.was_held, is_held_now) && !is_held_now;
+    copy = is_released ? copies_.erase(copy) : std::next(copy);
+  }
+}
+
 void CopyReferee::observe(ServerId hop, ServerId to, Lane lane, const Packet& packet) {
+  forget_released_copies(to);
   const auto frame = parse<pb::Frame>(packet.head);
   const Process sender{frame.origin() != 0 ? frame.origin() : hop, frame.incarnation()};
   std::vector<uint64_t>& known = incarnations_[sender.server];

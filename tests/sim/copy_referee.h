@@ -29,9 +29,11 @@ class CopyReferee {
     Process receiver;
     uint64_t bytes = 0;
     bool source_had_ended = false;
+    bool was_held = false;  // Its receiver has known of a hold on its step.
   };
 
   void observe(ServerId hop, ServerId to, Lane lane, const Packet& packet);
+  void forget_released_copies(ServerId receiver);
   bool has_ended(Process process) const;
 
   World& world_;
