@@ -775,6 +775,34 @@ class Stage : Actors {
     host.set_hang(queue, Runtime::Hang::none);
   }
 
+  // The disk of a server that holds slices of a side run hangs, with or without an active run that advances.
+  void hang_under_a_side_run() {
+    Chance& chance = world.timeline.chance;
+    advance(run_, 8);
+    admin.focus_on(nullptr);
+    RunRecord& side = submit_side_run(0.5);
+    if (chance.happens(0.5)) admin.set_state(run_.id(), pb::Run::PAUSED);
+    const auto longest_gap = [&](uint64_t steps) {
+      Duration longest{};
+      for (const uint64_t goal = side.end() + steps; side.end() < goal;) {
+        const Instant since = world.timeline.now();
+        require(world.timeline.run(150s, [&, end = side.end()] { return side.end() > end; }),
+                "a side run stands still");
+        longest = std::max(longest, world.timeline.now() - since);
+      }
+      return longest;
+    };
+    longest_gap(10);
+    const Duration usual = longest_gap(6);
+    const HostSet holders = Autopsy(world).holders_of_a_slice(side.id(), {side.end() - 1});
+    Host& host = *std::ranges::find(world.hosts, *holders.begin(), &Host::id);
+    const Duration bound = 2 * usual + (is_voter(referee.config(), host.id) ? 5s : 2s);
+    for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::blocked);
+    const Duration gap = longest_gap(2 * kStepsInFlight);
+    require(gap < bound, "a gap of {:.1f} s passes its bound of {:.1f} s", seconds(gap), seconds(bound));
+    for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::none);
+  }
+
   void spin_for_good() {
     require_promised_gap([](Host& host) { host.set_hang(Queue::compute, Runtime::Hang::spinning); }, 2s);
   }
@@ -1178,6 +1206,33 @@ class Stage : Actors {
     world.fabric.tap = earlier_tap;
     require(find_run(referee.config(), run_.id())->doubt().last_step() >= 8, "the audited run is not in doubt");
     require(!has_alert("disagree"), "the alert of a dispute outlasts its verdict");
+  }
+
+  // A sample shows wrong forces, and one of the two servers is gone before a third can decide. The steps must be
+  // doubted.
+  void abandon_a_dispute() {
+    const bool subject_leaves = world.timeline.chance.happens(0.5);
+    advance(run_, 8);
+    referee.waive_promises();  // The referee takes every server for sound.
+    const std::vector<Host*> parties = followers(2);
+    Host &subject = *parties[0], &auditor = *parties[1];
+    const auto earlier_tap = std::exchange(world.fabric.tap, [&](ServerId, ServerId, Lane, Packet& packet) {
+      if (!packet.body || !parse<pb::Frame>(packet.head).has_datagram()) return;
+      const pb::Audit::Stage stage = parse<pb::Datagram>(*packet.body).audit().stage();
+      const bool is_lost = subject_leaves ? stage == pb::Audit::DISPUTED && find_member(referee.config(), subject.id)
+                                          : stage == pb::Audit::APPEAL;
+      if (is_lost) packet.body = share(Bytes());
+    });
+    send_wrong_sample(subject, auditor);
+    if (subject_leaves) {
+      admin.remove(subject);
+    } else {
+      // If the leader is the third server, no packet is needed for the verdict.
+      await("note the dispute", [&] { return has_alert("disagree") || has_alert("are in doubt"); });
+      auditor.restart();
+    }
+    await("doubt the steps", [&] { return find_run(referee.config(), run_.id())->doubt().last_step() >= 8; });
+    world.fabric.tap = earlier_tap;
   }
 
   // A server fails an audit, although the steps are true. The pool must find that out without being asked.
@@ -1601,6 +1656,8 @@ const std::map<std::string, Situation>& situations() {
        {&Stage::end_run_before_given_up_steps, [](Scenario& scenario) { set_up_labs(scenario, 3, 0); }}},
       {"far-behind", {&Stage::return_far_behind, make_short_steps}},
       {"recheck-after-an-audit", {&Stage::recheck_after_an_audit}},
+      {"abandoned-dispute", {&Stage::abandon_a_dispute}},
+      {"hang-under-a-side-run", {&Stage::hang_under_a_side_run, keep_true_time}},
       {"disturbed-dispute", {&Stage::disturb_a_dispute}},
       {"removal-after-a-return", {&Stage::repeat_removal_after_a_return}},
       {"holders-left-out", {&Stage::leave_out_holders}},
