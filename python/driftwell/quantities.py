@@ -1,7 +1,7 @@
 """Turns values that carry units, such as unyt's and Astropy's, into plain numbers in the units of a new run."""
 
 import math
-from typing import Any
+from typing import Any, Callable
 
 import numpy as np
 
@@ -32,12 +32,29 @@ def _numbers_of(value: Any) -> Any:
     return np.asarray(getattr(value, "magnitude", value), np.float64)
 
 
+def _linear(value: Any) -> Any:
+    """Astropy reads a catalogue's [solMass] as the logarithm of a mass."""
+    if isinstance(value, (list, tuple)):
+        return [_linear(item) for item in value] if _unit_of(value) is not None else value
+    unit = _unit_of(value)
+    return (_numbers_of(value) * unit).to(unit.physical_unit) if hasattr(unit, "physical_unit") else value
+
+
+def refuse_units(value: Any) -> None:
+    """For the numbers of a query, which would otherwise lose their unit."""
+    if not isinstance(value, (list, tuple)) and (unit := _unit_of(value)) is not None:
+        raise BadRequest(f"a value has the unit '{unit}', but this takes plain numbers in the run's units")
+
+
 def _size_in_cgs(name: str, unit: Any, dimensions: Dimensions) -> float:
     length, mass, velocity = dimensions
     powers = {"cm": length + velocity, "g": mass, "s": -velocity}
     cgs = "*".join(base if power == 1 else f"{base}**{power}" for base, power in powers.items() if power)
     try:
-        return float(_numbers_of((1.0 * unit).to(cgs)))
+        size, double = (float(_numbers_of((number * unit).to(cgs))) for number in (1.0, 2.0))
+        if not math.isclose(double, 2 * size):
+            raise ValueError("the unit is not linear")
+        return size
     except Exception as error:  # Each library has exceptions of its own.
         raise BadRequest(f"{name} has the unit '{unit}', which cannot be converted to {cgs}; give a quantity of "
                          "unyt, Astropy or Pint, or plain numbers in the run's units") from error
@@ -61,7 +78,12 @@ def _unit_setting_in_cgs(name: str, value: Any) -> Any:
     """A setting such as `unit_length` may also be a bare unit, which multiplying turns into a quantity."""
     if value is None or isinstance(value, (str, bytes)):
         return value
-    return _convert(name, 1 * value, UNIT_SETTINGS[name], CGS)
+    return _convert(name, _linear(1 * value if not hasattr(value, "shape") else value), UNIT_SETTINGS[name], CGS)
+
+
+def _G_in(bases: Bases) -> float:
+    length, mass, velocity = bases
+    return G_IN_CGS * mass / (length * velocity**2)
 
 
 def _choose_bases(values: dict[str, Any]) -> Bases:
@@ -73,19 +95,49 @@ def _choose_bases(values: dict[str, Any]) -> Bases:
         unit = _unit_of(values.get(name))
         return usual if unit is None else _size_in_cgs(name, unit, ARRAYS[name])
 
-    length, mass, velocity = own = asked_or(tuple(map(own_unit, ARRAYS, GADGET)))
+    own = asked_or(tuple(map(own_unit, ARRAYS, GADGET)))
     G = values.get("G")
     is_plain = G is not None and _unit_of(G) is None
-    own_G = G_IN_CGS * mass / (length * velocity**2)
-    return own if is_plain and math.isclose(float(values["G"]), own_G, rel_tol=TOLERANCE) else asked_or(GADGET)
+    return own if is_plain and math.isclose(float(values["G"]), _G_in(own), rel_tol=TOLERANCE) else asked_or(GADGET)
+
+
+def _bases_of(units: dict[str, float]) -> Bases:
+    return units["length_cm"], units["mass_g"], units["velocity_cm_s"]
+
+
+def _prepared(values: dict[str, Any]) -> tuple[dict[str, Any], list[str]]:
+    """With the settings of units in CGS and no logarithms, and the names of the values that have a unit."""
+    for name, value in values.items():
+        if np.ma.is_masked(value):
+            raise BadRequest(f"{name} has masked values; leave those particles out, or fill the values in")
+    values = {name: _unit_setting_in_cgs(name, value) if name in UNIT_SETTINGS else _linear(value)
+              for name, value in values.items()}
+    return values, [name for name in IN_RUN_UNITS if _unit_of(values.get(name)) is not None]
+
+
+def lengths_in(name: str, lengths: Any, ask_units: Callable[[], dict[str, float]]) -> Any:
+    """Plain numbers in the units that `ask_units` gives, which is called only if it is needed."""
+    return lengths if _unit_of(lengths) is None else _convert(name, _linear(lengths), LENGTH, _bases_of(ask_units()))
+
+
+def in_units_of_input(settings: dict[str, Any], ask_units: Callable[[dict[str, Any]], Any]) -> dict[str, Any]:
+    """The settings for a file or a model as plain numbers. The input's numbers cannot be converted, so its units hold.
+    `ask_units` gives those for the settings that are plain."""
+    settings, with_units = _prepared(settings)
+    if not with_units:
+        return settings
+    bases = _bases_of(ask_units({name: value for name, value in settings.items() if name not in with_units}))
+    converted = {name: _convert(name, settings[name], IN_RUN_UNITS[name], bases) for name in with_units}
+    # The program would take a plain number for a word on the units that the input does not state.
+    if "G" in converted and not math.isclose(converted["G"], _G_in(bases), rel_tol=2 * TOLERANCE):
+        raise BadRequest(f"G is {settings['G']}, which is not the constant of gravity")
+    return {**settings, **converted}
 
 
 def in_run_units(values: dict[str, Any]) -> dict[str, Any]:
     """Takes the arrays and settings of `submit` by name, and returns them as plain numbers. If any had a unit, the
     result names all three units of the run, so that the program refuses a G which contradicts them."""
-    values = {name: _unit_setting_in_cgs(name, value) if name in UNIT_SETTINGS else value
-              for name, value in values.items()}
-    with_units = [name for name in IN_RUN_UNITS if _unit_of(values.get(name)) is not None]
+    values, with_units = _prepared(values)
     if not with_units:
         return values
     bases = _choose_bases(values)

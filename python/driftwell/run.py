@@ -60,6 +60,13 @@ def _open(servers, name):
     return run
 
 
+def known_run(other: "Run", run_id: str, name: str) -> "Run":
+    """A Run of the same pool as `other`, made without a request."""
+    routes = RunRoutes(other._servers.pool)
+    routes.name, routes.id = name, run_id
+    return Run(routes)
+
+
 class Run(Step):
     """One run of a pool. It answers all the queries of a Step for the latest one, which never goes back."""
 
@@ -167,7 +174,12 @@ class Run(Step):
             parameters["cut"] = cut_list(parameters["cut"])
         if query == "picture":
             query, parameters = "projection", {"pixels": 768, **parameters, "format": "png"}
-        body = point_list(parameters.pop("points")) if "points" in parameters else id_list(parameters.pop("ids", None))
+        if "points" in parameters:
+            body = point_list(parameters.pop("points"), self._servers, first or 0)
+        else:
+            body = id_list(parameters.pop("ids", None))
+        if body == "":  # A server takes an empty body for none, and would select every particle.
+            raise BadRequest("the list of IDs or points is empty")
         steps = {"query": query.replace("_", "-"), "from": first, "to": last, "every": every, "follow": follow}
         series = order_series(self._servers, {**steps, **parameters}, body)
         return series.result() if wait else series

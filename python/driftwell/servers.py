@@ -1,5 +1,6 @@
 """HTTP to a pool: any server can answer, so a request goes on until one has answered it whole."""
 
+import concurrent.futures
 import contextlib
 import io
 import ipaddress
@@ -12,6 +13,7 @@ import threading
 import time
 import weakref
 from pathlib import Path
+from typing import Any, Callable
 from urllib.parse import quote, urlsplit
 
 import numpy as np
@@ -20,11 +22,13 @@ import urllib3
 from tqdm.auto import tqdm
 
 from .errors import BadRequest, DriftwellError, Unavailable, error_for, warn_of_doubt
+from .quantities import refuse_units
 
 CONNECT_TIMEOUT_S = 3
 # The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
 FIRST_SILENCE_S = 15
-CATALOGUE_SILENCE_S = 240  # To hang up would throw the work away.
+CATALOGUE_SILENCE_S = 240  # To hang up would throw the work away, so a server that is alive is waited for.
+CROWDED_S = 12  # A crowded server may let a new connection wait for 10 s.
 SIGN_OF_LIFE_S = 3
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
 SERVERS_BEFORE_A_PAUSE = 3
@@ -125,6 +129,7 @@ def decoded(value):
 def _as_text(value):
     """A parameter as the API spells it. Lists may nest, so a sphere can be (centre, radius)."""
     value = decoded(value)
+    refuse_units(value)
     if isinstance(value, (bool, np.bool_)):
         return "true" if value else "false"
     if isinstance(value, str) or not np.iterable(value):
@@ -160,7 +165,19 @@ class ForkSafeLock:
             lock._lock = threading.Lock()
 
 
+class _Bar(tqdm):
+    """tqdm's own lock is shared between forked processes, so one that is ended while it holds that blocks the rest."""
+
+    monitor_interval = 0
+
+    @classmethod
+    def renew_lock(cls) -> None:
+        cls.set_lock(threading.RLock())
+
+
+_Bar.renew_lock()
 if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_Bar.renew_lock)
     os.register_at_fork(after_in_child=ForkSafeLock.renew_all)
 
 
@@ -169,6 +186,7 @@ class Servers:
 
     def __init__(self, urls, token, ca, patience_s, progress):
         self._urls = list(urls)  # The first is the one to ask.
+        self._given = tuple(urls)
         self._members = set()  # The URLs that the last status listed.
         self._learn_again_at = math.inf
         self._token = token
@@ -186,13 +204,14 @@ class Servers:
 
     def progress_bar(self, **options):
         """A tqdm bar, which shows only if the work takes a while."""
-        return tqdm(delay=PROGRESS_AFTER_S, leave=False, disable=not self._progress, **options)
+        return _Bar(delay=PROGRESS_AFTER_S, leave=False, disable=not self._progress, **options)
 
     def learn(self, urls):
         """Adds servers to fall back on, except where the token would go unencrypted or to the wrong machine.
         Those that have left the pool are forgotten, since they may have been revoked."""
         scheme, is_local = urlsplit(self.url).scheme, _is_loopback(self.url)
-        usable = {url for url in urls if urlsplit(url).scheme == scheme and (is_local or not _is_loopback(url))}
+        usable = {url for url in urls if urlsplit(url).scheme == scheme and (is_local or not _is_loopback(url))
+                  and self._is_safe(url)}
         with self._lock:
             self._learn_again_at = time.monotonic() + LEARN_EVERY_S
             gone, self._members = self._members - usable, usable
@@ -200,9 +219,17 @@ class Servers:
             new = list(usable.difference(self._urls))
             self._urls += random.sample(new, len(new))  # So that a dead server's clients spread out.
 
+    def _is_safe(self, url: str) -> bool:
+        """A member chooses its own URL. It gets the token in clear only if the user's own way to the pool is plain too,
+        and is also on loopback or also off it."""
+        return urlsplit(url).scheme == "https" or any(
+            urlsplit(given).scheme == "http" and _is_loopback(given) == _is_loopback(url) for given in self._given)
+
     def fetch(self, file, path, parameters=None, method="GET", body=None, server=None, waits_for_step=True, once=False):
         """Leaves a whole answer in `file`, rewound, and returns its headers. With `server`, asks that one alone. A step
         that is being recomputed is waited for, unless `waits_for_step` is false, which raises BeingRecomputed."""
+        if server and not self._is_safe(server):
+            raise Unavailable(f"the token is not sent to {server}, which does not use https: tell the pool's operator")
         query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + (0 if once else self.patience_s)
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
@@ -257,11 +284,11 @@ class Servers:
             if members := json.load(file).get("servers"):
                 self.learn(server["url"] for server in members)
 
-    def _is_alive(self, url):
+    def _is_alive(self, url, wait_s=None):
         """False if it is silent. A server that refuses the connection costs no time."""
         try:
             self._session().get(url + "/", verify=self._verify, stream=True, allow_redirects=False,
-                                timeout=SIGN_OF_LIFE_S).close()
+                                timeout=wait_s or SIGN_OF_LIFE_S).close()
         except requests.RequestException as error:
             return not isinstance(error, requests.Timeout)
         return True
@@ -303,14 +330,47 @@ class Servers:
                 self._thread.session.mount("https://", _RefusingRevoked(self._verify))
         return self._thread.session
 
-    def _attempt(self, file, method, url, query, body, silence_s):
+    def _while_alive(self, url: str, work: Callable[[], Any], give_up: Callable[[Any], None]) -> Any:
+        """Does `work` in a thread, and raises Timeout if the server hangs meanwhile. `give_up` gets a late result."""
+        outcome: concurrent.futures.Future[Any] = concurrent.futures.Future()
+
+        def run() -> None:
+            try:
+                outcome.set_result(work())
+            except BaseException as error:
+                outcome.set_exception(error)
+
+        threading.Thread(target=run, name="driftwell request", daemon=True).start()
+        try:
+            while not concurrent.futures.wait([outcome], FIRST_SILENCE_S).done:
+                if not self._is_alive(url, CROWDED_S) and not outcome.done():
+                    raise requests.Timeout()
+        except BaseException:
+            outcome.add_done_callback(lambda late: late.exception() or give_up(late.result()))
+            raise
+        return outcome.result()
+
+    def _send(self, method: str, url: str, query: dict[str, str], body: Any, silence_s: float) -> Any:
+        """Returns once the header has come. A redirection is not followed, since that would drop the body."""
+        session = self._session()
+
         # As `auth`, and not as a header, which an entry in ~/.netrc would replace.
-        def authorise(request):
+        def authorise(request: Any) -> Any:
             request.headers["Authorization"] = f"Bearer {self._token}"
             return request
 
-        with self._session().request(method, url, params=query, data=body, auth=authorise, verify=self._verify,
-                                     stream=True, timeout=(CONNECT_TIMEOUT_S, silence_s)) as response:
+        def send() -> Any:
+            return session.request(method, url, params=query, data=body, auth=authorise, verify=self._verify,
+                                   stream=True, allow_redirects=False, timeout=(CONNECT_TIMEOUT_S, silence_s))
+
+        if silence_s < CATALOGUE_SILENCE_S:
+            return send()
+        return self._while_alive(url.partition("/v1/")[0], send, requests.Response.close)
+
+    def _attempt(self, file, method, url, query, body, silence_s):
+        with self._send(method, url, query, body, silence_s) as response:
+            if response.is_redirect:
+                raise BadRequest(f"{url} redirects to {response.headers['Location']}: connect to that server instead")
             self._has_answered = True
             if "Driftwell-Replay" in response.headers:
                 raise BeingRecomputed(_complaint(response))

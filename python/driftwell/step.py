@@ -16,6 +16,7 @@ import numpy as np
 from .answers import Answer, Expansion, Picture
 from .errors import BadRequest, DriftwellError, NotFound, StepGone
 from .files import whole_file
+from .quantities import lengths_in, refuse_units
 from .servers import BeingRecomputed, ForkSafeLock, decoded
 from .units import dimensions_of
 
@@ -37,9 +38,20 @@ def id_list(ids):
     return " ".join(str(decoded(one)) for one in (ids if np.iterable(ids) else [ids]))
 
 
-def point_list(points: Any) -> str:
-    """The body that gives these points."""
-    array = np.asarray(points, np.float64)
+def point_list(points: Any, routes: Any, step: Any) -> str:
+    """The body that gives these points, for a query about that step of the run and later ones."""
+
+    def ask_units() -> Any:
+        file = io.BytesIO()
+        routes.fetch(file, "status")
+        run = json.load(file)["run"]
+        if run is None:
+            raise NotFound("the pool has no run yet that is its default")
+        if run["parent"] and str(step).isdigit() and int(step) < run["first_step"]:
+            raise BadRequest("the steps before a branch have its parent's units, so give the points as plain numbers")
+        return run["units"]
+
+    array = np.asarray(lengths_in("points", points, ask_units), np.float64)
     if array.ndim not in (1, 2) or array.shape[-1] != 3:
         raise BadRequest(f"points must have the shape (n, 3), not {array.shape}")
     return " ".join(map(repr, array.ravel().tolist()))
@@ -49,10 +61,13 @@ def cut_list(cuts):
     """Spells {quantity: (low, high)} as the API does. None or an infinity leaves that side open."""
 
     def limit(value, open_end):
+        refuse_units(value)
         if value is None or value == open_end:
             return ""
         return str(-np.sign(open_end) * np.finfo(float).max if np.isinf(value) else value)
 
+    for limits in cuts.values():
+        refuse_units(limits)
     return [f"{quantity}:{limit(low, -np.inf)}:{limit(high, np.inf)}" for quantity, (low, high) in cuts.items()] or None
 
 
@@ -217,9 +232,9 @@ class Step:
 
     def field(self, points: Any) -> Answer:
         """The `acceleration` and the `potential` at up to 10,000 points, given as an array of shape (n, 3). They are
-        direct sums over all particles, and include external potentials."""
+        direct sums over all particles, and include external potentials. Points that carry a unit are converted."""
         with tempfile.TemporaryFile() as file:
-            self._fetch(file, "/field", dict(format="npz"), body=point_list(points))
+            self._fetch(file, "/field", dict(format="npz"), body=point_list(points, self._servers, self.step))
             return Answer.from_archive(file)
 
     def expansion(self, scale: float, nmax: int = 14, lmax: int = 6, **selection: Any) -> Expansion:

@@ -8,17 +8,19 @@ import subprocess
 import tempfile
 from collections.abc import Mapping, Set
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
-from .errors import BadRequest, DriftwellError, NotAllowed
-from .quantities import in_run_units
-from .run import connect
+from .errors import BadRequest, DriftwellError, NotAllowed, warn_of_doubt
+from .quantities import in_run_units, in_units_of_input
+from .run import connect, known_run
 from .servers import decoded, parse_address
 
 TYPES = 6
 BAD_INPUT = 2  # The program's exit status.
 INPUT_NAME = "particles.hdf5"
+DOUBT_ATTRIBUTE = "Driftwell/Doubt"  # The note about a marked file names it.
 
 
 def submit(coordinates=None, velocities=None, masses=None, ids=None, types=1, time=0.0, pool=None, scratch=None, *,
@@ -40,9 +42,11 @@ def submit(coordinates=None, velocities=None, masses=None, ids=None, types=1, ti
 
     Arrays and settings that carry units, as those of `Answer.quantity` do, are converted to the run's units. These are
     the arrays' own if G agrees with them, and otherwise kpc, 1e10 solar masses and km/s, unless `unit_length`,
-    `unit_mass` or `unit_velocity` names another. Plain numbers are in the run's units.
+    `unit_mass` or `unit_velocity` names another. With `ic` they are that input's own. Plain numbers are in
+    the run's units. The program's notes about the input are logged as warnings, and a file that is marked as not sound
+    gives a DoubtWarning.
     """
-    pool, environment, open_runs = _reach(pool, key, token)
+    pool, environment, open_pool = _reach(pool, key, token)
     if isinstance(coordinates, (str, os.PathLike)) and ic is None:
         ic, coordinates = coordinates, None
     if [array is None for array in (coordinates, velocities, masses)] != [ic is not None] * 3:
@@ -51,23 +55,37 @@ def submit(coordinates=None, velocities=None, masses=None, ids=None, types=1, ti
         settings = in_run_units(dict(settings, coordinates=coordinates, velocities=velocities, masses=masses, time=time))
         coordinates, velocities, masses, time = map(settings.pop, ("coordinates", "velocities", "masses", "time"))
         columns = _columns(coordinates, velocities, masses, ids, types)
+    elif time != 0:
+        raise BadRequest("time goes with arrays; a file or a model has its own")
     else:
-        settings = in_run_units(settings)
+        settings = in_units_of_input(
+            settings, lambda plain: _run_program("submit", "--print-units", "--ic", ic, *_flags(plain))[0])
+    any_run = open_pool()  # From here on, a run that has been added is returned even if its servers fail.
+
+    def open_runs(added: list[dict[str, Any]]) -> list[Any]:
+        return [known_run(any_run, run["id"], run["name"]) for run in added]
+
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         if ic is None:
             ic = Path(folder, INPUT_NAME)
             _write_gadget(ic, columns, time)
         flags = ["--pool", pool, "--ic", ic, "--scratch", folder, *_flags(dict(settings, vary=_variations(vary)))]
         try:
-            runs = open_runs(_run_program("submit", *flags, environment=environment))
+            added = _run_program("submit", *flags, environment=environment)
         except DriftwellError as error:
             error.runs = open_runs(getattr(error, "printed", []))
             raise
+    for note in dict.fromkeys(note for run in added for note in run.get("notes", [])):
+        if DOUBT_ATTRIBUTE in note:
+            warn_of_doubt(note)
+        else:
+            logging.getLogger("driftwell").warning(note.rpartition(f"{INPUT_NAME}: ")[2])
+    runs = open_runs(added)
     return runs[0] if vary is None else runs
 
 
 def _reach(pool, key, token):
-    """The value of --pool, the variables that the program needs, and a function that opens the runs which it added."""
+    """The value of --pool, the variables that the program needs, and a function that connects to the pool."""
     pool = str(pool or os.environ.get("DRIFTWELL_POOL") or os.environ.get("DRIFTWELL_URL") or ".")
     is_url, ca = "://" in pool, None
     if is_url:
@@ -80,14 +98,18 @@ def _reach(pool, key, token):
     else:
         raise DriftwellError("give the operator's folder as pool=, or a server's URL, or set DRIFTWELL_POOL")
 
-    def open_runs(added):
-        if not added:
-            return []
-        servers = [{"url": pool}] if is_url else _run_program("status", "--from", pool)[0]["servers"]
-        first = connect([server["url"] for server in servers], token, ca=ca, run=added[0]["id"])
-        return [first, *(first.open(run["id"]) for run in added[1:])]
+    def open_pool() -> Any:
+        return connect([pool] if is_url else _urls_of(pool), token, ca=ca)
 
-    return pool, {"DRIFTWELL_KEY": str(key)} if is_url else {}, open_runs
+    return pool, {"DRIFTWELL_KEY": str(key)} if is_url else {}, open_pool
+
+
+def _urls_of(folder: str) -> list[str]:
+    """Members choose their own URLs, so plain ones count only in a pool that has no other, or if `run` has made them."""
+    urls = [server["url"] for server in _run_program("status", "--from", folder)[0]["servers"]]
+    if (local := Path(folder, "servers.json")).is_file():
+        return [server["url"] for server in json.loads(local.read_text())]
+    return [url for url in urls if url.startswith("https://")] or urls
 
 
 def _variations(vary):
@@ -166,7 +188,4 @@ def _run_program(*arguments, environment=None):
         error = (BadRequest if done.returncode == BAD_INPUT else DriftwellError)(complaint)
         error.printed = printed
         raise error
-    for line in done.stderr.splitlines():
-        if remark := line.partition(f"{INPUT_NAME}: ")[2]:
-            logging.getLogger("driftwell").warning(remark)
     return printed

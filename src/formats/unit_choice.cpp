@@ -3,6 +3,8 @@
 #include <cmath>
 
 #include "base/key_values.h"
+#include "formats/encounter_file.h"
+#include "formats/snapshot_reader.h"
 
 namespace driftwell {
 namespace {
@@ -122,6 +124,17 @@ ModelInUnits settle_model_units(const std::string& text, const PhysicsChoices& c
                                       given.name(), model.units.describe()));
   }
   return model;
+}
+
+Units units_of_input(const std::string& ic, const PhysicsChoices& choices) {
+  const std::string text = read_encounter_file(ic).value_or(ic);
+  if (is_model(text)) return settle_model_units(text, choices).units;
+  const SnapshotReader reader(ic, choices.masses_from);
+  const SnapshotHeader& header = reader.header();
+  const InputUnits input{header.units.value_or(Units{}), header.stated_units, header.hubble};
+  const double own_G = header.provenance ? header.provenance->physics.G : with_flags(input.units, choices).G();
+  std::vector<std::string> notes;
+  return settle_units(input, choices, choices.G.value_or(own_G), notes);
 }
 
 }  // namespace driftwell

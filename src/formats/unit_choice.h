@@ -27,6 +27,10 @@ struct ModelInUnits {
 };
 ModelInUnits settle_model_units(const std::string& text, const PhysicsChoices& choices);
 
+// Those that `open_initial_conditions` would give. It reads no particles, and without a G it takes the input's or else
+// the true one.
+Units units_of_input(const std::string& ic, const PhysicsChoices& choices);
+
 // Returns the value of a flag if it is positive and finite.
 double positive(const char* flag, double value);
 
