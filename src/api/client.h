@@ -18,4 +18,20 @@ pb::HistoryPage fetch_history(const HttpClient& client, const std::string& run, 
 HttpResponse request_patiently(const HttpClient& client, const std::string& method, const std::string& target,
                                ByteView body = {}, const BodySink& sink = nullptr);
 
+// The routes about one run, such as "/steps/5/sums". From the first answer that gives the run's ID on they use that,
+// so that they never turn to another run, whichever server is asked.
+class RunRoutes {
+ public:
+  // A name, an ID, or nothing for the default run.
+  explicit RunRoutes(std::string run) : run_(std::move(run)) {}
+
+  HttpResponse request(const HttpClient& client, const std::string& method, const std::string& route,
+                       ByteView body = {}, const BodySink& sink = nullptr);
+  HttpResponse request_patiently(const HttpClient& client, const std::string& method, const std::string& route,
+                                 ByteView body = {}, const BodySink& sink = nullptr);
+
+ private:
+  std::string run_;
+};
+
 }  // namespace driftwell

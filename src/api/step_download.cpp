@@ -8,6 +8,7 @@
 
 #include "cluster/catalog/runs.h"
 #include "store/wire.h"
+#include "world/packed_blocks.h"
 
 namespace driftwell {
 namespace {
@@ -27,14 +28,15 @@ void take_frames(Bytes& pending, const std::function<void(ByteView)>& on_frame) 
   pending.erase(0, pending.size() - rest.size());
 }
 
-// That server, and then the others that it knows to be present. Their order is random, as a whole lab may fail.
+// That server, and then the others but those that it knows to be absent. Their order is random, as a whole lab may
+// fail.
 std::vector<HttpClient> servers_to_ask(const HttpClient& first) {
   std::vector<HttpClient> servers{first};
   const auto status = nlohmann::json::parse(first.get("/v1/status").body, nullptr, /*allow_exceptions=*/false);
   if (!status.contains("servers")) return servers;
   for (const auto& server : status.at("servers")) {
     const std::string url = server.value("url", ""), state = server.value("state", "");
-    if (url == first.url() || (state != "working" && state != "idle")) continue;
+    if (url == first.url() || (state != "working" && state != "idle" && state != "unknown")) continue;
     try {
       if (ServerUrl::parse(first.url()).may_lead_to(ServerUrl::parse(url))) servers.push_back(first.at(url));
     } catch (const InputError& error) {
@@ -43,6 +45,12 @@ std::vector<HttpClient> servers_to_ask(const HttpClient& first) {
   }
   std::shuffle(servers.begin() + 1, servers.end(), std::random_device());
   return servers;
+}
+
+bool is_in_touch(const HttpClient& server) try {
+  return server.get("/v1/runs?current=1").status != 503;
+} catch (const ConnectionError&) {
+  return false;
 }
 
 // Particles are passed on only once the bookmark after them has come, so none is ever passed on twice.
@@ -75,7 +83,7 @@ class Download {
       if (!std::exchange(has_header, true)) return take_header(parse<pb::StepHeader>(frame));
       if (frame.size() != sizeof bookmark_) return void(since_bookmark.emplace_back(frame));
       for (const Bytes& packed : std::exchange(since_bookmark, {})) {
-        Particles particles = unpack(packed);
+        Particles particles = unpack_at_most(packed, expected_->count - received_.count);
         received_ += tally(particles);
         on_particles_(std::move(particles));
       }
@@ -132,8 +140,8 @@ void download_step(const HttpClient& client, const std::string& run, std::option
     } catch (const ConnectionError& error) {
       if (!may_go_on(error)) throw;
     } catch (const HttpError& error) {
-      // The first server's refusal is the pool's answer. A later one may have been cut off by the same fault.
-      if (attempt == 0 || error.status != 503 || !may_go_on(error)) throw;
+      // The first server's refusal is the pool's answer, unless that server is cut off. A later one may be so too.
+      if (error.status != 503 || (attempt == 0 && is_in_touch(servers.front())) || !may_go_on(error)) throw;
     }
   }
 }

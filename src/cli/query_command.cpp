@@ -1,8 +1,6 @@
 // `driftwell query`: one request to a pool's HTTP API, with its answer written to a file or to stdout.
 #include <spdlog/spdlog.h>
 
-#include <spdlog/spdlog.h>
-
 #include <filesystem>
 #include <fstream>
 #include <iostream>
@@ -44,6 +42,13 @@ struct QueryOptions {
   bool no_wait = false;
 };
 
+// What the answers so far have settled. It outlasts the change to another server, which must go on with the same.
+struct Settled {
+  RunRoutes run;
+  std::string pin;     // The number of the pin to release.
+  std::string series;  // The ID of the series that was ordered.
+};
+
 StringMap parameters_of(const QueryOptions& options) {
   StringMap parameters;
   for (const std::string& parameter : options.parameters) {
@@ -57,7 +62,7 @@ StringMap parameters_of(const QueryOptions& options) {
   return parameters;
 }
 
-std::string target_of(const QueryOptions& options) {
+std::string route_of(const QueryOptions& options) {
   StringMap parameters = parameters_of(options);
   const std::string extension = options.out.extension();
   if (std::set<std::string>{".hdf5", ".npz", ".npy", ".png"}.contains(extension)) {
@@ -66,16 +71,15 @@ std::string target_of(const QueryOptions& options) {
   const bool binary_by_default = options.kind == "particles" || options.kind == "projection";
   if (binary_by_default && (options.out.empty() || extension == ".json")) parameters.emplace("format", "json");
   const std::string folder = kAboutAStep.contains(options.kind) ? "/steps/" + options.step + "/" : "/";
-  return http_target(run_path(options.run) + folder + (options.kind == "unpin" ? "pin" : options.kind), parameters);
+  return http_target(folder + (options.kind == "unpin" ? "pin" : options.kind), parameters);
 }
 
 // Asks for the replay, and returns its last report. `first` gets the answer to the request itself.
-std::string await_replay(const HttpClient& client, const std::string& target, HttpResponse& first) {
+std::string await_replay(const HttpClient& client, const QueryOptions& options, Settled& settled, HttpResponse& first) {
   constexpr std::chrono::milliseconds kPoll(250);
   constexpr int kPollsPerReport = 20;
-  first = request_patiently(client, "POST", target);
-  const std::string route = target.substr(target.rfind("/steps/"));
-  const std::string progress = run_path(first.headers["driftwell-run-id"]) + route.substr(0, route.find('?'));
+  first = settled.run.request_patiently(client, "POST", route_of(options));
+  const std::string progress = "/steps/" + options.step + "/replay";
   Json report = Json::parse(first.body);
   for (int poll = 0; report.at("stage") == "computing"; ++poll) {
     if (poll % kPollsPerReport == 0) {
@@ -84,7 +88,7 @@ std::string await_replay(const HttpClient& client, const std::string& target, Ht
                    report.at("estimated_s").get<double>());
     }
     std::this_thread::sleep_for(kPoll);
-    report = Json::parse(request_patiently(client, "GET", progress).body);
+    report = Json::parse(settled.run.request_patiently(client, "GET", progress).body);
   }
   if (report.at("stage") == "failed") throw Error("the replay failed: {}", report.at("failure").get<std::string>());
   return report.dump() + "\n";
@@ -92,15 +96,15 @@ std::string await_replay(const HttpClient& client, const std::string& target, Ht
 
 // A release that names its pin ends no later one, however late it arrives. Unless the user has named one, the first
 // request names a pin that does not exist, and its answer has the right number.
-std::string release_pin(const HttpClient& client, QueryOptions options, HttpResponse& response) {
-  if (options.parameters.empty()) {
+std::string release_pin(const HttpClient& client, QueryOptions options, Settled& settled, HttpResponse& response) {
+  if (options.parameters.empty() && settled.pin.empty()) {
     options.parameters = {"pin=0"};
-    response = request_patiently(client, "DELETE", target_of(options));
+    response = settled.run.request_patiently(client, "DELETE", route_of(options));
     if (response.status != 202) return response.body;
-    options.run = response.headers["driftwell-run-id"];
-    options.parameters = {"pin=" + Json::parse(response.body).at("pin").dump()};
+    settled.pin = Json::parse(response.body).at("pin").dump();
   }
-  response = request_patiently(client, "DELETE", target_of(options));
+  if (!settled.pin.empty()) options.parameters = {"pin=" + settled.pin};
+  response = settled.run.request_patiently(client, "DELETE", route_of(options));
   if (response.status == 202) throw Error("the step stays pinned, since this token has another pin on it by now");
   return response.body;
 }
@@ -121,26 +125,29 @@ StringMap series_parameters(QueryOptions options) {
 }
 
 // Orders a series or takes up an earlier one, and waits until it is whole.
-HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, ByteView body, const BodySink& write) {
+HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, Settled& settled, ByteView body,
+                        const BodySink& write) {
   constexpr std::chrono::milliseconds kPoll(250);
   constexpr int kPollsPerReport = 20, kRefusalsInARow = 120;
-  StringMap parameters = series_parameters(options);
-  const std::string all = run_path(options.run) + "/series";
-  if (parameters.empty() && options.kind == "series") return request_patiently(client, "GET", all, {}, write);
+  StringMap parameters = settled.series.empty() ? series_parameters(options) : StringMap{{"id", settled.series}};
+  const std::string all = "/series";
+  if (parameters.empty() && options.kind == "series")
+    return settled.run.request_patiently(client, "GET", all, {}, write);
   if (!parameters.contains("id")) {
     if (options.kind != "series") throw InputError("give the ID of the series; `driftwell query series` lists them");
-    HttpResponse order = request_patiently(client, "POST", http_target(all, parameters), body);
+    HttpResponse order = settled.run.request_patiently(client, "POST", http_target(all, parameters), body);
     if (options.no_wait) {
       write(order.body);
       return order;
     }
-    parameters = {{"id", Json::parse(order.body).at("id")}};
+    settled.series = Json::parse(order.body).at("id");
+    parameters = {{"id", settled.series}};
   }
   const std::string id = parameters.extract("id").mapped(), path = all + "/" + url_escape(id);
-  if (options.kind != "series") return request_patiently(client, "DELETE", path, {}, write);
+  if (options.kind != "series") return settled.run.request_patiently(client, "DELETE", path, {}, write);
   if (options.out.extension() == ".npz") parameters.emplace("format", "npz");
   for (int poll = 1, refusals = 0;; ++poll) {
-    HttpResponse response = client.get(http_target(path, parameters), write);
+    HttpResponse response = settled.run.request(client, "GET", http_target(path, parameters), {}, write);
     const bool is_computing = response.headers["driftwell-series"] == "computing";
     if (response.headers["driftwell-series"] == "blocked" || (is_computing && options.no_wait)) {
       throw Error("{}. Its ID is {}", Json::parse(response.body).value("error", ""), id);
@@ -157,6 +164,10 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, B
 HttpResponse ask(const QueryOptions& options, std::ostream& out) {
   std::ostringstream ids;
   if (!options.list_file.empty()) ids << std::ifstream(options.list_file).rdbuf();
+  // A server takes an empty list for none, and would select every particle.
+  if (!options.list_file.empty() && ids.view().empty())
+    throw InputError("{} lists nothing", options.list_file.string());
+  Settled settled{.run = RunRoutes(options.run)};
   const bool post = options.kind == "pin" || options.kind == "replay" || !options.list_file.empty();
   const char* const method = post ? "POST" : "GET";
   HttpResponse response;
@@ -167,15 +178,15 @@ HttpResponse ask(const QueryOptions& options, std::ostream& out) {
       out << bytes;
     };
     try {
-      if (options.kind == "replay") return write(await_replay(client, target_of(options), response));
-      if (options.kind == "unpin") return write(release_pin(client, options, response));
+      if (options.kind == "replay") return write(await_replay(client, options, settled, response));
+      if (options.kind == "unpin") return write(release_pin(client, options, settled, response));
       if (options.kind.ends_with("series")) {
-        response = ask_series(client, options, ids.str(), write);
+        response = ask_series(client, options, settled, ids.str(), write);
         return;
       }
       // A force check is silent until it is done.
       const HttpClient patient = client.with_timeout(std::chrono::hours(1)).with_sign_of_life(kSignOfLife);
-      response = request_patiently(patient, method, target_of(options), ids.str(), write);
+      response = settled.run.request_patiently(patient, method, route_of(options), ids.str(), write);
     } catch (const ConnectionError& error) {
       if (!begun) throw;
       // Or the next server's answer would be written after this piece.

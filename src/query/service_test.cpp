@@ -82,6 +82,7 @@ class QueryServiceTest : public testing::Test {
     if (command.has_pin() && !is_held(config, command.run(), {command.pin().step()})) {
       reply.set_outcome(pb::Reply::REFUSED);
     }
+    if (command.has_pin()) ++pins;
     if (!command.pin().owner().empty()) ++clients_pins;
     if (command.has_unpin()) releases.push_back(command);
     if (!command.has_read_barrier()) return done(reply);
@@ -126,6 +127,7 @@ class QueryServiceTest : public testing::Test {
   Link link = Link::good;
   Instant config_received{};
   std::vector<pb::Command> releases;
+  int pins = 0;
   int clients_pins = 0;
 
   net::TestPool pool{{}};
@@ -383,6 +385,40 @@ TEST_F(ReleaseTest, OneWhoseSenderHasGoneEndsNothing) {
   request.is_awaited = [] { return false; };
   EXPECT_NE(release(), 200);
   EXPECT_TRUE(releases.empty());
+}
+
+class SlowDownloadTest : public QueryServiceTest {
+ protected:
+  SlowDownloadTest() : QueryServiceTest(1'100'000) {}  // Too many for one scan.
+};
+
+TEST_F(SlowDownloadTest, TheStepIsHeldWhileTheClientTakesItsTime) {
+  const HttpResponse response = get("/v1/steps/0/download", {.method = "GET", .caller = {"ada"}});
+  ASSERT_EQ(response.status, 200);
+  Latch client_reads(threads);
+  int pieces = 0;
+  bool is_over = false;
+  threads.start([&] {
+    response.stream([&](ByteView bytes) {
+      if (bytes.size() > 4096 && ++pieces == 1) client_reads.wait_for(1h);
+    });
+    is_over = true;
+  });
+  const auto pins_during = [&](std::chrono::seconds time) {
+    const int before = pins;
+    for (; time > 0s; --time) {
+      hear_leader();
+      pool.run(1s);
+    }
+    return pins - before;
+  };
+  pins_during(100s);
+  ASSERT_EQ(pieces, 1);
+  EXPECT_GT(pins_during(30s), 0);
+  client_reads.open();
+  while (!is_over) pins_during(1s);
+  pins_during(10s);
+  EXPECT_EQ(pins_during(60s), 0);
 }
 
 class LargeAnswerTest : public QueryServiceTest {

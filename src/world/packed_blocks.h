@@ -1,4 +1,4 @@
-// Reads single blocks out of the result of `pack`. Both functions throw DataError on bad bytes.
+// Reads single blocks out of the result of `pack`. The functions throw DataError on bad bytes.
 #pragma once
 
 #include <functional>
@@ -9,6 +9,9 @@ namespace driftwell {
 
 // Only the last block may be shorter.
 constexpr size_t kPackedBlockParticles = 512;
+
+// For bytes from outside, each of which can stand for a whole particle. It takes no memory for more than `most`.
+Particles unpack_at_most(ByteView packed, uint64_t most);
 
 // Gives each block's bytes and its particles, in order.
 void for_packed_blocks(ByteView packed, const std::function<void(ByteView, const Particles&)>& visit);

@@ -58,6 +58,8 @@ class Transfer {
     set(CURLOPT_ERRORBUFFER, error_text_);
     set(CURLOPT_WRITEFUNCTION, &Transfer::on_body);
     set(CURLOPT_WRITEDATA, this);
+    set(CURLOPT_HEADERFUNCTION, &Transfer::on_header_line);
+    set(CURLOPT_HEADERDATA, this);
     set(CURLOPT_XFERINFOFUNCTION, &Transfer::on_progress);
     set(CURLOPT_XFERINFODATA, this);
     set(CURLOPT_NOPROGRESS, 0L);
@@ -82,6 +84,7 @@ class Transfer {
     if (!server.secure || server.address.loopback()) set(CURLOPT_PROXY, "");
     set(CURLOPT_URL, (server.text() + target).c_str());
     set(CURLOPT_CUSTOMREQUEST, method.c_str());
+    expects_body_ = method != "HEAD";
     if (method == "HEAD") {
       set(CURLOPT_NOBODY, 1L);
     } else if (method != "GET") {
@@ -96,7 +99,9 @@ class Transfer {
     if (sink_error_) std::rethrow_exception(sink_error_);
     if (result == CURLE_SSL_CACERT_BADFILE) throw InputError("DRIFTWELL_CA must name a file that holds a certificate");
     if (result != CURLE_OK) throw ConnectionError("no whole answer from {}: {}", config_.url, explain(result));
-    return response();
+    HttpResponse answer = response();
+    if (!is_whole(answer)) throw ConnectionError("no whole answer from {}: it was cut off", config_.url);
+    return answer;
   }
 
  private:
@@ -111,6 +116,14 @@ class Transfer {
     long code = 0;
     curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &code);
     return static_cast<int>(code);
+  }
+
+  // libcurl lets the end of the connection end a header, or a body of unknown length. A server always gives a length
+  // or chunks.
+  bool is_whole(const HttpResponse& answer) const {
+    const bool has_content = expects_body_ && (answer.status == 200 || answer.status == 202);
+    const bool is_framed = answer.headers.contains("content-length") || answer.headers.contains("transfer-encoding");
+    return has_header_ended_ && answer.status >= 200 && (is_framed || !has_content);
   }
 
   const char* explain(CURLcode result) const {
@@ -166,6 +179,13 @@ class Transfer {
     return self.refusal_ ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
   }
 
+  static size_t on_header_line(char* data, size_t, size_t size, void* context) {
+    const ByteView line(data, size);
+    bool& has_ended = static_cast<Transfer*>(context)->has_header_ended_;
+    has_ended = line == "\r\n" || line == "\n" || (has_ended && !line.starts_with("HTTP/"));
+    return size;
+  }
+
   // An exception must not pass through libcurl, so it is kept until the transfer has ended.
   static size_t on_body(char* data, size_t, size_t size, void* context) {
     Transfer& self = *static_cast<Transfer*>(context);
@@ -210,6 +230,8 @@ class Transfer {
   const BodySink& sink_;
   std::set<std::string> revoked_;
   const char* refusal_ = nullptr;
+  bool expects_body_ = true;
+  bool has_header_ended_ = false;
   char error_text_[CURL_ERROR_SIZE] = {};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{new_handle(), curl_easy_cleanup};

@@ -233,6 +233,20 @@ void Commands::keep_askable(const StepKey& step, const std::string& user, bool m
   });
 }
 
+std::shared_ptr<void> Commands::keep_renewing(const StepKey& step, const std::string& user) {
+  const auto wanted = std::make_shared<bool>();
+  renew_later(step, user, wanted);
+  return wanted;
+}
+
+void Commands::renew_later(const StepKey& step, const std::string& user, const std::weak_ptr<void>& wanted) {
+  clock_.after(kPromised / 6, [this, step, user, wanted] {
+    if (wanted.expired()) return;
+    if (!will_stay(step)) pin_in_background(step, user);
+    renew_later(step, user, wanted);
+  });
+}
+
 std::string Commands::recompute(const StepKey& step, const Digest& recorded, const std::string& user,
                                 bool is_for_a_pin) {
   constexpr Duration kBetweenRequests = 250ms;  // Each one changes the cluster configuration.

@@ -54,6 +54,8 @@ class Commands {
   // briefly, and usually before it has to be, so that the query need not wait. With `may_be_owed`, a lack of room is
   // no reason for a 429: the pool then promises to recompute the step.
   void keep_askable(const StepKey& step, const std::string& user, bool may_be_owed);
+  // Renews that promise in the background, for as long as the result lives.
+  std::shared_ptr<void> keep_renewing(const StepKey& step, const std::string& user);
   // Asks the leader to recompute a step that is owed, unless this user has just asked for one. Returns why it has not
   // begun, if that is known. A step that the user wants to pin does not wait for those that are only being read.
   std::string recompute(const StepKey& step, const Digest& recorded, const std::string& user, bool is_for_a_pin);
@@ -63,6 +65,7 @@ class Commands {
   // Throws a 503 if there is no leader to ask, or if the owner has asked for that pin again since.
   void unpin(const AskedPin& pin, Step step, const std::string& owner, bool is_ending, bool may_be_late);
   // Asks for a brief pin, and does not wait for it. Any thread.
+  void renew_later(const StepKey& step, const std::string& user, const std::weak_ptr<void>& wanted);
   void pin_in_background(const StepKey& step, const std::string& user = "");
 
  private:

@@ -6,6 +6,7 @@
 
 #include "dynamics/motion.h"
 #include "gravity/direct.h"
+#include "world/packed_blocks.h"
 
 namespace driftwell {
 namespace {
@@ -70,7 +71,8 @@ Sums tree_potential_sums(const Physics& physics, Particles slice, const Particle
 }  // namespace
 
 Sums field_of_slice(const Physics& physics, Particles slice, const pb::FieldAt& task) {
-  const Particles targets = unpack(task.targets());
+  constexpr uint64_t kMaxTargets = 1 << 20;  // Several times what any query asks about at once.
+  const Particles targets = unpack_at_most(task.targets(), kMaxTargets);
   if (task.method() == pb::FieldAt::TREE_POTENTIAL) return tree_potential_sums(physics, std::move(slice), targets);
   if (task.method() == pb::FieldAt::DIRECT) return reproducible_sums(physics, slice, targets);
   return direct_sums(physics, std::move(slice), targets);

@@ -67,7 +67,7 @@ Answerer parse_query(Answerer (*ask)(Parameters&), const HttpRequest& request) {
 class Followed {
  public:
   // Takes the parameter `follow` out of the request.
-  explicit Followed(HttpRequest& request) {
+  Followed(const Query& query, HttpRequest& request) {
     const auto given = request.parameters.extract("follow");
     if (given.empty()) return;
     const size_t mark = given.mapped().find_first_of("=:");
@@ -81,7 +81,7 @@ class Followed {
     }
     HttpRequest catalogue{.parameters = {{"min_count", "1"}}};
     if (request.parameters.contains("since")) catalogue.parameters["since"] = request.parameters["since"];
-    if (!names_groups(request)) request.parameters.erase("since");
+    if (query.ask != ask_groups && !names_groups(request)) request.parameters.erase("since");
     locate_ = parse_query(ask_groups, catalogue);
   }
 
@@ -186,7 +186,7 @@ pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& re
   }
 
   HttpRequest row = request_of(series);
-  if (const Followed followed(row); followed) followed.move(query, row);
+  if (const Followed followed(query, row); followed) followed.move(query, row);
   parse_query(query.ask, row);
   const uint64_t bytes = estimate_bytes(series);
   if (bytes > kMaxBytes || bytes / rows > kMaxRowBytes) {
@@ -239,7 +239,7 @@ uint64_t estimate_bytes(const pb::SeriesDefinition& series) {
 Bytes compute_row(const pb::SeriesDefinition& series, StepReader& reader, Room& room) {
   const Query& query = query_named(series.query());
   HttpRequest request = request_of(series);
-  Followed followed(request);
+  Followed followed(query, request);
   reader.answer_as_row(/*is_passing=*/query.scans == Query::Scans::one && !followed &&
                        !Followed::names_groups(request));
   if (followed) {
