@@ -156,7 +156,10 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   if (namesake && namesake != &run) throw InputError("the pool has a run named {} already", *options.name);
   const pb::Run before = run;
   options.apply(run);
-  if (only_starts_the_pool(all_options) && before.has_last_step()) run.set_last_step(before.last_step());
+  // Only a run that has reached its last step goes on without one.
+  const bool keeps_its_end = only_starts_the_pool(all_options) ||
+                             (!options.steps && before.last_step() > newest_or_first(before, history).value);
+  if (keeps_its_end && before.has_last_step()) run.set_last_step(before.last_step());
   if (snapshot_period(run) != snapshot_period(before)) begin_new_snapshot_period(metadata_record.config, before, run);
   const Step next = std::max(history.end(), Step{run.first_step()});
   if (run.keep_every() != before.keep_every()) {

@@ -111,8 +111,8 @@ std::optional<std::string> StoppedPool::doubt_about(const pb::ClusterConfig& con
   };
   if (!std::filesystem::exists(run_.steps_file()) && std::ranges::none_of(folders_, differs)) return {};
   std::ifstream file(run_.last_config_file());
-  if (uint64_t last = 0, earlier = 0;
-      file >> last >> earlier && mark_of(config) != last && mark_of(config) != earlier) {
+  uint64_t last = 0, earlier = 0;
+  if (file >> last >> earlier && mark_of(config) != last && mark_of(config) != earlier) {
     std::vector<std::string> names;
     for (const auto& folder : folders_) {
       if (const auto own = config_in(folder->disk); own && mark_of(*own) == mark_of(config))
@@ -121,8 +121,10 @@ std::optional<std::string> StoppedPool::doubt_about(const pb::ClusterConfig& con
     return fmt::format("the folders of {} are from an older backup, or from a copy of this run that went on apart",
                        fmt::join(names, ", "));
   }
-  if (ConfigVersion last; file >> last.first >> last.second) {
-    if (last <= config_version(config)) return {};
+  // That enrolment was cut short, so no server has run since it was made from folders that were beyond doubt.
+  if (last != earlier && mark_of(config) == last) return {};
+  if (ConfigVersion stopped; file >> stopped.first >> stopped.second) {
+    if (stopped <= config_version(config)) return {};
     return "the servers' folders are older than they were at the last stop, and may lack runs or pins";
   }
   std::vector<std::string> absent;
