@@ -7,11 +7,14 @@
 #include <thread>
 
 #include "cluster/catalog/former_members.h"
+#include "cluster/consensus/quorum.h"
+#include "formats/duplicate_finder.h"
 #include "platform/network/dial.h"
 #include "platform/proto_json.h"
 #include "query/answers/parameters.h"
 #include "query/watch.h"
 #include "store/wire.h"
+#include "world/packed_blocks.h"
 
 namespace driftwell {
 namespace {
@@ -114,17 +117,29 @@ HttpResponse dial_back(const HttpRequest& request) {
   return done("dialled");
 }
 
-SliceRecord decode_upload(ByteView body) try {
-  ByteReader reader(body);
-  SliceRecord base{.info = from_wire(parse<pb::SliceInfo>(reader.get_bytes()))};
-  base.payload = share(Bytes(reader.get_bytes()));
-  const Particles particles = unpack(*base.payload);
-  if (tally(particles) != base.info.tally || bounds(particles) != base.info.box) {
-    throw DataError("its particles do not fit its description");
-  }
-  return base;
-} catch (const DataError& error) {
-  throw InputError("the slice is damaged: {}", error.what());
+// A few bytes can stand for many particles, so only one block of them is in memory at a time.
+void check_uploaded_particles(ByteView payload, const SliceInfo& info) {
+  Tally total;
+  GridBox box;
+  DuplicateFinder duplicates;
+  for_packed_blocks(payload, [&](ByteView, const Particles& block) {
+    total += tally(block);
+    if (total.count > info.tally.count) throw DataError("it has more particles than its description");
+    box += bounds(block);
+    duplicates.add(block.id);
+  });
+  if (total != info.tally || box != info.box) throw DataError("its particles do not fit its description");
+  if (const auto id = duplicates.find()) throw InputError("duplicate particle ID {}: IDs must be unique", *id);
+}
+
+// Whoever reads a slice has all of it in memory, unpacked.
+void check_slice_fits(const Node& node, uint64_t particles) {
+  constexpr uint64_t kBytesOfAReadParticle = 128;
+  const auto view = node.view();
+  const pb::MemberEntry* self = find_member(*view->config, view->self);
+  const uint64_t memory = self ? self->server().memory_bytes() : 0;
+  if (memory > 0 && particles > memory / kBytesOfAReadParticle)
+    throw HttpError(413, "a slice of {} particles does not fit in this server's memory", particles);
 }
 
 // The store would sweep any other away. The announcement may still be on its way here.
@@ -145,15 +160,22 @@ uint64_t particles_uploaded(const Store& store, const SliceInfo& added) {
   return count;
 }
 
-HttpResponse take_slice(const Node& node, Store& store, const HttpRequest& request) {
-  const SliceRecord base = decode_upload(request.body);
-  const pb::Hold announced = announcement_of(node, base.info.version);
-  if (request.caller.role == Role::submitter &&
-      (announced.charged_to() != request.caller.name || particles_uploaded(store, base.info) > announced.particles())) {
+HttpResponse take_slice(const Node& node, Store& store, const HttpRequest& request) try {
+  ByteReader reader(request.body);
+  const SliceInfo info = from_wire(parse<pb::SliceInfo>(reader.get_bytes()));
+  const ByteView payload = reader.get_bytes();
+  const pb::Hold announced = announcement_of(node, info.version);
+  const bool is_announced = announced.charged_to() == request.caller.name &&
+                            info.tally.count <= announced.particles() &&
+                            particles_uploaded(store, info) <= announced.particles();
+  if (request.caller.role == Role::submitter && !is_announced)
     throw HttpError(403, "this key has not announced those particles");
-  }
-  store.write({base});
+  check_slice_fits(node, info.tally.count);
+  check_uploaded_particles(payload, info);
+  store.write({{.info = info, .payload = share(Bytes(payload))}});
   return done("stored");
+} catch (const DataError& error) {
+  throw InputError("the slice is damaged: {}", error.what());
 }
 
 }  // namespace

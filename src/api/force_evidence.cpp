@@ -7,12 +7,14 @@
 #include "dynamics/motion.h"
 #include "gravity/direct.h"
 #include "store/wire.h"
+#include "world/packed_blocks.h"
 
 namespace driftwell {
 namespace {
 
 constexpr size_t kMaxStretches = 256;
 constexpr size_t kMaxQuestionBytes = 1 << 20;
+constexpr size_t kMaxProbes = kMaxQuestionBytes / 16;  // A true particle takes more bytes than that.
 
 pb::SliceAnswer draw_particles(const pb::SliceQuestion::Draw& draw, const SliceBeforeAndAfter& copy) {
   std::unordered_map<uint64_t, uint32_t> index_before(copy.before.size());
@@ -160,7 +162,7 @@ Particles at_last_kick(const Physics& physics, Particles particles) {
 pb::SliceAnswer answer_slice_question(const Physics& physics, const pb::SliceQuestion& question,
                                       SliceBeforeAndAfter copy) {
   if (question.has_draw()) return draw_particles(question.draw(), copy);
-  return pull_on_probes(physics, unpack(question.probes()), std::move(copy.after));
+  return pull_on_probes(physics, unpack_at_most(question.probes(), kMaxProbes), std::move(copy.after));
 }
 
 std::vector<Route> force_evidence_routes(const Node& node, Store& store, const OwnerLog& owners) {

@@ -61,25 +61,15 @@ void check_steps_left(const ListedRun& run, std::optional<uint64_t> new_last_ste
   }
 }
 
-// A name that two runs have means the older one. That is right only if the other is its own replacement.
-void check_name_is_free(const pb::ClusterConfig& config, const pb::Run& replaced) {
-  const pb::Run* namesake = find_run(config, replaced.name());
-  if (!namesake) return;
-  if (namesake->id() != replaced.replaced_by()) {
-    throw InputError(
-        "run {0} cannot come back while another run is called {1}, since it would take that name over. Branch that run "
-        "under another name, and then delete it",
-        run_id_text(replaced.id()), replaced.name());
-  }
-  spdlog::warn("the name {} will mean the old run again, so give the ID {} for its replacement", replaced.name(),
-               run_id_text(namesake->id()));
-}
-
 void resume(const Options& options) {
   RemotePool pool(options.pool);
   if (const std::optional<pb::Run> replaced = find_recoverable_run(pool, options.run)) {
-    check_name_is_free(pool.config(), *replaced);
     bring_back(pool, *replaced);
+    for (const pb::ClusterConfig config = pool.config(); const pb::Run& other : config.runs()) {
+      if (other.hidden() || other.name() != replaced->name() || other.id() == replaced->id()) continue;
+      spdlog::warn("the name {} will mean the old run again, so give the ID {} for its replacement", other.name(),
+                   run_id_text(other.id()));
+    }
     spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", replaced->name());
   }
   const RunList runs = pool.runs();

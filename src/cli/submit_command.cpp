@@ -20,6 +20,7 @@
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/retention/storage_params.h"
+#include "formats/unit_choice.h"
 #include "query/records.h"
 #include "store/wire.h"
 
@@ -41,6 +42,7 @@ struct Options {
   bool replace = false;
   std::string other_run;  // To branch from, or to replace.
   bool json = false;
+  bool print_units = false;
   fs::path scratch = ".";
 };
 
@@ -99,9 +101,15 @@ pb::Run with_end(pb::Run run, const Options& options) {
   return run;
 }
 
+struct AddedRun {
+  RunId id = 0;
+  std::vector<std::string> notes;  // About its input.
+};
+
 // Puts the particles on the servers, unless they come from a model.
 pb::Run start_from(RemotePool& pool, const InitialConditions& ic, const pb::Run& settings, const Options& options) {
   pb::Run run = with_end(describe_run(ic, settings), options);
+  pool.choose_id(run);
   print_notes(ic);
   if (ic.model) return run;
   const ScratchFolder scratch(options.scratch);
@@ -126,7 +134,10 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
     spdlog::warn("the branch inherits this: {}", standing.why());
   }
   const pb::Run& source = run_with_step(config, *parent, step);
-  if (auto run = branch_in_place(source, options.physics.choices, settings)) return with_end(*run, options);
+  if (auto run = branch_in_place(source, options.physics.choices, settings)) {
+    pool.choose_id(*run);
+    return with_end(*run, options);
+  }
 
   spdlog::warn("step {} has to pass through this machine, since the new physics needs another grid", step.value);
   const ScratchFolder scratch(options.scratch);
@@ -196,11 +207,12 @@ void check_name_is_free(const RunList& runs, const Options& options, const Liste
   }
 }
 
-// Returns the new run's ID. The pool counts the room of the runs that `makes_room` has replaced as free.
-RunId add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, RunId makes_room,
-              const Options& options) {
+// The pool counts the room of the runs that `makes_room` has replaced as free.
+AddedRun add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, RunId makes_room,
+                 const Options& options) {
   pb::Command command;
   pb::Run& run = *command.mutable_submit()->mutable_run();
+  std::vector<std::string> notes;
   if (options.branch) {
     const ListedRun& parent = runs.to_read(options.other_run);
     run = branch_from(pool, parent.id, makes_room, options);
@@ -211,6 +223,7 @@ RunId add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, 
     settings.set_replaces(makes_room);
     const InitialConditions ic = options.physics.resolve();
     run = start_from(pool, ic, settings, options);
+    notes = ic.notes;
   }
   if (run.parent() != 0 && !run.has_initial())
     command.mutable_submit()->set_first_digest(digest_to_branch_from(pool, run));
@@ -222,11 +235,13 @@ RunId add_run(RemotePool& pool, const RunList& runs, const ListedRun* replaced, 
     command.mutable_submit()->set_is_reversible(true);
   }
   spdlog::info("{}", send(pool, command));
-  return run.id();
+  return {run.id(), notes};
 }
 
-void print_added(RunId id, const std::string& name) {
-  fmt::print("{}\n", Json{{"id", run_id_text(id)}, {"name", name}}.dump());
+void print_added(const AddedRun& run, const std::string& name) {
+  Json line{{"id", run_id_text(run.id)}, {"name", name}};
+  if (!run.notes.empty()) line["notes"] = run.notes;
+  fmt::print("{}\n", line.dump(-1, ' ', false, Json::error_handler_t::replace));
   std::fflush(stdout);
 }
 
@@ -247,8 +262,8 @@ void submit_suite(RemotePool& pool, const RunList& runs, Options options) {
   for (size_t added = 0; added < variants.size(); ++added) {
     turn_to(variants[added]);
     try {
-      const RunId id = add_run(pool, runs, nullptr, 0, options);
-      if (options.json) print_added(id, variants[added].name);
+      const AddedRun run = add_run(pool, runs, nullptr, 0, options);
+      if (options.json) print_added(run, variants[added].name);
     } catch (const InputError& refusal) {
       if (added == 0) throw;
       throw InputError("the first {} of {} runs are added, but not {} and those after it: {}", added, variants.size(),
@@ -258,6 +273,8 @@ void submit_suite(RemotePool& pool, const RunList& runs, Options options) {
 }
 
 void submit(const Options& options) {
+  if (options.print_units)
+    return fmt::print("{}\n", units_json(units_of_input(options.physics.ic, options.physics.choices)).dump());
   if (options.pool.empty()) throw InputError("--pool is required");
   if (options.branch && !options.physics.ic.empty()) throw InputError("give either --ic or --branch");
   if (!options.other_run.empty() && !options.branch && !options.replace) {
@@ -277,16 +294,16 @@ void submit(const Options& options) {
   check_name_is_free(runs, options, replaced);
   // The runs that the replaced one had replaced go only once the pool has accepted the new one.
   const std::vector<RunId> superseded = replaced ? runs_superseded_by(pool, *replaced) : std::vector<RunId>();
-  const RunId id = add_run(pool, runs, replaced, superseded.empty() ? 0 : replaced->id, options);
+  const AddedRun run = add_run(pool, runs, replaced, superseded.empty() ? 0 : replaced->id, options);
   if (replaced) delete_superseded_runs(pool, superseded, replaced->id);
 
   const RunList after = pool.runs();
-  if (const ListedRun* ahead = after.ahead_of(id); ahead && (!replaced || ahead->id != replaced->id)) {
+  if (const ListedRun* ahead = after.ahead_of(run.id); ahead && (!replaced || ahead->id != replaced->id)) {
     spdlog::info("it waits for its turn while the pool works on run {}", ahead->name);
   }
   if (options.json) {
-    const auto added = std::ranges::find(after.all(), id, &ListedRun::id);
-    print_added(id, added != after.all().end() ? added->name : options.run.name.value_or(""));
+    const auto added = std::ranges::find(after.all(), run.id, &ListedRun::id);
+    print_added(run, added != after.all().end() ? added->name : options.run.name.value_or(""));
   }
 }
 
@@ -321,6 +338,10 @@ void add_submit_command(CLI::App& app) {
   // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
   // was not measured. No journal entry covers it.
   command.add_flag("--json", options->json, "Print each new run's ID and name as one line of JSON");
+  // Off by default, since it adds no run. Turn it on in a script that must convert its settings to the run's units, as
+  // the Python package does. There is no gain to measure. See journal/bugs/python-relabelled-a-files-units.md.
+  command.add_flag("--print-units", options->print_units, "Only print the units that the run would have, as JSON")
+      ->needs("--ic");
   command.add_option("--scratch", options->scratch, "A folder with room for the particles of a file (default: .)");
   command.callback([options, &command, pool] {
     if (!options->settings_file.empty()) apply_settings(options->settings_file, command);

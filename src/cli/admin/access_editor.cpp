@@ -46,10 +46,14 @@ void AccessEditor::take(const HttpResponse& response) {
 }
 
 pb::Command::Note AccessEditor::sign(pb::AccessRecord record) const {
-  if (const auto earlier = access_.find(record.kind(), record.name())) record.set_serial(earlier->serial());
+  const auto earlier = access_.find(record.kind(), record.name());
+  if (earlier) record.set_serial(earlier->serial());
+  const bool keeps_token = record.kind() == pb::AccessRecord::TOKEN && !record.revoked() && earlier &&
+                           earlier->token_sha256() == record.token_sha256();
+  const Signer signer{pool_.key().pool_certificate(), pool_.key().key()};
   pb::Command::Note note;
   note.set_key(note_key(record.kind(), record.name()));
-  note.set_value(sign_record({pool_.key().pool_certificate(), pool_.key().key()}, record));
+  note.set_value(keeps_token ? sign_amendment(signer, record) : sign_record(signer, record));
   return note;
 }
 

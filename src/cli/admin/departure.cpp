@@ -3,12 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/consensus/quorum.h"
+#include "platform/trust/signed_request.h"
 #include "query/json.h"
 
 namespace driftwell {
 
 // The leader answers when others have copies of all that the server stores, which can take longer than a request may
-// last. The order stands meanwhile, and repeating it is harmless.
+// last. The order stands meanwhile. It outlasts any one signature, so each attempt has a date of its own.
 void send_away(RemotePool& pool, pb::Command order) {
   pool.order_after_earlier_orders(order);  // Only once, or a repetition could remove a server that has joined again.
   const std::string& server = order.has_remove() ? order.remove() : order.drain();
@@ -17,9 +18,15 @@ void send_away(RemotePool& pool, pb::Command order) {
     return find_member(config, server_id(server)) != nullptr;
   };
   const bool was_member = is_member();
-  for (;;) {
+  const OrderStamp stamp{.order = OrderStamp::fresh().order};
+  for (auto last_asked = std::chrono::system_clock::now();;) {
+    const auto now = std::chrono::system_clock::now();
+    // The pool may have carried the order out and forgotten it.
+    if (now - std::exchange(last_asked, now) > kSignatureLifetime)
+      throw Error("this command was suspended for too long to learn what has become of {}; see `driftwell status`",
+                  server);
     try {
-      if (const std::string loss = pool.command(order); !loss.empty()) spdlog::warn("{}", loss);
+      if (const std::string loss = pool.command(order, stamp); !loss.empty()) spdlog::warn("{}", loss);
       return;
     } catch (const InputError&) {
       if (!was_member || is_member()) throw;

@@ -92,9 +92,15 @@ CLI::Option* add_pool_option(CLI::App& command, std::string& pool) {
       ->envname("DRIFTWELL_POOL");
 }
 
-HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& key) {
-  return {.url = url, .sign = [key](const std::string& method, const std::string& target, ByteView body) {
-            return sign_request(key, method, target, body);
+OrderStamp OrderStamp::fresh() {
+  return {.order = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>() | 1U,
+          .date = std::chrono::system_clock::now()};
+}
+
+HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& key, const OrderStamp& stamp) {
+  return {.url = url, .sign = [key, stamp](const std::string& method, const std::string& target, ByteView body) {
+            return sign_request(key, method, target, body, stamp.date.value_or(std::chrono::system_clock::now()),
+                                stamp.order);
           }};
 }
 
@@ -136,8 +142,8 @@ const pb::OperatorKey& RemotePool::key() const {
   return *key_;
 }
 
-HttpClientConfig RemotePool::config_for(const std::string& url) const {
-  return key_ ? signing_config(url, *key_) : HttpClientConfig{.url = url, .token = token_};
+HttpClientConfig RemotePool::config_for(const std::string& url, const OrderStamp& stamp) const {
+  return key_ ? signing_config(url, *key_, stamp) : HttpClientConfig{.url = url, .token = token_};
 }
 
 void RemotePool::check_member_url(const std::string& url) const {
@@ -201,8 +207,8 @@ void RemotePool::turn_from(const std::set<std::string>& names, const std::vector
   if (urls_.empty()) urls_.push_back(last);
 }
 
-HttpClient RemotePool::impatient_client(const std::string& url) const {
-  HttpClientConfig server = config_for(url);
+HttpClient RemotePool::impatient_client(const std::string& url, const OrderStamp& stamp) const {
+  HttpClientConfig server = config_for(url, stamp);
   server.timeout = kLongestSilence;
   server.connect_timeout = kLongestConnect;
   return HttpClient(server);
@@ -216,7 +222,8 @@ HttpResponse RemotePool::get_from_any(const std::string& target) {
   return std::move(first.response);
 }
 
-HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body) {
+HttpResponse RemotePool::request(const std::string& method, const std::string& target, ByteView body,
+                                 const OrderStamp& stamp) {
   const auto began = std::chrono::steady_clock::now();
   std::string reason;  // The last that a server gave. It says more than the silence of another.
   bool is_over_a_limit = false;
@@ -227,7 +234,7 @@ HttpResponse RemotePool::request(const std::string& method, const std::string& t
     std::string trouble;
     try {
       if (method == "GET" && !std::exchange(has_chosen_server_, true)) return expect_success(get_from_any(target));
-      return expect_success(impatient_client(urls_.front()).request(method, target, body));
+      return expect_success(impatient_client(urls_.front(), stamp).request(method, target, body));
     } catch (const HttpError& error) {
       if (error.status < 500 && error.status != 429 && error.status != 401) throw InputError("{}", error.what());
       reason = error.what();
@@ -273,12 +280,20 @@ void RemotePool::order_after_earlier_orders(pb::Command& command) {
   if (serial >= std::time(nullptr) || command.has_remove()) command.set_serial(serial + 1);
 }
 
-std::string RemotePool::command(pb::Command command) {
+void RemotePool::choose_id(pb::Run& run) {
+  seed_of_id_ = run.id();
+  if (!submitter().empty()) run.set_id(id_from_seed(submitter(), seed_of_id_));
+}
+
+std::string RemotePool::command(pb::Command command, OrderStamp stamp) {
   order_after_earlier_orders(command);
+  if (command.has_submit() && !submitter().empty()) command.mutable_expected_settings()->set_id(seed_of_id_);
   constexpr int kAttempts = 10;  // Others may be deleting runs all the while.
-  for (int attempt = 1;; ++attempt) {
+  for (int attempt = 1;; ++attempt, stamp = OrderStamp::fresh()) {
+    // It was read only now which orders this one must follow.
+    if (stamp.date) stamp.date = std::chrono::system_clock::now();
     try {
-      return nlohmann::json::parse(request("POST", kCommandPath, to_json(command)).body).value("message", "");
+      return nlohmann::json::parse(request("POST", kCommandPath, to_json(command), stamp).body).value("message", "");
     } catch (const InputError& refusal) {
       if (attempt == kAttempts || std::string_view(refusal.what()).find(kSubmittedBeforeADeletion) == std::string::npos)
         throw;
@@ -293,10 +308,14 @@ void RemotePool::trust_disks() {
   pb::Command order;
   order.set_trust_disks(true);
   const std::time_t signed_from = std::time(nullptr);
+  const OrderStamp stamp = OrderStamp::fresh();
   try {
-    command(order);
+    command(order, stamp);
   } catch (const InputError&) {
-    const int64_t last = serial_of(from_json<pb::TrustOrder>(request("GET", kTrustOrderPath).body).order(), key());
+    const auto trusted = from_json<pb::TrustOrder>(request("GET", kTrustOrderPath).body);
+    const int64_t last = serial_of(trusted.order(), key());
+    // The pool has acted on an attempt whose answer was lost.
+    if (trusted.order().authorization().find(fmt::format(" {} ", stamp.order)) != std::string::npos) return;
     if (last < signed_from) throw;
     order.set_serial(last + 1);
     command(order);

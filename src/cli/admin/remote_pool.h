@@ -24,8 +24,16 @@ inline bool is_url(const std::string& text) { return text.find("://") != std::st
 // Adds --pool, whose value is for RemotePool.
 CLI::Option* add_pool_option(CLI::App& command, std::string& pool);
 
+// What all attempts at one command have in common. By it the leader knows a repetition.
+struct OrderStamp {
+  static OrderStamp fresh();
+
+  uint64_t order = 0;
+  std::optional<std::chrono::system_clock::time_point> date;  // Without it, each attempt has its own.
+};
+
 // For a client that signs every request with the key.
-HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& key);
+HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& key, const OrderStamp& stamp = {});
 
 // Methods throw InputError if the pool refuses, and Error if it cannot be reached.
 class RemotePool {
@@ -58,13 +66,16 @@ class RemotePool {
 
   // Tries each known server in turn, for as long as an election may take. One server's 401 is not final, since its
   // clock may be wrong.
-  HttpResponse request(const std::string& method, const std::string& target, ByteView body = {});
+  HttpResponse request(const std::string& method, const std::string& target, ByteView body = {},
+                       const OrderStamp& stamp = {});
 
   // Gives the command a serial number if it needs one and has none, and has a deletion sum up the earlier ones.
   // `command` does this itself.
   void order_after_earlier_orders(pb::Command& command);
   // Returns what the leader says, once a majority has stored the change.
-  std::string command(pb::Command command);
+  std::string command(pb::Command command, OrderStamp stamp = OrderStamp::fresh());
+  // Gives the run that is about to be submitted an ID that the pool takes from this key.
+  void choose_id(pb::Run& run);
   // Returns once the pool has gone on. The order ranks above the last one, whatever the date of that.
   void trust_disks();
   // From now on the servers take and keep the first step of this run.
@@ -78,9 +89,9 @@ class RemotePool {
   pb::ClusterConfig last_known_config();
 
  private:
-  HttpClientConfig config_for(const std::string& url) const;
+  HttpClientConfig config_for(const std::string& url, const OrderStamp& stamp = {}) const;
   void check_member_url(const std::string& url) const;
-  HttpClient impatient_client(const std::string& url) const;
+  HttpClient impatient_client(const std::string& url, const OrderStamp& stamp = {}) const;
   // Later requests go to the server that has answered this one.
   HttpResponse get_from_any(const std::string& target);
 
@@ -89,7 +100,8 @@ class RemotePool {
   std::vector<ServerUrl> given_;  // What the user or the pool's folder named, as opposed to a member.
   std::optional<PoolFolder> folder_;
   std::optional<pb::OperatorKey> key_;
-  std::string token_;  // Empty if there is a key.
+  std::string token_;        // Empty if there is a key.
+  uint64_t seed_of_id_ = 0;  // Of the last run that `choose_id` has seen.
   RunId expected_run_ = 0;
   std::chrono::steady_clock::time_point announced_;
 };

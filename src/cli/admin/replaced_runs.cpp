@@ -32,6 +32,7 @@ void bring_back(RemotePool& pool, const pb::Run& run) {
   pb::Command command;
   command.set_run(run.id());
   command.set_set_state(pb::Run::STOPPED);
+  command.mutable_expected_settings()->set_replaced_by(run.replaced_by());
   pool.command(command);
 }
 

@@ -7,6 +7,7 @@
 #include "cli/admin/in_parallel.h"
 #include "env/http.h"
 #include "store/wire.h"
+#include "world/packed_blocks.h"
 
 namespace driftwell {
 namespace {
@@ -249,8 +250,10 @@ Bytes RemoteStep::settle(const pb::SliceQuestion& question, const Answers& answe
 // Nothing if the copy is not the slice.
 std::optional<Bytes> RemoteStep::answer_from_copy(const pb::SliceQuestion& question, const Bytes& copy) const try {
   const auto packed = parse<pb::SliceAnswer>(copy);
-  SliceBeforeAndAfter particles{unpack(packed.before()), unpack(packed.after())};
   const Slice& slice = slices_.at(question.slice());
+  SliceBeforeAndAfter particles{
+      question.has_draw() ? unpack_at_most(packed.before(), slice.before.value_or(Tally{}).count) : Particles(),
+      unpack_at_most(packed.after(), slice.after.count)};
   if (tally(particles.after) != slice.after || (question.has_draw() && tally(particles.before) != slice.before))
     return std::nullopt;
   return answer_slice_question(physics_, question, std::move(particles)).SerializeAsString();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "world/packed_blocks.h"
 
 namespace driftwell {
 namespace {
@@ -108,7 +109,8 @@ class Checker {
     std::vector<CheckedKick> kicks;
     std::vector<ServerId> owners;
     for (const auto& [slice, answer] : step_.ask(std::move(questions))) {
-      const Particles before = unpack(answer.before()), after = unpack(answer.after());
+      const Particles before = unpack_at_most(answer.before(), draws.at(slice));
+      const Particles after = unpack_at_most(answer.after(), draws.at(slice));
       if (before.id != after.id) throw Inconclusive("two labs have given the same senseless answer");
       for (size_t i = 0; i < after.size(); ++i) kicks.push_back({before.get(i), after.get(i)});
       owners.resize(kicks.size(), step_.slices().at(slice).owner);

@@ -18,6 +18,7 @@
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/consensus/revocations.h"
+#include "cluster/driver/order_outcomes.h"
 #include "cluster/repair/config_rebuild.h"
 #include "cluster/repair/recheck.h"
 #include "cluster/repair/replay_requests.h"
@@ -119,16 +120,17 @@ void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_re
   const CommandVerdict& verdict = pending_.verdict_on(request, lead_.config());
   if (verdict.outcome != pb::Reply::DONE) return pending_.respond(request, reply_of(verdict.outcome, verdict.why));
   if (verdict.amend) verdict.amend(lead_.replicator().amend());
+  if (const auto earlier = outcome_of(lead_.config(), verdict.order)) return conclude(request, verdict, *earlier);
   if (awaits_new_epoch(request.command())) return;
   pb::Command command = request.command();
   if (command.has_signed_request() && context_.options.authorize) {
     command.mutable_signed_request()->set_signer_record(verdict.signer_record);
   }
-  if (const std::string why = hold_to_limits(command); !why.empty()) return pending_.respond(request, refuse(why));
-  pb::Reply reply = amend_as_others_allow(command);
-  if (reply.outcome() == pb::Reply::REFUSED) {
-    const bool needs_room = command.has_submit() || command.has_expect_run();
-    if (!needs_room || has_fresh_disk_reports) return pending_.respond(request, reply);
+  if (const std::string why = hold_to_limits(command); !why.empty()) return conclude(request, verdict, refuse(why));
+  const CommandVerdict kept = verdict;  // A departure that is called off answers its requests, and forgets them.
+  const pb::Reply reply = amend_as_others_allow(command);
+  const bool needs_room = command.has_submit() || command.has_expect_run();
+  if (reply.outcome() == pb::Reply::REFUSED && needs_room && !has_fresh_disk_reports) {
     // The operator may just have made room. Every server reports its disk when it acknowledges an append.
     return lead_.replicator().when_committed([this, request] {
       if (!lead_.in_epoch()) return;  // The next epoch carries it out.
@@ -136,7 +138,17 @@ void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_re
       carry_out(request, true);
     });
   }
-  if (is_departure(request.command())) return;  // `confirm` answers these.
+  if (!is_departure(command) || reply.outcome() == pb::Reply::REFUSED) return conclude(request, kept, reply);
+  // `Dismissals` answers these.
+  if (kept.order == 0) return;
+  record_outcome(lead_.replicator().amend(), kept.order, kept.expires, reply, server_id(name_to_depart(command)));
+}
+
+// The refusal of an order is committed too, or a late attempt could do what its sender was told has not been done.
+void CommandRunner::conclude(const pb::Request& request, const CommandVerdict& verdict, pb::Reply reply) {
+  if (verdict.order == 0 && reply.outcome() == pb::Reply::REFUSED) return pending_.respond(request, reply);
+  if (verdict.order != 0 && reply.outcome() != pb::Reply::UNAVAILABLE)
+    record_outcome(lead_.replicator().amend(), verdict.order, verdict.expires, reply);
   lead_.replicator().when_committed([this, request, reply]() mutable {
     if (request.command().has_note()) describe_absence(reply);
     pending_.respond(request, reply);
@@ -305,6 +317,22 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
   }
 }
 
+// Of two runs with one name, the older one has it. That is right only if the other is its own replacement.
+std::string CommandRunner::objection_to_recovery(const pb::Run& run, const pb::Command& command) const {
+  if (command.expected_settings().replaced_by() != run.replaced_by())
+    return "the run has been replaced; `driftwell resume --run ID` of this version brings it back";
+  const std::string submitter =
+      command.has_signed_request() ? context_.signatures.read_order(command.signed_request()).submitter() : "";
+  for (const pb::Run* other : visible_runs(lead_.config())) {
+    if (other->name() != run.name() || (other->id() == run.replaced_by() && may_change(submitter, *other))) continue;
+    return fmt::format(
+        "run {} cannot come back while another run is called {}, since it would take that name over. Branch that run "
+        "under another name, and then delete it",
+        run_id_text(run.id()), run.name());
+  }
+  return "";
+}
+
 pb::Reply CommandRunner::amend_run(const pb::Command& command) {
   LogReplicator& replicator = lead_.replicator();
   const RunId id = command.run() != 0 ? command.run() : default_run(lead_.config(), metadata_.histories()).id();
@@ -320,6 +348,8 @@ pb::Reply CommandRunner::amend_run(const pb::Command& command) {
 
   const bool recovers = is_recoverable(*found) && command.has_set_state();
   if (found->hidden() && !recovers) return refuse("the run has been deleted");
+  if (const std::string why = recovers ? objection_to_recovery(*found, command) : ""; !why.empty()) return refuse(why);
+  if (!recovers && command.has_expected_settings()) return refuse("the run has been brought back meanwhile");
   if (command.set_state() > pb::Run::STOPPED) return refuse("a run can only be resumed, paused or stopped");
   // Steps that are under way will be committed, so the run could not stop before them. One more may be in planning.
   if (command.has_set_last_step() && (!found->has_last_step() || command.set_last_step() < found->last_step())) {

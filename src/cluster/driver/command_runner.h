@@ -1,5 +1,5 @@
 // Carries out the commands of operators and researchers. A change is confirmed only once it is committed, and is made
-// again if its epoch ends before that.
+// again if its epoch ends before that. A signed order acts once, however often it is sent (order_outcomes.h).
 #pragma once
 
 #include "cluster/driver/dismissals.h"
@@ -32,6 +32,8 @@ class CommandRunner {
  private:
   bool awaits_new_epoch(const pb::Command& command);
   void carry_out(const pb::Request& request, bool has_fresh_disk_reports);
+  void conclude(const pb::Request& request, const CommandVerdict& verdict, pb::Reply reply);
+  std::string objection_to_recovery(const pb::Run& run, const pb::Command& command) const;
   std::string hold_to_limits(pb::Command& command) const;
   pb::Reply amend_as_others_allow(const pb::Command& command);
   pb::Reply add_as_others_allow(const pb::Command& submission);

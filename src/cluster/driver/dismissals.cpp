@@ -11,6 +11,7 @@
 #include "cluster/catalog/member_check.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
+#include "cluster/driver/order_outcomes.h"
 
 namespace driftwell {
 
@@ -150,7 +151,7 @@ void Dismissals::dismiss_departed() {
                                     departure.for_good() ? "given up" : "out of reach until it returns",
                                     departure.given_up));
     }
-    for (const pb::Request& request : pending_.requests_to_depart(id)) pending_.respond(request, reply);
+    answer_orders(id, reply);
     departure.for_good() ? departures_.forget(id) : departures_.end_drain(id);
     commit_departures();
   }
@@ -191,7 +192,14 @@ void Dismissals::call_off(ServerId server, const std::string& why) {
   spdlog::warn("The departure of {} is called off: {}", name_and_lab(lead_.config(), server), why);
   departures_.forget(server);
   commit_departures();
-  for (const pb::Request& request : pending_.requests_to_depart(server)) pending_.respond(request, refuse(why));
+  answer_orders(server, refuse(why));
+}
+
+// A client may be between two attempts, so the outcome is also kept for its next one.
+void Dismissals::answer_orders(ServerId server, const pb::Reply& reply) {
+  if (lead_.is_running() && std::ranges::count(lead_.config().order_outcomes(), server, &pb::OrderOutcome::departing))
+    record_end_of_departure(lead_.replicator().amend(), server, reply);
+  for (const pb::Request& request : pending_.requests_to_depart(server)) pending_.respond(request, reply);
 }
 
 Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) const {

@@ -39,6 +39,7 @@ class Dismissals {
   void drop_absent_guests();
   void commit_departures();
   std::string why_spent(const pb::Command& order) const;
+  void answer_orders(ServerId server, const pb::Reply& reply);
   void call_off(ServerId server, const std::string& why);
   Dependence dependence_on(ServerId server, const Leaving& state) const;
   void confirm(const pb::Request& request);

@@ -27,6 +27,7 @@ using Config = pb::ClusterConfig;
 constexpr size_t kMaxHoldBytes = 512;
 constexpr size_t kMaxUnsignedNoteBytes = 256 << 10;  // For all of them together.
 constexpr size_t kMaxUsedSignatures = 1 << 14;
+constexpr size_t kMaxBytesOfOutcomes = 1 << 20;
 constexpr int kMaxRangesOfARun = 64;  // Holds on more than one step.
 
 Config signed_part(const Config& old, Signatures& signatures) {
@@ -286,6 +287,8 @@ void copy_what_mends_itself(const Config& old, Config& config) {
   for (const pb::ColdStart& start : old.cold_starts()) add_cold_start(config, start);
   if (old.usage().ByteSizeLong() <= kMaxUnsignedNoteBytes) *config.mutable_usage() = old.usage();
   if (old.used_signatures().size() <= kMaxUsedSignatures) *config.mutable_used_signatures() = old.used_signatures();
+  if (old.order_outcomes().SpaceUsedExcludingSelfLong() <= kMaxBytesOfOutcomes)
+    *config.mutable_order_outcomes() = old.order_outcomes();
 }
 
 }  // namespace

@@ -35,7 +35,16 @@ bool is_access_note(const std::string& key) {
 }
 
 Bytes sign_record(const Signer& pool, pb::AccessRecord record) {
-  record.set_serial(std::max(record.serial() + 1, microseconds_since_1970(std::chrono::system_clock::now())));
+  record.set_serial(std::max(record.serial(), microseconds_since_1970(std::chrono::system_clock::now()) - 1));
+  return sign_amendment(pool, std::move(record));
+}
+
+bool supersedes(const pb::AccessRecord& record, const pb::AccessRecord& other) {
+  return std::pair(record.serial(), record.revoked()) > std::pair(other.serial(), other.revoked());
+}
+
+Bytes sign_amendment(const Signer& pool, pb::AccessRecord record) {
+  record.set_serial(record.serial() + 1);
   pb::SignedRecord sealed;
   sealed.set_record(record.SerializeAsString());
   sealed.set_signature(make_signature(pool.key, text_to_sign(pool_id(pool.certificate), sealed.record())));
@@ -72,7 +81,7 @@ void AccessList::add(const Bytes& signed_record) {
   pb::AccessRecord record = verify(signed_record);
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_[note_key(record.kind(), record.name())];
-  if (record.serial() <= entry.record.serial()) return;
+  if (!supersedes(record, entry.record)) return;
   entry = {std::move(record), signed_record};
   ++version_;
 }

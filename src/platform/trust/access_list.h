@@ -30,6 +30,10 @@ bool is_access_note(const std::string& key);
 
 // Returns a serialized pb::SignedRecord. Its serial number is from the clock, and higher than the one it had.
 Bytes sign_record(const Signer& pool, pb::AccessRecord record);
+// The same for a changed copy of a record. It ranks just above that one, and so below whatever was signed meanwhile.
+Bytes sign_amendment(const Signer& pool, pb::AccessRecord record);
+// Of two records with the same kind and name. A revocation wins a tie.
+bool supersedes(const pb::AccessRecord& record, const pb::AccessRecord& other);
 
 // A token is its name, a dot and random digits. Its record holds only the hash, and is not signed yet.
 struct NewToken {

@@ -17,19 +17,37 @@ using std::chrono::system_clock;
 
 bool is_access_change(const pb::Command& command) { return command.has_note() && is_access_note(command.note().key()); }
 
-uint64_t serial_in(const AccessList& access, const pb::ClusterConfig& config, const std::string& key) try {
+std::optional<pb::AccessRecord> record_in(const AccessList& access, const pb::ClusterConfig& config,
+                                          const std::string& key) try {
   const auto note = config.notes().find(key);
-  return note == config.notes().end() ? 0 : access.verify(note->second).serial();
+  return note == config.notes().end() ? std::nullopt : std::optional(access.verify(note->second));
 } catch (const DataError&) {
-  return 0;
+  return std::nullopt;
 }
 
 // The functions below throw DataError to refuse.
 
-void check_record(const AccessList& access, const pb::Command::Note& note, const pb::ClusterConfig& config) {
+void check_record(const AccessList& access, const pb::Command& command, const pb::ClusterConfig& config) {
+  const pb::Command::Note& note = command.note();
   const pb::AccessRecord record = access.verify(note.value());
   if (note_key(record.kind(), record.name()) != note.key()) throw DataError("the record is for another name");
-  if (record.serial() < serial_in(access, config, note.key())) throw DataError("the pool has a newer record");
+  const std::optional<pb::AccessRecord> listed = record_in(access, config, note.key());
+  if (!listed || config.notes().at(note.key()) == note.value()) return;
+  if (!supersedes(record, *listed))
+    throw DataError("the pool has a newer record about {}, from a command that came in between", record.name());
+  // A member passes on what the operator has given it, and may have missed the revocation in between.
+  const bool replaces_token = record.kind() == pb::AccessRecord::TOKEN && !record.revoked() && !listed->revoked() &&
+                              record.token_sha256() != listed->token_sha256();
+  if (replaces_token && command.has_signed_request()) throw DataError("{} has a token: revoke it first", record.name());
+}
+
+// Until the pool has deleted a run, it lists every ID that was ever used.
+void check_id_of_run(const std::string& submitter, const pb::Command& command, const pb::ClusterConfig& config) {
+  const RunId id = command.submit().run().id();
+  if (config.deletions().empty() || id == id_from_seed(submitter, command.expected_settings().id())) return;
+  throw DataError(
+      "the run's ID may be that of a deleted run, since it does not follow from a seed; submit with this "
+      "version of driftwell");
 }
 
 void check_members_own(const pb::Command& command, ServerId sender, ServerId leader, const pb::ClusterConfig& config) {
@@ -79,8 +97,10 @@ VerifiedRequest check_signature(const AccessList& access, pb::Command command, s
 }
 
 // An honest server meets this too, when it sends a command again to a new leader. Its client then signs anew.
+// If the order's outcome is on record, the leader answers with that.
 CommandVerdict use_once(const VerifiedRequest& request, const pb::ClusterConfig& config, WallTime now) {
-  if (config.used_signatures().contains(request.nonce)) {
+  const bool is_known = std::ranges::count(config.order_outcomes(), request.order, &pb::OrderOutcome::order) > 0;
+  if (config.used_signatures().contains(request.nonce) && (request.order == 0 || !is_known)) {
     return {.outcome = pb::Reply::UNAVAILABLE, .why = "the signature has been used before"};
   }
   const auto remember = [request, now](pb::ClusterConfig& draft) {
@@ -91,8 +111,11 @@ CommandVerdict use_once(const VerifiedRequest& request, const pb::ClusterConfig&
       entry = entry->second < forget_before ? used.erase(entry) : std::next(entry);
     }
     used[request.nonce] = system_clock::to_time_t(request.expires);
+    auto& outcomes = *draft.mutable_order_outcomes();
+    const auto is_past = [&](const pb::OrderOutcome& outcome) { return outcome.expires() < forget_before; };
+    outcomes.erase(std::remove_if(outcomes.begin(), outcomes.end(), is_past), outcomes.end());
   };
-  return {.amend = remember};
+  return {.amend = remember, .order = request.order, .expires = system_clock::to_time_t(request.expires)};
 }
 
 }  // namespace
@@ -102,6 +125,11 @@ pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Co
   request.set_body(to_json(command));
   request.set_authorization(sign_request(key, "POST", kCommandPath, request.body(), now));
   return request;
+}
+
+RunId id_from_seed(const std::string& submitter, uint64_t seed) {
+  const Bytes hash = sha256(fmt::format("driftwell run {} {}", submitter, seed));
+  return ByteReader(hash).get<RunId>();
 }
 
 void require_right_to(const pb::Command& command, const VerifiedRequest& request) {
@@ -126,7 +154,7 @@ bool was_signed_since(const AccessList& access, const pb::Command& command, Wall
 CommandVerdict authorize_command(const AccessList& access, ServerId leader, const pb::Command& command, ServerId sender,
                                  const pb::ClusterConfig& config, WallTime now,
                                  std::optional<WallTime> median_date) try {
-  if (is_access_change(command)) check_record(access, command.note(), config);
+  if (is_access_change(command)) check_record(access, command, config);
   if (!command.has_signed_request()) {
     if (!is_access_change(command)) check_members_own(command, sender, leader, config);
     check_tokens_of_pin(access, command.has_replay() ? command.replay().pin() : command.pin());
@@ -135,6 +163,7 @@ CommandVerdict authorize_command(const AccessList& access, ServerId leader, cons
   if (median_date && !check_signature(access, command, std::nullopt).is_recent(now)) now = *median_date;
   const VerifiedRequest request = check_signature(access, command, now);
   if (!request.lab.empty()) check_removal_by_a_lab(request.lab, command.remove(), config);
+  if (request.is_submitter && command.has_submit()) check_id_of_run(request.signer, command, config);
   check_release_of_all_pins(access, command);
   // Repeating a record changes nothing, so its signature need not take room in the configuration.
   CommandVerdict verdict = is_access_change(command) ? CommandVerdict{} : use_once(request, config, now);

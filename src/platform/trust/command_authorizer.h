@@ -2,8 +2,7 @@
 // command on, since any member can send it anything.
 //
 // - A member may ask for the status, pin and release steps for its researchers, and hand over its own work.
-// - A token or a revocation needs a record that the pool's key has signed, and that is not older than the one it
-// replaces.
+// - A token or a revocation needs a record that the pool's key has signed, and that follows the one it replaces.
 // - The leader may write other notes for itself.
 // - A submitter may sign orders about runs. The leader's catalog then checks whose runs they are.
 // - A lab may sign the removal of its own servers.
@@ -21,6 +20,10 @@ constexpr const char* kCommandPath = "/v1/admin/commands";
 // The command as an operator signs it, for a configuration that is written without a leader.
 pb::Command::SignedRequest sign_command(const pb::OperatorKey& key, const pb::Command& command,
                                         WallTime now = std::chrono::system_clock::now());
+
+// The pool forgets the IDs of deleted runs, whose snapshots stay. So a submitter cannot choose a run's ID, but only the
+// seed from which that follows.
+RunId id_from_seed(const std::string& submitter, uint64_t seed);
 
 // Throws DataError if the signer is a submitter or a lab, and the command is not one for them.
 void require_right_to(const pb::Command& command, const VerifiedRequest& request);

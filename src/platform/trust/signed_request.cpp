@@ -32,10 +32,11 @@ pb::OperatorKey key_of_lab(const pb::Invitation& invitation) {
 }
 
 std::string sign_request(const pb::OperatorKey& key, std::string_view method, std::string_view target, ByteView body,
-                         WallTime now) {
+                         WallTime now, uint64_t order) {
   const auto nonce = ByteReader(random_bytes(sizeof(uint64_t))).get<uint64_t>();
-  const std::string claims =
+  std::string claims =
       fmt::format("{}{} {} {} {}", kScheme, key.name(), system_clock::to_time_t(now), nonce, to_hex(sha256(body)));
+  if (order != 0) claims += fmt::format(" {}", order);
   const std::string text = text_to_sign(pool_id(key.pool_certificate()), claims, method, target);
   return claims + " " + to_hex(make_signature(key.key(), text));
 }
@@ -65,6 +66,10 @@ VerifiedRequest verify_request(const AccessList& access, std::string_view author
   std::istringstream fields{std::string(claims)};
   fields.ignore(kScheme.size()) >> request.signer >> request.signed_at >> request.nonce >> request.body_hash;
   if (!fields) throw DataError("the signature is malformed");
+  if (uint64_t order = 0; fields >> order) {
+    const Bytes hash = sha256(fmt::format("{} {} {}", request.signer, order, request.body_hash));
+    request.order = ByteReader(hash).get<uint64_t>() | 1U;
+  }
 
   Bytes public_key = access.pool_public_key();
   if (request.signer.starts_with(kLabSigner)) {

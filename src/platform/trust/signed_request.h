@@ -18,9 +18,9 @@ pb::OperatorKey key_of_lab(const pb::Invitation& invitation);
 // A signature is accepted this long before and after its time, which must cover the error of both clocks.
 constexpr auto kSignatureLifetime = std::chrono::minutes(5);
 
-// The value of the request's Authorization header.
+// The value of the request's Authorization header. All attempts at one command have the same random `order`.
 std::string sign_request(const pb::OperatorKey& key, std::string_view method, std::string_view target, ByteView body,
-                         WallTime now = std::chrono::system_clock::now());
+                         WallTime now = std::chrono::system_clock::now(), uint64_t order = 0);
 
 bool is_signed(std::string_view authorization);
 
@@ -28,6 +28,7 @@ struct VerifiedRequest {
   std::string signer;
   uint64_t signer_serial = 0;  // Of the record that gave the signer's key. It is 0 for the pool's own key.
   uint64_t nonce = 0;          // Random, and different for every signature.
+  uint64_t order = 0;          // The same only for one signer's attempts at one command. 0 if it names none.
   bool is_submitter = false;
   std::string lab;          // Set only if a lab has signed.
   uint64_t invited_us = 0;  // See LabIdentity.

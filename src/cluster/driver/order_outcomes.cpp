@@ -1,0 +1,58 @@
+#include "cluster/driver/order_outcomes.h"
+
+#include <algorithm>
+
+#include "cluster/consensus/replies.h"
+
+namespace driftwell {
+namespace {
+
+// Every change of the configuration carries the outcomes, and orders can come by the thousand. So only the newest keep
+// their words.
+constexpr size_t kMaxMessageBytes = 16 << 10;
+
+void set_reply(pb::OrderOutcome& outcome, const pb::Reply& reply) {
+  outcome.set_is_refused(reply.outcome() != pb::Reply::DONE);
+  outcome.set_message(reply.message());
+}
+
+void drop_old_messages(pb::ClusterConfig& config) {
+  size_t bytes = 0;
+  auto& outcomes = *config.mutable_order_outcomes();
+  for (auto outcome = outcomes.rbegin(); outcome != outcomes.rend(); ++outcome) {
+    bytes += outcome->message().size();
+    if (bytes > kMaxMessageBytes) outcome->clear_message();
+  }
+}
+
+}  // namespace
+
+std::optional<pb::Reply> outcome_of(const pb::ClusterConfig& config, uint64_t order) {
+  const auto found = std::ranges::find(config.order_outcomes(), order, &pb::OrderOutcome::order);
+  if (order == 0 || found == config.order_outcomes().end() || found->departing() != 0) return std::nullopt;
+  if (!found->is_refused()) return accept(found->message());
+  return refuse(found->message().empty() ? "an earlier attempt at this command was refused" : found->message());
+}
+
+void record_outcome(pb::ClusterConfig& config, uint64_t order, int64_t expires, const pb::Reply& reply,
+                    ServerId departing) {
+  if (order == 0) return;
+  auto& outcomes = *config.mutable_order_outcomes();
+  const auto found = std::ranges::find(outcomes, order, &pb::OrderOutcome::order);
+  pb::OrderOutcome& outcome = found != outcomes.end() ? *found : *outcomes.Add();
+  outcome.set_order(order);
+  outcome.set_expires(std::max(outcome.expires(), expires));
+  outcome.set_departing(departing);
+  set_reply(outcome, reply);
+  drop_old_messages(config);
+}
+
+void record_end_of_departure(pb::ClusterConfig& config, ServerId server, const pb::Reply& reply) {
+  for (pb::OrderOutcome& outcome : *config.mutable_order_outcomes()) {
+    if (outcome.departing() != server) continue;
+    outcome.clear_departing();
+    set_reply(outcome, reply);
+  }
+}
+
+}  // namespace driftwell
