@@ -1,13 +1,13 @@
-# `follow` dropped `since` from a series of groups
+# A series of groups that followed one dropped `since`
 
-**Found by.** An independent tester of answers (a model).
+**Found by.** An independent tester of queries (a model).
 
-**How it showed.** The order said `since=10`, and the rows were about step 0.
+**How it showed.** The order said `since=10`, and the rows had `since` 0 and other counts.
 
-**Cause.** The parameter was taken to be meant only for finding the followed group.
+**The cause.** The parameter was taken out of the query unless that selected a group.
 
-**Fix.** The query `groups` keeps it.
+**The fix.** A query of `groups` keeps it too.
 
-**Test.** `test_the_step_since_is_replayed_if_it_has_gone` in `tests/cluster/test_series_come_to_an_end.py`.
+**The test.** `tests/cluster/test_series_that_follow_groups.py`.
 
-**Cost.** Such a series of 0.6 keeps its wrong rows until it is deleted and ordered again.
+**The cost.** Such series from 0.6 keep their rows, so delete them and order them again.

@@ -169,7 +169,10 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   if (namesake && namesake != &run) throw InputError("the pool has a run named {} already", *options.name);
   const pb::Run before = run;
   options.apply(run);
-  if (only_starts_the_pool(all_options) && before.has_last_step()) run.set_last_step(before.last_step());
+  // Only a run that has reached its last step goes on without one.
+  const bool keeps_its_end = only_starts_the_pool(all_options) ||
+                             (!options.steps && before.last_step() > newest_or_first(before, history).value);
+  if (keeps_its_end && before.has_last_step()) run.set_last_step(before.last_step());
   if (snapshot_period(run) != snapshot_period(before)) {
     begin_new_snapshot_period(metadata_record.config, history, before, run);
   }
@@ -215,6 +218,7 @@ bool bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record,
     if (run_id_text(run.id()) == id) {
       spdlog::info("the replaced run {} is back, and its kept steps will be recomputed", run.name());
       const DiskOutlook disks{.usable_bytes = std::filesystem::space(folder.root()).available};
+      config.mutable_retention()->clear_losses();  // They were found without this run.
       recover_run(config, {config, record.histories, Timing(), config.retention().clock_ms(), disks}, run);
       return true;
     }

@@ -27,6 +27,10 @@ struct ModelInUnits {
 };
 ModelInUnits settle_model_units(const std::string& text, const PhysicsChoices& choices);
 
+// Those that `open_initial_conditions` would give. It reads no particles, and without a G it takes the input's or else
+// the true one.
+Units units_of_input(const std::string& ic, const PhysicsChoices& choices);
+
 // The units, free of h, in which a galaxy of that encounter has its numbers in `file`.
 Units settle_galaxy_units(const std::string& file, const InputUnits& input, const ModelInUnits& encounter,
                           const PhysicsChoices& choices, std::vector<std::string>& notes);

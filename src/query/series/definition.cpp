@@ -81,7 +81,7 @@ class Followed {
     }
     HttpRequest catalogue{.parameters = {{"min_count", "1"}}};
     if (request.parameters.contains("since")) catalogue.parameters["since"] = request.parameters["since"];
-    if (!names_groups(request) && query.name != "groups") request.parameters.erase("since");
+    if (query.ask != ask_groups && !names_groups(request)) request.parameters.erase("since");
     locate_ = parse_query(ask_groups, catalogue);
   }
 

@@ -4,8 +4,8 @@
 
 #include <numeric>
 
+#include "cluster/catalog/bars.h"
 #include "cluster/consensus/quorum.h"
-#include "cluster/consensus/revocations.h"
 #include "env/own_files.h"
 #include "query/series/frame_walk.h"
 #include "query/series/params.h"
@@ -86,7 +86,7 @@ void SeriesKeeper::review_all(const PoolView& view) {
   for (auto& [id, computation] : computations_) {
     const SeriesOrder order = orders_.find(id);
     if (!order.definition || order.state.stage() != State::OPEN || is_dormant(*view.config, *order.definition) ||
-        computation.revocations != revocations_checksum(*view.config))
+        computation.revocations != distrust_checksum(*view.config))
       computation.asker.cancellation->cancel();
   }
   const bool is_time_to_tidy = pool_.watch.now() >= tidy_at_;
@@ -357,11 +357,11 @@ pb::SeriesRows SeriesKeeper::answer(const pb::SeriesRows& request) {
 
 fs::path SeriesKeeper::path_of(SeriesId id) const { return folder_ / (series_id_text(id) + ".rows"); }
 
-// Nothing checks another server's part in a row, so no row outlasts the revocation of a member.
+// Nothing checks another server's part in a row, so no row outlasts a revocation or a failed audit.
 std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& order) {
   const SeriesId id = order.state.id();
   const std::lock_guard opening(opening_);
-  const uint64_t revocations = revocations_checksum(*pool_.watch.trusted_view()->config);
+  const uint64_t revocations = distrust_checksum(*pool_.watch.trusted_view()->config);
   std::unique_lock lock(mutex_);
   copies_[id].used = pool_.watch.now();
   std::shared_ptr<RowFile> rows = copies_[id].rows;
