@@ -26,6 +26,8 @@ struct ListedRun {
   uint64_t kept_steps = 0;
   bool has_share = false;
   std::string submitter;
+
+  bool is_under_way() const { return stage == "advancing" || stage == "queued" || stage == "blocked"; }
 };
 
 // The methods that return a run throw InputError if none fits, or if the user has to choose.

@@ -11,6 +11,7 @@
 #include "cli/flags.h"
 #include "cli/local/enrolment.h"
 #include "cli/local/local_pool.h"
+#include "cli/local/other_runs_log.h"
 #include "cli/local/proxy.h"
 #include "cli/local/run_watch.h"
 #include "cli/local/stopped_pool.h"
@@ -160,9 +161,9 @@ void pause_replacements(MetadataRecord& metadata_record) {
 }
 
 bool is_asked_to_go_on(const Options& options) { return options.run.steps || !options.resumed_run.empty(); }
-bool only_starts_the_pool(const Options& options) { return options.stay && !is_asked_to_go_on(options); }
 
-void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Options& all_options, size_t servers) {
+void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Options& all_options, size_t servers,
+                       bool only_starts) {
   const RunOptions& options = all_options.run;
   const History& history = history_of(metadata_record.histories, run.id());
   const pb::Run* namesake = options.name ? find_run(metadata_record.config, *options.name) : nullptr;
@@ -170,8 +171,8 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   const pb::Run before = run;
   options.apply(run);
   // Only a run that has reached its last step goes on without one.
-  const bool keeps_its_end = only_starts_the_pool(all_options) ||
-                             (!options.steps && before.last_step() > newest_or_first(before, history).value);
+  const bool keeps_its_end =
+      only_starts || (!options.steps && before.last_step() > newest_or_first(before, history).value);
   if (keeps_its_end && before.has_last_step()) run.set_last_step(before.last_step());
   if (snapshot_period(run) != snapshot_period(before)) {
     begin_new_snapshot_period(metadata_record.config, history, before, run);
@@ -187,7 +188,7 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
     throw InputError("--steps {} is in the past: step {} is committed", *options.steps, newest);
   }
   require_physics_version(run.physics().version());
-  if (only_starts_the_pool(all_options)) return pause_replacements(metadata_record);
+  if (only_starts) return pause_replacements(metadata_record);
 
   if (const pb::Run* old = run_to_be_replaced(metadata_record, run)) {
     const bool would_go_on =
@@ -207,11 +208,10 @@ void prepare_to_resume(MetadataRecord& metadata_record, pb::Run& run, const Opti
   }
 }
 
-// This command follows a run, so it cannot start a pool that has only replaced ones for `driftwell resume` to work on.
-// Returns whether it has brought one back.
-bool bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record, const std::string& id) {
+// Returns whether `id` names a replaced run, which is then back. This command follows a run, so it cannot start a pool
+// that has only replaced ones for `driftwell resume` to work on.
+bool bring_back_if_replaced(const RunFolder& folder, MetadataRecord& record, const std::string& id) {
   pb::ClusterConfig& config = record.config;
-  if (!std::ranges::all_of(config.runs(), &pb::Run::hidden)) return false;
   std::string advice;
   for (pb::Run& run : *config.mutable_runs()) {
     if (!is_recoverable(run)) continue;
@@ -224,19 +224,36 @@ bool bring_back_if_no_other_run(const RunFolder& folder, MetadataRecord& record,
     }
     advice += fmt::format("; `--run {}` brings back the replaced run {}", run_id_text(run.id()), run.name());
   }
+  if (!std::ranges::all_of(config.runs(), &pb::Run::hidden)) return false;
   throw InputError("the pool has no run{}", advice);
 }
 
+struct Followed {
+  RunId run = 0;
+  bool is_left_as_it_is = false;
+};
+
 // Without --run, it is the run that the pool was working on.
+Followed choose_run(const RunList& runs, const Options& options) {
+  if (is_asked_to_go_on(options)) return {runs.to_halt(options.resumed_run).id};
+  if (const ListedRun* own = runs.at_work()) return {own->id, options.stay};
+  const auto under_way = std::ranges::find_if(runs.all(), &ListedRun::is_under_way);  // A submitter's.
+  if (runs.at_stage("").empty() && under_way != runs.all().end()) return {under_way->id, true};
+  if (runs.at_stage("").empty() && options.stay) return {runs.all().back().id, true};
+  // If no run is to be resumed, there is nothing to choose among several paused ones.
+  if (options.stay) return {(runs.at_stage("paused").size() > 1 ? runs.to_read("") : runs.to_resume("")).id, true};
+  const ListedRun& run = runs.to_resume("");
+  return {run.id, under_way != runs.all().end() && run.stage != "paused"};
+}
+
 Started resume(const RunFolder& folder, const LocalPool& pool, const Options& options) {
   Started started;
   started.record = enrol_again(folder, pool.members(), [&](MetadataRecord& record) {
-    started.is_brought_back = bring_back_if_no_other_run(folder, record, options.resumed_run);
-    const RunList runs(run_list_json(record.config, record.histories));
-    // If no run is to be resumed, there is nothing to choose among several paused ones.
-    const bool follows_any = only_starts_the_pool(options) && !runs.at_work() && runs.at_stage("paused").size() > 1;
-    started.run = (follows_any ? runs.to_read("") : runs.to_halt(options.resumed_run)).id;
-    prepare_to_resume(record, *find_run(record.config, started.run), options, pool.members().size());
+    started.is_brought_back = bring_back_if_replaced(folder, record, options.resumed_run);
+    const Followed followed = choose_run(RunList(run_list_json(record.config, record.histories)), options);
+    started.run = followed.run;
+    prepare_to_resume(record, *find_run(record.config, started.run), options, pool.members().size(),
+                      followed.is_left_as_it_is);
     return started.run;
   });
   return started;
@@ -278,7 +295,7 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
   const pb::Run& run = *find_run(started.record.config, started.run);
   const History& history = history_of(started.record.histories, run.id());
   if (started.record.config.runs_size() > 1) spdlog::info("the pool has several runs; this follows {}", run.name());
-  StepLog log(step_log_file(folder, started.record.config, run.id()));
+  StepLog log(step_log_file(folder, run));
   for (const pb::Commit* commit : history.since(Step{0})) log.append(run, *commit);
   const Step first = newest_or_first(run, history);
 
@@ -286,6 +303,7 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
   const auto feed = std::make_shared<CommitFeed>(pool.urls(), PoolFolder(folder.root()).key(), run.id(), first);
   ServerProcesses servers(folder, pool.servers());
   folder.write_servers(servers.servers());
+  const OtherRunsLog other_runs(folder, pool.urls(), PoolFolder(folder.root()).key(), run.id());
   if (proxy) {
     proxy->start([feed, &pool] {
       std::vector<uint16_t> ports;

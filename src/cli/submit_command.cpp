@@ -134,14 +134,15 @@ pb::Run branch_from(RemotePool& pool, RunId parent_id, RunId makes_room, const O
     spdlog::warn("the branch inherits this: {}", standing.why());
   }
   const pb::Run& source = run_with_step(config, *parent, step);
-  if (auto run = branch_in_place(source, options.physics.choices, settings)) {
+  PhysicsOptions physics = options.physics;
+  physics.choices = with_physics_of(*parent, source, physics.choices);
+  if (auto run = branch_in_place(source, physics.choices, settings)) {
     pool.choose_id(*run);
     return with_end(*run, options);
   }
 
   spdlog::warn("step {} has to pass through this machine, since the new physics needs another grid", step.value);
   const ScratchFolder scratch(options.scratch);
-  PhysicsOptions physics = options.physics;
   physics.ic = scratch.path() / "branch.hdf5";
   const pb::Commit commit =
       export_live({.out = physics.ic, .run = run_id_text(parent_id), .step = step.value}, pool.client());

@@ -27,7 +27,7 @@ void Node::copy_slice(SliceId slice, const Version& version, std::function<void(
 std::optional<MetadataRecord> read_metadata_record(Disk& disk) {
   const MetadataLog::State state = MetadataLog::read_state(disk, log_rules());
   if (state.config->members().empty()) return std::nullopt;
-  return MetadataRecord{state.promised, *state.config, state.histories};
+  return MetadataRecord{state.promised, *state.config, state.histories, state.incomplete};
 }
 
 void write_metadata_record(Disk& disk, const MetadataRecord& metadata_record) {

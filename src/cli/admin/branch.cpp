@@ -47,6 +47,31 @@ std::optional<pb::Run> branch_in_place(const pb::Run& source, const PhysicsChoic
   return run;
 }
 
+PhysicsChoices with_physics_of(const pb::Run& parent, const pb::Run& source, PhysicsChoices choices) {
+  const auto inherit = [](auto& choice, const auto& of_parent, const auto& of_source) {
+    if (!choice && of_parent != of_source) choice = of_parent;
+  };
+  const Physics own = from_wire(parent.physics()), older = from_wire(source.physics());
+  if (!choices.dt && own.dt != older.dt) {
+    choices.dt = std::abs(own.dt);
+    choices.backward = choices.backward.value_or(own.dt < 0);
+  }
+  inherit(choices.softening, own.softening, older.softening);
+  inherit(choices.substeps, own.substeps, older.substeps);
+  inherit(choices.hole_substeps, own.hole_substeps, older.hole_substeps);
+  inherit(choices.hole_recoil, own.hole_recoil, older.hole_recoil);
+  inherit(choices.G, own.G, older.G);
+  inherit(choices.kernel, own.kernel, older.kernel);
+  inherit(choices.accuracy, own.accuracy, older.accuracy);
+  inherit(choices.version, own.version, older.version);
+  inherit(choices.external, own.external, older.external);
+  const Units units = units_of(parent), older_units = units_of(source);
+  inherit(choices.unit_length_cm, units.length_cm, older_units.length_cm);
+  inherit(choices.unit_mass_g, units.mass_g, older_units.mass_g);
+  inherit(choices.unit_velocity_cm_s, units.velocity_cm_s, older_units.velocity_cm_s);
+  return choices;
+}
+
 std::optional<std::string> recorded_digest(RemotePool& pool, RunId run, Step step) try {
   const std::string target = fmt::format("/v1/runs/{0}/record?from={1}&to={1}", run_id_text(run), step.value);
   const Json digests = Json::parse(pool.request("GET", target).body).at("digests");

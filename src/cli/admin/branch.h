@@ -17,6 +17,9 @@ pb::Run branch_settings(const pb::Run& parent, Step step);
 // particles have to be uploaded. Throws InputError for bad choices.
 std::optional<pb::Run> branch_in_place(const pb::Run& source, const PhysicsChoices& choices, const pb::Run& settings);
 
+// `choices`, with whatever `parent` has otherwise than `source`, the ancestor that computed the step to branch from.
+PhysicsChoices with_physics_of(const pb::Run& parent, const pb::Run& source, PhysicsChoices choices);
+
 // The step's digest in the run's record, which is empty if version 0.1 did not keep it. Nothing if it is not committed.
 std::optional<std::string> recorded_digest(RemotePool& pool, RunId run, Step step);
 

@@ -10,6 +10,7 @@
 #include "app/server_folder.h"
 #include "cli/admin/pool_folder.h"
 #include "cli/local/recipients.h"
+#include "cli/local/step_log.h"
 #include "cli/new_run.h"
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/enrolments.h"
@@ -202,6 +203,9 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
   for (const pb::Server& member : members)
     write_metadata_record(pool.open(folder.server_dir(member.name())).disk, metadata_record);
   note_enrolment(folder, config, config);
+  for (const pb::Run* run : visible_runs(metadata_record.config)) {
+    forget_logged_steps(step_log_file(folder, *run), history_of(metadata_record.histories, run->id()).end());
+  }
   fs::remove(folder.accept_loss_file());
 }
 

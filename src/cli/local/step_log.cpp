@@ -15,6 +15,12 @@ struct LastLine {
   uint64_t end = 0;  // Of the last line that is whole.
 };
 
+std::optional<Step> step_in(const std::string& line) {
+  const auto json = Json::parse(line, nullptr, false);
+  if (!json.contains("step") || !json["step"].is_number_unsigned()) return std::nullopt;
+  return Step{json["step"].get<uint64_t>()};
+}
+
 LastLine find_last_line(const std::filesystem::path& file) {
   std::ifstream in(file, std::ios::ate);
   if (!in) return {};
@@ -22,21 +28,26 @@ LastLine find_last_line(const std::filesystem::path& file) {
   in.seekg(static_cast<std::streamoff>(last.end));
   for (std::string line; std::getline(in, line) && !in.eof();) {
     last.end += line.size() + 1;
-    const auto json = Json::parse(line, nullptr, false);
-    if (json.contains("step") && json["step"].is_number_unsigned()) last.step = Step{json["step"].get<uint64_t>()};
+    if (const std::optional<Step> step = step_in(line)) last.step = step;
   }
   return last;
 }
 
 }  // namespace
 
-std::filesystem::path step_log_file(const RunFolder& folder, const pb::ClusterConfig& config, RunId run) {
-  const pb::Run* found = find_run(config, run);
-  const bool is_first = found && found->number() <= 1;
-  return is_first ? folder.steps_file() : folder.root() / fmt::format("steps-{}.jsonl", run_id_text(run));
+std::filesystem::path step_log_file(const RunFolder& folder, const pb::Run& run) {
+  return run.number() <= 1 ? folder.steps_file() : folder.root() / fmt::format("steps-{}.jsonl", run_id_text(run.id()));
 }
 
 std::optional<Step> last_logged_step(const std::filesystem::path& file) { return find_last_line(file).step; }
+
+void forget_logged_steps(const std::filesystem::path& file, Step end) {
+  if (last_logged_step(file) < end) return;
+  std::ifstream in(file);
+  uint64_t kept_bytes = 0;
+  for (std::string line; std::getline(in, line) && step_in(line) < end;) kept_bytes += line.size() + 1;
+  std::filesystem::resize_file(file, kept_bytes);
+}
 
 StepLog::StepLog(const std::filesystem::path& file) {
   const LastLine last = find_last_line(file);

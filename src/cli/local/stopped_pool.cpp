@@ -23,9 +23,10 @@ std::optional<uint64_t> newest_step(const History& history) {
 // Each start of `run` enrols the servers by an order of its own, which no copy of the folder gives again.
 uint64_t mark_of(const pb::ClusterConfig& config) { return checksum(config.reenrolment().SerializeAsString()); }
 
+// A record that has lost a part does not vouch for what came after it.
 std::optional<pb::ClusterConfig> config_in(Disk& disk) try {
   std::optional<MetadataRecord> record = read_metadata_record(disk);
-  if (!record || record->config.members().empty()) return std::nullopt;
+  if (!record || record->is_incomplete || record->config.members().empty()) return std::nullopt;
   return std::move(record->config);
 } catch (const Error&) {
   return std::nullopt;
@@ -109,7 +110,8 @@ std::optional<std::string> StoppedPool::doubt_about(const pb::ClusterConfig& con
     const auto own = config_in(folder->disk);
     return own && mark_of(*own) != mark_of(config);
   };
-  if (!std::filesystem::exists(run_.steps_file()) && std::ranges::none_of(folders_, differs)) return {};
+  const bool has_accepted = !options_.read_only && !std::filesystem::exists(run_.steps_file());
+  if (has_accepted && std::ranges::none_of(folders_, differs)) return {};
   std::ifstream file(run_.last_config_file());
   uint64_t last = 0, earlier = 0;
   if (file >> last >> earlier && mark_of(config) != last && mark_of(config) != earlier) {
@@ -134,8 +136,9 @@ std::optional<std::string> StoppedPool::doubt_about(const pb::ClusterConfig& con
     if (!own) absent.push_back(member.server().name());
   }
   if (knows_all(config.members_size() - absent.size(), config.members_size())) return {};
-  return fmt::format("the folders of {} are missing or empty, and the others may lack runs or pins",
-                     fmt::join(absent, ", "));
+  return fmt::format(
+      "the folders of {} are missing or empty, or their record is damaged, and the others may lack steps, runs or pins",
+      fmt::join(absent, ", "));
 }
 
 void StoppedPool::check_not_outdated(const MetadataRecord& metadata_record) const {
@@ -147,9 +150,9 @@ void StoppedPool::check_not_outdated(const MetadataRecord& metadata_record) cons
 
 void StoppedPool::check_not_rolled_back(const MetadataRecord& metadata_record, const pb::Run& run) const {
   const History& history = history_of(metadata_record.histories, run.id());
-  const std::filesystem::path log = step_log_file(run_, metadata_record.config, run.id());
+  const std::filesystem::path log = step_log_file(run_, run);
   const std::optional<Step> logged = last_logged_step(log);
-  if (!logged || newest_step(history) >= logged->value) return;
+  if (!logged || newest_step(history) >= logged->value || std::filesystem::exists(run_.accept_loss_file())) return;
   throw DataError("step {} was committed, but the servers' folders know of {}: too many are missing or old. {}",
                   logged->value, history.empty() ? "no step" : fmt::format("none after {}", history.newest().step()),
                   fmt::format("Restore them, or remove {} to accept the loss", log.string()));

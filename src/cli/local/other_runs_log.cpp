@@ -1,0 +1,75 @@
+#include "cli/local/other_runs_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "api/client.h"
+#include "cli/admin/remote_pool.h"
+#include "cli/run_choice.h"
+#include "cluster/catalog/runs.h"
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kRest = 1s;
+constexpr auto kSilence = 2500ms;
+
+}  // namespace
+
+OtherRunsLog::OtherRunsLog(RunFolder folder, const std::vector<std::string>& urls, const pb::OperatorKey& key,
+                           RunId followed)
+    : folder_(std::move(folder)), followed_(followed) {
+  for (const std::string& url : urls) clients_.push_back(HttpClient(signing_config(url, key)).with_timeout(kSilence));
+  thread_ = std::thread([this] { follow(); });
+}
+
+OtherRunsLog::~OtherRunsLog() {
+  std::unique_lock lock(mutex_);
+  stopping_ = true;
+  lock.unlock();
+  stop_.notify_all();
+  thread_.join();
+}
+
+// A server that is cut off answers from the past, so they are asked in turn.
+void OtherRunsLog::follow() {
+  for (size_t turn = 0;; ++turn) {
+    std::unique_lock lock(mutex_);
+    const bool is_last = stop_.wait_for(lock, kRest, [&] { return stopping_; });
+    lock.unlock();
+    if (!catch_up(clients_[turn % clients_.size()]) && !is_last) catch_up(clients_[++turn % clients_.size()]);
+    if (is_last) return;
+  }
+}
+
+bool OtherRunsLog::catch_up(const HttpClient& client) try {
+  const HttpResponse answer = client.get("/v1/runs");
+  if (answer.status != 200) return false;
+  const RunList runs(Json::parse(answer.body));
+  for (const ListedRun& run : runs.all()) {
+    if (run.id != followed_ && run.step) log_up_to(client, run.id, {*run.step});
+  }
+  return true;
+} catch (const std::exception& error) {
+  spdlog::debug("the other runs' steps were not logged: {}", error.what());
+  return false;
+}
+
+void OtherRunsLog::log_up_to(const HttpClient& client, RunId run, Step newest) {
+  const auto fetch_from = [&](Step step) { return fetch_history(client, run_id_text(run), step, 0); };
+  if (!next_.contains(run)) {
+    const pb::Run described = fetch_from(newest + 1).run();
+    const std::optional<Step> logged = last_logged_step(step_log_file(folder_, described));
+    next_[run] = logged ? *logged + 1 : Step{described.first_step()};
+  }
+  for (Step& next = next_.at(run); next <= newest;) {
+    const pb::HistoryPage page = fetch_from(next);
+    if (page.commits().empty()) return;
+    StepLog log(step_log_file(folder_, page.run()));
+    for (const pb::Commit& commit : page.commits()) log.append(page.run(), commit);
+    next = Step{page.commits().rbegin()->step() + 1};
+  }
+}
+
+}  // namespace driftwell
