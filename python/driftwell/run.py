@@ -174,6 +174,8 @@ class Run(Step):
             parameters["cut"] = cut_list(parameters["cut"])
         if query == "picture":
             query, parameters = "projection", {"pixels": 768, **parameters, "format": "png"}
+        if parameters.get("ids") is not None and (query == "field" or "points" in parameters):
+            raise BadRequest("field takes points, and no ids")
         if "points" in parameters:
             body = point_list(parameters.pop("points"), self._servers, first or 0)
         else:
@@ -207,28 +209,34 @@ class Run(Step):
 
     def _download_step(self, files, folder, allow_wrong):
         paths = []
-        try:
-            for entry in files:
-                url, path = urlsplit(entry["url"]), Path(folder, Path(entry["name"]).name)
+        for entry in files:
+            path = Path(folder, Path(entry["name"]).name)
+            if new := self._download_file(entry, path, allow_wrong):
+                for old in paths:
+                    old.unlink()
+                return self._download_step(new, folder, allow_wrong)
+            paths.append(path)
+        return paths
+
+    def _download_file(self, entry: dict[str, Any], path: Path, allow_wrong: bool) -> list[dict[str, Any]]:
+        """Returns nothing, or else the files that the pool now lists for the snapshot in place of this one."""
+        url, deadline = urlsplit(entry["url"]), None
+        while True:
+            try:
                 with whole_file(path) as file:
-                    self._servers.pool.fetch(file, url.path, {"allow_wrong": allow_wrong or None},
-                                             server=f"{url.scheme}://{url.netloc}")
-                paths.append(path)
-            return paths
-        except (NotFound, StepGone, Unavailable):  # Another server may have the snapshot by now.
-            deadline = time.monotonic() + self._servers.pool.patience_s
-            while True:
+                    self._servers.pool.fetch(file, "/" + url.path.lstrip("/"), {"allow_wrong": allow_wrong or None},
+                                             server=f"{url.scheme}://{url.netloc}", once=True)
+                return []
+            except (NotFound, StepGone, Unavailable) as error:  # Another server may have the snapshot by now.
+                deadline = deadline or time.monotonic() + self._servers.pool.patience_s
                 listing = self._get("snapshots")
-                new = [entry for entry in listing["files"] if _stem_of(entry) == _stem_of(files[0])]
-                is_under_way = any(_stem_of(entry) == _stem_of(files[0]) for entry in listing["incomplete_files"])
-                if new or not is_under_way or time.monotonic() > deadline:
-                    break
-                time.sleep(PROGRESS_EVERY_S)
-            if not new or entry["url"] in [other["url"] for other in new]:
-                raise
-        for path in paths:
-            path.unlink()
-        return self._download_step(new, folder, allow_wrong)
+                new = [other for other in listing["files"] if _stem_of(other) == _stem_of(entry)]
+                if new and entry["url"] not in [other["url"] for other in new]:
+                    return new
+                is_under_way = any(_stem_of(other) == _stem_of(entry) for other in listing["incomplete_files"])
+                if not (isinstance(error, Unavailable) or is_under_way) or time.monotonic() > deadline:
+                    raise
+            time.sleep(PROGRESS_EVERY_S)
 
     def _get(self, path, **parameters):
         file = io.BytesIO()

@@ -21,7 +21,7 @@ import requests
 import urllib3
 from tqdm.auto import tqdm
 
-from .errors import BadRequest, DriftwellError, Unavailable, error_for, warn_of_doubt
+from .errors import BadRequest, DriftwellError, NotAllowed, Unavailable, error_for, warn_of_doubt
 from .quantities import refuse_units
 
 CONNECT_TIMEOUT_S = 3
@@ -33,7 +33,8 @@ SIGN_OF_LIFE_S = 3
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
 SERVERS_BEFORE_A_PAUSE = 3
 LEARN_EVERY_S = 10  # While queries are made. Servers join and leave during a long script.
-PIECE_BYTES = 1 << 20
+PIECE_BYTES = 1 << 18
+SMALL_BODY_BYTES = 1 << 14
 PROGRESS_AFTER_S = 2
 REVOKED = "its certificate has been revoked"
 
@@ -210,7 +211,7 @@ class Servers:
         """Adds servers to fall back on, except where the token would go unencrypted or to the wrong machine.
         Those that have left the pool are forgotten, since they may have been revoked."""
         scheme, is_local = urlsplit(self.url).scheme, _is_loopback(self.url)
-        usable = {url for url in urls if urlsplit(url).scheme == scheme and (is_local or not _is_loopback(url))
+        usable = {url.rstrip("/") for url in urls if urlsplit(url).scheme == scheme and (is_local or not _is_loopback(url))
                   and self._is_safe(url)}
         with self._lock:
             self._learn_again_at = time.monotonic() + LEARN_EVERY_S
@@ -229,7 +230,7 @@ class Servers:
         """Leaves a whole answer in `file`, rewound, and returns its headers. With `server`, asks that one alone. A step
         that is being recomputed is waited for, unless `waits_for_step` is false, which raises BeingRecomputed."""
         if server and not self._is_safe(server):
-            raise Unavailable(f"the token is not sent to {server}, which does not use https: tell the pool's operator")
+            raise NotAllowed(f"the token is not sent to {server}, which does not use https: tell the pool's operator")
         query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + (0 if once else self.patience_s)
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
@@ -239,6 +240,7 @@ class Servers:
         hung = set()
         while True:
             url, asked_pause_s = server or self.url, 0
+            self._thread.receiving_s = 0
             try:
                 if hung and not self._is_alive(url):  # Servers often hang together.
                     raise requests.Timeout()
@@ -268,6 +270,7 @@ class Servers:
                 if isinstance(error, requests.Timeout):
                     self._note_hang(url, hung)
             failures += 1
+            deadline += 0 if once else self._thread.receiving_s  # Patience is for the time without progress.
             if time.monotonic() >= deadline:
                 url, why = last_refusal or (url, why)
                 raise Unavailable(f"no answer in {self.patience_s} s and {failures} attempts; at {url}: {why}")
@@ -359,9 +362,14 @@ class Servers:
             request.headers["Authorization"] = f"Bearer {self._token}"
             return request
 
+        # The time for connecting also limits each write. A file is written in pieces, and a string at once.
+        is_large = body is not None and len(body) > SMALL_BODY_BYTES
+        data = io.BytesIO(body.encode()) if is_large else body
+        timeout = FIRST_SILENCE_S if is_large else CONNECT_TIMEOUT_S, silence_s
+
         def send() -> Any:
-            return session.request(method, url, params=query, data=body, auth=authorise, verify=self._verify,
-                                   stream=True, allow_redirects=False, timeout=(CONNECT_TIMEOUT_S, silence_s))
+            return session.request(method, url, params=query, data=data, auth=authorise, verify=self._verify,
+                                   stream=True, allow_redirects=False, timeout=timeout)
 
         if silence_s < CATALOGUE_SILENCE_S:
             return send()
@@ -395,10 +403,12 @@ class Servers:
             raise _TryAgain("the answer was cut off")
         file.seek(0)
         file.truncate()
+        began = time.monotonic()
         with self.progress_bar(total=promised, unit="B", unit_scale=True,
                                desc=urlsplit(response.url).path.rpartition("/")[2]) as bar:
             for piece in response.iter_content(PIECE_BYTES):
                 bar.update(file.write(piece))
+                self._thread.receiving_s = time.monotonic() - began
         if promised is not None and response.raw.tell() != promised:
             raise _TryAgain("the answer was cut off")
         file.seek(0)

@@ -9,7 +9,7 @@ import threading
 import time
 import weakref
 from pathlib import Path
-from typing import Any
+from typing import Any, Callable
 
 import numpy as np
 
@@ -291,6 +291,18 @@ class Step:
             raise StepGone(f"the replay of step {self.step} failed: {progress['failure']}")
         return pin
 
+    def _replay_for(self, ask: Callable[[], Any]) -> Any:
+        """A slow answer can outlast the replay's pin. If it has to begin again, so must the replay."""
+        while True:
+            pin, began = self._replay(), time.monotonic()
+            try:
+                return ask()
+            except StepGone:
+                if time.monotonic() - began < PIN_S / 2:
+                    raise
+            finally:
+                self._release(pin)
+
     def _release(self, pin):
         """A token may pin only 32 steps, so this gives the pin's place back. The step still stays for as long as anybody
         with this token has asked."""
@@ -328,11 +340,7 @@ class Step:
         except (StepGone, BeingRecomputed):
             if not self._may_replay:
                 raise
-            pin = self._replay()
-            try:
-                headers = ask(self.step)
-            finally:
-                self._release(pin)
+            headers = self._replay_for(lambda: ask(self.step))
         if int(headers["Driftwell-Step"]) < highest:
             try:
                 headers = ask(highest)

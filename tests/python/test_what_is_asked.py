@@ -25,7 +25,7 @@ def test_the_token_of_an_https_connection_goes_to_no_plain_url():
     asked = []
     with stand_in(lambda target: asked.append(target) or json_answer({})) as plain:
         pool = servers.Servers(["https://pool.example:7403"], "token", None, 1, False)
-        with pytest.raises(driftwell.Unavailable, match="does not use https"):
+        with pytest.raises(driftwell.NotAllowed, match="does not use https"):
             pool.fetch(io.BytesIO(), "/v1/snapshots/a", server=plain)
     assert not asked
 
