@@ -8,6 +8,7 @@
 
 #include "cluster/catalog/former_members.h"
 #include "cluster/consensus/quorum.h"
+#include "cluster/repair/departures.h"
 #include "formats/duplicate_finder.h"
 #include "platform/network/dial.h"
 #include "platform/proto_json.h"
@@ -46,6 +47,8 @@ HttpResponse run_command(Clock& clock, Node& node, const HttpRequest& request) {
   });
   const pb::Reply reply = answered.get();
   if (reply.outcome() == pb::Reply::REFUSED) throw HttpError(409, "{}", reply.message());
+  if (reply.outcome() != pb::Reply::DONE && is_departure(command) && node.view()->is_in_touch(clock.now()))
+    throw HttpError(503, "the departure of {} is not over yet", name_to_depart(command));
   if (reply.outcome() != pb::Reply::DONE) throw HttpError(503, "no leader answered; {}", reply.message());
   if (!reply.has_others_absent_ms()) return done(reply.message());
   return {.body = nlohmann::json{{"message", reply.message()}, {"others_absent_ms", reply.others_absent_ms()}}.dump()};

@@ -308,6 +308,7 @@ class Server {
     http.run_is_computing = [this] { return workers_.is_busy(Queue::compute); };
     http.metered_cores = config_.threads * query_config().cpu_share;
     http.status_routes = {"/v1/status", "/v1/runs/{run}/status", "/v1/runs"};
+    http.unchanging_routes = {"/v1/snapshots/{layout}/{name}", "/v1/runs/{run}/snapshots/{layout}/{name}"};
     return http;
   }
 

@@ -129,7 +129,8 @@ void add_invite_command(CLI::App& app) {
   // Off by default, since a lab's size is seldom known in advance. Turn it on so that a stolen invitation cannot enrol
   // a majority. The gain was not measured. See journal/invitations.md.
   command
-      .add_option("--servers", options->max_servers, "The most servers that the lab may enrol (default: any number)")
+      .add_option("--servers", options->max_servers,
+                  "The most servers that the lab may enrol (default: less than half, beside three other labs)")
       ->check(whole_number(1, kAnyNumberOfServers));
   // Off by default, since the operator may not know a lab's addresses. Turn it on whenever they are known, so that the
   // lab cannot pose as another's host. The gain was not measured. See journal/bug-lab-poses-as-any-host.md.

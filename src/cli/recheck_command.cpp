@@ -35,13 +35,21 @@ pb::ClusterConfig await_verdict(RemotePool& pool, RunId id) {
   }
 }
 
+// A lack of room is no fault of the command, and may pass.
+std::string give_order(RemotePool& pool, const pb::Command& order) try {
+  return pool.command(order);
+} catch (const InputError& refusal) {
+  if (std::string_view(refusal.what()).find(kNoRoomToRecheck) == std::string_view::npos) throw;
+  throw Error("{}", refusal.what());
+}
+
 void recheck(const Options& options) {
   RemotePool pool(options.pool);
   const ListedRun run = pool.runs().to_read(options.run);
   pb::Command command;
   command.set_run(run.id);
   command.set_recheck(!options.cancel);
-  const std::string begun = pool.command(command);
+  const std::string begun = give_order(pool, command);
   if (options.cancel) return spdlog::info("run {} is not being rechecked any more", run.name);
   if (!begun.empty()) spdlog::info("{} It goes on if this command is interrupted.", begun);
 

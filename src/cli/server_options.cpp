@@ -117,6 +117,7 @@ void ServerOptions::resolve_addresses(ServerConfig& config) const {
   if (!config.url.starts_with("http://") && !config.url.starts_with("https://")) {
     throw InputError("--url must start with http:// or https://");
   }
+  config.url.erase(config.url.find_last_not_of('/') + 1);  // Paths are appended to it.
 }
 
 ServerConfig ServerOptions::resolve() const {

@@ -2,16 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "cluster/consensus/quorum.h"
+#include "cluster/driver/dismissals.h"
 #include "platform/trust/signed_request.h"
 #include "query/json.h"
 
 namespace driftwell {
+namespace {
+
+constexpr auto kTimeForOthersToReturn = std::chrono::seconds(30);
 
 // The leader answers when others have copies of all that the server stores, which can take longer than a request may
 // last. The order stands meanwhile. It outlasts any one signature, so each attempt has a date of its own.
-void send_away(RemotePool& pool, pb::Command order) {
-  pool.order_after_earlier_orders(order);  // Only once, or a repetition could remove a server that has joined again.
+void await_departure(RemotePool& pool, const pb::Command& order) {
   const std::string& server = order.has_remove() ? order.remove() : order.drain();
   const auto is_member = [&] {
     const pb::ClusterConfig config = pool.config();
@@ -37,6 +42,26 @@ void send_away(RemotePool& pool, pb::Command order) {
       spdlog::info("waiting until the steps that {} stores are copied or have expired; {} bytes are left to copy",
                    server, status.at("short_of_copies").at("bytes").get<uint64_t>());
       if (const std::string why = status.value("waiting", ""); !why.empty()) spdlog::info("the run waits: {}", why);
+    }
+  }
+}
+
+}  // namespace
+
+void send_away(RemotePool& pool, pb::Command order) {
+  pool.order_after_earlier_orders(order);  // Only once, or a repetition could remove a server that has joined again.
+  std::chrono::steady_clock::time_point patient_until;
+  for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
+    try {
+      return await_departure(pool, order);
+    } catch (const InputError& refusal) {
+      const auto now = std::chrono::steady_clock::now();
+      if (std::string_view(refusal.what()).find(kSinceOthersAreAway) != std::string_view::npos) {
+        spdlog::info("{}; waiting for them to return", refusal.what());
+        patient_until = now + kTimeForOthersToReturn;
+      }
+      if (patient_until == std::chrono::steady_clock::time_point()) throw;
+      if (now > patient_until) throw Error("{}", refusal.what());
     }
   }
 }

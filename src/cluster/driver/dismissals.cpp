@@ -40,9 +40,12 @@ pb::Reply Dismissals::send_away(const pb::Command& order) {
   auto& members = *then.mutable_members();
   members.erase(std::remove_if(members.begin(), members.end(), goes_earlier), members.end());
   if (!are_enough(then, staying, {id})) {
-    const std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
+    std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
     // The same order may have been granted in an epoch that had more servers. A refused drain leaves a removal alone.
-    if (departures_.contains(id) && departures_.is_removal(id) == order.has_remove()) call_off(id, why);
+    if (departures_.contains(id) && departures_.is_removal(id) == order.has_remove()) {
+      why += kSinceOthersAreAway;
+      call_off(id, why);
+    }
     return refuse(why);
   }
   departures_.order(order, present->second.incarnation());

@@ -8,6 +8,9 @@
 
 namespace driftwell {
 
+// Ends the refusal of a departure that had been granted. It is worth another order, since the others may soon be back.
+constexpr const char* kSinceOthersAreAway = ", now that other servers are away";
+
 class Dismissals {
  public:
   Dismissals(Context& context, const MetadataLog& metadata, Leadership& lead, DepartureList& departures,

@@ -29,6 +29,7 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
     context_.event("server refused");
     return turn_away(from, node_status.incarnation(), why);
   }
+  if (would_outvote(node_status)) return;
   // A restarted process has not caught up, so this is one that the participant has replaced.
   if (lead_.in_epoch() && lead_.participant(from) &&
       lead_.participant(from)->incarnation() != node_status.incarnation() && node_status.caught_up()) {
@@ -80,6 +81,23 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
   } else if (may_join(from) && !is_far_behind) {
     pending_joins_.insert(from);
   }
+}
+
+// A number of servers in the invitation is the operator's word that the lab may have so many votes.
+bool Joins::would_outvote(const pb::NodeStatus& node_status) {
+  const pb::Server& server = node_status.server();
+  const pb::Enrolment& enrolment = node_status.enrolment();
+  if (find_member(lead_.config(), id_of(server)) ||
+      context_.signatures.read_enrolment(server, enrolment, enrolment.lab_certificate()) != UINT32_MAX)
+    return false;
+  const VoteBalance::Verdict verdict = votes_.judge(lead_.config(), server, context_.now());
+  if (verdict == VoteBalance::Verdict::refuse) {
+    turn_away(id_of(server), node_status.incarnation(),
+              fmt::format("the lab {} would have half of the votes, so that its loss would stop the pool; start this "
+                          "server with --guest, or ask the operator for an invitation with --servers",
+                          server.lab()));
+  }
+  return verdict != VoteBalance::Verdict::admit;
 }
 
 void Joins::welcome() {

@@ -3,6 +3,7 @@
 
 #include "cluster/driver/dismissals.h"
 #include "cluster/driver/leadership.h"
+#include "cluster/driver/vote_balance.h"
 #include "cluster/health/health_monitor.h"
 #include "cluster/health/slow_links.h"
 
@@ -36,6 +37,7 @@ class Joins {
 
  private:
   bool may_join(ServerId server) const;
+  bool would_outvote(const pb::NodeStatus& node_status);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
   void take_in(const std::set<ServerId>& asked, const pb::Answers& answers);
   void tell_of_removal(const pb::NodeStatus& node_status);
@@ -51,6 +53,7 @@ class Joins {
   SlowLinks& slow_links_;
   std::set<ServerId> pending_joins_;
   Epoch highest_promise_;
+  VoteBalance votes_;
 };
 
 }  // namespace driftwell

@@ -279,7 +279,7 @@ pb::Reply begin_recheck(pb::ClusterConfig& config, const RetentionInputs& inputs
   if (steps.empty()) return accept();
   const bool has_begun = run->has_recheck() && run->recheck().not_before_ms() == 0;
   if (!has_begun && !PoolRoom(config.retention(), inputs).has_room_to_recompute(id)) {
-    return refuse("the pool's disks have no room for a replay");
+    return refuse(kNoRoomToRecheck);
   }
   run->mutable_recheck()->clear_not_before_ms();
   withdraw_alerts(config, [&](const pb::Alert& alert) { return alert.key() == recheck_alert(id); });

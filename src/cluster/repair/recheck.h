@@ -11,6 +11,8 @@
 
 namespace driftwell {
 
+constexpr const char* kNoRoomToRecheck = "the pool's disks have no room for a replay";
+
 // Repeating either of these changes nothing. What has been found when a recheck is called off still stands.
 pb::Reply begin_recheck(pb::ClusterConfig& config, const RetentionInputs& inputs, RunId id);
 // After a failed audit, the leader begins one by itself in a while.

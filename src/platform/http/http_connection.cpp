@@ -368,6 +368,12 @@ void HttpConnection::admit() {
   if (exchange.parser.get().count(http::field::transfer_encoding) > 0) {
     throw HttpError(411, "send the body with a Content-Length, and without a Transfer-Encoding");
   }
+  // wget goes on after a broken connection by skipping what it has, and would join two different answers.
+  const auto range = exchange.parser.get()[http::field::range];
+  if (!range.empty() && range != "bytes=0-" && exchange.route->role != Role::anyone &&
+      !services_.config.unchanging_routes.contains(exchange.route->pattern)) {
+    throw HttpError(400, "an answer cannot be continued, since the next one may differ; ask again without a Range");
+  }
   exchange.request_reservation = services_.limits->reserve_request(exchange.sender.caller);
   if (exchange.parser.content_length().value_or(0) > exchange.route->max_body_bytes) {
     throw HttpError(413, "the body may have at most {} bytes", exchange.route->max_body_bytes);

@@ -64,6 +64,8 @@ struct HttpServerConfig {
   // The patterns of the routes that show the pool's state. An operator's token has a second account for these, so that
   // they are answered while its other requests wait.
   std::set<std::string> status_routes;
+  // The patterns of the routes at which one URL always gives the same bytes. The others refuse a Range.
+  std::set<std::string> unchanging_routes;
 };
 
 class HttpServer {

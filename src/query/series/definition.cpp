@@ -163,6 +163,8 @@ pb::SeriesDefinition read_definition(const PoolView& view, const HttpRequest& re
   const pb::Run& run = view.run();
   Parameters parameters(request);
   const Query& query = query_named(parameters.text("query").value_or(""));
+  if (!request.body.empty() && (query.ask == ask_groups || query.ask == ask_rotation_curve))
+    throw HttpError(400, "{} is about all particles, and takes no IDs", query.name);
   const uint64_t earliest = lineage_of(*view.config, run).front()->first_step();
   const uint64_t first = parameters.whole("from", 0, INT64_MAX).value_or(earliest);
   const uint64_t last =

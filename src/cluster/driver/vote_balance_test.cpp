@@ -1,0 +1,52 @@
+#include "cluster/driver/vote_balance.h"
+
+#include <gtest/gtest.h>
+
+namespace driftwell {
+namespace {
+
+using namespace std::chrono_literals;
+using Verdict = VoteBalance::Verdict;
+
+class VoteBalanceTest : public testing::Test {
+ protected:
+  // A server's lab is the first letter of its name.
+  static pb::Server server(const std::string& name) {
+    pb::Server server;
+    server.set_name(name);
+    server.set_lab(name.substr(0, 1));
+    return server;
+  }
+  void enrol(std::initializer_list<std::string> names) {
+    for (const std::string& name : names) *config.add_members()->mutable_server() = server(name);
+  }
+  Verdict ask(const std::string& name, Duration at = {}) { return balance.judge(config, server(name), Instant{} + at); }
+
+  pb::ClusterConfig config;
+  VoteBalance balance;
+};
+
+TEST_F(VoteBalanceTest, ServersThatAskTogetherAreCountedTogether) {
+  enrol({"a", "b", "c"});
+  EXPECT_EQ(ask("x1"), Verdict::admit);
+  EXPECT_EQ(ask("x2"), Verdict::admit);
+  EXPECT_EQ(ask("x3"), Verdict::wait);
+  EXPECT_EQ(ask("x2"), Verdict::admit);
+  enrol({"x1", "x2", "a2"});
+  EXPECT_EQ(ask("x3"), Verdict::admit);
+}
+
+TEST_F(VoteBalanceTest, AServerIsRefusedIfTheOtherLabsDoNotGrow) {
+  enrol({"a", "b", "c", "x1", "x2"});
+  EXPECT_EQ(ask("x3"), Verdict::wait);
+  EXPECT_EQ(ask("x3", 100s), Verdict::wait);
+  EXPECT_EQ(ask("x3", 130s), Verdict::refuse);
+}
+
+TEST_F(VoteBalanceTest, APoolOfThreeLabsCanGrow) {
+  enrol({"a", "b", "c"});
+  EXPECT_EQ(ask("a2"), Verdict::admit);
+}
+
+}  // namespace
+}  // namespace driftwell
