@@ -216,9 +216,9 @@ Entries from the first release use some words that have since changed. [Plain na
 
 ## Open bugs
 
-The [known issues](../docs/known-issues.md) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
+The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
-- [A new token got a 401 once](bug-new-token-got-a-401.md)
+- [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
@@ -226,8 +226,10 @@ The [known issues](../docs/known-issues.md) say what each means for a user. [The
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
+- [An isolated galaxy from DICE is refused as cosmological (open)](bug-isolated-galaxy-called-cosmological.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
+- [A new token got a 401 once](bug-new-token-got-a-401.md)
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
 - [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](bug-owed-steps-come-late.md)
 - [One token or member could fill the servers' memory of pins](bug-pin-memory-fills-up.md)
@@ -236,4 +238,7 @@ The [known issues](../docs/known-issues.md) say what each means for a user. [The
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [`run --json` once fell silent while its pool went on (cause not proven)](bug-run-fell-silent-once.md)
 - [Kept steps fill small disks for good (open)](bug-small-disks-stay-full.md)
+- [A side run's status has the main run's figures for the servers (open)](bug-status-has-another-runs-figures.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
+- [yt cannot open a snapshot with gas unless its name ends in `.hdf5` (open)](bug-yt-fails-on-gas-in-h5.md)
+- [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)

@@ -14,9 +14,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Interrupted uploads took room for a day, and were not counted](abandoned-uploads.md)
 - [Servers that were away for seconds cost kept steps](absent-servers-cost-kept-steps.md)
 - [A run that `submit` accepted stood still for good](accepted-run-never-ends.md)
+- [The alert about thinning could vanish while its run existed](alert-about-thinning-vanished.md)
 - [The epochs stormed when all servers with room were leaving](all-servers-with-room-leave.md)
 - [A deleted run could lose kept steps that its branches share](deleted-run-thinned.md)
 - [The kept steps of an earlier schedule were thinned without an alert](earlier-kept-steps-thinned-in-silence.md)
+- [A store trusted files whose sync had failed](failed-sync-was-ignored.md)
+- [A fifth upload ended the first, with a false reason](fifth-upload-ended-the-first.md)
 - [The epochs stormed when the last other disk filled while the servers with room were leaving](full-server-keeps-its-slices.md)
 - [A long history ended with a step that answered 410](history-ended-with-a-missing-step.md)
 - [The end of one pinned block could cost another its replayed step](inner-block-costs-a-replayed-pin.md)
@@ -33,6 +36,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A nearly full disk stopped checkpoints, and the history grew without bound](no-checkpoints-on-full-disks.md)
 - [One full disk cost the whole pool its room for readers](one-disk-ends-the-recent-steps.md)
 - [A shown step that lies past a spoiled one can get a 410 within its 30 s](owed-step-past-a-spoiled-one.md)
+- [A pin was confirmed with two of its three copies](pin-confirmed-with-two-of-three-copies.md)
 - [A pin could not be renewed while its step was being restored](pin-ran-out-during-a-restoration.md)
 - [A pin that is renewed after a branch has become the default run needs two releases](pin-renewed-through-a-branch.md)
 - [A loop of `with step.pin()` used up the token's pins](pinned-blocks-use-up-the-pins.md)
@@ -45,16 +49,19 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A release through a branch ended the pin on its parent's step](release-through-a-branch.md)
 - [`remove` neither ended nor refused beside one full disk](removal-beside-a-full-disk-never-ends.md)
 - [`remove` was refused while room was lacking for a moment](removal-refused-for-a-moment.md)
+- [Repair filled the disks, so one crash stopped the run](repair-filled-the-disks.md)
 - [A replay beside the run kept tight disks full](replay-fills-tight-disks.md)
 - [Frequent restarts kept old steps on the disks](restarts-keep-recent-steps.md)
 - [`submit` overstated the room for kept steps on unequal disks](room-stated-for-unequal-disks.md)
+- [On large disks, rot counted as a copy for many hours](scrub-too-slow-for-large-disks.md)
 - [A step that a status showed could be gone within seconds](shown-step-is-gone.md)
+- [A small disk cost steps their second lab, and the status did not say so](small-disk-lost-the-second-lab.md)
 - [A run that had just been paused or replaced could lose a kept step](stopped-run-thinned.md)
-- [A kept step that a status had listed got a 410](waiting-run-thinned.md)
 - [A revocation ended confirmed pins in a pool that had very many](too-many-pins.md)
 - [Tracks from a kept step got a 404](tracks-denied-a-kept-step.md)
 - [The end of a track went backward](tracks-went-backward.md)
 - [Visitors could keep a pin out for minutes](visitors-keep-pins-out.md)
+- [A kept step that a status had listed got a 410](waiting-run-thinned.md)
 
 ## Hostile members and revocations
 
@@ -82,9 +89,17 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A revocation dropped kept steps of an earlier schedule](revocation-drops-kept-steps.md)
 - [A revocation held a step that had long been deleted](revocation-held-a-deleted-step.md)
 - [After a revocation, a step that was thinned out is reported as lost](revocation-lists-a-thinned-step.md)
+- [A revocation promised a checkpoint that the stores had given up](revocation-promised-a-checkpoint-that-was-gone.md)
 - [A branch that waited for its turn kept `revoke` from comparing histories](revoke-and-a-waiting-branch.md)
 - [`revoke` gave a replaced run's pins to its replacement](revoke-pins-a-replacement.md)
+- [Revoking a guest that had gone left its invitation in force](revoked-guest-enrolled-again.md)
+- [Steps that a faulty machine had computed as a guest escaped the doubt](steps-of-a-former-guest-escaped-doubt.md)
+- [A submitter reused a deleted run's ID, and destroyed its snapshots](submitter-reused-a-deleted-runs-id.md)
+- [A submitter took over the name of the operator's run](submitter-took-over-a-name.md)
+- [A submitter's recent steps filled the disks, and the main run waited](submitters-log-filled-the-disks.md)
+- [Submitters' runs raised alerts](submitters-runs-raised-alerts.md)
 - [A member could make a peer hold 2 GiB on each lane of each link](unfinished-packets-take-memory.md)
+- [An upload took 65 times its size in memory](upload-took-any-memory.md)
 - [A key that a revoked lab had vouched for kept the lead](vouching-outlasts-a-revocation.md)
 
 ## Replays and lost steps
@@ -117,9 +132,16 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 ## Old disks and elections
 
 - [A step was shown while its commit was on one machine only](commit-on-one-machine.md)
+- [One crash during a wave of joins stopped the pool](crash-during-a-wave-of-joins.md)
+- [One damaged invitation kept the whole pool down](damaged-invitation-kept-the-pool-down.md)
+- [A deposed leader could hide that a majority had lost its disks](deposed-leader-hid-an-empty-majority.md)
 - [A deposed leader could go on with a server on an old disk](deposed-leader-with-a-newcomer.md)
+- [A dropped guest with an expired invitation neither returned nor ended](dropped-guest-never-ended.md)
 - [A majority on empty disks took the pool back in silence](empty-majority-goes-back.md)
+- [A guest that had gone held up every restart](guest-held-up-every-restart.md)
 - [A lab that was slow to start was left out, and could not help to make a quorum](lab-left-out-at-the-start.md)
+- [A metadata log of over 2 GiB was replaced by an empty one](metadata-log-written-as-empty.md)
+- [A misplaced page in the metadata log passed as sound](misplaced-page-in-the-metadata-log.md)
 - [A second server with the same name and address stayed if it joined quickly](namesake-joined-before-its-check.md)
 - [A note from a second founding stopped the true pool](note-of-another-founding.md)
 - [Old disks in two labs took the pool back](old-disks-in-two-labs.md)
@@ -130,10 +152,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A revoked majority went on as a pool of its own](revoked-majority-goes-on.md)
 - [A revoked majority left no note of its going, so the next outage needed `trust-disks`](revoked-seed-blocks-a-restart.md)
 - [After the forced revocation of a majority, the pool did not restart by itself](revoked-seeds-block-a-restart.md)
+- [Rot in the metadata log was found only at the next start](rot-in-the-metadata-log.md)
+- [A second founding made every true member exit](second-founding-ended-true-members.md)
 - [A server that had missed some enrolments could not come back](server-that-missed-enrolments.md)
 - [A server with an old configuration kept the pool from electing a leader](stale-relay-drops-answers.md)
 - [`trust-disks` was confirmed, and did nothing](trust-disks-ignored.md)
 - [`trust-disks` was refused just after the pool had asked for it](trust-disks-refused-too-early.md)
+- [`trust-disks` failed if the seeds had empty disks](trust-disks-through-an-empty-seed.md)
 - [A server that was absent at `trust-disks` undid what came after it](trust-disks-undone.md)
 - [Two live servers with one name stopped the run](two-servers-with-one-name.md)
 - [The restored server could exit in place of the old one that woke](wrong-namesake-exits.md)
@@ -145,9 +170,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [During a removal, new epochs voided all inventories](epochs-void-inventories.md)
 - [`remove --force` was refused for lack of a majority while all servers were up](forced-removal-behind-a-relief.md)
 - [`revoke` and `remove --force` waited for a recomputation](forced-removal-waits.md)
+- [While guests worked, a dead server could not be removed](guests-blocked-a-removal.md)
 - [A second removal during the leader's handover stopped the run](handover-stops-the-run.md)
 - [`leave` succeeded, but its server stayed](leave-confirmed-but-the-server-stayed.md)
+- [`leave NAME` succeeded without leaving the promised copies](leave-without-the-copies.md)
 - [A new leader gave slices to a server whose removal it was finishing](new-leader-gives-slices-to-a-removed-server.md) (replaced: [departures are committed](../committed-departures.md))
+- [A researcher's pin blocked `remove` for as long as it lasted](pin-blocked-every-removal.md)
 - [A recent step was gone after several removals](recent-step-gone-after-removals.md)
 - [`remove` succeeded although the server was still a member](removal-confirmed-too-early.md)
 - [A barred server that was removed came back unbarred](removal-lifts-a-bar.md)
@@ -157,12 +185,17 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A slow removal made the leader refuse all commands](removals-crowd-out-commands.md)
 - [The removal of a leader begins again if its successor gives it a copy](removed-leader-gets-a-copy.md)
 - [A removed server came back by itself](removed-server-returns.md)
+- [A repeated `leave --dir` skipped the handover, and reported a success](repeated-leave-skipped-the-handover.md)
+- [A server that restarted during its removal neither ended nor rejoined](restart-during-a-removal.md)
+- [A retried `leave` also ended the restarted server](retried-leave-stopped-a-restarted-server.md)
 - [An old `remove` sent away a server that had joined again](stale-removal.md)
 - [Two removals at once left a pool on one machine](two-removals-excuse-each-other.md)
+- [Removing two silent servers could take a step that had just been shown](two-removals-took-a-recent-step.md)
 - [Uploads went to a server that was being removed](uploads-hold-up-a-removal.md)
 
 ## Replacing and recovering runs
 
+- [A branch got its grandparent's physics](branch-got-its-grandparents-physics.md)
 - [The program's own advice for keeping a replaced run deleted it](keeping-a-replaced-run-deleted-it.md)
 - [A replacement with a mistake in its flags deleted a recoverable run](mistaken-replacement-deletes-a-run.md)
 - [A replaced run that was brought back showed no doubt](recovered-run-is-not-in-doubt.md)
@@ -171,49 +204,75 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A run that was brought back got at most 1,000 kept steps, and no alert](recovered-run-was-thinned.md)
 - [A replacement with a bad input deleted a recoverable run](refused-replacement-deletes-a-run.md)
 - [A replacement that was refused for room deleted a recoverable run](replacement-without-room-deletes-a-run.md)
+- [A retried command was carried out twice, and undid later ones](retried-command-acted-twice.md)
+- [A retried `pardon` lifted a newer bar](retried-pardon-lifted-a-newer-bar.md)
 - [A run that was brought back during an upload was deleted when the upload ended](upload-deletes-a-run-that-is-back.md)
 
 ## Stopped folders and local runs
 
+- [`accept-loss` did not let older folders go on](accept-loss-did-not-suffice.md)
 - [A command for the copy of a run's folder reached the original](command-for-a-copy.md)
 - [Resuming an incomplete copy of a run's folder emptied the original](copy-emptied-the-original.md)
+- [An export from too few sound folders gave an old step as the newest](export-from-few-folders-gave-an-old-step.md)
+- [A killed resume on more servers left a run that refused to resume](interrupted-growth-refused-to-resume.md)
 - [`run --dir` accepted a last step before the first step of a branch](last-step-before-a-branch.md)
 - [Resuming a copy made of links changed the original](linked-copy-changed-the-original.md)
 - [A live run's folder was taken for a stopped one while its servers restarted](live-folder-was-called-stopped.md)
 - [`run`, `doctor` and `server` deleted the owner's files](owners-files-deleted.md)
+- [A plain resume restarted the operator's ended run](plain-resume-restarted-an-ended-run.md)
 - [Resuming a folder dropped the checkpoints that `revoke` held](resume-drops-held-checkpoints.md)
+- [The resume that `run` advises erased a last step](resume-erased-the-last-step.md)
 - [A resume forgot a revocation that was in force](resume-forgets-a-revocation.md)
 - [A resume from the wrong folders dropped a run in silence](resume-from-a-stale-minority.md)
+- [A short resume with other labs left kept slices in one lab](resume-left-slices-in-one-lab.md)
 - [Resuming a folder lifted every bar](resume-lifts-a-bar.md)
 - [A folder of another pool replaced a stopped run](resume-takes-a-foreign-folder.md)
+- [A resume on fewer servers left another run with too few copies](resume-took-another-runs-copies.md)
 - [A run that `driftwell run` had resumed was deleted by its replacement](resumed-run-was-replaced.md)
 - [A run's folder did not resume after a revocation](revoked-folder-never-resumes.md)
+- [`run --run ID` did not bring back a replaced run beside another](run-did-not-bring-back-beside-another.md)
 - [`run --dir` brought a run back, and ended before any of its steps was stored](run-ends-before-its-steps-are-back.md)
 - [`run --ic` erased a working pool when a server exited](run-erases-a-working-pool.md)
 - [A folder with many kept steps took minutes to resume](slow-resume.md)
+- [`run --stay` was refused if only submitters' runs remained](stay-refused-with-only-submitters-runs.md)
 - [Starting a stopped pool to call off a replacement carried it out](stay-set-off-a-replacement.md)
 - [`run --dir --stay` refused to start a pool with two paused runs](stay-with-two-paused-runs.md)
+- [A submitted run went back in silence after a restore](submitted-run-went-back-in-silence.md)
 - [A resume on fewer servers deleted folders that it could not read](unread-surplus-folder-deleted.md)
 
 ## Scheduled snapshots
 
 - [A branch did not notice that it had lost a snapshot](branch-inherits-the-start-of-a-period.md)
 - [A changed schedule was applied to the past in three more places](changed-schedules-and-the-past.md)
+- [A file with a lost or damaged receipt counted as a copy](damaged-receipt-counted-as-a-copy.md)
 - [A damaged file of a snapshot was listed as whole, and served](damaged-snapshot-served.md)
+- [`delete` dropped the snapshots that were still due](delete-dropped-due-snapshots.md)
+- [The snapshots of a deleted run were lost in ordinary upkeep](deleted-runs-snapshots-were-lost.md)
 - [A download could mix files of two writings of one snapshot](download-mixed-two-writings.md)
+- [A lost snapshot of an earlier period was not missed](earlier-periods-snapshots-were-not-missed.md)
+- [A failed rename destroyed both the old and the new split snapshot](failed-rename-destroyed-a-split-snapshot.md)
+- [`driftwell_disk_free_bytes` counted snapshots as free](free-space-metric-ignored-snapshots.md)
+- [One hung server stopped all snapshots for 5 s a run](hung-server-stopped-snapshots.md)
+- [`leave` made no second copies of snapshots](leave-made-no-second-copies-of-snapshots.md)
 - [A resumed `cp -al` copy overwrote the original's receipts of snapshots](linked-copy-spoiled-receipts.md)
+- [Another `--snapshot-every` dropped the snapshots that were still due](new-period-dropped-due-snapshots.md)
 - [A new period of snapshots was applied to the past](new-snapshot-period-rewrote-the-past.md)
 - [An old snapshot file with a damaged header was served while other servers were down](old-header-with-no-witness.md)
 - [Damage to a snapshot of an older version went unnoticed](old-snapshots-are-taken-on-trust.md)
 - [A branch's list of snapshots did not wait for that of the parting step](parting-snapshot-not-pending.md)
 - [A deleted parent's snapshot of the parting step was not looked after](parting-snapshot-was-forgotten.md)
 - [Repeating `run` after skipped snapshots gave status 0](repeated-run-hid-skipped-snapshots.md)
+- [A snapshot that was written again was listed before it had its copies](rewritten-snapshot-had-one-copy.md)
 - [`run` ended with status 0 and no word when its snapshots were skipped](run-hid-skipped-snapshots.md)
 - [While any server was down, a lost file of a snapshot was not noticed](silent-server-excused-a-lost-file.md)
+- [One skipped snapshot hid the loss of earlier ones](skipped-snapshot-hid-earlier-losses.md)
+- [The name of a run's folder of snapshots was not synced](snapshot-folder-was-not-synced.md)
 - [A snapshot that lost all of its files was not written again](snapshot-lost-whole.md)
 - [A snapshot that needed a replay was skipped or held up for no good reason](snapshot-replays-were-refused.md)
 - [A snapshot was skipped, and a replay failed, while their only source was being restored](snapshot-skipped-during-a-restoration.md)
 - [Removing one server spoiled every scheduled snapshot](snapshots-lost-with-a-server.md)
+- [Rot in a snapshot's file was found only after a day](snapshots-were-not-scrubbed.md)
+- [A receipt without its file ended the repair of a snapshot](stray-receipt-ended-snapshot-repair.md)
 - [A write-protected snapshot could not be downloaded](write-protected-snapshot.md)
 
 ## Commits and digests
@@ -221,13 +280,14 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server that lacked many commits could stand for election for ever, and never fetch them](candidate-never-fetches-its-commits.md)
 - [A resume on fewer servers deleted the only copies of old digests](digests-lost-with-surplus-folders.md)
 - [A power cut could lose digests](digests-not-synced.md)
-- [A power cut lost the rows of whole series](series-rows-not-synced.md)
+- [Old digests could be lost for good](digests-were-lost-for-good.md)
 - [A drain and a removal together could lose old digests](drain-took-the-digests.md)
 - [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
 - [A longer history could replace a step that had been shown](longer-history-with-another-digest.md)
 - [A server that lacked many commits never caught up over a slow link](many-commits-in-one-append.md)
 - [A returning server waited for commits that were not coming](piece-awaited-in-vain.md)
 - [Moving a pool to new servers lost old digests](removal-took-the-digests.md)
+- [A power cut lost the rows of whole series](series-rows-not-synced.md)
 
 ## Slow and hung servers
 
@@ -252,20 +312,36 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Queries
 
+- [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
+- [A deleted series came back with a returning server](deleted-series-came-back.md)
 - [Dispersions were wrong for light or very cold particles](dispersions-of-light-particles.md)
+- [One crash made a series of `field` fail for good](field-refused-after-a-crash.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
 - [Lists of IDs timed out in a run that began from a sample](ids-of-a-sample-crowded-the-table.md)
+- [A late deletion ended a series that was ordered afterwards](late-deletion-ended-a-new-series.md)
 - [A logarithmic axis over negative values overflowed a signed integer](logarithm-of-a-negative-value.md)
 - [`newest`, and so `export`, gave an old step](newest-was-old.md)
+- [One failed replay failed a series](one-failed-replay-failed-a-series.md)
+- [Orders that came at once passed the limit on series](orders-at-once-passed-the-limit.md)
 - [Particles on the edge of a bin went into the wrong one](particles-on-the-edge-of-a-bin.md)
 - [Potentials were 0 if one type had a tiny softening](potentials-with-a-tiny-softening.md)
 - [`record` wrote the record of a deleted run](record-of-a-deleted-run.md)
 - [Three kinds of request were misread in silence](requests-that-were-misread.md)
+- [The rows of another series were served](rows-of-another-series.md)
 - [`centres` and `bound` missed a heavy body among light ones](samples-miss-heavy-bodies.md)
 - [Samples were far too large in a run that began from a sample](samples-of-a-sample.md)
 - [`bound` lost a living satellite, and `centres` omitted galaxies](satellites-were-missed.md)
+- [Series were accepted without room](series-accepted-without-room.md)
+- [Deleting a series ended its owner's own replay](series-ended-its-owners-replay.md)
+- [A server listed series before it had caught up](series-listed-before-catching-up.md)
+- [A series never ended once its step `since` had gone](series-lost-its-step-since.md)
+- [The series of a replaced run locked their token out](series-of-a-replaced-run-locked-a-token-out.md)
+- [A series of groups that followed one dropped `since`](series-of-groups-dropped-since.md)
+- [A series of pictures of histograms never got a row](series-of-histogram-pictures-hung.md)
+- [The files of series were not scrubbed](series-were-not-scrubbed.md)
 - [One client's hang-up cut another's download](shared-download-was-cut.md)
 - [Two slow readers shut everyone out of bulk work](slow-readers-block-bulk-work.md)
 - [A 503 from a server that was out of touch named no run](stale-refusal-names-no-run.md)
@@ -287,26 +363,48 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Clients and the page
 
+- [A branch's energy error counted the change of physics](branchs-energy-error-was-its-parents.md)
 - [The clients changed some selections without a word](clients-changed-a-selection.md)
+- [Controls stood over an old picture while the pool could not answer](controls-stood-over-an-old-picture.md)
 - [Dead servers hid what the pool waited for](dead-servers-hid-the-reason.md)
+- [`export` stayed with a server that was cut off](export-stayed-with-a-cut-off-server.md)
+- [The error of a half-submitted suite had no `runs`](failed-suite-had-no-runs.md)
 - [Forked Python workers got each other's answers](forked-workers-share-a-connection.md)
 - [`frame` in Python could mix two steps](frame-of-two-steps.md)
+- [A link opened another view than the one on show](links-opened-another-view.md)
+- [The page did not say that its run had gone](page-did-not-say-that-its-run-had-gone.md)
 - [The page kept one run's charts under another run's name](page-kept-another-runs-charts.md)
+- [The page showed steps that may be falsified as sound](page-showed-doubtful-steps-as-sound.md)
 - [The page showed three things that were false](page-showed-false-figures.md)
 - [Python lost a pinned step while one lab hung](pin-expired-while-a-lab-hung.md)
 - [Python took bytes for a list of numbers](python-bytes-as-numbers.md)
 - [Through a web proxy, Python checked the certificate against the proxy's host](python-checked-the-proxy.md)
 - [Python's `connect` learnt no servers from one that was cut off](python-connects-to-a-cut-off-server.md)
 - [Python's download gave up when one server died](python-download-needs-one-server.md)
+- [`field` dropped the units of its points](python-dropped-the-units-of-points.md)
+- [A redirection dropped the IDs of a query](python-followed-a-redirection.md)
 - [Python raised `StepGone` for a step that was being restored](python-gave-up-on-a-restored-step.md)
+- [Python's `submit` hid the warning about a marked file](python-hid-the-notes-about-an-input.md)
+- [Ending a forked worker could hang every later query](python-hung-after-a-worker-ended.md)
 - [Python learnt the pool's servers only when it connected](python-learnt-servers-once.md)
+- [`submit` took logarithmic units for linear ones](python-misread-logarithmic-units.md)
+- [One setting with a unit relabelled a file's units](python-relabelled-a-files-units.md)
 - [Python's `save` replaced a link, and a picture was written in place](python-replaced-a-link.md)
+- [Python sent the token of an HTTPS connection in clear](python-sent-the-token-in-clear.md)
 - [Python took an answer that was cut within its header for a whole, empty one](python-took-a-cut-header.md)
 - [Python chose its run from a stale status](python-trusted-a-stale-status.md)
+- [Queries about groups never left a hung server](python-waited-for-a-hung-server-about-groups.md)
+- [`query` took a cut header for a whole, empty answer](query-took-a-cut-header.md)
 - [`driftwell query` waited an hour for a hung server](query-waits-for-a-hung-server.md)
+- [A series of no IDs was about all particles](series-of-no-ids.md)
+- [A slow export lost its step](slow-export-lost-its-step.md)
+- [The velocity map counted particles outside the picture](velocity-map-counted-what-was-not-seen.md)
+- [A waiting `query` turned to another run](waiting-query-turned-to-another-run.md)
 
 ## Keys, tokens and clocks
 
+- [An append did not bring its tokens](append-brought-no-tokens.md)
+- [A change of limits revived a revoked token](changed-limits-revived-a-token.md)
 - [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)
 - [A leader's fast clock made a newcomer exit for good](fast-clock-turns-newcomers-away.md)
 - [An order that was signed with a fast clock could not be undone](order-from-the-future.md)
@@ -319,30 +417,42 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server that started under a wrong date stayed out](start-under-a-wrong-date.md)
 - [A machine that woke from a suspend took its old view for a fresh one](suspend-kept-an-old-view-fresh.md)
 - [A `trust-disks` that was signed with a fast clock outranked later ones](trust-disks-from-the-future.md)
-- [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A server that was cut off called a valid token wrong](valid-token-called-wrong.md)
 - [One wrong clock blocked the operator's commands](wrong-clock-blocks-commands.md)
 
 ## Input and output files
 
+- [A control run had another time step than its encounter](control-run-had-another-step.md)
 - [A cosmological snapshot was evolved as an isolated system](cosmological-input.md)
 - [Whole files of other codes were refused](files-of-other-codes.md)
+- [A galaxy from a PKDGRAV3 file lost its velocities](galaxy-lost-its-velocities.md)
+- [A large galaxy's heavy centre was missed](heavy-centre-was-not-sampled.md)
+- [`--hole-substeps` was refused although there was a black hole](hole-substeps-refused-for-one-galaxy.md)
 - [An HDF5 input could read the operator's other files](input-read-other-files.md)
 - [`leave --dir` could signal an unrelated process](leave-signals-a-stranger.md)
+- [A leftover h inflated a galaxy, whatever the flags said](leftover-h-inflated-a-galaxy.md)
+- [A mass block of floats was read as doubles](mass-block-read-as-doubles.md)
 - [Values that were missing from an HDF5 input were read as zeros](missing-values-read-as-zeros.md)
 - [A built-in model ran in place of a file of the same name](model-hid-a-file.md)
+- [No orbit could be given in metres or centimetres](no-orbit-in-metres.md)
 - [yt and GADGET-4 misread some of our files](other-tools-misread-our-files.md)
 - [On a full disk `record` destroyed the earlier record, and lost output gave status 0](output-lost-on-a-full-disk.md)
+- [Ordinary paths were refused for a galaxy's file](paths-of-galaxies-were-refused.md)
+- [A merger's remnant could not be the next galaxy](remnant-had-duplicate-ids.md)
+- [A second mass was ignored, and so was its flag](second-mass-was-ignored.md)
 - [Going on from a series of snapshots overwrote that series](series-overwrote-snapshots.md)
 - [`submit` replaced a run in the wrong pool](settings-file-lost-to-environment.md)
+- [A split export said that it had written a file which held an older export](split-export-named-an-older-file.md)
 - [`--particles-per-file` replaced files that were not named](split-output-replaced-other-files.md)
 - [A split snapshot that mixed two runs was accepted](split-snapshot-of-two-runs.md)
+- [A stripped galaxy was put on a wrong orbit](stripped-galaxy-was-misplaced.md)
 - [A group of particles that the header did not count was dropped](uncounted-particles-dropped.md)
 - [Units and masses were changed in silence](units-changed-in-silence.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](units-of-other-codes.md)
 - [`verify` confirmed a run from an input that it did not come from](verify-accepted-another-input.md)
 - [`verify` refused the true input of a record that begins later](verify-needed-the-first-digest.md)
 - [`verify` passed a record with a false digest](verify-passed-over-a-digest.md)
+- [`verify` refused the true input of an encounter](verify-refused-an-encounters-input.md)
 - [`verify` refused the true input of a branch that changed the grid at step 0](verify-refused-the-true-input.md)
 - [yt could not open a file with gas in other units than GADGET's](yt-needs-a-density.md)
 - [`Step.yt` failed on gas unless the masses were among its fields](yt-needs-the-masses.md)
@@ -374,6 +484,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## etcd
 
+- [An alert about etcd outlasted the upgrade](alert-about-etcd-outlasted-the-upgrade.md)
 - [A folder outgrew `--disk 300MB`](folder-outgrows-its-limit.md) (replaced: [etcd is gone](../deleting-etcd.md))
 - [A leader whose etcd could not commit kept the lead](leader-without-etcd.md) (replaced: [etcd is gone](../deleting-etcd.md))
 - [Strangers and revoked labs could reach etcd](strangers-reach-etcd.md) (replaced: [etcd is gone](../deleting-etcd.md))
