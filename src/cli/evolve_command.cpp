@@ -93,7 +93,8 @@ SnapshotOptions describe_snapshot(const EvolveOptions& options, const InitialCon
           .step = Step{step},
           .time = initial.start_time + initial.physics.time_since_start(step),
           .fields = {.acceleration = options.forces, .potential = options.forces},
-          .particles_per_file = options.particles_per_file};
+          .particles_per_file = options.particles_per_file,
+          .doubt = mark_of_results(initial.doubt)};
 }
 
 // For "dir/name.hdf5" and step 50, this is "dir/name_000050.hdf5".

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "cluster/catalog/standing.h"
 #include "formats/box_size.h"
 #include "store/spill.h"
 #include "store/wire.h"
@@ -16,6 +17,8 @@ pb::Run describe_run(const InitialConditions& ic, pb::Run settings) {
   run.set_start_time(ic.start_time);
   (*run.mutable_labels())[Units::kLabel] = ic.units.encode();
   if (ic.box_size > 0) (*run.mutable_labels())[kBoxSizeLabel] = fmt::format("{}", ic.box_size);
+  // A branch has its parent's label, and inherits any other doubt in a form that a recheck can settle.
+  if (run.parent() == 0 && ic.doubt != Doubt::none) (*run.mutable_labels())[kMarkOfInputLabel] = name_of(ic.doubt);
   if (ic.model) run.set_model(ic.model->name());
   return run;
 }

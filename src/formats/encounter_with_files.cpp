@@ -144,6 +144,7 @@ EncounterWithFiles::EncounterWithFiles(const std::string& model_text, const Unit
     if (const uint64_t number = galaxy_of_key(key)) {
       galaxies_[number].particles = open(value);
       profiles[number] = measure(galaxies_[number], value);
+      header_.doubt = std::max(header_.doubt, galaxies_[number].particles->header().doubt);
     } else {
       rest = with_entry(rest, key + "=" + value);
     }

@@ -117,7 +117,7 @@ class GadgetHdf5 : public SnapshotFile {
       const TypeCounts high = read_counts(header, "NumPart_Total_HighWord");
       for (int type = 0; type < kTypes; ++type) (*header_.totals)[type] |= high[type] << 32;
     }
-    header_.has_doubt = has_doubt(file_);
+    header_.doubt = read_doubt(file_);
     if (header_.provenance && header_.units && !header_.units->agree_with(header_.provenance->physics.G) &&
         has_units_from_before_they_were_checked(file_)) {
       header_.stated_units = {};

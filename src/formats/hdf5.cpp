@@ -234,8 +234,24 @@ bool has_attribute(const Handle& object, const std::string& name) {
   return checked(H5Aexists(object.id(), name.c_str())) > 0;
 }
 
+std::string read_text(const Handle& object, const std::string& name) {
+  const LibraryTurn turn;
+  const Handle attribute(H5Aopen(object.id(), name.c_str(), H5P_DEFAULT));
+  const Handle type(H5Aget_type(attribute.id()));
+  const Handle space(H5Aget_space(attribute.id()));
+  const size_t size = H5Tget_size(type.id());
+  if (H5Tget_class(type.id()) != H5T_STRING || H5Tis_variable_str(type.id()) != 0 ||
+      H5Sget_simple_extent_npoints(space.id()) != 1 || std::cmp_greater(size, kMaxAttributeValues)) {
+    return "";
+  }
+  std::string text(size, '\0');
+  checked(H5Aread(attribute.id(), type.id(), text.data()));
+  return text.substr(0, text.find('\0'));
+}
+
 void write_text(const Handle& object, const std::string& name, const std::string& text) {
   const LibraryTurn turn;
+  if (has_attribute(object, name)) checked(H5Adelete(object.id(), name.c_str()));
   const Handle type(H5Tcopy(H5T_C_S1));
   checked(H5Tset_size(type.id(), text.size() + 1));
   const Handle space(H5Screate(H5S_SCALAR));

@@ -62,6 +62,9 @@ void write_attribute(const Handle& object, const std::string& name, const std::v
 template <class T>
 void write_scalar(const Handle& object, const std::string& name, T value);
 bool has_attribute(const Handle& object, const std::string& name);
+// Empty unless the attribute is one text of a fixed length.
+std::string read_text(const Handle& object, const std::string& name);
+// It replaces any attribute of that name.
 void write_text(const Handle& object, const std::string& name, const std::string& text);
 
 // A dataset with one row for each particle. With one column it has one dimension.

@@ -344,10 +344,11 @@ InitialConditions open_source(const std::shared_ptr<const ParticleSource>& sourc
                     "distance of {:.2g}",
                     grid.position_unit));
   }
-  if (header.has_doubt) {
+  initial.doubt = header.doubt;
+  if (header.doubt != Doubt::none) {
     initial.notes.push_back(
         fmt::format("{} is marked as a step that is not sound, as its attribute Driftwell/Doubt explains. What you "
-                    "compute from it is no more sound, but will not be marked",
+                    "compute from it is no more sound, and is marked too",
                     ic));
   }
   if (exported && !found.unedited_export)

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "dynamics/model.h"
+#include "formats/doubt.h"
 #include "formats/mass_source.h"
 #include "formats/units.h"
 #include "world/curve.h"
@@ -53,6 +54,7 @@ struct InitialConditions {
   Units units;
   double box_size = 0;  // See box_size.h.
   uint64_t count = 0;
+  Doubt doubt = Doubt::none;
   std::vector<std::string> notes;  // To be shown to the user once all the input has been accepted.
 
   // Null for a file.

@@ -53,8 +53,21 @@ void write_doubt(const hdf5::Handle& file, const std::string& doubt) {
   hdf5::write_text(hdf5::open_child(file, kGroup), kDoubtAttribute, doubt);
 }
 
-bool has_doubt(const hdf5::Handle& file) {
-  return hdf5::has_child(file, kGroup) && hdf5::has_attribute(hdf5::open_child(file, kGroup), kDoubtAttribute);
+void mark_snapshot(const std::filesystem::path& path, const std::string& mark) {
+  hdf5::Handle file = hdf5::open_file(path, true);
+  write_doubt(file, mark);
+  file.close();
+}
+
+Doubt read_doubt(const hdf5::Handle& file) {
+  if (!hdf5::has_child(file, kGroup)) return Doubt::none;
+  const hdf5::Handle group = hdf5::open_child(file, kGroup);
+  if (!hdf5::has_attribute(group, kDoubtAttribute)) return Doubt::none;
+  const std::string mark = hdf5::read_text(group, kDoubtAttribute);
+  for (const Doubt doubt : {Doubt::unconfirmed, Doubt::wrong}) {
+    if (mark.starts_with(name_of(doubt))) return doubt;
+  }
+  return mark.starts_with("false_energies") ? Doubt::none : Doubt::in_doubt;
 }
 
 bool has_units_from_before_they_were_checked(const hdf5::Handle& file) {

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "formats/doubt.h"
 #include "formats/hdf5.h"
 #include "world/digest.h"
 #include "world/physics.h"
@@ -21,7 +22,7 @@ struct Provenance {
 void write_provenance(const hdf5::Handle& file, const Provenance& provenance);
 // After `write_provenance`, for a step that is not sound.
 void write_doubt(const hdf5::Handle& file, const std::string& doubt);
-bool has_doubt(const hdf5::Handle& file);
+Doubt read_doubt(const hdf5::Handle& file);
 // Nothing if the group is absent or damaged: the file is then an ordinary snapshot. Throws DataError if its external
 // potentials cannot be read, because going on without them would silently give another simulation.
 std::optional<Provenance> read_provenance(const hdf5::Handle& file);

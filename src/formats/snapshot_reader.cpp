@@ -141,6 +141,7 @@ SnapshotReader::SnapshotReader(const fs::path& first_file, MassSource masses)
     if (differs)
       throw InputError("{}: it is inconsistent with {}: the headers differ in their {}", path.string(), name, differs);
     for (int type = 0; type < kTypes; ++type) header_.counts[type] += other.counts[type];
+    header_.doubt = std::max(header_.doubt, other.doubt);
   }
   if (totals && totals != low_words(header_.counts)) {
     throw InputError("{}: it is inconsistent: the header's total counts by type are {}, but it holds {}", name, *totals,

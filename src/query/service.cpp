@@ -244,7 +244,7 @@ std::vector<Route> QueryService::routes() {
       Freshness::current);
   for (const char* pattern : {"/v1/snapshots/{name}", "/v1/snapshots/{layout}/{name}"}) {
     add("GET", pattern,
-        [&parts](auto& pool, auto& request) { return parts.snapshots.answer_file(pool.view(), request); });
+        [&parts](auto& pool, auto& request) { return parts.snapshots.answer_file(pool.view(), parts.room, request); });
   }
 
   // Every GET that selects particles is also a POST, whose body is a list of IDs.

@@ -1,11 +1,14 @@
 #include "query/answers/snapshots.h"
 
 #include <algorithm>
+#include <fstream>
 #include "cluster/consensus/quorum.h"
+#include "formats/doubt.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
 #include "query/answers/snapshot_listing.h"
 #include "query/json.h"
+#include "query/records.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -13,8 +16,32 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr const char* kHdf5 = "application/x-hdf5";
+
 // It is part of a file's URL, so that a client never gets files of two writings under the names of one.
 std::string layout_text(const ListedFile& file) { return fmt::format("{:016x}", file.receipt().layout()); }
+
+// A stored file never changes, but a doubt may arise at any time, and must travel on with the file.
+HttpResponse stream_marked_copy(const OpenFile& file, const std::string& mark, const Room& room) {
+  constexpr uint64_t kPieceBytes = 1 << 20;
+  const fs::path path = unused_name(room.scratch_folder());
+  std::error_code ignored;
+  try {
+    DiskQuota::Reservation reservation;
+    if (room.disk_quota() != nullptr) reservation = room.disk_quota()->reserve(DiskQuota::Use::scratch, file.size());
+    std::ofstream out(path, std::ios::binary);
+    for (uint64_t at = 0; at < file.size(); at += kPieceBytes) out << file.read(at, std::min(kPieceBytes, file.size() - at));
+    out.close();
+    if (!out) throw DiskError("cannot write {}", path.string());
+    mark_snapshot(path, mark);
+    auto copy = std::make_shared<const OpenFile>(path);
+    fs::remove(path, ignored);
+    return stream_file(std::move(copy), kHdf5, std::move(reservation));
+  } catch (const Error& error) {
+    fs::remove(path, ignored);
+    throw HttpError(429, "this step is not sound, and its file cannot be marked just now: {}", error.what());
+  }
+}
 
 }  // namespace
 
@@ -95,7 +122,7 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
                         {"missing_steps", has_run ? missing_steps(view, whole_steps) : std::vector<uint64_t>()}});
 }
 
-HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& request) {
+HttpResponse Snapshots::answer_file(const PoolView& view, const Room& room, const HttpRequest& request) {
   const std::string& name = request.captures.at("name");
   const fs::path path =
       is_snapshot_name(name) ? own_files_.folder_of(writer_of(view, step_of_snapshot(name)).id()) / name : fs::path();
@@ -125,7 +152,7 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const HttpRequest& req
       throw HttpError(503, "this file has no receipt, and cannot be checked until all files of its step add up");
     }
   }
-  HttpResponse response = stream_file(std::move(opened), "application/x-hdf5");
+  HttpResponse response = is_sound(standing) ? stream_file(std::move(opened), kHdf5) : stream_marked_copy(*opened, snapshot_mark(standing), room);
   mark(response, standing);
   return response;
 }

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "query/answers/room.h"
 #include "query/answers/snapshot_leader.h"
 #include "query/answers/snapshot_notes.h"
 
@@ -27,7 +28,7 @@ class Snapshots {
 
   // Both are about the selected run, with the snapshots that it shares with its ancestors.
   HttpResponse answer_list(const PoolView& view, const HttpRequest& request);
-  HttpResponse answer_file(const PoolView& view, const HttpRequest& request);
+  HttpResponse answer_file(const PoolView& view, const Room& room, const HttpRequest& request);
 
  private:
   SnapshotListing list_for_client(const PoolView& view);
