@@ -7,6 +7,7 @@ import time
 import warnings
 from pathlib import Path
 from typing import Any, Optional
+from typing import IO
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -197,10 +198,9 @@ class Run(Step):
         paths = []
         try:
             for entry in files:
-                url, path = urlsplit(entry["url"]), Path(folder, Path(entry["name"]).name)
+                path = Path(folder, Path(entry["name"]).name)
                 with whole_file(path) as file:
-                    self._servers.pool.fetch(file, url.path, {"allow_wrong": allow_wrong or None},
-                                             server=f"{url.scheme}://{url.netloc}")
+                    self._fetch_snapshot_file(file, entry["url"], allow_wrong)
                 paths.append(path)
             return paths
         except (NotFound, StepGone, Unavailable):  # Another server may have the snapshot by now.
@@ -217,6 +217,14 @@ class Run(Step):
         for path in paths:
             path.unlink()
         return self._download_step(new, folder, allow_wrong)
+
+    def _fetch_snapshot_file(self, file: IO[bytes], address: str, allow_wrong: bool) -> None:
+        """If the server that has the file cannot be reached, any other passes it on."""
+        url, parameters = urlsplit(address), {"allow_wrong": allow_wrong or None}
+        try:
+            self._servers.pool.fetch(file, url.path, parameters, server=f"{url.scheme}://{url.netloc}", once=True)
+        except Unavailable:
+            self._servers.pool.fetch(file, url.path, parameters)
 
     def _get(self, path, **parameters):
         file = io.BytesIO()

@@ -48,6 +48,7 @@ void recheck(const Options& options) {
   const pb::ClusterConfig config = await_verdict(pool, run.id);
   const pb::Standing standing = standing_of(doubts_of(config, *find_run(config, run.id)), {}, {run.step.value_or(0)});
   if (is_sound(standing)) return fmt::print("Every step of run {} is sound.\n", run.name);
+  if (standing.why() == standing_of_input(*find_run(config, run.id)).why()) throw Error("{}", standing.why());
   const auto alert = std::ranges::find(config.alerts(), recheck_alert(run.id), &pb::Alert::key);
   throw Error("{}", alert != config.alerts().end() ? alert->text() : "The recheck has ended early. " + standing.why());
 }

@@ -12,7 +12,10 @@ enum class Doubt : uint8_t { none, unconfirmed, in_doubt, wrong };
 
 // The word with which the mark begins.
 inline const char* name_of(Doubt doubt) {
-  return doubt == Doubt::wrong ? "wrong" : doubt == Doubt::in_doubt ? "in_doubt" : doubt == Doubt::unconfirmed ? "unconfirmed" : "";
+  return doubt == Doubt::wrong         ? "wrong"
+         : doubt == Doubt::in_doubt    ? "in_doubt"
+         : doubt == Doubt::unconfirmed ? "unconfirmed"
+                                       : "";
 }
 
 // The mark of all that is computed from an input with this doubt. It is empty for none.

@@ -36,7 +36,7 @@ struct SnapshotHeader {
   double hubble = 1;          // The units of length and mass are still to be divided by this. 0 if it was never set.
   Cosmology cosmology;
   std::array<double, kTypes> mass_table{};  // The mass of every particle of a type, or 0.
-  Doubt doubt = Doubt::none;                   // A pool has marked it as a step that is not sound.
+  Doubt doubt = Doubt::none;                // A pool has marked it as a step that is not sound.
 };
 
 // Particles of one type. Nothing in it has been checked but the lengths.

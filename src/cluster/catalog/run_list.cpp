@@ -4,6 +4,7 @@
 
 #include "cluster/catalog/holds.h"
 #include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/catalog/submitters.h"
 #include "cluster/consensus/replies.h"
 
 namespace driftwell {
@@ -192,6 +193,9 @@ void sweep_runs(pb::ClusterConfig& config, const Histories& histories, const IsR
     }
   }
   const auto is_unneeded = [&](const pb::Run& run) { return leftovers.is_unneeded(run); };
+  for (const pb::Run& run : runs) {
+    if (is_unneeded(run)) note_snapshots_left(config, histories, run);
+  }
   runs.erase(std::remove_if(runs.begin(), runs.end(), is_unneeded), runs.end());
 }
 

@@ -30,17 +30,31 @@ pb::Standing standing(pb::Standing::Kind kind, fmt::format_string<Args...> why, 
 
 // A deleted run still writes snapshots for its branches. The branch that shares the most steps speaks for it.
 Doubts doubts_of(const pb::ClusterConfig& config, const pb::Run& run) {
-  if (!is_deleted(run) || is_recoverable(run)) return noted_doubts(config, run);
   const pb::Run* heir = &run;
-  uint64_t most_shared = 0;
-  for (const pb::Run& other : config.runs()) {
-    const uint64_t shared = other.hidden() ? 0 : last_shared_step(config, other, run.id()).value_or(0);
-    if (shared > most_shared) std::tie(heir, most_shared) = std::pair(&other, shared);
+  if (is_deleted(run) && !is_recoverable(run)) {
+    uint64_t most_shared = 0;
+    for (const pb::Run& other : config.runs()) {
+      const uint64_t shared = other.hidden() ? 0 : last_shared_step(config, other, run.id()).value_or(0);
+      if (shared > most_shared) std::tie(heir, most_shared) = std::pair(&other, shared);
+    }
   }
-  return noted_doubts(config, *heir);
+  Doubts doubts = noted_doubts(config, *heir);
+  doubts.of_input = standing_of_input(run);
+  return doubts;
 }
 
-pb::Standing standing_of(const Doubts& doubts, Step first, Step last) {
+pb::Standing standing_of_input(const pb::Run& run) {
+  const auto label = run.labels().find(kMarkOfInputLabel);
+  pb::Standing::Kind kind = pb::Standing::SOUND;
+  if (label != run.labels().end()) pb::Standing::Kind_Parse(boost::algorithm::to_upper_copy(label->second), &kind);
+  if (kind == pb::Standing::SOUND) return {};
+  return standing(kind,
+                  "The run began from a file that is marked as {}, and every step follows from that. No recheck of "
+                  "this run can settle it.",
+                  label->second);
+}
+
+static pb::Standing standing_of_own_work(const Doubts& doubts, Step first, Step last) {
   const auto is_reached = [&](StepSpan steps) { return !steps.empty() && steps.first <= last.value; };
   if (doubts.first_wrong != 0 && doubts.first_wrong <= last.value) {
     return standing(pb::Standing::WRONG,
@@ -66,6 +80,14 @@ pb::Standing standing_of(const Doubts& doubts, Step first, Step last) {
                     doubts.unconfirmed.first, doubts.unconfirmed.last);
   }
   return {};
+}
+
+pb::Standing standing_of(const Doubts& doubts, Step first, Step last) {
+  const pb::Standing own = standing_of_own_work(doubts, first, last);
+  // The mark of false energies would say that the particles are right.
+  const bool is_input_worse =
+      doubts.of_input.kind() > own.kind() || (own.kind() == pb::Standing::FALSE_ENERGIES && !is_sound(doubts.of_input));
+  return is_input_worse ? doubts.of_input : own;
 }
 
 std::string standing_name(const pb::Standing& standing) {

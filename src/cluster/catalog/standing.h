@@ -20,12 +20,18 @@ struct StepSpan {
   bool empty() const { return last < first; }
 };
 
+// A run has this label if it began from a marked file. It is the name of a standing, which no recheck can improve.
+constexpr const char* kMarkOfInputLabel = "mark_of_input";
+pb::Standing standing_of_input(const pb::Run& run);
+
 // What speaks against the steps of one run.
 struct Doubts {
   StepSpan unconfirmed;      // A member that has since been revoked may have worked on them.
   StepSpan in_doubt;         // A faulty server may have worked on them.
   StepSpan false_energies;   // A recheck has confirmed the particles, but not the energies at either end.
   uint64_t first_wrong = 0;  // A recheck has found other particles there. 0 if there is no such step.
+
+  pb::Standing of_input;
 };
 Doubts doubts_of(const pb::ClusterConfig& config, const pb::Run& run);
 

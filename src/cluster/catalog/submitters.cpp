@@ -16,11 +16,14 @@ constexpr uint64_t kMaxUnfinishedRuns = 1000;  // Of one submitter.
 constexpr size_t kMaxOrderBytes = 16 << 10, kMaxConfigBytes = 16 << 20;
 constexpr double kMaxAuditShare = 0.1;  // Audits do not count against the submitter's cores.
 constexpr std::string_view kTokenNote = "token/";
+// With a submitter's name, it has the bytes of the snapshots of those runs that are no longer listed.
+constexpr const char* kSnapshotsLeftNote = "snapshots_left/";
+constexpr double kSnapshotBytes = 64;
 
 // The first step, the newest with its log, and those that are kept or written as snapshots. It follows from what was
 // signed, so a run that has been accepted is never stopped by the limit.
 double disk_bytes_of(const pb::Run& run, uint64_t particles) {
-  constexpr double kStoredBytes = 41, kSnapshotBytes = 64, kStepsOfAnyRun = 3;
+  constexpr double kStoredBytes = 41, kStepsOfAnyRun = 3;
   const double copies = static_cast<double>(particles) * copies_of(run);
   const double steps = run.has_last_step() ? static_cast<double>(run.last_step() - run.first_step()) : HUGE_VAL;
   const auto every = [&](uint64_t period) { return period == 0 ? 0 : std::ceil(steps / static_cast<double>(period)); };
@@ -28,6 +31,22 @@ double disk_bytes_of(const pb::Run& run, uint64_t particles) {
   return std::max(copies, 1.0) *
              (kStepsOfAnyRun * kStoredBytes + every(shortest_snapshot_period(run)) * kSnapshotBytes) +
          std::min(every(run.keep_every()) * std::max(copies, 1.0) * kStoredBytes, for_kept_steps);
+}
+
+double bytes_of_written_snapshots(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  const Step end = std::min(Step{noted_end(config, run)}, history_of(histories, run.id()).end());
+  uint64_t snapshots = 0;
+  for (const SnapshotSteps& steps : snapshot_periods(run)) {
+    const Step first = first_due_from(run, steps.first.value), last = std::min(steps.end, end);
+    if (first < last) snapshots += (last.value - first.value - 1) / steps.period + 1;
+  }
+  return static_cast<double>(snapshots) * static_cast<double>(particles_of(config, histories, run)) * copies_of(run) *
+         kSnapshotBytes;
+}
+
+double bytes_left_by(const pb::ClusterConfig& config, const std::string& submitter) {
+  const auto note = config.notes().find(kSnapshotsLeftNote + submitter);
+  return note == config.notes().end() ? 0 : static_cast<double>(std::strtoull(note->second.c_str(), nullptr, 10));
 }
 
 }  // namespace
@@ -52,19 +71,31 @@ std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& 
   std::map<std::string, SubmittedRuns> all;
   for (const auto& note : config.notes()) {
     if (note.first.starts_with(kTokenNote) && limits_of(config, note.first.substr(kTokenNote.size())))
-      all[note.first.substr(kTokenNote.size())];
+      all[note.first.substr(kTokenNote.size())].disk_bytes =
+          bytes_left_by(config, note.first.substr(kTokenNote.size()));
   }
   for (const pb::Run& run : config.runs()) {
     if (run.submitter().empty()) continue;
     // A hidden run keeps steps if it can be brought back, or has branches.
-    if (run.hidden() && !is_recoverable(run) && std::ranges::count(config.runs(), run.id(), &pb::Run::parent) == 0)
+    if (run.hidden() && !is_recoverable(run) && std::ranges::count(config.runs(), run.id(), &pb::Run::parent) == 0) {
+      if (all.contains(run.submitter()))
+        all[run.submitter()].disk_bytes += bytes_of_written_snapshots(config, histories, run);
       continue;
+    }
     SubmittedRuns& own = all[run.submitter()];
     own.count += run.hidden() ? 0 : 1;
     own.unfinished += wants_steps(run, history_of(histories, run.id())) ? 1 : 0;
     own.disk_bytes += disk_bytes_of(run, particles_of(config, histories, run));
   }
   return all;
+}
+
+void note_snapshots_left(pb::ClusterConfig& config, const Histories& histories, const pb::Run& run) {
+  const double bytes =
+      run.submitter().empty() || run.has_replay() ? 0 : bytes_of_written_snapshots(config, histories, run);
+  if (bytes == 0) return;
+  const double sum = bytes_left_by(config, run.submitter()) + bytes;
+  (*config.mutable_notes())[kSnapshotsLeftNote + run.submitter()] = fmt::format("{:.0f}", sum);
 }
 
 uint64_t particles_submitted(const pb::ClusterConfig& config, const Histories& histories, const pb::Command& command) {
@@ -115,7 +146,7 @@ std::string objection_to_order(const pb::ClusterConfig& config, const Histories&
   if (own.disk_bytes + needed <= limit) return "";
   return fmt::format(
       "the run needs {:.1f} MB of disk space, and the other runs of {} take {:.1f} MB of its limit of {:.1f} MB; keep "
-      "fewer steps, delete a run, or ask the operator for more",
+      "fewer steps, delete a run, or ask the operator for more. The snapshots of a deleted run stay, and still count",
       needed / 1e6, submitter, own.disk_bytes / 1e6, limit / 1e6);
 }
 

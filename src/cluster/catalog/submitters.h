@@ -33,10 +33,12 @@ std::optional<pb::Submitter> limits_of(const pb::ClusterConfig& config, const st
 struct SubmittedRuns {
   uint64_t count = 0;
   uint64_t unfinished = 0;
-  double disk_bytes = 0;  // What they take at their ends, by their settings.
+  double disk_bytes = 0;  // What they take at their ends, by their settings, with the snapshots of deleted ones.
 };
 // It also lists the submitters who have no run.
 std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& config, const Histories& histories);
+// For a deleted run that is taken off the list. Its snapshots stay, and so go on counting.
+void note_snapshots_left(pb::ClusterConfig& config, const Histories& histories, const pb::Run& run);
 
 // Of the run that the command submits. Throws InputError if its model is senseless.
 uint64_t particles_submitted(const pb::ClusterConfig& config, const Histories& histories, const pb::Command& command);

@@ -13,8 +13,8 @@ namespace {
 
 constexpr uint64_t kPieceBytes = 1 << 20;
 constexpr std::string_view kPrefix = "answer-";
-// The names that `unused_name` gives, and those of their drafts.
-constexpr const char* kUnusedNames = R"(\.?answer-[0-9a-f]{16}(\.[0-9-]+\.partial)?)";
+// The names that `unused_name` gives, and those of their drafts, which may have drafts too.
+constexpr const char* kUnusedNames = R"(\.{0,2}answer-[0-9a-f]{16}(\.[0-9-]+\.partial){0,2})";
 
 DiskError failure(const char* action) {
   return DiskError("cannot {} a query's file: {}", action, std::generic_category().message(errno));

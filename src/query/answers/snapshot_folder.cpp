@@ -23,8 +23,7 @@ namespace fs = std::filesystem;
 constexpr auto kCheckingTime = 500ms;  // A listing reads new and changed files for this long.
 constexpr Duration kRestBetweenScrubs = 30s;
 constexpr int kRestOverReading = 9;  // The scrub reads for a tenth of the time.
-constexpr uint64_t kBytesPerParticle = 80;
-constexpr uint64_t kDiskShare = 4;  // A file may take one part in so many of the free disk; the run needs the rest.
+constexpr uint64_t kDiskShare = 4;   // A file may take one part in so many of the free disk; the run needs the rest.
 
 bool is_being_finished(const pb::SnapshotReceipt& receipt) {
   return receipt.has_file_bytes() && receipt.file_bytes() == 0;
@@ -45,8 +44,9 @@ bool is_of_another_pool(const ListedFile& file, const pb::ClusterConfig& config)
 
 }  // namespace
 
-SnapshotFolder::SnapshotFolder(const PoolAccess& pool, net::TreeReduce& tree, fs::path folder, DiskQuota* quota)
-    : pool_(pool), folder_(std::move(folder)), quota_(quota) {
+SnapshotFolder::SnapshotFolder(const PoolAccess& pool, net::TreeReduce& tree, fs::path folder, fs::path scratch_folder,
+                               DiskQuota* quota)
+    : pool_(pool), folder_(std::move(folder)), scratch_folder_(std::move(scratch_folder)), quota_(quota) {
   tree.serve(pb::METHOD_SNAPSHOT, appending_service(std::bind_front(&SnapshotFolder::take_task, this)));
 }
 
@@ -235,23 +235,36 @@ void SnapshotFolder::write_file(const pb::SnapshotTask& task) {
 
   const fs::path folder = make_folder_of(run);
   const fs::path path = folder / snapshot_name(reader.step(), number->second);
-  SnapshotWriter writer(path, options);
+  Draft draft(path);
+  std::optional<Draft> staged;
+  std::optional<SnapshotWriter> writer;
   DiskQuota::Reservation reservation;
-  const auto check_room = [&](uint64_t count) { reservation = reserve_room(folder, count * kBytesPerParticle); };
+  std::optional<DiskQuota::Reservation> scratch;
+  options.durable = false;
+  const auto check_room = [&](uint64_t count) {
+    reservation = reserve_room(folder, count * kSnapshotBytesPerParticle);
+    scratch = reserve_scratch(count * kSnapshotBytesPerParticle);
+    if (scratch) staged.emplace(unused_name(scratch_folder_));
+    writer.emplace(staged ? staged->path() : draft.path(), options);
+  };
   reader.pick({}, {}, check_room, [&](std::span<const Bytes> batch) {
     reader.compute(query_params::kParticlesInLaterScan, [&] {
       for (const Bytes& packed : batch) {
         const Particles particles = unpack(packed);
-        writer.append(particles);
+        writer->append(particles);
         add_to_receipt(particles, receipt);
       }
     });
   });
+  writer->finish();
+  if (staged) fs::copy_file(staged->path(), draft.path());
+  draft.sync();
   const std::lock_guard lock(publishing_mutex_);
   // Another member's task may have been slow on purpose, and must not replace a finished file.
   if (task.is_mending() ? !is_to_be_mended(run, step, receipt.layout()) : is_finished(run, step)) return;
   write_receipt(path, receipt);
-  writer.finish();
+  draft.publish();
+  draft.sync_folder();
   seal_receipt(path, std::move(receipt));
 }
 
@@ -262,6 +275,15 @@ fs::path SnapshotFolder::make_folder_of(RunId run) const {
   fs::create_directories(folder_of(run));
   for (const fs::path& parent : parents) sync_path(parent);
   return folder_of(run);
+}
+
+// The HDF5 library has one lock, so a write that hangs in it would hold up all answers in that format. A folder outside
+// the server's own may be a network's, so its files are made in the scratch folder, if that has room.
+std::optional<DiskQuota::Reservation> SnapshotFolder::reserve_scratch(uint64_t bytes) try {
+  if (quota_ == nullptr || folder_.parent_path() == scratch_folder_.parent_path()) return std::nullopt;
+  return quota_->reserve(DiskQuota::Use::scratch, bytes);
+} catch (const DiskFullError&) {
+  return std::nullopt;
 }
 
 DiskQuota::Reservation SnapshotFolder::reserve_room(const fs::path& folder, uint64_t bytes) {
@@ -297,7 +319,7 @@ void SnapshotFolder::inherit(RunId run, const ListedFile& file) {
   if (const std::lock_guard lock(publishing_mutex_); is_here()) return;
   const DiskQuota::Reservation reservation = reserve_room(make_folder_of(run), file.bytes());
   Draft draft(path);
-  fetch_snapshot_file(pool_.engine, run, file, draft.path());
+  write_from_pieces(draft.path(), [&](const BodySink& sink) { fetch_snapshot_file(pool_.engine, run, file, sink); });
   draft.sync();
   const std::lock_guard lock(publishing_mutex_);
   if (is_here()) return;

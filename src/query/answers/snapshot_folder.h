@@ -15,12 +15,14 @@ namespace driftwell {
 // The pool's own name, which no token can have. Its brief pins are limited as a token's are, so `latest` keeps its
 // room.
 constexpr const char* kSnapshotUser = "@pool";
+constexpr uint64_t kSnapshotBytesPerParticle = 80;
 
 // Any thread.
 class SnapshotFolder {
  public:
   // Serves METHOD_SNAPSHOT. `quota` may be null.
-  SnapshotFolder(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder, DiskQuota* quota);
+  SnapshotFolder(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder,
+                 std::filesystem::path scratch_folder, DiskQuota* quota);
   // Only once the watch has stopped.
   void join() { tasks_.clear(); }
 
@@ -45,12 +47,14 @@ class SnapshotFolder {
   bool is_finished(RunId run, Step step) const;
   bool is_to_be_written(RunId run, Step step) const;
   void write_file(const pb::SnapshotTask& task);
+  std::optional<DiskQuota::Reservation> reserve_scratch(uint64_t bytes);
   DiskQuota::Reservation reserve_room(const std::filesystem::path& folder, uint64_t bytes);
   void inherit(RunId run, const ListedFile& file);
   Bytes give_piece(const pb::SnapshotTask& task);
 
   const PoolAccess pool_;
   const std::filesystem::path folder_;
+  const std::filesystem::path scratch_folder_;
   DiskQuota* const quota_;
   SnapshotChecker checker_;
   std::mutex publishing_mutex_;  // Keeps a file and its receipt together.

@@ -19,19 +19,19 @@ using namespace std::chrono_literals;
 
 // Has a line "SERVER HEIR" for each pair.
 constexpr const char* kHeirsNote = "snapshot_heirs";
-constexpr uint64_t kPieceBytes = 1 << 20;
 constexpr auto kTimeForAPiece = 60s;
 // The leader's thread writes the snapshots that are due between two batches.
 constexpr uint64_t kBatchBytes = 64 << 20;
 constexpr int kBatchFiles = 256;
-constexpr auto kTimeForABatch = 10min;
 constexpr auto kAfterFailure = 2s;
 constexpr auto kAfterALack = 10s;
 constexpr int kTriesOfAnHeir = 2;
 constexpr size_t kMaxHeirsTried = 8;
 constexpr int kMaxSilences = 10;
 constexpr int kMaxHeirsForSecondCopies = 4;  // Of one giver. It bounds the note.
+// A failed heir rests for this long, and the longer the more of the leader's time it has taken.
 constexpr auto kRestOfAFailedHeir = 1min;
+constexpr int kRestOverWaiting = 10;
 // An absence that is shorter than this, as for a restart, has no file copied again.
 constexpr auto kLongAbsence = 1h;
 
@@ -143,13 +143,22 @@ std::string doubt_about_silent_partners(ServerId server, const std::set<ServerId
   return "";
 }
 
-bool is_full(const pb::SnapshotTask& batch) {
+uint64_t bytes_of(const pb::SnapshotTask& batch) {
   uint64_t bytes = 0;
   for (const ListedFile& file : batch.inherit()) bytes += file.bytes();
-  return bytes >= kBatchBytes || batch.inherit_size() >= kBatchFiles;
+  return bytes;
+}
+
+bool is_full(const pb::SnapshotTask& batch) {
+  return bytes_of(batch) >= kBatchBytes || batch.inherit_size() >= kBatchFiles;
 }
 
 }  // namespace
+
+Duration time_to_store(uint64_t bytes) {
+  constexpr uint64_t kLeastBytesPerSecond = 50'000;
+  return std::min<Duration>(45s + std::chrono::seconds(bytes / kLeastBytesPerSecond), kLongestStoring);
+}
 
 Heirs heirs_in(const pb::ClusterConfig& config) {
   const auto note = config.notes().find(kHeirsNote);
@@ -214,30 +223,39 @@ std::vector<ListedFile> files_in_one_lab(std::span<const ListedFile> files, cons
   return found;
 }
 
-void fetch_snapshot_file(EngineClient& engine, RunId run, const ListedFile& file, const std::filesystem::path& draft) {
+void fetch_snapshot_file(EngineClient& engine, RunId run, const ListedFile& file, const BodySink& sink) {
   pb::SnapshotTask task;
   task.set_run(run);
   task.set_piece_of(file.name());
-  std::ofstream out(draft, std::ios::binary);
-  for (uint64_t offset = 0; offset < file.bytes(); offset += kPieceBytes) {
+  ByteWriter checksums;
+  for (uint64_t offset = 0; offset < file.bytes(); offset += kSnapshotPieceBytes) {
     task.set_offset(offset);
     const net::TreeResult result =
         engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), {{file.server(), {}}}, kTimeForAPiece);
     const auto answer = parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
-    if (answer.piece().size() != std::min(kPieceBytes, file.bytes() - offset)) {
+    if (answer.piece().size() != std::min(kSnapshotPieceBytes, file.bytes() - offset)) {
       throw Error("{} cannot be fetched", file.name());
     }
-    out.write(answer.piece().data(), std::ssize(answer.piece()));
+    checksums.put(checksum(answer.piece()));
+    const bool is_last = offset + kSnapshotPieceBytes >= file.bytes();
+    if (is_last && file.receipt().has_file_bytes() && checksum(checksums.take()) != file.receipt().file_checksum()) {
+      throw DataError("{} has arrived damaged", file.name());
+    }
+    sink(answer.piece());
   }
+}
+
+void write_from_pieces(const std::filesystem::path& path, const std::function<void(const BodySink&)>& fill) {
+  std::ofstream out(path, std::ios::binary);
+  fill([&](ByteView piece) { out << piece; });
   out.close();
-  if (!out) throw DiskError("cannot write {}", draft.string());
-  if (!has_checksum_of(OpenFile(draft), file.receipt())) throw DataError("{} has arrived damaged", file.name());
+  if (!out) throw DiskError("cannot write {}", path.string());
 }
 
 Bytes read_snapshot_piece(const std::filesystem::path& path, uint64_t offset) {
   const OpenFile file(path);
   if (offset >= file.size()) throw DataError("{} is not that long", path.string());
-  return file.read(offset, std::min(kPieceBytes, file.size() - offset));
+  return file.read(offset, std::min(kSnapshotPieceBytes, file.size() - offset));
 }
 
 void SnapshotHandover::notice(const PoolView& view) {
@@ -338,14 +356,15 @@ void SnapshotHandover::copy_batch(Progress& progress) {
 
 bool SnapshotHandover::add_copies(RunId run, std::span<const ListedFile> files) {
   if (files.empty()) return false;
-  std::erase_if(failed_at_, [&](const auto& entry) { return pool_.watch.now() - entry.second > kRestOfAFailedHeir; });
+  std::erase_if(resting_until_, [&](const auto& entry) { return pool_.watch.now() > entry.second; });
   const ViewPtr view = pool_.watch.view();
   HeirChoice choice(*view);
   std::map<ServerId, ServerId> heir_of;
   std::map<ServerId, pb::SnapshotTask> batches;
   bool has_more = false;
   for (const ListedFile& file : files) {
-    if (!heir_of.contains(file.server())) heir_of[file.server()] = choice.for_second_copy(file.server(), failed_at_);
+    if (!heir_of.contains(file.server()))
+      heir_of[file.server()] = choice.for_second_copy(file.server(), resting_until_);
     const ServerId heir = heir_of.at(file.server());
     if (heir == 0) continue;
     if (is_full(batches[heir])) {
@@ -355,8 +374,10 @@ bool SnapshotHandover::add_copies(RunId run, std::span<const ListedFile> files) 
     }
   }
   if (batches.empty()) return false;
+  const Instant began = pool_.watch.now();
   const std::vector<ServerId> failed = order_copies(run, batches);
-  for (const ServerId heir : failed) failed_at_[heir] = pool_.watch.now();
+  const Instant now = pool_.watch.now();
+  for (const ServerId heir : failed) resting_until_[heir] = now + kRestOfAFailedHeir + kRestOverWaiting * (now - began);
   return has_more || !failed.empty();
 }
 
@@ -378,14 +399,17 @@ std::set<ServerId> SnapshotHandover::partners_of_absent(const std::set<ServerId>
 std::vector<ServerId> SnapshotHandover::order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches) {
   Heirs heirs;
   net::TreeTargets targets;
+  uint64_t most_bytes = 0;
   for (const auto& [heir, batch] : batches) {
     targets[heir].task = batch.SerializeAsString();
+    most_bytes = std::max(most_bytes, bytes_of(batch));
     for (const ListedFile& file : batch.inherit()) heirs.emplace(file.server(), heir);
   }
   note_heirs(heirs);
   pb::SnapshotTask common;
   common.set_run(run);
-  net::TreeResult result = pool_.engine.ask(pb::METHOD_SNAPSHOT, common.SerializeAsString(), targets, kTimeForABatch);
+  net::TreeResult result =
+      pool_.engine.ask(pb::METHOD_SNAPSHOT, common.SerializeAsString(), targets, time_to_store(most_bytes));
   result.failed.insert(result.failed.end(), result.unasked.begin(), result.unasked.end());
   return std::move(result.failed);
 }

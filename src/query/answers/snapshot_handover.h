@@ -10,6 +10,10 @@
 
 namespace driftwell {
 
+// How long the leader waits for a server to write or fetch that much, before it asks another. A folder may hang.
+constexpr std::chrono::minutes kLongestStoring(10);
+Duration time_to_store(uint64_t bytes);
+
 // Each pair is a server and one of its heirs.
 using Heirs = std::set<std::pair<ServerId, ServerId>>;
 Heirs heirs_in(const pb::ClusterConfig& config);
@@ -35,9 +39,11 @@ std::vector<WantedCopy> wanted_copies(std::span<const ListedFile> files, const s
 // In a pool of one lab, machines stand for labs.
 std::vector<ListedFile> files_in_one_lab(std::span<const ListedFile> files, const pb::ClusterConfig& config);
 
-// The heir's part. Fetches a file of that run from `file.server()` into `draft`. Throws Error unless it arrives whole.
-void fetch_snapshot_file(EngineClient& engine, RunId run, const ListedFile& file, const std::filesystem::path& draft);
-// The giver's part.
+// Fetches a file of that run from `file.server()`. Throws Error, before the last piece, unless it arrives whole.
+void fetch_snapshot_file(EngineClient& engine, RunId run, const ListedFile& file, const BodySink& sink);
+// Has `fill` write a file through the sink that it is given. Throws DiskError.
+void write_from_pieces(const std::filesystem::path& path, const std::function<void(const BodySink&)>& fill);
+// The part of the server that has the file.
 Bytes read_snapshot_piece(const std::filesystem::path& path, uint64_t offset);
 
 // The leader's part.
@@ -80,7 +86,7 @@ class SnapshotHandover {
   const PoolAccess pool_;
   std::mutex mutex_;
   Givers givers_;
-  std::map<ServerId, Instant> failed_at_;  // Of the heirs that have lately taken no second copies.
+  std::map<ServerId, Instant> resting_until_;  // Of the heirs that have lately taken no second copies.
   std::map<ServerId, Instant> silent_since_;
 };
 

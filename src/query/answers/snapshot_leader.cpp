@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/replays.h"
@@ -17,7 +18,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kWritingTime = 10min;
+constexpr auto kWritingTime = kLongestStoring;
 constexpr auto kReplayedStepStays = 60s;  // Writing it keeps it longer. The next replay starts from it.
 // The leader looks for lost files this often, and whenever a member has gone. It rests longer after a slow look.
 constexpr Duration kLookEvery = 10s;
@@ -62,11 +63,17 @@ std::set<ServerId> possible_writers(const PoolView& view) {
   return sound.empty() ? writers : sound;
 }
 
-// The shares of departing servers go to one that stays, or their handover would miss the new files.
-std::map<ServerId, pb::Share> shares_of_writers(const PoolView& view, const pb::StepMap& map) {
+// The shares of departing servers go to one that stays, or their handover would miss the new files. So do those of
+// stalled servers.
+std::map<ServerId, pb::Share> shares_of_writers(const PoolView& view, const pb::StepMap& map,
+                                                const std::map<ServerId, Instant>& stalled) {
   std::map<ServerId, pb::Share> shares = first_holders(map);
-  const std::set<ServerId> staying = possible_writers(view);
-  for (const ServerId server : departing_members(*view.config)) {
+  std::set<ServerId> staying = possible_writers(view), spared = departing_members(*view.config);
+  for (const auto& [server, since] : stalled) {
+    staying.erase(server);
+    spared.insert(server);
+  }
+  for (const ServerId server : spared) {
     if (staying.empty() || !shares.contains(server)) continue;
     const auto next = staying.upper_bound(server);
     const pb::Share share = std::move(shares.extract(server).mapped());
@@ -338,13 +345,19 @@ void SnapshotLeader::write_step(const StepKey& step, bool is_mending, int& failu
   StepReader reader(pool_, step.run, std::to_string(step.step.value), {kSnapshotUser});
   reader.set_urgency(pb::QueryTask::BULK);
   const std::array<uint64_t, kTypes> type_counts = reader.count_types();
+  std::erase_if(stalled_at_, [&](const auto& entry) {
+    return failures_in_a_row > 0 || pool_.watch.now() > entry.second + kWritingTime;
+  });
   std::vector<pb::Share> files;
   std::map<ServerId, uint32_t> writers;
-  for (const auto& [server, share] : shares_of_writers(*pool_.watch.view(), reader.map())) {
+  for (const auto& [server, share] : shares_of_writers(*pool_.watch.view(), reader.map(), stalled_at_)) {
     writers[server] = files.size();
     files.push_back(share);
   }
 
+  // A snapshot is skipped only after its writers have had all the time, since all of them may be slow.
+  const uint64_t bytes = std::reduce(type_counts.begin(), type_counts.end()) * kSnapshotBytesPerParticle;
+  const Duration patience = failures_in_a_row == 0 ? time_to_store(bytes) : kWritingTime;
   std::set<ServerId> failed;
   for (int round = 0; round < kRounds; ++round) {
     pb::SnapshotTask task;
@@ -358,8 +371,11 @@ void SnapshotLeader::write_step(const StepKey& step, bool is_mending, int& failu
     net::TreeTargets targets;
     for (const auto& [server, file] : writers) targets[server] = {};
 
-    const net::TreeResult result =
-        pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets, kWritingTime);
+    const Instant began = pool_.watch.now();
+    const net::TreeResult result = pool_.engine.ask(pb::METHOD_SNAPSHOT, task.SerializeAsString(), targets, patience);
+    if (pool_.watch.now() - began > patience / 2) {
+      for (const ServerId server : result.failed) stalled_at_[server] = pool_.watch.now();
+    }
     std::vector<uint32_t> unwritten;
     for (const ServerId server : result.failed) unwritten.push_back(writers.at(server));
     for (const ServerId server : result.unasked) unwritten.push_back(writers.at(server));

@@ -46,6 +46,7 @@ class SnapshotLeader {
   int failures_in_a_row_ = 0;
   bool lacks_room_ = false;  // The last snapshot did not fit, so none is worth a replay.
   RunId last_served_ = 0;
+  std::map<ServerId, Instant> stalled_at_;  // Of the writers that have lately run out of time.
   std::map<RunId, Mending> mending_;
   Instant next_look_{};
   std::set<ServerId> members_at_last_look_;

@@ -42,10 +42,9 @@ void store_receipt(const fs::path& file, pb::SnapshotReceipt receipt) {
 }
 
 uint64_t checksum_of(const OpenFile& file) {
-  constexpr uint64_t kPieceBytes = 1 << 20;
   ByteWriter pieces;
-  for (uint64_t at = 0; at < file.size(); at += kPieceBytes) {
-    pieces.put(checksum(file.read(at, std::min(kPieceBytes, file.size() - at))));
+  for (uint64_t at = 0; at < file.size(); at += kSnapshotPieceBytes) {
+    pieces.put(checksum(file.read(at, std::min(kSnapshotPieceBytes, file.size() - at))));
   }
   return checksum(pieces.take());
 }

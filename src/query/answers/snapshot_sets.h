@@ -47,6 +47,8 @@ void add_to_receipt(const Particles& particles, pb::SnapshotReceipt& receipt);
 void write_receipt(const std::filesystem::path& file, const pb::SnapshotReceipt& receipt);
 // Adds the size and the checksum of the finished file to its receipt. Throws DiskError.
 void seal_receipt(const std::filesystem::path& file, pb::SnapshotReceipt receipt);
+// A file's checksum is made from those of its pieces, which have this size but for the last.
+constexpr uint64_t kSnapshotPieceBytes = 1 << 20;
 // True also if the receipt is of an older version, which noted no checksum.
 bool has_checksum_of(const OpenFile& file, const pb::SnapshotReceipt& receipt);
 // Stores the receipt for a file that has lost its own. Throws DataError unless it describes that very file, whose

@@ -1,7 +1,6 @@
 #include "query/answers/snapshots.h"
 
 #include <algorithm>
-#include <fstream>
 #include "cluster/consensus/quorum.h"
 #include "formats/doubt.h"
 #include "query/answers/answers.h"
@@ -17,22 +16,20 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kHdf5 = "application/x-hdf5";
+constexpr const char* kNoSuchFile = "no whole snapshot has such a file; /v1/snapshots lists those that exist";
 
 // It is part of a file's URL, so that a client never gets files of two writings under the names of one.
 std::string layout_text(const ListedFile& file) { return fmt::format("{:016x}", file.receipt().layout()); }
 
 // A stored file never changes, but a doubt may arise at any time, and must travel on with the file.
-HttpResponse stream_marked_copy(const OpenFile& file, const std::string& mark, const Room& room) {
-  constexpr uint64_t kPieceBytes = 1 << 20;
+HttpResponse stream_marked_copy(uint64_t bytes, const std::function<void(const BodySink&)>& read,
+                                const std::string& mark, const Room& room) {
   const fs::path path = unused_name(room.scratch_folder());
   std::error_code ignored;
   try {
     DiskQuota::Reservation reservation;
-    if (room.disk_quota() != nullptr) reservation = room.disk_quota()->reserve(DiskQuota::Use::scratch, file.size());
-    std::ofstream out(path, std::ios::binary);
-    for (uint64_t at = 0; at < file.size(); at += kPieceBytes) out << file.read(at, std::min(kPieceBytes, file.size() - at));
-    out.close();
-    if (!out) throw DiskError("cannot write {}", path.string());
+    if (room.disk_quota() != nullptr) reservation = room.disk_quota()->reserve(DiskQuota::Use::scratch, bytes);
+    write_from_pieces(path, read);
     mark_snapshot(path, mark);
     auto copy = std::make_shared<const OpenFile>(path);
     fs::remove(path, ignored);
@@ -43,12 +40,20 @@ HttpResponse stream_marked_copy(const OpenFile& file, const std::string& mark, c
   }
 }
 
+void require_listed_layout(const HttpRequest& request, const ListedFile& file) {
+  const auto layout = request.captures.find("layout");
+  if (layout != request.captures.end() && layout->second != layout_text(file)) {
+    throw HttpError(410, "this snapshot has been written again; /v1/snapshots lists its new files");
+  }
+}
+
 }  // namespace
 
-Snapshots::Snapshots(const PoolAccess& pool, net::TreeReduce& tree, const fs::path& folder, DiskQuota* quota)
+Snapshots::Snapshots(const PoolAccess& pool, net::TreeReduce& tree, const fs::path& folder,
+                     const fs::path& scratch_folder, DiskQuota* quota)
     : pool_(pool),
       has_folder_(!folder.empty()),
-      own_files_(pool, tree, folder, quota),
+      own_files_(pool, tree, folder, scratch_folder, quota),
       handover_(pool),
       leader_(pool, own_files_, handover_) {}
 
@@ -124,25 +129,43 @@ HttpResponse Snapshots::answer_list(const PoolView& view, const HttpRequest& req
 
 HttpResponse Snapshots::answer_file(const PoolView& view, const Room& room, const HttpRequest& request) {
   const std::string& name = request.captures.at("name");
-  const fs::path path =
-      is_snapshot_name(name) ? own_files_.folder_of(writer_of(view, step_of_snapshot(name)).id()) / name : fs::path();
-  if (!fs::is_regular_file(path)) {
-    throw HttpError(404, "this server has no such file; /v1/snapshots says where each is");
-  }
-  auto opened = std::make_shared<const OpenFile>(path);
+  if (!is_snapshot_name(name) || view.run().id() == 0) throw HttpError(404, kNoSuchFile);
   const Step step = step_of_snapshot(name);
+  const fs::path path = own_files_.folder_of(writer_of(view, step).id()) / name;
+  const Source source = fs::is_regular_file(path) ? own_file(view, request, path) : other_servers_file(view, request);
   const pb::Standing standing = standing_of(*view.config, view.run(), step);
   require_exportable(standing, Parameters(request).choice("allow_wrong", {"false", "true"}) == "true");
+  if (is_sound(standing)) return {.content_type = kHdf5, .stream = source.read, .stream_bytes = source.bytes};
+  HttpResponse response = stream_marked_copy(source.bytes, source.read, snapshot_mark(standing), room);
+  mark(response, standing);
+  return response;
+}
+
+Snapshots::Source Snapshots::other_servers_file(const PoolView& view, const HttpRequest& request) {
+  const std::string& name = request.captures.at("name");
+  const Step step = step_of_snapshot(name);
+  const std::map<std::string, ListedFile> whole =
+      whole_files(view, step, ask_for_files(pool_.engine, view, Audience::working, step).files[step]);
+  // Only its own server can check a file that has no receipt.
+  if (!whole.contains(name) || !whole.at(name).has_receipt()) throw HttpError(404, kNoSuchFile);
+  const ListedFile& file = whole.at(name);
+  require_listed_layout(request, file);
+  return {file.bytes(), [this, run = writer_of(view, step).id(), file](const BodySink& sink) {
+            fetch_snapshot_file(pool_.engine, run, file, sink);
+          }};
+}
+
+Snapshots::Source Snapshots::own_file(const PoolView& view, const HttpRequest& request, const fs::path& path) {
+  const std::string name = path.filename();
+  const Step step = step_of_snapshot(name);
+  auto opened = std::make_shared<const OpenFile>(path);
   ListedFile file;
   run_serially([&] { file = own_files_.checker().check(path, *opened, &writer_of(view, step), step); });
   if (file.is_damaged()) {
     throw HttpError(503,
                     "this file is damaged or unfinished; /v1/snapshots lists its step once it has been written again");
   }
-  if (const auto layout = request.captures.find("layout");
-      layout != request.captures.end() && layout->second != layout_text(file)) {
-    throw HttpError(410, "this snapshot has been written again; /v1/snapshots lists its new files");
-  }
+  require_listed_layout(request, file);
   if (!file.has_receipt()) {
     const std::map<std::string, ListedFile> whole =
         whole_files(view, step, ask_for_files(pool_.engine, view, Audience::everyone, step).files[step]);
@@ -152,9 +175,7 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const Room& room, cons
       throw HttpError(503, "this file has no receipt, and cannot be checked until all files of its step add up");
     }
   }
-  HttpResponse response = is_sound(standing) ? stream_file(std::move(opened), kHdf5) : stream_marked_copy(*opened, snapshot_mark(standing), room);
-  mark(response, standing);
-  return response;
+  return {file.bytes(), stream_file(std::move(opened), kHdf5).stream};
 }
 
 }  // namespace driftwell

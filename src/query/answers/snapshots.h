@@ -15,7 +15,8 @@ namespace driftwell {
 class Snapshots {
  public:
   // Serves METHOD_SNAPSHOT. `quota` may be null. With an empty `folder`, the server does nothing for snapshots.
-  Snapshots(const PoolAccess& pool, net::TreeReduce& tree, const std::filesystem::path& folder, DiskQuota* quota);
+  Snapshots(const PoolAccess& pool, net::TreeReduce& tree, const std::filesystem::path& folder,
+            const std::filesystem::path& scratch_folder, DiskQuota* quota);
   // Starts the threads, which run until the watch stops.
   void start();
   // Only once the watch has stopped.
@@ -26,12 +27,20 @@ class Snapshots {
   // See NodeOptions::handover.
   Handover handover(const Leaver& leaver);
 
-  // Both are about the selected run, with the snapshots that it shares with its ancestors.
+  // Both are about the selected run, with the snapshots that it shares with its ancestors. A server passes on a file
+  // that it does not have, since clients cannot reach every lab.
   HttpResponse answer_list(const PoolView& view, const HttpRequest& request);
   HttpResponse answer_file(const PoolView& view, const Room& room, const HttpRequest& request);
 
  private:
+  struct Source {
+    uint64_t bytes = 0;
+    std::function<void(const BodySink&)> read;
+  };
+
   SnapshotListing list_for_client(const PoolView& view);
+  Source own_file(const PoolView& view, const HttpRequest& request, const std::filesystem::path& path);
+  Source other_servers_file(const PoolView& view, const HttpRequest& request);
 
   const PoolAccess pool_;
   const bool has_folder_;
