@@ -6,8 +6,7 @@ import os
 import time
 import warnings
 from pathlib import Path
-from typing import Any, Optional
-from typing import IO
+from typing import IO, Any, Optional
 from urllib.parse import urlsplit
 
 import numpy as np

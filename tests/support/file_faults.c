@@ -1,7 +1,8 @@
-// Preloaded into the program, to watch its syncs and to spoil one of its renames.
+// Preloaded into the program, to watch its syncs, to spoil one of its renames, or to hang its writes.
 //
 // SYNC_LOG names a file that gets the path of everything that is synced. The rename with the number FAILING_RENAME fails
-// with EIO, and at the one with the number KILLING_RENAME the process is killed.
+// with EIO, and at the one with the number KILLING_RENAME the process is killed. Writes to paths that contain
+// HUNG_FOLDER never return.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -9,6 +10,7 @@
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -23,13 +25,38 @@ int rename(const char* from, const char* to) {
   return -1;
 }
 
+static const char* path_of(int descriptor, char path[PATH_MAX]) {
+  char link[64];
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  const ssize_t length = readlink(link, path, PATH_MAX - 1);
+  path[length > 0 ? length : 0] = 0;
+  return path;
+}
+
+static void hang_if_asked(int descriptor) {
+  char path[PATH_MAX];
+  while (getenv("HUNG_FOLDER") && strstr(path_of(descriptor, path), getenv("HUNG_FOLDER"))) sleep(1);
+}
+
+ssize_t write(int descriptor, const void* bytes, size_t count) {
+  hang_if_asked(descriptor);
+  return syscall(SYS_write, descriptor, bytes, count);
+}
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
+  hang_if_asked(descriptor);
+  return syscall(SYS_pwrite64, descriptor, bytes, count, offset);
+}
+
+ssize_t pwrite64(int descriptor, const void* bytes, size_t count, off64_t offset) {
+  return pwrite(descriptor, bytes, count, offset);
+}
+
 int fsync(int descriptor) {
   if (getenv("SYNC_LOG")) {
-    char link[64], path[PATH_MAX];
-    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
-    const int length = (int)readlink(link, path, sizeof path);
+    char path[PATH_MAX];
     const int log = open(getenv("SYNC_LOG"), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
-    if (length > 0) dprintf(log, "%.*s\n", length, path);
+    dprintf(log, "%s\n", path_of(descriptor, path));
     close(log);
   }
   return (int)syscall(SYS_fsync, descriptor);
