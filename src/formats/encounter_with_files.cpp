@@ -90,7 +90,7 @@ EncounterWithFiles::EncounterWithFiles(const std::string& model_text, const Unit
       galaxy.measured = *measured;
       profiles[number] = measured->profile;
       count(galaxy);
-      header_.doubt = std::max(header_.doubt, galaxy.particles->header().doubt);
+      header_.doubt = std::max(header_.doubt, galaxy.particles.doubt);
       if (galaxy.is_renumbered) {
         notes_.push_back(
             fmt::format("some IDs of {} share their low {} bits, so its particles are numbered from 1 in "

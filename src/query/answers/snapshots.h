@@ -5,7 +5,7 @@
 
 #include <filesystem>
 
-#include "query/answers/room.h"
+#include "query/answers/answers.h"
 #include "query/answers/snapshot_leader.h"
 #include "query/answers/snapshot_notes.h"
 
