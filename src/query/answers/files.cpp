@@ -68,7 +68,8 @@ void remove_unused_names(const std::filesystem::path& folder) {
   for (const auto& file : entries_named(folder, kUnusedNames)) std::filesystem::remove(file, ignored);
 }
 
-HttpResponse stream_file(std::shared_ptr<const OpenFile> file, std::string content_type, std::shared_ptr<void> keep) {
+HttpResponse stream_file(std::shared_ptr<const OpenFile> file, std::string content_type,
+                         std::shared_ptr<const void> keep) {
   const uint64_t size = file->size();
   return {.content_type = std::move(content_type),
           .stream =

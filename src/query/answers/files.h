@@ -36,6 +36,6 @@ void remove_unused_names(const std::filesystem::path& folder);
 
 // `keep` lasts as long as the response.
 HttpResponse stream_file(std::shared_ptr<const OpenFile> file, std::string content_type,
-                         std::shared_ptr<void> keep = nullptr);
+                         std::shared_ptr<const void> keep = nullptr);
 
 }  // namespace driftwell
