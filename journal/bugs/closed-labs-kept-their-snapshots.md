@@ -10,4 +10,6 @@
 
 **The test.** `test_any_server_passes_on_a_file_that_it_does_not_have` in tests/cluster/test_serving_snapshots.py.
 
+Another tester (a model) found the same behind `run --listen`, where every listed URL is on loopback, and that `download` waited out its patience for each file on a dead server. The same fix covers both.
+
 **The cost.** The listed URL still names the server that has the file, so a user of `curl` must put another server in its place. Files of 0.1, which have no receipts, are not passed on.

@@ -92,6 +92,14 @@ uint64_t parts_of_own_snapshot(const fs::path& part) {
   return 0;
 }
 
+// It has the name that the user gave to the new snapshot, and would pass for that.
+void remove_unsplit_snapshot(const fs::path& path) {
+  std::error_code error;
+  fs::remove(path, error);
+  if (error) throw DataError("the older file of that name cannot be removed: {}", error.message());
+  spdlog::info("the parts replace the older {}", path.string());
+}
+
 }  // namespace
 
 fs::path part_of_snapshot(fs::path path, uint64_t number) {
@@ -101,9 +109,10 @@ fs::path part_of_snapshot(fs::path path, uint64_t number) {
 void require_replaceable_part(const fs::path& path, uint64_t number) {
   const fs::path part = part_of_snapshot(path, number);
   std::error_code ignored;
-  if (number == 0 && fs::exists(path, ignored)) {
+  if (number == 0 && fs::exists(path, ignored) && parts_of_own_snapshot(path) != 1) {
     throw InputError(
-        "--particles-per-file writes {} and so on, and the older {} would pass for the result: remove it, or choose "
+        "--particles-per-file writes {} and so on, and {}, which Driftwell has not written, would pass for the result: "
+        "remove it, or choose "
         "another --out",
         part.string(), path.string());
   }
@@ -167,21 +176,19 @@ class SnapshotWriter::Files {
       if (options_.durable) draft->sync();
     }
     replace_parts(names_to_replace(), drafts_, options_.durable);
+    if (options_.particles_per_file > 0 && parts_of_own_snapshot(*path_) == 1) remove_unsplit_snapshot(*path_);
     return {};
   }
 
  private:
-  // Those of the new files, and then those that only the snapshot which they replace has.
+  // Those of the new files, and then those that only earlier snapshots of that name have.
   std::vector<fs::path> names_to_replace() const {
     if (options_.particles_per_file == 0) return {*path_};
     std::vector<fs::path> parts;
     const fs::path first = part_of_snapshot(*path_, 0);
-    const uint64_t old_parts = parts_of_own_snapshot(part_to_read(first, first));
     for (uint64_t number = 0;; ++number) {
       fs::path part = part_of_snapshot(*path_, number);
-      if (number >= drafts_.size() &&
-          (number >= old_parts || parts_of_own_snapshot(part_to_read(first, part)) != old_parts))
-        return parts;
+      if (number >= drafts_.size() && number >= parts_of_own_snapshot(part_to_read(first, part))) return parts;
       parts.push_back(std::move(part));
     }
   }

@@ -51,7 +51,7 @@ struct SnapshotOptions {
 // For "name.hdf5" and 2, this is "name.2.hdf5".
 std::filesystem::path part_of_snapshot(std::filesystem::path path, uint64_t number);
 // Throws InputError if that part would replace a file that was not named. The first part is what `path` names, and the
-// other parts of an earlier snapshot go with it. It also throws if a file has the very name `path`.
+// other parts of an earlier snapshot go with it. So does a snapshot in one file at `path`, if Driftwell has written it.
 void require_replaceable_part(const std::filesystem::path& path, uint64_t number);
 
 // Nothing appears under its final name before `finish`, and a writer that is destroyed earlier leaves nothing behind.

@@ -36,7 +36,8 @@ def test_a_split_export_names_its_first_part_and_leaves_no_older_export_under_th
     driftwell("run", "--dir", tmp_path / "run", "--threads", 1, "--ic", IC, "--steps", 1)
     export = "export", "--from", tmp_path / "run", "--out", out
     driftwell(*export, "--step", 0)
-    refused = driftwell(*export, "--particles-per-file", 100, check=False)
-    assert refused.returncode == 2 and "would pass for the result" in refused.stderr
-    out.unlink()
     assert "step.0.hdf5" in driftwell(*export, "--particles-per-file", 100).stderr
+    assert not out.exists()
+    out.write_text("somebody's notes")
+    assert driftwell(*export, "--particles-per-file", 100, check=False).returncode == 2
+    assert out.read_text() == "somebody's notes"
