@@ -11,6 +11,7 @@
 #include "cluster/catalog/member_check.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
+#include "cluster/driver/order_outcomes.h"
 
 namespace driftwell {
 
@@ -64,6 +65,8 @@ void Dismissals::forget_unawaited_drains() {
 
 void Dismissals::review_departures() {
   drop_absent_guests();
+  departures_.note_absences(
+      lead_.config(), [this](ServerId id) { return lead_.participant(id); }, context_.now());
   std::map<ServerId, Leaving> leaving;
   for (const ServerId id : ids_of(departures_.all())) {
     const DepartureList::Entry& departure = *departures_.find(id);
@@ -87,9 +90,10 @@ void Dismissals::review_departures() {
   for (const auto& [id, state] : leaving) {
     const std::string why = departures_.weigh(id, state, dependence_on(id, state), context_.now());
     if (why.empty()) continue;
-    call_off(id, fmt::format("the server's copies may still be needed, since {}. Bring absent servers back, "
-                             "free some disk space, or give up its copies with --force",
-                             why));
+    call_off(id, fmt::format(
+                     "the server's copies may still be needed, since {}. Bring absent servers back, "
+                     "free some disk space, or {}",
+                     why, state.for_good ? "give up its copies with --force" : "stop it without them, with SIGTERM"));
   }
   commit_departures();
 }
@@ -118,15 +122,20 @@ void Dismissals::drop_absent_guests() {
 
 bool Dismissals::may_go(ServerId server) const {
   const LogReplicator& replicator = lead_.replicator();
-  const StepCoordinator* coordinator = lead_.coordinator();
   const Plan* plan = replicator.committed_plan();
   if (!departures_.is_free(server) || lead_.participant(server) || !plan || plan->parents.contains(server))
     return false;
-  if (!coordinator) return true;
-  // Its copies are not needed once a step has been stored without it. But while the newest step is being recomputed,
-  // it may have one of the two.
-  const bool may_have_newest = coordinator->replaying() && departures_.is_removal(server);
-  return replicator.committed_version() && (!may_have_newest || departures_.is_forced(server));
+  // Its copies are not needed once a step has been stored without it. But while the newest step of any run is being
+  // recomputed, it may have one of the two.
+  if (lead_.coordinator() && !replicator.committed_version()) return false;
+  const auto recomputes_newest = [&](const auto& entry) {
+    const pb::Run* run = find_run(lead_.config(), entry.first);
+    const StepCoordinator* coordinator = lead_.coordinator_of(entry.first);
+    return coordinator && coordinator->replaying() && (coordinator == lead_.coordinator() || (run && !run->hidden()));
+  };
+  const bool may_have_newest =
+      departures_.is_removal(server) && std::ranges::any_of(lead_.epoch()->stints, recomputes_newest);
+  return !may_have_newest || departures_.is_forced(server);
 }
 
 void Dismissals::dismiss_departed() {
@@ -150,7 +159,7 @@ void Dismissals::dismiss_departed() {
                                     departure.for_good() ? "given up" : "out of reach until it returns",
                                     departure.given_up));
     }
-    for (const pb::Request& request : pending_.requests_to_depart(id)) pending_.respond(request, reply);
+    answer_orders(id, reply);
     departure.for_good() ? departures_.forget(id) : departures_.end_drain(id);
     commit_departures();
   }
@@ -166,6 +175,7 @@ void Dismissals::dismiss(ServerId server) {
   pb::Decommission& order = *datagram.mutable_decommission();
   order.set_incarnation(departure.record.incarnation());
   order.set_why(departure.for_good() ? "it was removed" : "its work is handed over");
+  order.set_lacking(departure.given_up);
   *order.mutable_command() = departure.order;
   context_.notify(server, datagram);
 }
@@ -191,7 +201,14 @@ void Dismissals::call_off(ServerId server, const std::string& why) {
   spdlog::warn("The departure of {} is called off: {}", name_and_lab(lead_.config(), server), why);
   departures_.forget(server);
   commit_departures();
-  for (const pb::Request& request : pending_.requests_to_depart(server)) pending_.respond(request, refuse(why));
+  answer_orders(server, refuse(why));
+}
+
+// A client may be between two attempts, so the outcome is also kept for its next one.
+void Dismissals::answer_orders(ServerId server, const pb::Reply& reply) {
+  if (lead_.is_running() && std::ranges::count(lead_.config().order_outcomes(), server, &pb::OrderOutcome::departing))
+    record_end_of_departure(lead_.replicator().amend(), server, reply);
+  for (const pb::Request& request : pending_.requests_to_depart(server)) pending_.respond(request, reply);
 }
 
 Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) const {
@@ -208,16 +225,19 @@ Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) cons
     }
   }
   Dependence dependence = lead_.epoch()->storage->dependence_on(server);
-  if (dependence.kind == Dependence::Kind::wait || is_guest(lead_.config(), server)) return dependence;
+  if (state.has_work || state.presence == Leaving::Presence::unknown || is_guest(lead_.config(), server))
+    return dependence;
+  // The question starts the copying, which goes on beside that of the steps.
   const Handover rest =
       context_.options.handover({server, state.for_good, state.is_own_wish, state.presence == Leaving::Presence::down});
+  if (rest.is_safe() || dependence.kind == Dependence::Kind::wait) return dependence;
   if (rest.is_copying()) return {};
-  if (rest.is_safe()) return dependence;
   return {.kind = Dependence::Kind::needed,
           .why_needed = dependence.why_needed + (dependence.why_needed.empty() ? "" : "; ") + rest.why};
 }
 
-// Answers a request for a departure that is over. A removal has succeeded only if the server is no member any more.
+// Answers a request for a departure that is over. A removal has succeeded only if the server is no member any more, and
+// a drain only if it has ended with a dismissal.
 void Dismissals::confirm(const pb::Request& request) {
   const std::string& name = name_to_depart(request.command());
   const DepartureList::Entry* departure = departures_.find(server_id(name));
@@ -225,6 +245,10 @@ void Dismissals::confirm(const pb::Request& request) {
   if (request.command().has_remove() && find_member(*metadata_.config(), server_id(name))) {
     return pending_.respond(request,
                             refuse(fmt::format("the removal of {} was called off; give the command again", name)));
+  }
+  if (request.command().has_drain() && !departure && find_member(*metadata_.config(), server_id(name))) {
+    return pending_.respond(
+        request, refuse(fmt::format("{} has started again before it had left; give the command again", name)));
   }
   pending_.respond(request, accept());
 }

@@ -56,6 +56,7 @@ class StorageManager {
   using Unrepaired = std::map<RunId, Step>;
   struct LeavingServer {
     Leaving state;
+    std::map<RunId, Step> ends;            // Of the runs' histories, when it came to be in that state.
     std::optional<Unrepaired> unrepaired;  // Set while an inventory is under way by which it can be judged.
     Dependence verdict;
   };
@@ -67,6 +68,7 @@ class StorageManager {
   void take_inventory();
   void plan(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
   void carry_out(RepairPlan& plan, const RepairPlan& summary, const std::set<ServerId>& present);
+  size_t count_machines_that_stay() const;
   void note_finished_copies(const RepairPlan& plan, const RepairPlan& summary);
   void survey_losses(std::map<RunStep, WantedStep> wanted, const std::set<ServerId>& present);
   void weigh_survey(std::map<RunStep, WantedStep> wanted, pb::Answers answers);
