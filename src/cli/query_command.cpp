@@ -47,6 +47,7 @@ struct Settled {
   RunRoutes run;
   std::string pin;     // The number of the pin to release.
   std::string series;  // The ID of the series that was ordered.
+  std::string order;   // The number of the order to delete.
 };
 
 StringMap parameters_of(const QueryOptions& options) {
@@ -124,6 +125,21 @@ StringMap series_parameters(QueryOptions options) {
   return parameters_of(options);
 }
 
+// The deletion names the order, so that no attempt which arrives late can end a later one. The number 0 ends only an
+// order of release 0.6, and otherwise finds out the right number.
+HttpResponse delete_series(const HttpClient& client, Settled& settled, const std::string& path, const BodySink& write) {
+  const auto ask = [&](const std::string& order) {
+    return settled.run.request_patiently(client, "DELETE", path + "?order=" + order);
+  };
+  HttpResponse response = ask(settled.order.empty() ? "0" : settled.order);
+  if (response.status == 202 && settled.order.empty()) {
+    settled.order = Json::parse(response.body).at("order").dump();
+    response = ask(settled.order);
+  }
+  write(response.body);
+  return response;
+}
+
 // Orders a series or takes up an earlier one, and waits until it is whole.
 HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, Settled& settled, ByteView body,
                         const BodySink& write) {
@@ -144,7 +160,7 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
     parameters = {{"id", settled.series}};
   }
   const std::string id = parameters.extract("id").mapped(), path = all + "/" + url_escape(id);
-  if (options.kind != "series") return settled.run.request_patiently(client, "DELETE", path, {}, write);
+  if (options.kind != "series") return delete_series(client, settled, path, write);
   if (options.out.extension() == ".npz") parameters.emplace("format", "npz");
   for (int poll = 1, refusals = 0;; ++poll) {
     HttpResponse response = settled.run.request(client, "GET", http_target(path, parameters), {}, write);

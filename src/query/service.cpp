@@ -193,7 +193,8 @@ void QueryService::forget_digests() { parts_->digests.start_afresh(); }
 bool QueryService::lacks_digests() const { return parts_->digests.is_behind(); }
 
 Handover QueryService::handover(const Leaver& leaver) const {
-  return parts_->snapshots.handover(leaver) & parts_->digests.handover(leaver);
+  const Handover series = parts_->series ? parts_->series->handover(leaver) : Handover::safe();
+  return parts_->snapshots.handover(leaver) & parts_->digests.handover(leaver) & series;
 }
 
 void QueryService::stop() { parts_->watch.stop(); }

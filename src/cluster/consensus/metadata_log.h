@@ -65,14 +65,13 @@ class MetadataLog {
   // Takes what is new, and ignores the rest. Throws DataError, and changes nothing, if it objects to the configuration.
   // That may be abridged (run_blocks.h).
   void learn(pb::MetadataRecord news);
-  // The present configuration is committed.
+  // The present configuration is committed. Only this makes an empty or damaged journal count as filled, since an
+  // append alone may come from a deposed leader.
   void mark_committed();
   // If the members that are not revoked could never be a majority, this takes the revoked ones out of the present
   // configuration. No leader could do that, as none could be elected. It takes the operator's word that the pool has no
   // other members than this server knows.
   void forget_revoked_majority();
-  // A leader has told this server all that it knows.
-  void mark_complete();
   // The operator has given up, with `trust-disks`, whatever this server alone knew. Drops the commits that the pool
   // lacks. `ends` says where the pool's histories of the runs that are not suspended end.
   void drop_given_up_commits(const std::map<RunId, Step>& ends);
@@ -83,6 +82,7 @@ class MetadataLog {
   void save(Task done);
   // How long a write takes at present.
   Duration sync_time() const;
+  // Also scrubs the journal, and writes it anew from memory if it is damaged.
   void tick(bool was_paused);
 
   struct State {
@@ -103,6 +103,7 @@ class MetadataLog {
   std::optional<Duration> time_since_up_to_date() const;
   void announce_members();
   void write();
+  void scrub(const Journal::Place& end);
 
   Context& context_;
   const LogRules& rules_;
@@ -110,7 +111,10 @@ class MetadataLog {
   State state_;
   FinishedSteps finished_;
   WithdrawnCommits withdrawn_;
-  Journal journal_;  // Used on Queue::metadata.
+  Journal journal_;                           // Used on Queue::metadata while a write is under way.
+  std::optional<Journal::Place> synced_end_;  // Not set while the journal is being replaced.
+  Journal::Place scrubbed_;
+  Instant scrub_at_{};
   Epoch synced_promise_;
   pb::MetadataRecord unsaved_;
   std::set<uint64_t> saved_blocks_;  // Of the journal's last configuration.
