@@ -304,17 +304,22 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   const ViewPtr view = pool_.watch.view();
   const Leaver& leaver = progress.leaver;
   const Places staying = places_of_stayers(*view);
-  // Nobody knows which files a server that is down has, so all get their copies.
-  const std::set<ServerId> sources = leaver.is_down ? members_of(*view) : std::set{leaver.id};
+  // A server of version 0.6 lists no deleted run, and must still be able to leave for its upgrade.
+  const bool must_be_sure = leaver.for_good || leaver.is_down;
+  bool has_failed_to_list = false;
   std::string lack;
   const auto take = [&](const PoolView& of_run, const SnapshotListing& listing) {
+    const bool is_silent = listing.silent.contains(leaver.id);
+    has_failed_to_list |= is_silent && !leaver.is_down && has_snapshots(of_run.run());
+    // Nobody knows which files a silent server has, so all get their copies.
+    const std::set<ServerId> sources = is_silent ? members_of(*view) : std::set{leaver.id};
     for (const auto& [step, files] : listing.files) {
       for (WantedCopy& copy : wanted_copies(files, sources, staying, places_wanted(leaver, staying))) {
         progress.to_copy[of_run.selected].push_back(std::move(copy));
       }
       const bool can_be_written_again =
           of_run.run().id() != 0 && (!of_run.run().hidden() || was_scheduled(of_run, of_run.run(), step));
-      if (!can_be_written_again && listing.silent.contains(leaver.id) && whole_files(of_run, step, files).empty() &&
+      if (must_be_sure && is_silent && !can_be_written_again && whole_files(of_run, step, files).empty() &&
           !has_lost_a_file(files, listing.excused)) {
         lack = fmt::format("it may have the last copy of a file of the deleted run {}'s snapshot of step {}",
                            run_id_text(of_run.selected), step.value);
@@ -322,14 +327,15 @@ void SnapshotHandover::take_inventory(Progress& progress) {
     }
   };
   const std::set<ServerId> silent = list_every_run(pool_.engine, *view, take);
-  if (silent.contains(leaver.id) && !leaver.is_down) {
+  if (has_failed_to_list) {
     progress.to_copy.clear();
     progress.next_try = pool_.watch.now() + kAfterFailure;
     if (++progress.silences == kMaxSilences)
       finish(progress, Handover::lacking("it does not list its files of snapshots"));
     return;
   }
-  if (lack.empty() && silent.contains(leaver.id)) lack = doubt_about_silent_partners(leaver.id, silent, *view->config);
+  if (lack.empty() && must_be_sure && silent.contains(leaver.id))
+    lack = doubt_about_silent_partners(leaver.id, silent, *view->config);
   if (progress.to_copy.empty()) finish(progress, lack.empty() ? Handover::safe() : Handover::lacking(lack));
 }
 
