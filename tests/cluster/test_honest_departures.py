@@ -2,6 +2,7 @@
 
 import json
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 from support.program import driftwell, wait_until
 from support.stored_steps import get_json, pool_of, status_of, survives_loss_of_any, wait_for_step
@@ -40,6 +41,18 @@ def test_leave_makes_the_copies_of_a_server_that_its_owner_has_stopped(tmp_path)
         wait_for_step(labs, 10)
         driftwell("leave", "--dir", tmp_path / "d")
         labs.operate("leave", "d")
+        assert survives_loss_of_any(1, [labs.servers[name] for name in "abc"], [5, 10])
+
+
+def test_leave_goes_on_if_its_server_restarts_meanwhile(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs, ThreadPoolExecutor() as threads:
+        labs.operate("submit", *IC, "--steps", 10, "--keep-every", 5)
+        wait_for_step(labs, 10)
+        labs.servers["d"].kill()
+        leaving = threads.submit(labs.operate, "leave", "d")
+        wait_until(lambda: any('drain: "d"' in labs.log(name).read_text() for name in "abc"), "the order")
+        labs.servers["d"].start()
+        leaving.result()
         assert survives_loss_of_any(1, [labs.servers[name] for name in "abc"], [5, 10])
 
 

@@ -24,6 +24,7 @@
 #include "platform/trust/pool_signatures.h"
 #include "platform/trust/signed_request.h"
 #include "query/digests/digest_file.h"
+#include "query/series/merger.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -265,6 +266,17 @@ void gather_digests(const RunFolder& folder, const std::vector<pb::Server>& memb
   }
 }
 
+// An order needs only a majority, and those who stay may be none of it. Returns the folders that could not be read.
+std::set<fs::path> gather_series(const RunFolder& folder, const std::vector<pb::Server>& members) {
+  SeriesMerger merger;
+  std::set<fs::path> unread;
+  for (const fs::path& dir : folder.server_dirs()) {
+    if (!merger.read(series_folder(dir))) unread.insert(dir);
+  }
+  for (const pb::Server& member : members) merger.write(series_folder(folder.server_dir(member.name())));
+  return unread;
+}
+
 // To all other readers, a digest that cannot be read is merely unknown.
 bool can_read_digests(const fs::path& dir) try {
   if (!fs::exists(fs::symlink_status(digests_folder(dir)))) return true;
@@ -334,11 +346,13 @@ MetadataRecord enrol_again(const RunFolder& folder, const std::vector<pb::Server
   std::vector<Recipient> recipients = open_recipients(pool, folder, members);
   const bool are_all_whole = gather_needed_steps(pool, metadata_record, recipients);
   if (!surplus.empty()) gather_digests(folder, members, metadata_record);
+  const std::set<fs::path> with_unread_series = gather_series(folder, members);
   enrol(pool, folder, members, metadata_record);
   for (const fs::path& dir : surplus) {
     std::error_code unknown;
     const bool has_no_store = fs::status(store_folder(dir), unknown).type() == fs::file_type::not_found;
-    if (has_no_store || (are_all_whole && pool.can_read(dir) && can_read_digests(dir))) {
+    const bool is_read = pool.can_read(dir) && can_read_digests(dir) && !with_unread_series.contains(dir);
+    if (has_no_store || (are_all_whole && is_read)) {
       remove_server_folder(dir);
     } else {
       spdlog::warn("{} is not removed, since {}. The next resume tries again", dir.string(),

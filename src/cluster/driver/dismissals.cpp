@@ -259,8 +259,9 @@ void Dismissals::confirm(const pb::Request& request) {
                             refuse(fmt::format("the removal of {} was called off; give the command again", name)));
   }
   if (request.command().has_drain() && !departure && find_member(*metadata_.config(), server_id(name))) {
+    // The new process obeys only an order that was signed after its start, as the client's next attempt will be.
     return pending_.respond(
-        request, refuse(fmt::format("{} has started again before it had left; give the command again", name)));
+        request, reply_of(pb::Reply::UNAVAILABLE, fmt::format("{} has started again before it had left", name)));
   }
   pending_.respond(request, accept());
 }

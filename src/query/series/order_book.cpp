@@ -16,7 +16,6 @@ using namespace series_params;
 using State = pb::SeriesState;
 
 constexpr size_t kMaxCalls = 32;
-constexpr const char* kDeletionsFile = "deletions";
 
 bool has_its_run(const PoolView& view, const pb::SeriesDefinition& series) {
   const pb::Run* run = find_run(*view.config, series.run());
@@ -70,7 +69,7 @@ void OrderBook::load() {
   };
   read(kDeletionsFile,
        [&](ByteView bytes) { deletions_ = std::make_shared<pb::SeriesDeletions>(parse<pb::SeriesDeletions>(bytes)); });
-  read(R"([0-9a-f]{16}\.order)", [&](ByteView bytes) {
+  read(kOrderFiles, [&](ByteView bytes) {
     const auto order = parse<pb::SeriesOrder>(bytes);
     if (is_covered_by(*deletions_, order.state())) return drop(order.state().id());
     take(order, /*is_on_disk=*/true);

@@ -18,6 +18,10 @@ uint64_t serial_for_deletions(const pb::SeriesState& state);
 // Whether the state is of an order that has been deleted, or is that deletion.
 bool is_covered_by(const pb::SeriesDeletions& deletions, const pb::SeriesState& state);
 
+// The files in a server's folder of series. The second is a pattern, and each holds a pb::SeriesOrder.
+constexpr const char* kDeletionsFile = "deletions";
+constexpr const char* kOrderFiles = R"([0-9a-f]{16}\.order)";
+
 // A file with a checksum and a message. The first throws an Error if it is missing or damaged, and the second syncs it.
 Bytes read_sealed(const std::filesystem::path& path);
 void write_sealed(const std::filesystem::path& path, ByteView contents);
