@@ -6,7 +6,7 @@ import os
 import time
 import warnings
 from pathlib import Path
-from typing import Any, Optional
+from typing import IO, Any, Optional
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -220,12 +220,11 @@ class Run(Step):
 
     def _download_file(self, entry: dict[str, Any], path: Path, allow_wrong: bool) -> list[dict[str, Any]]:
         """Returns nothing, or else the files that the pool now lists for the snapshot in place of this one."""
-        url, deadline = urlsplit(entry["url"]), None
+        deadline = None
         while True:
             try:
                 with whole_file(path) as file:
-                    self._servers.pool.fetch(file, "/" + url.path.lstrip("/"), {"allow_wrong": allow_wrong or None},
-                                             server=f"{url.scheme}://{url.netloc}", once=True)
+                    self._fetch_snapshot_file(file, entry["url"], allow_wrong)
                 return []
             except (NotFound, StepGone, Unavailable) as error:  # Another server may have the snapshot by now.
                 deadline = deadline or time.monotonic() + self._servers.pool.patience_s
@@ -237,6 +236,15 @@ class Run(Step):
                 if not (isinstance(error, Unavailable) or is_under_way) or time.monotonic() > deadline:
                     raise
             time.sleep(PROGRESS_EVERY_S)
+
+    def _fetch_snapshot_file(self, file: IO[bytes], address: str, allow_wrong: bool) -> None:
+        """If the server that has the file cannot be reached, any other passes it on."""
+        url, parameters = urlsplit(address), {"allow_wrong": allow_wrong or None}
+        path = "/" + url.path.lstrip("/")
+        try:
+            self._servers.pool.fetch(file, path, parameters, server=f"{url.scheme}://{url.netloc}", once=True)
+        except Unavailable:
+            self._servers.pool.fetch(file, path, parameters, once=True)
 
     def _get(self, path, **parameters):
         file = io.BytesIO()

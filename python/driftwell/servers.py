@@ -21,7 +21,7 @@ import requests
 import urllib3
 from tqdm.auto import tqdm
 
-from .errors import BadRequest, DriftwellError, NotAllowed, Unavailable, error_for, warn_of_doubt
+from .errors import BadRequest, DriftwellError, Unavailable, error_for, warn_of_doubt
 from .quantities import refuse_units
 
 CONNECT_TIMEOUT_S = 3
@@ -230,7 +230,7 @@ class Servers:
         """Leaves a whole answer in `file`, rewound, and returns its headers. With `server`, asks that one alone. A step
         that is being recomputed is waited for, unless `waits_for_step` is false, which raises BeingRecomputed."""
         if server and not self._is_safe(server):
-            raise NotAllowed(f"the token is not sent to {server}, which does not use https: tell the pool's operator")
+            raise Unavailable(f"the token is not sent to {server}, which does not use https: tell the pool's operator")
         query = {name: _as_text(value) for name, value in (parameters or {}).items() if value is not None}
         deadline = time.monotonic() + (0 if once else self.patience_s)
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0

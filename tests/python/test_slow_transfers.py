@@ -57,7 +57,9 @@ def test_a_large_body_may_take_longer_to_send_than_a_connection_to_open():
 
 
 def test_a_download_turns_to_a_copy_at_once(tmp_path):
-    def respond(_):
+    def respond(target):
+        if target == "/v1/old":
+            return json_answer({"error": "its server is down"}, 503)
         return json_answer({"servers": [], "incomplete_files": [], "files": [{"name": name, "url": f"{url}//v1/file"}]})
 
     name = "snapshot_000005.0.hdf5"
@@ -65,7 +67,7 @@ def test_a_download_turns_to_a_copy_at_once(tmp_path):
         pass
     with stand_in(respond) as url:
         run, began = driftwell.connect(url, "token", patience_s=30, progress=False), time.monotonic()
-        assert run.download([{"name": name, "url": f"{dead}/v1/file"}], tmp_path) == [tmp_path / name]
+        assert run.download([{"name": name, "url": f"{dead}/v1/old"}], tmp_path) == [tmp_path / name]
     assert time.monotonic() - began < 25
 
 
