@@ -204,7 +204,7 @@ def test_a_submission_that_another_has_overtaken_leaves_the_run_alone(labs, refe
     labs.operate("submit", "--ic", IC, "--steps", 2)
     wait_for_step(labs, 2)
     physics = json.loads(labs.request("a", "/v1/admin/config").body)["runs"][0]["physics"]
-    assert [command(expect_run=run).status for run in range(1, 6)] == [200] * 5  # The pool expects four at most.
+    assert [command(expect_run=run).status for run in (2, 3, 4, 5, 1)] == [200] * 4 + [409]  # Four at a time.
     answer = command(submit={"replace": True, "run": {"id": 1, "physics": physics, "initial": {"count": 4000}}})
     assert answer.status == 409 and b"no longer has" in answer.body
     assert labs.status()["digest"] == reference(IC, 2)[2]
