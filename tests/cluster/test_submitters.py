@@ -175,3 +175,13 @@ def test_the_snapshots_of_a_deleted_run_still_count(runs):
     ada("submit", "--ic", "plummer:n=10", "--name", "tiny", "--steps", 1)
     runs.wait_for("tiny")  # The deleted run has then been taken off the list.
     assert "take 0.6 MB" in ada.refusal(*order, "--name", "second")
+
+
+def test_the_steps_that_only_a_submitters_branch_keeps_count(runs):
+    ada = Submitter(runs, "ada", "--disk", "1MB")
+    runs.operate("submit", "--ic", "plummer:n=1000", "--name", "parent", "--steps", 20, "--keep-every", 1)
+    runs.wait_for("parent")
+    ada("submit", "--run", "parent", "--branch", 20, "--name", "branch", "--steps", 21)
+    runs.wait_for("branch")
+    runs.operate("delete", "parent")
+    assert "limit of 1.0 MB" in ada.refusal("submit", "--ic", "plummer:n=10", "--steps", 1)

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "cluster/catalog/holds.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/snapshot_schedule.h"
 
@@ -18,12 +19,12 @@ constexpr double kMaxAuditShare = 0.1;  // Audits do not count against the submi
 constexpr std::string_view kTokenNote = "token/";
 // With a submitter's name, it has the bytes of the snapshots of those runs that are no longer listed.
 constexpr const char* kSnapshotsLeftNote = "snapshots_left/";
-constexpr double kSnapshotBytes = 64;
+constexpr double kStoredBytes = 41, kSnapshotBytes = 64;
 
 // The first step, the newest with its log, and those that are kept or written as snapshots. It follows from what was
 // signed, so a run that has been accepted is never stopped by the limit.
 double disk_bytes_of(const pb::Run& run, uint64_t particles) {
-  constexpr double kStoredBytes = 41, kStepsOfAnyRun = 3;
+  constexpr double kStepsOfAnyRun = 3;
   const double copies = static_cast<double>(particles) * copies_of(run);
   const double steps = run.has_last_step() ? static_cast<double>(run.last_step() - run.first_step()) : HUGE_VAL;
   const auto every = [&](uint64_t period) { return period == 0 ? 0 : std::ceil(steps / static_cast<double>(period)); };
@@ -47,6 +48,25 @@ double bytes_of_written_snapshots(const pb::ClusterConfig& config, const Histori
 double bytes_left_by(const pb::ClusterConfig& config, const std::string& submitter) {
   const auto note = config.notes().find(kSnapshotsLeftNote + submitter);
   return note == config.notes().end() ? 0 : static_cast<double>(std::strtoull(note->second.c_str(), nullptr, 10));
+}
+
+// The kept steps of an operator's deleted run count for each submitter whose branch keeps them, unless an operator's
+// branch does so too.
+void count_inherited_steps(const pb::ClusterConfig& config, const Histories& histories,
+                           std::map<std::string, SubmittedRuns>& all) {
+  std::map<RunId, Step> shared = shared_ends(config);
+  std::map<RunId, std::set<std::string>> keepers;
+  // From the end of the list, so that each run comes after all of its branches.
+  for (auto run = config.runs().rbegin(); run != config.runs().rend(); ++run) {
+    std::set<std::string>& own = keepers[run->id()];
+    if (!run->hidden()) own.insert(run->submitter());
+    if (run->parent() != 0) keepers[run->parent()].insert(own.begin(), own.end());
+    if (!is_deleted(*run) || !run->submitter().empty() || own.empty() || own.contains("")) continue;
+    const size_t steps = steps_held_for(config, run->id(), {pb::Hold::KEPT}, shared[run->id()]).size();
+    const double bytes =
+        static_cast<double>(steps * particles_of(config, histories, *run)) * copies_of(*run) * kStoredBytes;
+    for (const std::string& submitter : own) all[submitter].disk_bytes += bytes;
+  }
 }
 
 }  // namespace
@@ -87,6 +107,7 @@ std::map<std::string, SubmittedRuns> runs_by_submitter(const pb::ClusterConfig& 
     own.unfinished += wants_steps(run, history_of(histories, run.id())) ? 1 : 0;
     own.disk_bytes += disk_bytes_of(run, particles_of(config, histories, run));
   }
+  count_inherited_steps(config, histories, all);
   return all;
 }
 
