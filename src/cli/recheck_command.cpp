@@ -35,19 +35,30 @@ pb::ClusterConfig await_verdict(RemotePool& pool, RunId id) {
   }
 }
 
+// A lack of room is no fault of the command, and may pass.
+std::string give_order(RemotePool& pool, const pb::Command& order) try {
+  return pool.command(order);
+} catch (const InputError& refusal) {
+  if (std::string_view(refusal.what()).find(kNoRoomToRecheck) == std::string_view::npos) throw;
+  throw Error("{}", refusal.what());
+}
+
 void recheck(const Options& options) {
   RemotePool pool(options.pool);
   const ListedRun run = pool.runs().to_read(options.run);
   pb::Command command;
   command.set_run(run.id);
   command.set_recheck(!options.cancel);
-  const std::string begun = pool.command(command);
+  const std::string begun = give_order(pool, command);
   if (options.cancel) return spdlog::info("run {} is not being rechecked any more", run.name);
   if (!begun.empty()) spdlog::info("{} It goes on if this command is interrupted.", begun);
 
   const pb::ClusterConfig config = await_verdict(pool, run.id);
-  const pb::Standing standing = standing_of(doubts_of(config, *find_run(config, run.id)), {}, {run.step.value_or(0)});
+  const pb::Run& checked = *find_run(config, run.id);
+  // A branch that waits for its turn has committed nothing, but has its parent's steps.
+  const pb::Standing standing = standing_of(doubts_of(config, checked), {}, {run.step.value_or(checked.first_step())});
   if (is_sound(standing)) return fmt::print("Every step of run {} is sound.\n", run.name);
+  if (standing.why() == standing_of_input(*find_run(config, run.id)).why()) throw Error("{}", standing.why());
   const auto alert = std::ranges::find(config.alerts(), recheck_alert(run.id), &pb::Alert::key);
   throw Error("{}", alert != config.alerts().end() ? alert->text() : "The recheck has ended early. " + standing.why());
 }

@@ -62,9 +62,9 @@ Json doubt_json(StepSpan steps, const Doubts& alone) {
           {"why", standing_of(alone, {steps.first}, {steps.last}).why()}};
 }
 
-Json wrong_json(uint64_t first) {
-  if (first == 0) return nullptr;
-  return {{"first_step", first}, {"why", standing_of({.first_wrong = first}, {first}, {first}).why()}};
+Json wrong_json(std::optional<uint64_t> first) {
+  if (!first) return nullptr;
+  return {{"first_step", *first}, {"why", standing_of({.first_wrong = first}, {*first}, {*first}).why()}};
 }
 
 }  // namespace
@@ -151,41 +151,47 @@ Json run_json(const pb::ClusterConfig& config, const Histories& histories, const
   const History& history = history_of(histories, run.id());
   const Doubts doubts = doubts_of(config, run);
   const double largest_share = run.submitter().empty() ? 1 : kShareOfSubmitters;
-  return {{"id", run_id_text(run.id())},
-          {"name", run.name()},
-          {"model", run.model()},
-          {"state", state_text(run)},
-          {"stage", stage_text(config, run, history)},
-          {"failure", run.failure()},
-          {"in_doubt", doubt_json(doubts.in_doubt, {.in_doubt = doubts.in_doubt})},
-          {"unconfirmed", doubt_json(doubts.unconfirmed, {.unconfirmed = doubts.unconfirmed})},
-          {"false_energies", doubt_json(doubts.false_energies, {.false_energies = doubts.false_energies})},
-          {"wrong", wrong_json(doubts.first_wrong)},
-          {"parent", parent_json(config, run)},
-          {"replaces", replaced && !replaced->hidden() ? Json(run_id_text(replaced->id())) : Json()},
-          {"first_step", run.first_step()},
-          {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},
-          {"start_time", run.start_time() - from_wire(run.physics()).time_since_start(run.start_time_step())},
-          {"dt", run.physics().dt()},
-          {"substeps", std::max(run.physics().substeps(), 1U)},
-          {"hole_substeps", std::max(run.physics().hole_substeps(), 1U)},
-          {"hole_recoil", from_wire(run.physics()).hole_recoil == HoleRecoil::always ? "always" : "once"},
-          {"G", run.physics().g()},
-          {"softening", run.physics().softening()},
-          {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
-          {"accuracy", run.physics().accuracy()},
-          {"accuracy_warnings", accuracy_warnings(config, run, history, newest_or_first(run, history))},
-          {"physics_version", run.physics().version()},
-          {"external", from_wire(run.physics()).external.texts()},
-          {"copies", copies_of(run)},
-          {"keep_every", run.keep_every()},
-          {"keep_bytes", run.keep_bytes()},
-          {"snapshot_every", snapshot_period(run)},
-          {"share", is_side_run(run) ? Json(std::min(run.share(), largest_share)) : Json()},
-          {"suite", run.suite().empty() ? Json() : Json(run.suite())},
-          {"submitter", run.submitter().empty() ? Json() : Json(run.submitter())},
-          {"audit_share", run.audit_share()},
-          {"units", units_json(units_of(run))}};
+  Json json = {{"id", run_id_text(run.id())},
+               {"name", run.name()},
+               {"model", run.model()},
+               {"state", state_text(run)},
+               {"stage", stage_text(config, run, history)},
+               {"failure", run.failure()},
+               {"in_doubt", doubt_json(doubts.in_doubt, {.in_doubt = doubts.in_doubt})},
+               {"unconfirmed", doubt_json(doubts.unconfirmed, {.unconfirmed = doubts.unconfirmed})},
+               {"false_energies", doubt_json(doubts.false_energies, {.false_energies = doubts.false_energies})},
+               {"wrong", wrong_json(doubts.first_wrong)},
+               {"parent", parent_json(config, run)},
+               {"replaces", replaced && !replaced->hidden() ? Json(run_id_text(replaced->id())) : Json()},
+               {"first_step", run.first_step()},
+               {"last_step", run.has_last_step() ? Json(run.last_step()) : Json()},
+               {"start_time", run.start_time() - from_wire(run.physics()).time_since_start(run.start_time_step())},
+               {"dt", run.physics().dt()},
+               {"substeps", std::max(run.physics().substeps(), 1U)},
+               {"hole_substeps", std::max(run.physics().hole_substeps(), 1U)},
+               {"hole_recoil", from_wire(run.physics()).hole_recoil == HoleRecoil::always ? "always" : "once"},
+               {"G", run.physics().g()},
+               {"softening", run.physics().softening()},
+               {"kernel", run.physics().kernel() == static_cast<uint32_t>(Kernel::spline) ? "spline" : "plummer"},
+               {"accuracy", run.physics().accuracy()},
+               {"accuracy_warnings", accuracy_warnings(config, run, history, newest_or_first(run, history))},
+               {"physics_version", run.physics().version()},
+               {"external", from_wire(run.physics()).external.texts()},
+               {"copies", copies_of(run)},
+               {"keep_every", run.keep_every()},
+               {"keep_bytes", run.keep_bytes()},
+               {"snapshot_every", snapshot_period(run)},
+               {"share", is_side_run(run) ? Json(std::min(run.share(), largest_share)) : Json()},
+               {"suite", run.suite().empty() ? Json() : Json(run.suite())},
+               {"submitter", run.submitter().empty() ? Json() : Json(run.submitter())},
+               {"audit_share", run.audit_share()},
+               {"units", units_json(units_of(run))}};
+  if (!is_sound(doubts.of_input)) {
+    Json& field = json[standing_name(doubts.of_input)];
+    field = {{"first_step", 0}, {"why", doubts.of_input.why()}};
+    if (doubts.of_input.kind() != pb::Standing::WRONG) field["last_step"] = newest_or_first(run, history).value;
+  }
+  return json;
 }
 
 Json run_list_json(const pb::ClusterConfig& config, const Histories& histories) {

@@ -74,6 +74,51 @@ TEST(MetadataLog, ThatHasForgottenItsHistoriesLendsItsEpochToNoOtherHistory) {
   EXPECT_EQ(digest_after_poll(MetadataLog(context, rules, {})), kShownDigest) << "after a restart";
 }
 
+TEST(MetadataLog, ThatWasEmptyCountsAsEmptyUntilItHasSeenACommit) {
+  net::TestPool pool{{1}};
+  SlowExecutor executor{pool};
+  NoSignatures signatures;
+  MemoryDisk disk;
+  Store store{disk, {}};
+  Context context{{pool, executor, pool[1], disk, store, signatures}, {}};
+  const NoRules rules;
+  MetadataLog log(context, rules, {});
+  pb::MetadataRecord append;
+  append.mutable_config()->set_epoch(7);
+  append.mutable_config()->add_members()->mutable_server()->set_name("a");
+  log.learn(append);
+  log.save([] {});
+  pool.run(3s);
+  EXPECT_FALSE(log.informed());
+  EXPECT_FALSE(MetadataLog(context, rules, {}).informed()) << "after a restart";
+
+  log.mark_committed();
+  pool.run(3s);
+  EXPECT_TRUE(MetadataLog(context, rules, {}).informed());
+}
+
+TEST(MetadataLog, KeepsHistoriesThatNoSingleMessageCouldHold) {
+  constexpr uint64_t kCommits = 2100, kBytesOfEach = 1 << 20;
+  MemoryDisk disk;
+  {
+    const auto config = std::make_shared<pb::ClusterConfig>();
+    config->add_runs()->set_id(1);
+    MetadataLog::State state{Epoch{7}, config};
+    for (uint64_t step = 0; step < kCommits; ++step) {
+      pb::Commit commit;
+      commit.set_run(1);
+      commit.set_step(step);
+      commit.mutable_momentum()->Resize(kBytesOfEach / sizeof(double), 1);
+      state.histories[1].add(std::move(commit), {});
+    }
+    MetadataLog::write_state(disk, state);
+  }
+  const MetadataLog::State state = MetadataLog::read_state(disk, NoRules());
+  EXPECT_EQ(state.promised, Epoch{7});
+  EXPECT_FALSE(state.incomplete);
+  EXPECT_EQ(history_of(state.histories, 1).since({}).size(), kCommits);
+}
+
 // Only the second revision of the configuration lets the run take steps.
 struct RulesOfAnExtendedRun final : NoRules {
   std::string doubt_about(const KnownHistory&, const Config& accepted, const Config*, const Commits& commits,

@@ -11,6 +11,7 @@
 #include "cluster/catalog/member_check.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
+#include "cluster/driver/order_outcomes.h"
 
 namespace driftwell {
 
@@ -21,7 +22,7 @@ pb::Reply Dismissals::send_away(const pb::Command& order) {
   const pb::MemberEntry* member = find_member(lead_.config(), id);
   const auto present = lead_.participants().find(id);
   if (present == lead_.participants().end()) {
-    if (!member && !departures_.contains(id)) return refuse(fmt::format("no server is named {}", name));
+    if (!member && !departures_.contains(id)) return strike_off(order);
     departures_.order(order, departures_.process_outside(id, context_.now(), context_.suspicion_timeout));
     commit_departures();
     return accept();
@@ -39,13 +40,27 @@ pb::Reply Dismissals::send_away(const pb::Command& order) {
   auto& members = *then.mutable_members();
   members.erase(std::remove_if(members.begin(), members.end(), goes_earlier), members.end());
   if (!are_enough(then, staying, {id})) {
-    const std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
+    std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
     // The same order may have been granted in an epoch that had more servers. A refused drain leaves a removal alone.
-    if (departures_.contains(id) && departures_.is_removal(id) == order.has_remove()) call_off(id, why);
+    if (departures_.contains(id) && departures_.is_removal(id) == order.has_remove()) {
+      why += kSinceOthersAreAway;
+      call_off(id, why);
+    }
     return refuse(why);
   }
   departures_.order(order, present->second.incarnation());
   commit_departures();
+  return accept();
+}
+
+// A seed that is neither listed nor removed holds up every cold start. Only an operator can say that it is no member.
+pb::Reply Dismissals::strike_off(const pb::Command& order) {
+  const std::string& name = name_to_depart(order);
+  if (!order.has_remove() || !order.force() || is_listed_or_removed(lead_.config(), name))
+    return refuse(fmt::format("no server is named {}", name));
+  const std::string why = check_removal(lead_.config(), name, order.signed_request(), context_.signatures);
+  if (!why.empty()) return refuse(why);
+  (*lead_.replicator().amend().mutable_removals())[name] = order.signed_request();
   return accept();
 }
 
@@ -158,7 +173,7 @@ void Dismissals::dismiss_departed() {
                                     departure.for_good() ? "given up" : "out of reach until it returns",
                                     departure.given_up));
     }
-    for (const pb::Request& request : pending_.requests_to_depart(id)) pending_.respond(request, reply);
+    answer_orders(id, reply);
     departure.for_good() ? departures_.forget(id) : departures_.end_drain(id);
     commit_departures();
   }
@@ -200,7 +215,14 @@ void Dismissals::call_off(ServerId server, const std::string& why) {
   spdlog::warn("The departure of {} is called off: {}", name_and_lab(lead_.config(), server), why);
   departures_.forget(server);
   commit_departures();
-  for (const pb::Request& request : pending_.requests_to_depart(server)) pending_.respond(request, refuse(why));
+  answer_orders(server, refuse(why));
+}
+
+// A client may be between two attempts, so the outcome is also kept for its next one.
+void Dismissals::answer_orders(ServerId server, const pb::Reply& reply) {
+  if (lead_.is_running() && std::ranges::count(lead_.config().order_outcomes(), server, &pb::OrderOutcome::departing))
+    record_end_of_departure(lead_.replicator().amend(), server, reply);
+  for (const pb::Request& request : pending_.requests_to_depart(server)) pending_.respond(request, reply);
 }
 
 Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) const {
@@ -234,13 +256,15 @@ void Dismissals::confirm(const pb::Request& request) {
   const std::string& name = name_to_depart(request.command());
   const DepartureList::Entry* departure = departures_.find(server_id(name));
   if (departure && !departure->record.has_ended()) return;
+  if (lead_.config().removals().contains(name) && !metadata_.committed_config().removals().contains(name)) return;
   if (request.command().has_remove() && find_member(*metadata_.config(), server_id(name))) {
     return pending_.respond(request,
                             refuse(fmt::format("the removal of {} was called off; give the command again", name)));
   }
   if (request.command().has_drain() && !departure && find_member(*metadata_.config(), server_id(name))) {
+    // The new process obeys only an order that was signed after its start, as the client's next attempt will be.
     return pending_.respond(
-        request, refuse(fmt::format("{} has started again before it had left; give the command again", name)));
+        request, reply_of(pb::Reply::UNAVAILABLE, fmt::format("{} has started again before it had left", name)));
   }
   pending_.respond(request, accept());
 }

@@ -8,6 +8,9 @@
 
 namespace driftwell {
 
+// Ends the refusal of a departure that had been granted. It is worth another order, since the others may soon be back.
+constexpr const char* kSinceOthersAreAway = ", now that other servers are away";
+
 class Dismissals {
  public:
   Dismissals(Context& context, const MetadataLog& metadata, Leadership& lead, DepartureList& departures,
@@ -36,9 +39,11 @@ class Dismissals {
   Instant last_departure() const { return last_departure_; }
 
  private:
+  pb::Reply strike_off(const pb::Command& order);
   void drop_absent_guests();
   void commit_departures();
   std::string why_spent(const pb::Command& order) const;
+  void answer_orders(ServerId server, const pb::Reply& reply);
   void call_off(ServerId server, const std::string& why);
   Dependence dependence_on(ServerId server, const Leaving& state) const;
   void confirm(const pb::Request& request);

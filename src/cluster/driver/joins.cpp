@@ -7,6 +7,7 @@
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/enrolments.h"
+#include "cluster/catalog/former_members.h"
 #include "cluster/catalog/member_rules.h"
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/campaign.h"
@@ -28,6 +29,7 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
     context_.event("server refused");
     return turn_away(from, node_status.incarnation(), why);
   }
+  if (would_outvote(node_status)) return;
   // A restarted process has not caught up, so this is one that the participant has replaced.
   if (lead_.in_epoch() && lead_.participant(from) &&
       lead_.participant(from)->incarnation() != node_status.incarnation() && node_status.caught_up()) {
@@ -81,6 +83,23 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
   }
 }
 
+// A number of servers in the invitation is the operator's word that the lab may have so many votes.
+bool Joins::would_outvote(const pb::NodeStatus& node_status) {
+  const pb::Server& server = node_status.server();
+  const pb::Enrolment& enrolment = node_status.enrolment();
+  if (find_member(lead_.config(), id_of(server)) ||
+      context_.signatures.read_enrolment(server, enrolment, enrolment.lab_certificate()) != UINT32_MAX)
+    return false;
+  const VoteBalance::Verdict verdict = votes_.judge(lead_.config(), server, context_.now());
+  if (verdict == VoteBalance::Verdict::refuse) {
+    turn_away(id_of(server), node_status.incarnation(),
+              fmt::format("the lab {} would have half of the votes, so that its loss would stop the pool; start this "
+                          "server with --guest, or ask the operator for an invitation with --servers",
+                          server.lab()));
+  }
+  return verdict != VoteBalance::Verdict::admit;
+}
+
 void Joins::welcome() {
   LeaderEpoch& leader_epoch = *lead_.epoch();
   std::erase_if(pending_joins_, [&](ServerId id) { return leader_epoch.participants.contains(id) || !may_join(id); });
@@ -113,8 +132,9 @@ void Joins::note_missing_changes(const pb::NodeStatus& node_status) {
 void Joins::note_newcomers() {
   std::set<ServerId> newcomers = ids_of(lead_.participants());
   for (const pb::MemberEntry& member : lead_.config().members()) newcomers.erase(id_of(member.server()));
-  // Nothing tells whether a guest has been here before, so one that is faulty puts all steps in doubt.
-  std::erase_if(newcomers, [&](ServerId id) { return lead_.participants().at(id).server().is_guest(); });
+  // Nothing tells when a guest first worked, so a faulty server that may have been one puts all steps in doubt.
+  std::erase_if(newcomers,
+                [&](ServerId id) { return may_have_been_guest(lead_.config(), lead_.participants().at(id).server()); });
   for (const ServerId id : newcomers) note_newcomer(lead_.replicator().amend(), metadata_.histories(), id);
 }
 
