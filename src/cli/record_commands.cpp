@@ -41,9 +41,10 @@ Json read_record(const RunFolder& folder, const RecordOptions& options) {
   pool.check_not_rolled_back(metadata, run);
   std::vector<std::filesystem::path> folders;
   for (const std::filesystem::path& dir : folder.server_dirs()) folders.push_back(digests_folder(dir));
-  return record_json(metadata.config, metadata.histories, run, options.steps, [&](RunId id, Step first, size_t count) {
-    return stored_digests(folders, history_of(metadata.histories, id), id, first, count);
-  });
+  return Json::parse(
+      encode_record(metadata.config, metadata.histories, run, options.steps, [&](RunId id, Step first, size_t count) {
+        return stored_digests(folders, history_of(metadata.histories, id), id, first, count);
+      }));
 }
 
 // Indented, but with one line for each digest.

@@ -295,6 +295,50 @@ TEST_F(QueryServiceTest, TracksDenyNoKeptStep) {
   EXPECT_EQ(tracks({{"from", "4"}}), "404");
 }
 
+TEST_F(QueryServiceTest, AStepOfATrackCostsNoMoreIfManyOthersAreStored) {
+  constexpr uint64_t kStepsOfATrack = 50, kTracks = 4, kOtherSteps = 100'000;
+  for (uint64_t step = 1; step <= 2 * kTracks * kStepsOfATrack; ++step) {
+    sample.step();
+    commit(sample.bases());
+    *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::KEPT, SampleRun::kRun, {step}, 2);
+  }
+  show();
+  uint64_t read = 0;
+  const auto least_cpu_of_a_track = [&] {
+    std::clock_t least = std::numeric_limits<std::clock_t>::max();
+    for (uint64_t track = 0; track < kTracks; ++track, read += kStepsOfATrack) {
+      const StringMap asked{{"ids", std::to_string(sample.particles(0).id[0])},
+                            {"from", std::to_string(read + 1)},
+                            {"to", std::to_string(read + kStepsOfATrack)}};
+      hear_leader();
+      const std::clock_t before = std::clock();
+      EXPECT_EQ(get("/v1/tracks", {.method = "GET", .parameters = asked}).status, 200);
+      least = std::min(least, std::clock() - before);
+    }
+    return least;
+  };
+  const std::clock_t among_few = least_cpu_of_a_track();
+  std::vector<SliceRecord> others = sample.bases();
+  for (uint64_t step = 0; step < kOtherSteps; ++step) {
+    ++others.front().info.version.step.value;
+    store.write(others);
+  }
+  EXPECT_LT(least_cpu_of_a_track(), 3 * among_few);
+}
+
+TEST_F(QueryServiceTest, LongListsAreRefusedBeforeTheyAreMadeIfTheCallerHasNoRoom) {
+  struct FullBudget final : RequestBudget {
+    void reserve_answer(uint64_t bytes, const Cancellation&) override {
+      if (bytes > 0) throw HttpError(429, "no room");
+    }
+  };
+  commit(sample.step());
+  hold_only(1);
+  show();
+  for (const char* path : {"/v1/record", "/v1/steps", "/v1/runs"})
+    EXPECT_EQ(get(path, {.method = "GET", .budget = std::make_shared<FullBudget>()}).status, 429) << path;
+}
+
 TEST_F(QueryServiceTest, AHangUpCutsNoOtherDownload) {
   const HttpRequest impatient{.method = "GET", .caller = {"impatient"}};
   const auto first = ask("/v1/steps/0/download", impatient);

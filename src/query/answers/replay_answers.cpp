@@ -57,9 +57,9 @@ HttpResponse answer_record(const PoolAccess& pool, DigestLog& digests, const Htt
     throw HttpError(404, "the run has yet to commit its first step");
   }
   const Duration before = pool.engine.thread_cpu_time();
-  HttpResponse response = json_response(
-      record_json(*view.config, view.histories, view.run(), steps, std::bind_front(&DigestLog::find, &digests),
-                  [&](uint64_t bytes) { request.budget->reserve_answer(bytes, *request.cancellation); }));
+  const auto reserve = [&](uint64_t bytes) { request.budget->reserve_answer(bytes, *request.cancellation); };
+  HttpResponse response{.body = encode_record(*view.config, view.histories, view.run(), steps,
+                                              std::bind_front(&DigestLog::find, &digests), reserve)};
   pool.engine.charge(WorkClass::wide, pool.engine.thread_cpu_time() - before, response.body.size());
   return response;
 }

@@ -14,7 +14,7 @@ namespace {
 
 constexpr uint64_t kUsualDigests = 10'000;  // About 450 kB.
 constexpr uint64_t kMaxDigests = 200'000;
-constexpr uint64_t kBytesPerDigest = 350;  // As a tree of JSON, and then as text.
+constexpr uint64_t kBytesPerDigest = 48;
 
 Json physics_json(const pb::Physics& physics) {
   google::protobuf::util::JsonPrintOptions options;
@@ -45,7 +45,7 @@ Json stretch_json(const pb::Run& run) {
 }
 
 void add_digests(const pb::Run& run, Step first, Step end, const RecordSteps& steps, const DigestSource& source,
-                 Json& record) {
+                 std::string& list) {
   const uint64_t every = steps.every.value_or(1);
   const uint64_t chunk_size = every < kMaxDigestsAtOnce ? kMaxDigestsAtOnce : 1;
   // No chunk is read that has no listed step, so the work does not grow with the run's length.
@@ -60,15 +60,17 @@ void add_digests(const pb::Run& run, Step first, Step end, const RecordSteps& st
       const bool is_an_end = step == steps.from || step == steps.to || step == run.first_step();
       if (!is_an_end && step % every != 0) continue;
       const std::optional<Digest>& digest = digests[i];
-      record["digests"].push_back({step, digest ? Json(digest->hex()) : Json()});
+      if (list.back() != '[') list += ',';
+      list += digest ? fmt::format(R"([{},"{}"])", step, digest->hex()) : fmt::format("[{},null]", step);
     }
   }
 }
 
 }  // namespace
 
-Json record_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, RecordSteps steps,
-                 const DigestSource& source, const std::function<void(uint64_t bytes)>& reserve) {
+std::string encode_record(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run,
+                          RecordSteps steps, const DigestSource& source,
+                          const std::function<void(uint64_t bytes)>& reserve) {
   const History& history = history_of(histories, run.id());
   std::vector<const pb::Run*> stretches = stretches_of(config, run);
   // A branch that has yet to commit its first step has only the earlier ones.
@@ -85,7 +87,8 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
     throw InputError("a record lists at most {} digests: choose a shorter range, or a larger `every`", kMaxDigests);
   }
   steps.every = every;
-  if (reserve) reserve((steps.to - steps.from) / every * kBytesPerDigest);
+  const uint64_t bytes_of_digests = (steps.to - steps.from) / every * kBytesPerDigest;
+  if (reserve) reserve(bytes_of_digests);
 
   std::set<std::string> software;
   for (const pb::MemberEntry& member : config.members()) software.insert(member.server().software());
@@ -106,13 +109,23 @@ Json record_json(const pb::ClusterConfig& config, const Histories& histories, co
     record["accuracy_warnings"] = warnings;
   }
   for (size_t i = 0; i < stretches.size(); ++i) {
-    const uint64_t end = i + 1 < stretches.size() ? stretches[i + 1]->first_step() : newest + 1;
     record["stretches"].push_back(stretch_json(*stretches[i]));
     if (units_of(*stretches[i]) != units) record["stretches"].back()["units"] = units_json(units_of(*stretches[i]));
-    add_digests(*stretches[i], {std::max(steps.from, stretches[i]->first_step())}, {std::min(end, steps.to + 1)}, steps,
-                source, record);
   }
-  return record;
+
+  // The digests go straight into the text, since a tree of them would take several times as much memory.
+  constexpr std::string_view kOpening = R"("digests":[)";
+  const std::string rest = json_text(record) + '\n';
+  const size_t place = rest.find(kOpening) + kOpening.size();
+  std::string text = rest.substr(0, place);
+  text.reserve(rest.size() + bytes_of_digests);
+  for (size_t i = 0; i < stretches.size(); ++i) {
+    const uint64_t end = i + 1 < stretches.size() ? stretches[i + 1]->first_step() : newest + 1;
+    add_digests(*stretches[i], {std::max(steps.from, stretches[i]->first_step())}, {std::min(end, steps.to + 1)}, steps,
+                source, text);
+  }
+  text.append(rest, place);
+  return text;
 }
 
 }  // namespace driftwell

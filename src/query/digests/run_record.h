@@ -22,9 +22,10 @@ struct RecordSteps {
 // Gives digests of the steps that a run has committed itself, at most kMaxDigestsAtOnce at a time.
 using DigestSource = std::function<Digests(RunId run, Step first, size_t count)>;
 
-// Throws InputError if the range holds no committed step, or too many. `reserve` is first told how much memory the
-// record and its text will take, and may wait or throw.
-Json record_json(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run, RecordSteps steps,
-                 const DigestSource& source, const std::function<void(uint64_t bytes)>& reserve = {});
+// The record as JSON. Throws InputError if the range holds no committed step, or too many. `reserve` is first told how
+// much memory the text will take, and may wait or throw.
+std::string encode_record(const pb::ClusterConfig& config, const Histories& histories, const pb::Run& run,
+                          RecordSteps steps, const DigestSource& source,
+                          const std::function<void(uint64_t bytes)>& reserve = {});
 
 }  // namespace driftwell
