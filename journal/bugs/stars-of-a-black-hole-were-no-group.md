@@ -1,0 +1,13 @@
+# `groups` missed a system that one body dominates
+
+**Found by.** An independent tester of the contents of answers (a model), in 0b7dbf46.
+
+**How it showed.** Of 2,000 stars about a black hole of twenty times their mass, `bound` kept all, and the catalogue was empty. In other draws it listed only a part of them.
+
+**The cause.** A probe's binding counts only the masses of its eight companions, so no seed arose. The frame was the plain mean of the innermost stars, which are the fastest.
+
+**The fix.** A body that outweighs 64 typical neighbours and binds most of them is a seed. Samples always have such a body, and it sets the frame. Massless tracers about it take part in the fit.
+
+**The test.** `test_the_stars_of_a_black_hole_are_a_group` in `tests/cluster/test_unequal_particles.py`. Four of its five cases fail on 0b7dbf46.
+
+**The cost.** A box whose masses differ more than 64-fold builds a second tree.
