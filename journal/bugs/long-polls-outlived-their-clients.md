@@ -8,6 +8,6 @@
 
 **The fix.** The wait looks at the cancellation twice a second (`query/client_wait.h`). The wait for a pin's copies, of at most 20 s, and that for an answer which another request is computing still do not.
 
-**The test.** `test_a_long_poll_ends_when_its_client_hangs_up` in `tests/cluster/test_long_runs_and_long_waits.py`, which fails on 0b7dbf46.
+**The test.** `test_a_long_poll_ends_when_its_client_hangs_up` in `tests/cluster/test_long_polls.py`, which fails on 0b7dbf46.
 
 **The cost.** Each long poll wakes twice a second.

@@ -1,12 +1,10 @@
-"""What a request costs a server is bounded, however long the run is, and ends when the client has gone."""
+"""What a request costs a server ends when its client has gone."""
 
 import socket
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from support.program import TIMEOUT_S, wait_until
-from support.queries import fetch
 
 
 def figure_of(server, name):
