@@ -10,6 +10,10 @@
 were given up. A departure can outlast a signature, so its attempts keep their own dates, and the command gives up if it was suspended for so long that the pool may have
 forgotten the order.
 
+The first fix answered, and dismissed the server, before that outcome was committed. A second independent tester (a model) killed the leader right after
+its reply, and the retry drained the server again. It also saw a success reported as a refusal. Both now wait for the commit, and a recorded outcome is
+the only answer.
+
 **The test.** `test_a_repeated_leave_ends_no_restarted_server` in `tests/cluster/test_repeated_orders.py`.
 
 **The cost.** None beyond that of the other commands.

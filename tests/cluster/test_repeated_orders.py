@@ -9,7 +9,7 @@ from support.program import wait_until
 from support.relay import command_through, losing_first_reply
 from support.runs import Runs
 from support.signing import signed_request
-from support.stored_steps import pool_of
+from support.stored_steps import pool_of, status_of
 
 
 @pytest.fixture
@@ -109,19 +109,30 @@ def test_a_repeated_pardon_lifts_no_later_bar(runs):
     assert "barred/ghost" in json.loads(config.body)["notes"]
 
 
-def test_a_repeated_leave_ends_no_restarted_server(tmp_path):
-    with pool_of(tmp_path, "abcd") as labs:
+@pytest.mark.parametrize("leader_dies", [False, True])
+def test_a_repeated_leave_ends_no_restarted_server(tmp_path, leader_dies):
+    with pool_of(tmp_path, "abcde") as labs:
+        labs.operate("submit", "--ic", "plummer:n=100")
+        labs.advance()
+        leader = labs.servers[status_of(labs)["leader"]]
+        gateway, leaver = [server for server in labs.servers.values() if server is not leader][-2:]
+
         def restart():
-            assert labs.servers["d"].wait() == 0
-            labs.servers["d"].start()
-            labs.wait_for_members(*"abcd")
+            if leader_dies:
+                leader.kill()
+                leader.start()
+                leaver.kill()
+            else:
+                assert leaver.wait() == 0
+            leaver.start()
+            labs.wait_for_members(*"abcde")
 
         handle = losing_first_reply(restart)
-        done = command_through(labs.servers["b"].url, labs.pool, handle, "leave", "d")
+        done = command_through(gateway.url, labs.pool, handle, "leave", leaver.name)
         handle.check()
         assert done.returncode == 0, done.stderr
         time.sleep(2)
-        assert labs.servers["d"].alive() and labs.states()["d"] in ("working", "idle")
+        assert leaver.alive() and labs.states()[leaver.name] in ("working", "idle")
 
 
 @pytest.mark.parametrize("other", [("revoke", "token", "vera"), ("token", "vera", "--cores", 2)])
@@ -151,3 +162,10 @@ def test_of_two_overlapping_tokens_the_first_stays_valid(runs):
 
     assert through(runs, overtake, "token", "ada").returncode == 2
     assert runs.pool.request("/v1/runs", token=tokens[0]).status == 200
+
+
+def test_a_refused_departure_is_not_confirmed_while_its_refusal_is_committed(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=100", "--stay"))
+    for command in 10 * ("leave", "remove"):
+        done = runs.operate(command, "typo", check=False)
+        assert done.returncode == 2 and "no server is named typo" in done.stderr

@@ -166,7 +166,6 @@ void Dismissals::dismiss_departed() {
       continue;
     }
     context_.event("server dismissed");
-    dismiss(id);
     pb::Reply reply;
     if (!departure.given_up.empty()) {
       reply.set_message(fmt::format("the copies of {} are {}, although {}", name_to_depart(departure.order),
@@ -174,7 +173,10 @@ void Dismissals::dismiss_departed() {
                                     departure.given_up));
     }
     answer_orders(id, reply);
-    departure.for_good() ? departures_.forget(id) : departures_.end_drain(id);
+    if (!departure.for_good()) departures_.end_drain(id);
+    commit_departures();
+    dismiss(id);
+    if (departure.for_good()) departures_.forget(id);
     commit_departures();
   }
   for (const auto& entry : pending_.all()) {
@@ -191,7 +193,12 @@ void Dismissals::dismiss(ServerId server) {
   order.set_why(departure.for_good() ? "it was removed" : "its work is handed over");
   order.set_lacking(departure.given_up);
   *order.mutable_command() = departure.order;
-  context_.notify(server, datagram);
+  // A server that has left may be started again at once, so the next leader must know that the order is spent.
+  const pb::MemberEntry* committed = find_member(metadata_.committed_config(), server);
+  const bool may_be_repeated =
+      departure.order.has_drain() && departure.record.has_order() && committed && !committed->departure().has_ended();
+  if (!may_be_repeated || !lead_.is_running()) return context_.notify(server, datagram);
+  lead_.replicator().when_committed([this, server, datagram] { context_.notify(server, datagram); });
 }
 
 void Dismissals::commit_departures() {
@@ -220,9 +227,13 @@ void Dismissals::call_off(ServerId server, const std::string& why) {
 
 // A client may be between two attempts, so the outcome is also kept for its next one.
 void Dismissals::answer_orders(ServerId server, const pb::Reply& reply) {
-  if (lead_.is_running() && std::ranges::count(lead_.config().order_outcomes(), server, &pb::OrderOutcome::departing))
-    record_end_of_departure(lead_.replicator().amend(), server, reply);
-  for (const pb::Request& request : pending_.requests_to_depart(server)) pending_.respond(request, reply);
+  const auto answer = [this, reply, requests = pending_.requests_to_depart(server)] {
+    for (const pb::Request& request : requests) pending_.respond(request, reply);
+  };
+  if (!lead_.is_running() || !std::ranges::count(lead_.config().order_outcomes(), server, &pb::OrderOutcome::departing))
+    return answer();
+  record_end_of_departure(lead_.replicator().amend(), server, reply);
+  lead_.replicator().when_committed(answer);
 }
 
 Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) const {
@@ -253,6 +264,8 @@ Dependence Dismissals::dependence_on(ServerId server, const Leaving& state) cons
 // Answers a request for a departure that is over. A removal has succeeded only if the server is no member any more, and
 // a drain only if it has ended with a dismissal.
 void Dismissals::confirm(const pb::Request& request) {
+  // That is the answer, and goes out once it is committed.
+  if (outcome_of(lead_.config(), pending_.verdict_on(request, lead_.config()).order)) return;
   const std::string& name = name_to_depart(request.command());
   const DepartureList::Entry* departure = departures_.find(server_id(name));
   if (departure && !departure->record.has_ended()) return;
