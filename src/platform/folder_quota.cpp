@@ -67,7 +67,8 @@ void FolderQuota::measure() {
   lock.unlock();
   const fs::path& dir = config_.server_dir;
   const std::vector<fs::path> counted_otherwise{store_folder(dir), scratch_folder(dir), config_.snapshot_dir};
-  const uint64_t overhead = PosixDisk::kSpareBytes + bytes_under(dir, counted_otherwise);
+  const uint64_t overhead =
+      std::max(PosixDisk::kSpareBytes, store_disk_.spare_bytes()) + bytes_under(dir, counted_otherwise);
   const uint64_t snapshots = holds_snapshots_ ? bytes_under(config_.snapshot_dir, counted_otherwise) : 0;
   lock.lock();
   overhead_bytes_ = overhead;

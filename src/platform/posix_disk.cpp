@@ -114,6 +114,7 @@ class PosixDisk::File final : public Disk::Appender {
     if (::fstat(file_.get(), &status) == 0 && status.st_nlink == 0) throw DiskError("{} was deleted", path_.string());
     if (!named_ && ::fsync(disk_.directory_.get()) != 0) fail("sync", disk_.folder_);
     named_ = true;
+    if (may_use_spare_room_) disk_.note_user_of_spare_room(path_.filename(), end_);
     disk_.measure_free_space();
   }
 
@@ -262,14 +263,15 @@ void PosixDisk::measure_free_space() {
   struct statvfs status {};
   if (::fstatvfs(directory_.get(), &status) != 0) return;
   free_bytes_ = uint64_t{status.f_bavail} * status.f_frsize;
-  if (free_bytes_ >= 4 * kSpareBytes) grow_spare_room(kSpareBytes);
+  if (free_bytes_ >= 4 * kSpareBytes) grow_spare_room(free_bytes_ - 3 * kSpareBytes);
   if (wants_spare_room_) shrink_cache();  // Otherwise this may be a program that only reads a server's folder.
 }
 
 void PosixDisk::grow_spare_room(uint64_t bytes) {
-  if (!wants_spare_room_ || spare_bytes_ >= kSpareBytes) return;
+  if (!wants_spare_room_ || spare_bytes_ >= wanted_spare_bytes_) return;
   const std::lock_guard lock(spare_mutex_);
-  const uint64_t wanted = std::min(spare_bytes_ + bytes, kSpareBytes);
+  const uint64_t wanted = std::min<uint64_t>(spare_bytes_ + bytes, wanted_spare_bytes_);
+  if (wanted <= spare_bytes_) return;
   const Descriptor file(::open((folder_ / kSpareFile).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!file) return;
   if (::fallocate(file.get(), 0, 0, static_cast<off_t>(wanted)) == 0) {
@@ -277,6 +279,25 @@ void PosixDisk::grow_spare_room(uint64_t bytes) {
   } else if (errno == EOPNOTSUPP) {
     wants_spare_room_ = false;
   }
+}
+
+void PosixDisk::note_user_of_spare_room(const std::string& name, uint64_t bytes) {
+  constexpr uint64_t kStep = kSpareBytes / 4;  // At least one more is left for the appends that follow a rewrite.
+  const uint64_t wanted = std::max(kSpareBytes, (bytes / kStep + 2) * kStep);
+  const std::lock_guard lock(users_mutex_);
+  wanted_by_users_[name] = wanted;
+  if (wanted > wanted_spare_bytes_) wanted_spare_bytes_ = wanted;
+}
+
+void PosixDisk::forget_user_of_spare_room(const std::string& name) {
+  uint64_t wanted = kSpareBytes;
+  {
+    const std::lock_guard lock(users_mutex_);
+    if (wanted_by_users_.erase(name) == 0) return;
+    for (const auto& [user, bytes] : wanted_by_users_) wanted = std::max(wanted, bytes);
+    wanted_spare_bytes_ = wanted;
+  }
+  if (const uint64_t had = spare_bytes_; had > wanted) release_spare_room(had - wanted);
 }
 
 // Only what the write needs is given up, since the program that filled the file system would take the rest at once.
@@ -368,7 +389,8 @@ void PosixDisk::remove(const std::string& name) {
   const uint64_t freed = size(name).value_or(0);
   if (::unlink((folder_ / name).c_str()) == 0) {
     used_ -= static_cast<int64_t>(freed);
-    if (wants_spare_room_ && spare_bytes_ < kSpareBytes) ::fsync(directory_.get());
+    forget_user_of_spare_room(name);
+    if (wants_spare_room_ && spare_bytes_ < wanted_spare_bytes_) ::fsync(directory_.get());
     grow_spare_room(freed);
     measure_free_space();
   } else if (errno != ENOENT) {

@@ -32,8 +32,10 @@ class PosixDisk final : public Disk {
 
   // From now on a spare file occupies some room in the file system. It gives way to small writes that find no room, so
   // that the server can still vote and obey commands after something else has filled the file system. It takes back the
-  // room of the files that are removed.
+  // room of the files that are removed. It is larger than kSpareBytes if the file that may use it is, since that is
+  // replaced by writing a second one beside it.
   void keep_spare_room();
+  uint64_t spare_bytes() const { return spare_bytes_; }
 
   // For FolderQuota, which counts the files outside this folder. These three may block, to delete cache files.
   void set_limit(uint64_t bytes);
@@ -58,6 +60,9 @@ class PosixDisk final : public Disk {
   // Asks the file system how much is free. Blocks.
   void measure_free_space();
   void grow_spare_room(uint64_t bytes);
+  // Takes the present size of a file that may use the spare room.
+  void note_user_of_spare_room(const std::string& name, uint64_t bytes);
+  void forget_user_of_spare_room(const std::string& name);
   // Returns whether there was any.
   bool release_spare_room(uint64_t bytes);
 
@@ -70,6 +75,9 @@ class PosixDisk final : public Disk {
   std::atomic<bool> wants_spare_room_ = false;
   std::mutex spare_mutex_;  // Held while the spare file's size changes.
   std::atomic<uint64_t> spare_bytes_ = 0;
+  std::atomic<uint64_t> wanted_spare_bytes_ = kSpareBytes;
+  std::mutex users_mutex_;  // Guards the next. Never held while the disk is used.
+  std::map<std::string, uint64_t> wanted_by_users_;
   std::mutex cache_mutex_;  // Guards the sizes of the cache files. Never held while the disk is used.
   std::map<std::string, uint64_t> cache_files_;
   std::atomic<uint64_t> cached_bytes_ = 0;  // Their sum. It is no part of `used_`.

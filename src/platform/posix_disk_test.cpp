@@ -26,6 +26,18 @@ TEST(PosixDisk, ReadsBackAnyRangeOfPaddedAppends) {
   EXPECT_EQ(disk.list(), std::vector<std::string>{"f"});
 }
 
+TEST(PosixDisk, KeepsSpareRoomForASecondCopyOfTheJournal) {
+  constexpr uint64_t kLarge = 40 << 20;
+  const TestBed scratch;
+  PosixDisk disk(scratch.folder);
+  disk.keep_spare_room();
+  Journal journal(disk, "votes");
+  journal.rewrite(Bytes(kLarge, 'a'));
+  EXPECT_GT(disk.size("spare-room"), kLarge);
+  journal.rewrite("small");
+  EXPECT_EQ(disk.size("spare-room"), PosixDisk::kSpareBytes);
+}
+
 TEST(PosixDisk, CachedReadsSeeLaterAppendsAndReplacedFiles) {
   const TestBed scratch;
   PosixDisk disk(scratch.folder);
