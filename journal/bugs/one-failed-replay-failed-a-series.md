@@ -8,6 +8,6 @@
 
 **Fix.** The series tries nine times in four minutes, and says why it waits. It fails at once only if the step is known to be wrong.
 
-**Test.** `tests/cluster/test_series_come_to_an_end.py` has none for this, since it takes a faulty processor.
+**Test.** `test_a_series_outlasts_a_replay_that_faulty_servers_spoil` in `tests/cluster/test_series_come_to_an_end.py`.
 
 **Cost.** A series that cannot be made fails four minutes later.

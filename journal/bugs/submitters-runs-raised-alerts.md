@@ -6,7 +6,7 @@
 
 **Cause.** Only the alerts about accuracy looked at a run's owner.
 
-**Fix.** Those about thinning, waiting and failure are shown only in that run's own status. Lost and doubtful steps are the pool's trouble,
+**Fix.** Those about thinning, waiting, failure and skipped snapshots are shown only in that run's own status. Lost and doubtful steps are the pool's trouble,
 and stay.
 
 **Test.** `test_a_submitters_thinned_run_has_its_alert_to_itself` in `tests/cluster/test_alerts_follow_their_runs.py`.

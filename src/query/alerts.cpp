@@ -112,7 +112,7 @@ std::vector<std::string> pool_alerts(const pb::ClusterConfig& config, const Hist
     }
     if (is_paused_for_dt(run)) alerts.push_back(describe_dt_pause(run));
   }
-  std::ranges::move(snapshot_alerts(config), std::back_inserter(alerts));
+  std::ranges::move(snapshot_alerts(config, selected), std::back_inserter(alerts));
   return alerts;
 }
 

@@ -8,6 +8,7 @@ from support.program import wait_until
 from support.queries import fetch, target
 from support.runs import Runs
 from support.stored_steps import pool_of, wait_for_step
+from support.wrong_rounding import SIDE_RUNS, rounding_wrongly
 
 
 def order(runs, run=None, **parameters):
@@ -16,13 +17,13 @@ def order(runs, run=None, **parameters):
     return json.loads(answer.body)["id"]
 
 
-def without_recent_steps(start_pool, *flags):
+def without_recent_steps(start_pool, *flags, env=None):
     runs = Runs(start_pool("--name", "past", "--stay", *flags))
     runs.wait_for("past")
     runs.operate("submit", "--ic", "plummer:n=100", "--name", "other", "--steps", 1)
     runs.wait_for("other")
     assert runs.pool.stop() == 0
-    runs = Runs(start_pool("--steps", 1, "--stay"))
+    runs = Runs(start_pool("--steps", 1, "--stay", env=env))
     runs.operate("delete", "other")
     assert runs.ask("past", "steps/1/sums").status == 410
     return runs
@@ -35,12 +36,23 @@ def test_the_step_since_is_replayed_if_it_has_gone(start_pool):
 
 
 def test_deleting_a_series_leaves_its_owners_replay_alone(start_pool):
-    runs = without_recent_steps(start_pool, "--ic", "plummer:n=200", "--steps", 6)
-    own = json.loads(runs.ask(None, "steps/3/replay?seconds=3600", "POST").body)
-    name = order(runs, query="groups", since=3, **{"from": 6, "to": 7})
-    wait_until(lambda: runs.ask(None, f"series/{name}?step=6").status == 200, "the first row")
+    runs = without_recent_steps(start_pool, "--ic", "plummer:n=2000", "--substeps", 200, "--steps", 8)
+    assert runs.ask(None, "steps/4/replay?seconds=3600", "POST").status == 202
+    name = order(runs, query="sums", to=4, **{"from": 4})
+    wait_until(lambda: (got := runs.pool.request(f"/v1/series/{name}")).status == 200 or b"replay" in got.body,
+               "the series to join the replay")
     assert runs.ask(None, f"series/{name}", "DELETE").status == 200
-    assert runs.ask(None, f"steps/3/pin?pin={own['pin']}", "DELETE").status == 200, "the series has renumbered the pin"
+    assert runs.ask(None, "steps/4/sums").status == 200
+
+
+def test_a_series_outlasts_a_replay_that_faulty_servers_spoil(start_pool, tmp_path):
+    runs = without_recent_steps(start_pool, "--ic", "plummer:n=2000", "--steps", 6, "--audit-share", 0,
+                                env=rounding_wrongly(tmp_path, SIDE_RUNS))
+    name = order(runs, query="sums", to=3, **{"from": 3})
+    refusal = wait_until(lambda: b"failed" in (got := runs.pool.request(f"/v1/series/{name}")).body and got, "a failure")
+    assert refusal.status == 503
+    assert runs.pool.stop() == 0
+    assert Runs(start_pool("--steps", 6, "--stay")).get(None, f"series/{name}")["steps"] == [3]
 
 
 def test_histograms_can_be_pictures(start_pool):

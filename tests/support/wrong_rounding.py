@@ -9,12 +9,17 @@ from support.program import BINARY
 ACTIVE_RUN, SIDE_RUNS, QUERIES = "compute", "side run", "small queries, wide queries, bulk queries"
 
 
-def add_server_that_rounds_wrongly(labs, name, *threads):
-    """Adds it to a Consortium, in a lab of its own."""
-    library = labs.folder / "wrong_rounding.so"
+def rounding_wrongly(folder, *threads):
+    """What a process needs in its environment."""
+    library = folder / "wrong_rounding.so"
     if not library.exists():
         source = Path(__file__).with_suffix(".c")
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, source, "-lm"], check=True)
-    environment = {**os.environ, "LD_PRELOAD": str(library), "WRONG_ROUNDING": " ".join(threads)}
+    return {"LD_PRELOAD": str(library), "WRONG_ROUNDING": " ".join(threads)}
+
+
+def add_server_that_rounds_wrongly(labs, name, *threads):
+    """Adds it to a Consortium, in a lab of its own."""
+    environment = {**os.environ, **rounding_wrongly(labs.folder, *threads)}
     labs.launch(name, [BINARY, "server", *labs.flags(name, labs.invite(name))], env=environment)
     labs.wait_for_members(*labs.servers)

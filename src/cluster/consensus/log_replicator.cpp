@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/consensus/alert_list.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -56,11 +57,14 @@ bool LogReplicator::set_alert(const std::string& key, const std::string& text, R
   const auto old = std::ranges::find(draft_.alerts(), key, &pb::Alert::key);
   const bool was_raised = old != draft_.alerts().end();
   if (was_raised ? old->text() == text : text.empty()) return false;
+  const bool is_full = !was_raised && draft_.alerts_size() >= kMaxAlerts;
+  const std::optional<int> evicted = is_full ? alert_to_evict(draft_, key) : std::nullopt;
+  if (is_full && !evicted) return false;
   auto& alerts = *amend().mutable_alerts();
   if (was_raised) alerts.erase(old);
   if (text.empty()) return true;
   spdlog::warn("{}", text);
-  if (alerts.size() >= kMaxAlerts) alerts.erase(alerts.begin());
+  if (evicted) alerts.DeleteSubrange(*evicted, 1);
   pb::Alert& alert = *alerts.Add();
   alert.set_key(key);
   alert.set_text(text);

@@ -99,9 +99,9 @@ void StorageManager::review_holds() {
   replicator.set_retention(std::move(retention));
 
   // Clients get this alert from the slots (query/alerts.h). The stored one is for the log and for servers of release
-  // 0.6, and must not crowd out others.
+  // 0.6.
   for (const pb::Run& run : replicator.config().runs()) {
-    if (run.has_suspended_at() || run.hidden() || replicator.config().alerts_size() >= kMaxAlerts / 4) continue;
+    if (run.has_suspended_at() || run.hidden()) continue;
     const std::string text = describe_thinning(replicator.config().retention(), run);
     if (replicator.set_alert(thinning_alert(run.id()), text, run.id())) parts_.context.event("kept steps thinned");
   }

@@ -64,8 +64,12 @@ std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config
   return alerts;
 }
 
-std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config) {
-  std::vector<std::string> alerts = skipped_snapshot_alerts(config);
+std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config, RunId selected) {
+  std::vector<std::string> alerts;
+  for (auto& [id, alert] : alerts_by_run(config, kSkippedSnapshotsNote)) {
+    const pb::Run* run = find_run(config, id);
+    if (!run || run->submitter().empty() || id == selected) alerts.push_back(std::move(alert));
+  }
   for (auto& [run, alert] : alerts_by_run(config, kLostSnapshotsNote)) alerts.push_back(std::move(alert));
   return alerts;
 }

@@ -22,8 +22,8 @@ bool snapshots_pending(const PoolView& view);
 bool any_snapshots_pending(const PoolView& view);
 
 // What the operator must know of each run that still exists, and of which a snapshot has been skipped or has lost a
-// file.
-std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config);
+// file. What a submitter's run has skipped is mentioned only if that run is `selected`.
+std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config, RunId selected);
 // Only those about skipped snapshots.
 std::vector<std::string> skipped_snapshot_alerts(const pb::ClusterConfig& config);
 

@@ -44,7 +44,9 @@ std::vector<ServerId> sources_of(const pb::ClusterConfig& config, const State& s
 uint64_t room_for_rows(Room& room, const fs::path& folder) {
   std::error_code unknown;
   const uint64_t of_disk = fs::space(folder.parent_path(), unknown).capacity;
-  return std::min(of_disk, room.disk_quota() ? room.disk_quota()->most_scratch_room() : UINT64_MAX) / kDiskPerSeries;
+  const uint64_t of_a_token =
+      std::min(of_disk, room.disk_quota() ? room.disk_quota()->most_scratch_room() : UINT64_MAX) / kDiskPerSeries;
+  return of_a_token + of_a_token / (kRoomForOtherTokens - 1);
 }
 
 SeriesKeeper::SeriesKeeper(const PoolAccess& pool, Room& room, OrderBook& orders, net::Rpc& rpc, fs::path folder,
@@ -125,7 +127,7 @@ bool SeriesKeeper::has_lost_a_copy(const PoolView& view, const SeriesOrder& orde
     }
     std::error_code missing;
     if (const uint64_t bytes = fs::file_size(path_of(id), missing); missing || bytes < order.state.bytes()) {
-      rows_of(order)->reload();
+      if (const std::shared_ptr<RowFile> rows = rows_of(order); missing || rows->bytes() != bytes) rows->reload();
     }
     std::unique_lock lock(mutex_);
     const std::shared_ptr<RowFile> rows = copies_.contains(id) ? copies_[id].rows : nullptr;

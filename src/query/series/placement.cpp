@@ -100,10 +100,9 @@ State admitted(const pb::ClusterConfig& config, const SeriesRooms& rooms, std::s
       of_token[server] += other.definition->owner() == owner ? bytes_of_rows(other) : 0;
     }
   }
-  // A token's first series on a server may fill it, and its later ones leave a part to the other tokens.
   const auto free_bytes = [&](ServerId server) {
     if (!rooms.contains(server)) return UINT64_MAX;
-    const uint64_t room = rooms.at(server), share = of_token[server] == 0 ? room : room - room / kRoomForOtherTokens;
+    const uint64_t room = rooms.at(server), share = room - room / kRoomForOtherTokens;
     return std::min(room - std::min(room, taken[server]), share - std::min(share, of_token[server]));
   };
   State state = order.state;
