@@ -11,4 +11,4 @@ that has HTTPS, `submit` leaves plain URLs out.
 
 **The test.** `test_the_token_of_an_https_connection_goes_to_no_plain_url` in `tests/python/test_what_is_asked.py`.
 
-**The cost.** A file that is listed only with such a URL cannot be downloaded, and the error says why.
+**The cost.** A file that is listed with such a URL passes through another server.

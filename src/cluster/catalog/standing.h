@@ -21,12 +21,17 @@ struct StepSpan {
   bool empty() const { return last < first; }
 };
 
+// A run has this label if it began from a marked file. It is the name of a standing, which no recheck can improve.
+constexpr const char* kMarkOfInputLabel = "mark_of_input";
+pb::Standing standing_of_input(const pb::Run& run);
+
 // What speaks against the steps of one run.
 struct Doubts {
   StepSpan unconfirmed;                 // A member that has since been revoked may have worked on them.
   StepSpan in_doubt;                    // A faulty server may have worked on them.
   StepSpan false_energies;              // A recheck has confirmed the particles, but not the energies at either end.
   std::optional<uint64_t> first_wrong;  // A recheck has found other particles there.
+  pb::Standing of_input;                // Every step follows from the file with which the run began.
 };
 Doubts doubts_of(const pb::ClusterConfig& config, const pb::Run& run);
 

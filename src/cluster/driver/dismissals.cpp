@@ -40,9 +40,12 @@ pb::Reply Dismissals::send_away(const pb::Command& order) {
   auto& members = *then.mutable_members();
   members.erase(std::remove_if(members.begin(), members.end(), goes_earlier), members.end());
   if (!are_enough(then, staying, {id})) {
-    const std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
+    std::string why = fmt::format("without {} the pool would lack a majority, or a second machine", name);
     // The same order may have been granted in an epoch that had more servers. A refused drain leaves a removal alone.
-    if (departures_.contains(id) && departures_.is_removal(id) == order.has_remove()) call_off(id, why);
+    if (departures_.contains(id) && departures_.is_removal(id) == order.has_remove()) {
+      why += kSinceOthersAreAway;
+      call_off(id, why);
+    }
     return refuse(why);
   }
   departures_.order(order, present->second.incarnation());
@@ -259,8 +262,9 @@ void Dismissals::confirm(const pb::Request& request) {
                             refuse(fmt::format("the removal of {} was called off; give the command again", name)));
   }
   if (request.command().has_drain() && !departure && find_member(*metadata_.config(), server_id(name))) {
+    // The new process obeys only an order that was signed after its start, as the client's next attempt will be.
     return pending_.respond(
-        request, refuse(fmt::format("{} has started again before it had left; give the command again", name)));
+        request, reply_of(pb::Reply::UNAVAILABLE, fmt::format("{} has started again before it had left", name)));
   }
   pending_.respond(request, accept());
 }
