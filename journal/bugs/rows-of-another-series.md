@@ -6,7 +6,9 @@
 
 **Cause.** A row's checksum did not cover its series.
 
-**Fix.** It covers the series' ID. Only a series that release 0.6 accepted may still have rows without it, so that its files open whole.
+**Fix.** It covers the series' ID. Rows without it still count if release 0.6 accepted the series, or had its order on this server.
+A first version went by who had accepted it alone. A tester (a model) showed that this dropped what keepers of 0.6 had written in a
+half-upgraded pool.
 
 **Test.** `test_the_rows_of_another_series_are_never_served` in `tests/cluster/test_series_lose_nothing.py`, and a test in
 `src/query/series/row_file_test.cpp`.

@@ -371,8 +371,9 @@ std::shared_ptr<RowFile> SeriesKeeper::rows_of(const SeriesOrder& order) {
   lock.unlock();
   std::error_code ignored;
   if (rows) fs::remove(path_of(id), ignored);  // Whoever still uses the old rows keeps their file.
-  rows = std::make_shared<RowFile>(path_of(id), order.definition->rows(), revocations,
-                                   RowFile::Subject{.series = id, .may_be_unnamed = order.state.order() == 0});
+  rows = std::make_shared<RowFile>(
+      path_of(id), order.definition->rows(), revocations,
+      RowFile::Subject{.series = id, .may_be_unnamed = order.state.order() == 0 || !order.has_named_rows});
   lock.lock();
   return copies_[id].rows = rows;
 }

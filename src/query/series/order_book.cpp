@@ -29,6 +29,12 @@ pb::SeriesOrder to_wire(const State& state, const pb::SeriesDefinition* definiti
   return order;
 }
 
+Bytes to_file(const SeriesOrder& order) {
+  pb::SeriesOrder stored = to_wire(order.state, order.definition.get());
+  stored.set_has_named_rows(order.has_named_rows);
+  return stored.SerializeAsString();
+}
+
 }  // namespace
 
 OrderBook::OrderBook(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder,
@@ -137,6 +143,7 @@ bool OrderBook::take(const pb::SeriesOrder& order, bool is_on_disk) {
     const pb::SeriesDefinition& series = *known.definition;
     if (series.rows() == 0 || series.rows() > kMaxRows || series.every() == 0) throw DataError("a series is malformed");
     known.estimated_bytes = estimate_bytes(series);
+    known.has_named_rows = !is_on_disk || order.has_named_rows();
     if (!is_on_disk) {
       // The sender has checked the quota. This bounds what one that does not can take.
       const std::vector<SeriesOrder> others = undeleted();
@@ -146,7 +153,7 @@ bool OrderBook::take(const pb::SeriesOrder& order, bool is_on_disk) {
       if (!fits || !has_its_run(*pool_.watch.view(), series)) return false;
     }
   }
-  if (!is_on_disk) write_sealed(path_of(id), to_wire(known.state, known.definition.get()).SerializeAsString());
+  if (!is_on_disk) write_sealed(path_of(id), to_file(known));
   const std::lock_guard lock(mutex_);
   orders_[id] = std::move(known);
   has_changed_ = true;
@@ -236,7 +243,7 @@ void OrderBook::scrub() {
   auto next = orders.upper_bound(scrubbed_);
   for (uint64_t count = 0; count < kAtOnce && next != orders.end(); ++count, ++next) {
     scrubbed_ = next->first;
-    mend(path_of(next->first), to_wire(next->second.state, next->second.definition.get()).SerializeAsString());
+    mend(path_of(next->first), to_file(next->second));
   }
   if (next == orders.end()) scrubbed_ = 0;
 }

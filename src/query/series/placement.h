@@ -12,6 +12,7 @@ struct SeriesOrder {
   pb::SeriesState state;
   std::shared_ptr<const pb::SeriesDefinition> definition;  // Null if the series is deleted or unknown.
   uint64_t estimated_bytes = 0;
+  bool has_named_rows = false;  // See pb::SeriesOrder.
 };
 
 // The servers that may keep the series, in the order in which they are asked to. It goes by a hash, and the first ones
