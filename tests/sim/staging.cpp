@@ -1071,10 +1071,12 @@ class Stage : Actors {
     }
     emptied.disk = MemoryDisk();
     emptied.start();
+    require(trust_disks(emptied) != pb::Reply::DONE, "a server with an empty disk confirms `trust-disks` by itself");
     behind.start();
     require_waiting({&emptied, &behind}, "the disk of s1 is empty");
-    require(trust_disks(emptied) != pb::Reply::DONE, "a server with an empty disk confirms `trust-disks`");
-    require(trust_disks(behind) == pb::Reply::DONE, "`trust-disks` is not confirmed");
+    // The operator may reach only the server with the empty disk, which must pass the order on.
+    Host& asked = run_.id() / 2 % 2 == 0 ? emptied : behind;
+    require(trust_disks(asked) == pb::Reply::DONE, "`trust-disks` is not confirmed");
     require(behind.view()->caught_up, "`trust-disks` is confirmed, but the pool has not gone on");
     await("take a note", [&] {
       admin.leave_note();
