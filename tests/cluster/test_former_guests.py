@@ -86,20 +86,14 @@ def assert_refused(labs, invitation):
     assert "its invitation ended" in labs.log("renamed").read_text()
 
 
-def test_revoking_a_guest_that_has_gone_ends_its_invitation(labs):
+def test_revoking_a_guest_that_has_gone_takes_its_lab_and_ends_its_invitation(labs):
     invitation = labs.invite("lender")
     take_back(labs, lend(labs, "laptop", invitation))
-    assert "The lab lender needs a new invitation" in labs.operate("revoke", "server", "laptop").stdout
-    assert_refused(labs, invitation)
-
-
-def test_revoking_a_forgotten_guest_takes_its_lab(labs):
-    invitation = labs.invite("lender")
-    take_back(labs, lend(labs, "job", invitation))
     for flags in [], ["--lab", "lneder"]:
         refused = labs.operate("revoke", "server", "laptop", *flags, check=False)
         assert refused.returncode == 2 and "--lab" in refused.stderr and "lender" in refused.stderr
-    labs.operate("revoke", "server", "laptop", "--lab", "lender")
+    done = labs.operate("revoke", "server", "laptop", "--lab", "lender")
+    assert "The lab lender needs a new invitation" in done.stdout
     assert_refused(labs, invitation)
 
 

@@ -27,7 +27,7 @@ TEST(FormerMembers, ALabIsNotForgottenWhenAnotherUsesItsServersName) {
   }
 }
 
-TEST(FormerMembers, TheLatestGuestsAreRememberedInBoundedRoom) {
+TEST(FormerMembers, OnlyTheLabsOfGuestsAreRemembered) {
   pb::ClusterConfig config;
   pb::Server server;
   server.set_is_guest(true);
@@ -36,9 +36,7 @@ TEST(FormerMembers, TheLatestGuestsAreRememberedInBoundedRoom) {
     server.set_lab(job == 0 ? "north" : "south");
     note_former_member(config, server);
   }
-  EXPECT_LE(config.notes().at(kFormerGuestsNote).size(), kMaxFormerGuestsNoteBytes);
-  EXPECT_EQ(former_servers_named(config, "job-1900").at(0).lab(), "south");
-  EXPECT_TRUE(former_servers_named(config, "job-0").empty());
+  EXPECT_EQ(config.notes_size(), 2);
   EXPECT_EQ(labs_with_former_guests(config), (std::set<std::string>{"north", "south"}));
 }
 
