@@ -7,10 +7,10 @@ name.
 
 **Cause.** A guest left no record, so the revocation named no lab, and ended no invitation.
 
-**Fix.** The pool remembers the latest guests, and every lab that has had any. If it cannot tell the lab, the command bars the name, fails,
-and asks for `--lab`.
+**Fix.** If the pool does not know the name and any lab has had guests, the command bars the name, fails, and asks for `--lab`. With that it
+ends the lab's invitations. A first version also remembered the last 200 guests. The simulator requires that guests leave the
+configuration no larger, so that list was taken out again.
 
-**Test.** `test_revoking_a_guest_that_has_gone_ends_its_invitation` and `test_revoking_a_forgotten_guest_takes_its_lab` in
-`tests/cluster/test_former_guests.py`.
+**Test.** `test_revoking_a_guest_that_has_gone_takes_its_lab_and_ends_its_invitation` in `tests/cluster/test_former_guests.py`.
 
-**Cost.** Up to 16 kB of the configuration. In a pool that has had guests, revoking an unknown name now fails without `--lab`.
+**Cost.** A new flag, which the operator is asked for when it is needed.

@@ -8,6 +8,7 @@
 
 **Fix.** Such a server passes the signed order to the last candidate that it has heard.
 
-**Test.** `test_trust_disks_works_through_a_seed_with_an_empty_disk` in `tests/cluster/test_servers_rejoin_or_say_why.py`.
+**Test.** `test_trust_disks_works_through_a_seed_with_an_empty_disk` in `tests/cluster/test_servers_rejoin_or_say_why.py`, and
+`driftwell_sim --staged trusted-empty-disk`, which used to demand the refusal.
 
 **Cost.** None.

@@ -228,26 +228,23 @@ std::set<std::string> hosts_of(const Member& server, const std::vector<Member>& 
   return hosts;
 }
 
-// The labs that the pool knows to have, or to have had, a server of this name.
-std::set<std::string> labs_of(const pb::ClusterConfig& config, const std::string& server) {
-  if (const pb::MemberEntry* member = find_member(config, server_id(server))) return {member->server().lab()};
-  std::set<std::string> labs;
-  for (const Member& former : former_servers_named(config, server)) labs.insert(former.lab());
-  return labs;
+// Empty if the pool does not remember such a server. `given` can name the lab of a guest that has gone.
+std::string lab_of(const pb::ClusterConfig& config, const std::string& server, const std::string& given) {
+  if (const pb::MemberEntry* member = find_member(config, server_id(server))) return member->server().lab();
+  if (labs_with_former_guests(config).contains(given)) return given;
+  return find_former_member(config, server).value_or(Member()).lab();
 }
 
 // A server keeps its lab's invitation, and can come back under another name unless that ends too.
 void report_unknown_lab(const pb::ClusterConfig& config, const std::string& server) {
-  std::set<std::string> labs = labs_of(config, server);
-  if (labs.empty()) labs = labs_with_former_guests(config);
+  const std::set<std::string> labs = labs_with_former_guests(config);
   if (labs.empty()) {
     return spdlog::warn(
         "the pool knows of no server named {}, so only that name is barred, and no invitation has ended", server);
   }
   throw InputError(
-      "the name {} is barred, but its machine can still enrol under another. Give this command again with --lab, to "
-      "say "
-      "whose invitation it has. That may be {}",
+      "the name {} is barred, but its machine can still enrol under another. Give this command again with --lab, "
+      "to say whose invitation it has. That may be {}",
       server, fmt::join(labs, ", "));
 }
 
@@ -304,24 +301,17 @@ void revoke_servers(RemotePool& pool, const Options& options) {
   // The first list may have come from a hostile server, and the lab may have enrolled more servers since.
   const pb::ClusterConfig config = pool.config();
   if (kind == pb::AccessRecord::SERVER && revoked.empty()) {
-    const std::vector<Member> former = former_servers_named(config, options.name);
-    for (const Member& server : former) {
-      if (former.size() == 1 || server.lab() == options.lab) list_hosts(server);
-    }
-    if (former.empty() && !is_repeated) {
+    if (const std::optional<Member> former = find_former_member(config, options.name)) {
+      list_hosts(*former);
+    } else if (!is_repeated) {
       spdlog::warn("clients cannot be told where {} was, so they must stop using its URL", options.name);
     }
   }
-  if (kind == pb::AccessRecord::SERVER) {
-    const std::set<std::string> labs = labs_of(config, options.name);
-    std::string found = lab;
-    if (lab.empty() && (labs.empty() ? labs_with_former_guests(config) : labs).contains(options.lab))
-      found = options.lab;
-    if (labs.size() == 1) found = *labs.begin();
-    if (std::exchange(lab, found) != found) {
-      editor.catch_up();
-      announce(pool, editor, kind, options, others, {}, lab);
-    }
+  if (const std::string found = lab_of(config, options.name, lab.empty() ? options.lab : lab);
+      kind == pb::AccessRecord::SERVER && !found.empty() && found != lab) {
+    lab = found;
+    editor.catch_up();
+    announce(pool, editor, kind, options, others, {}, lab);
   }
   size_t removed = 0;
   for (const pb::MemberEntry& member : config.members()) {
@@ -380,7 +370,7 @@ void add_access_commands(CLI::App& app) {
   add_pool_option(revoke, options->pool)->required();
   revoke.add_option("kind", options->kind)->required()->check(CLI::IsMember({"server", "lab", "token"}));
   revoke.add_option("name", options->name)->required();
-  revoke.add_option("--lab", options->lab, "The lab of a guest that the pool no longer remembers");
+  revoke.add_option("--lab", options->lab, "The lab of a guest that has gone");
   // Off by default, since it reverses the command. Turn it on to let a server or a lab back in once it is safe. The
   // gain was not measured. No journal entry covers it.
   revoke.add_flag("--undo", options->undo, "Let the server or the lab join again");

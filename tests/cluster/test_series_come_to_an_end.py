@@ -49,7 +49,8 @@ def test_a_series_outlasts_a_replay_that_faulty_servers_spoil(start_pool, tmp_pa
     runs = without_recent_steps(start_pool, "--ic", "plummer:n=2000", "--steps", 6, "--audit-share", 0,
                                 env=rounding_wrongly(tmp_path, SIDE_RUNS))
     name = order(runs, query="sums", to=3, **{"from": 3})
-    refusal = wait_until(lambda: b"failed" in (got := runs.pool.request(f"/v1/series/{name}")).body and got, "a failure")
+    refusal = wait_until(lambda: b"failed" in (got := runs.pool.request(f"/v1/series/{name}")).body and got,
+                         "a failure")
     assert refusal.status == 503
     assert runs.pool.stop() == 0
     assert Runs(start_pool("--steps", 6, "--stay")).get(None, f"series/{name}")["steps"] == [3]

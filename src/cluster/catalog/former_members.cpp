@@ -11,7 +11,7 @@
 namespace driftwell {
 namespace {
 
-// The key of this empty note ends in the name of a lab that has had some.
+// Guests are too many to remember. The key of this empty note ends in the name of a lab that has had some.
 constexpr const char* kGuestsNote = "guests/";
 
 bool has_note_that_begins(const pb::ClusterConfig& config, const std::string& prefix) {
@@ -19,37 +19,14 @@ bool has_note_that_begins(const pb::ClusterConfig& config, const std::string& pr
   return std::any_of(config.notes().begin(), config.notes().end(), begins_so);
 }
 
-// Oldest first.
-pb::AccessReport former_guests(const pb::ClusterConfig& config) {
-  const auto note = config.notes().find(kFormerGuestsNote);
-  pb::AccessReport guests;
-  const bool is_sound = note != config.notes().end() && note->second.size() <= kMaxFormerGuestsNoteBytes &&
-                        guests.ParseFromString(note->second);
-  return is_sound ? guests : pb::AccessReport();
-}
-
-void note_former_guest(pb::ClusterConfig& config, const pb::AccessReport::Member& guest) {
-  (*config.mutable_notes())[kGuestsNote + guest.lab()].clear();
-  pb::AccessReport guests = former_guests(config);
-  auto& list = *guests.mutable_members();
-  const auto is_it = [&](const auto& other) { return other.name() == guest.name() && other.lab() == guest.lab(); };
-  list.erase(std::remove_if(list.begin(), list.end(), is_it), list.end());
-  *list.Add() = guest;
-  while (guests.ByteSizeLong() > kMaxFormerGuestsNoteBytes) list.erase(list.begin());
-  (*config.mutable_notes())[kFormerGuestsNote] = guests.SerializeAsString();
-}
-
 }  // namespace
 
 void note_former_member(pb::ClusterConfig& config, const pb::Server& server) {
+  if (server.is_guest()) return (*config.mutable_notes())[kGuestsNote + server.lab()].clear();
   pb::AccessReport::Member member;
   member.set_lab(server.lab());
   member.set_url(server.url());
   member.set_address(server.address());
-  if (server.is_guest()) {
-    member.set_name(server.name());
-    return note_former_guest(config, member);
-  }
   const auto earlier = find_former_member(config, server.name());
   member.set_had_other_labs(earlier && (earlier->had_other_labs() || earlier->lab() != server.lab()));
   (*config.mutable_notes())[kFormerMemberNote + server.name()] = member.SerializeAsString();
@@ -63,16 +40,6 @@ std::optional<pb::AccessReport::Member> find_former_member(const pb::ClusterConf
   return member;
 }
 
-std::vector<pb::AccessReport::Member> former_servers_named(const pb::ClusterConfig& config, const std::string& name) {
-  std::vector<pb::AccessReport::Member> found;
-  const pb::AccessReport guests = former_guests(config);
-  std::ranges::copy_if(guests.members(), std::back_inserter(found), [&](auto& guest) { return guest.name() == name; });
-  const auto removed = find_former_member(config, name);
-  if (removed && std::ranges::count(found, removed->lab(), &pb::AccessReport::Member::lab) == 0)
-    found.push_back(*removed);
-  return found;
-}
-
 std::set<std::string> labs_with_former_guests(const pb::ClusterConfig& config) {
   std::set<std::string> labs;
   for (const auto& note : config.notes()) {
@@ -82,9 +49,7 @@ std::set<std::string> labs_with_former_guests(const pb::ClusterConfig& config) {
 }
 
 bool may_have_been_guest(const pb::ClusterConfig& config, const pb::Server& server) {
-  const pb::AccessReport guests = former_guests(config);
-  return server.is_guest() || config.notes().contains(kGuestsNote + server.lab()) ||
-         std::ranges::count(guests.members(), server.name(), &pb::AccessReport::Member::name) > 0;
+  return server.is_guest() || config.notes().contains(kGuestsNote + server.lab());
 }
 
 bool may_have_dropped_members(const pb::ClusterConfig& config, const pb::AccessRecord& record) {

@@ -1,11 +1,10 @@
-// What a pool remembers of members that have gone: where a removed server or a guest was, and which steps a revoked one
-// may have falsified. Both are unsigned notes of the cluster configuration.
+// What a pool remembers of members that have gone: where a removed server was, which labs have had guests, and which
+// steps a revoked server may have falsified. All are unsigned notes of the cluster configuration.
 #pragma once
 
 #include <map>
 #include <optional>
 #include <set>
-#include <vector>
 
 #include "proto/pool.pb.h"
 #include "proto/trust.pb.h"
@@ -20,11 +19,7 @@ void note_former_member(pb::ClusterConfig& config, const pb::Server& server);
 // As it was at its last removal. Empty if there was none, or if an older version made it.
 std::optional<pb::AccessReport::Member> find_former_member(const pb::ClusterConfig& config, const std::string& name);
 
-// Guests are too many to remember for good. This note has the latest, and the pool never forgets which labs had any.
-constexpr const char* kFormerGuestsNote = kFormerMemberNote;
-constexpr size_t kMaxFormerGuestsNoteBytes = 16 << 10;  // That is about 200.
-// The removed server and the remembered guests of this name, one for each lab.
-std::vector<pb::AccessReport::Member> former_servers_named(const pb::ClusterConfig& config, const std::string& name);
+// Guests are too many to remember, so these two go by their labs.
 std::set<std::string> labs_with_former_guests(const pb::ClusterConfig& config);
 bool may_have_been_guest(const pb::ClusterConfig& config, const pb::Server& server);
 

@@ -62,7 +62,6 @@ std::vector<std::string> copy_notes_about_former_members(const Config& old, Conf
     if (note != old.notes().end() && note->second.size() <= most_bytes) config.mutable_notes()->insert(*note);
   };
   copy(kUnconfirmedNote, kMaxUnconfirmedNoteBytes);
-  copy(kFormerGuestsNote, kMaxFormerGuestsNoteBytes);
   std::vector<std::string> barred;
   for (const auto& removal : old.removals()) {
     const std::string& name = removal.first;
