@@ -2,6 +2,7 @@
 // then the kicks.
 #include "dynamics/leapfrog.h"
 
+#include <exception>
 #include <utility>
 
 #include "dynamics/conversions.h"
@@ -50,15 +51,49 @@ Bytes checksum_bytes(ByteView code, ByteView words) {
   return out.take();
 }
 
+uint64_t checksum_of(const std::vector<uint32_t>& holes) {
+  return checksum({reinterpret_cast<const char*>(holes.data()), holes.size() * sizeof(uint32_t)});
+}
+
+// What a move of some particles has found and left. Both tallies of a block are taken while it is in the cache.
+struct Move {
+  Tally before;
+  Tally after;
+  std::exception_ptr off_grid;  // A flipped bit can cause it too, so it is thrown only once `before` has proved right.
+
+  template <class Action>
+  void make(const Particles& particles, size_t begin, size_t end, const Action& action) {
+    before += tally(particles, begin, end);
+    try {
+      if (!off_grid) action();
+    } catch (const OffGridError&) {
+      off_grid = std::current_exception();
+    }
+    after += tally(particles, begin, end);
+  }
+
+  void require_success(bool was_intact) const {
+    if (!was_intact) throw MemoryError();
+    if (off_grid) std::rethrow_exception(off_grid);
+  }
+
+  Move& operator+=(const Move& other) {
+    before += other.before;
+    after += other.after;
+    if (!off_grid) off_grid = other.off_grid;
+    return *this;
+  }
+};
+
 // What `finish` learns of some particles.
 struct Summary {
-  Tally tally;
+  Move move;
   GridBox box;
   Diagnostics diagnostics;
   Speeds speeds{};
 
   Summary& operator+=(const Summary& other) {
-    tally += other.tally;
+    move += other.move;
     box += other.box;
     diagnostics += other.diagnostics;
     for (int axis = 0; axis < 3; ++axis) speeds[axis] = std::max(speeds[axis], other.speeds[axis]);
@@ -76,6 +111,7 @@ void require_finite(const Force& force, uint64_t id) {
 
 SliceStepper::SliceStepper(const Physics& physics, Particles particles, Bytes last_kicks)
     : physics_(physics), particles_(std::move(particles)), oldest_kicks_(std::move(last_kicks)) {
+  sums_ = {tally(particles_), checksum(this->last_kicks())};
   raise_speeds(greatest_speeds_, particles_, 0, particles_.size());
 }
 
@@ -84,6 +120,11 @@ const Particles& SliceStepper::particles() const { return particles_; }
 ByteView SliceStepper::last_kicks() const {
   if (Motion(physics_).kick_bytes() != kCodedKickBytes) return {};
   return finished_.empty() ? oldest_kicks_ : finished_.back().kicks;
+}
+
+bool SliceStepper::is_intact(const Tally& expected) const {
+  DW_CHECK(!unfinished_);
+  return sums_.tally == expected && tally(particles_) == expected && checksum(last_kicks()) == sums_.last_kicks;
 }
 
 Motion::Offender SliceStepper::drift(const Motion& motion, const SharedPaths& paths, size_t begin, size_t end,
@@ -96,12 +137,18 @@ Motion::Offender SliceStepper::drift(const Motion& motion, const SharedPaths& pa
 std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional<size_t> home) {
   DW_CHECK(!unfinished_);
   const Motion motion(physics_);
-  for_chunks(particles_.size(), [&](Chunk chunk) {
-    require_on_grid(drift(motion, next_paths_.before_kick, chunk.begin, chunk.end, Direction::forward), particles_,
-                    kTooFar);
+  const Move move = sum_chunks(particles_.size(), [&](Chunk chunk) {
+    Move sum;
+    for_blocks(chunk, [&](size_t begin, size_t end) {
+      sum.make(particles_, begin, end, [&] {
+        require_on_grid(drift(motion, next_paths_.before_kick, begin, end, Direction::forward), particles_, kTooFar);
+      });
+    });
+    return sum;
   });
+  move.require_success(move.before == sums_.tally);
 
-  Undo& undo = unfinished_.emplace(Undo{.paths = std::exchange(next_paths_, {})});
+  Undo& undo = unfinished_.emplace(Undo{.paths = std::exchange(next_paths_, {}), .sums_before = sums_});
   const std::vector<Cuts::Stray> strays = cuts.strays(particles_, home.value_or(SIZE_MAX));
   std::vector<Indices> bound_for(strays.empty() ? 0 : cuts.starts().size());
   undo.holes.reserve(strays.size());
@@ -112,16 +159,20 @@ std::map<size_t, Particles> SliceStepper::depart(const Cuts& cuts, std::optional
   undo.departed = gather(particles_, undo.holes);
   remove_particles(particles_, undo.holes);
   undo.stayed = particles_.size();
+  mid_step_sums_ = {.drifted = move.after, .holes = checksum_of(undo.holes)};
 
   std::map<size_t, Particles> departures;
   for (size_t range = 0; range < bound_for.size(); ++range) {
-    if (!bound_for[range].empty()) departures[range] = gather(undo.departed, bound_for[range]);
+    if (bound_for[range].empty()) continue;
+    departures[range] = gather(undo.departed, bound_for[range]);
+    mid_step_sums_.departed += tally(departures[range]);
   }
   return departures;
 }
 
 void SliceStepper::arrive(Particles arrivals) {
   DW_CHECK(unfinished_);
+  mid_step_sums_.arrived += tally(arrivals);
   admit_particles(particles_, arrivals);
   raise_speeds(greatest_speeds_, arrivals, 0, arrivals.size());
 }
@@ -129,6 +180,7 @@ void SliceStepper::arrive(Particles arrivals) {
 void SliceStepper::forget_arrivals() {
   DW_CHECK(unfinished_);
   particles_.resize(unfinished_->stayed);
+  mid_step_sums_.arrived = {};
 }
 
 // All of a change but its kicks. The arrivals must not have been kicked yet.
@@ -150,17 +202,28 @@ SliceStepper::Finished SliceStepper::kick_and_drift(const Kick& kick) {
   const Summary summary = sum_chunks(particles_.size(), [&](Chunk chunk) {
     Summary sum;
     for_blocks(chunk, [&](size_t begin, size_t end) {
-      sum.diagnostics += kick(begin, end);
-      require_on_grid(drift(motion, unfinished_->paths.after_kick, begin, end, Direction::forward), particles_,
-                      kTooFar);
-      sum.tally += tally(particles_, begin, end);
+      sum.move.make(particles_, begin, end, [&] {
+        sum.diagnostics += kick(begin, end);
+        require_on_grid(drift(motion, unfinished_->paths.after_kick, begin, end, Direction::forward), particles_,
+                        kTooFar);
+      });
       sum.box += bounds(particles_, begin, end);
       raise_speeds(sum.speeds, particles_, begin, end);
     });
     return sum;
   });
+  Tally found = summary.move.before, expected = mid_step_sums_.drifted;
+  summary.move.require_success((found += mid_step_sums_.departed) == (expected += mid_step_sums_.arrived));
   greatest_speeds_ = summary.speeds;
-  return {nullptr, summary.tally, summary.box, summary.diagnostics};
+  return {nullptr, summary.move.after, summary.box, summary.diagnostics};
+}
+
+// The change has been made, with the holes and against the last kicks.
+void SliceStepper::end_step(const Tally& tally, uint64_t sum_of_kicks) {
+  if (checksum(last_kicks()) != sums_.last_kicks || checksum_of(unfinished_->holes) != mid_step_sums_.holes)
+    throw MemoryError();
+  finished_.push_back(*std::exchange(unfinished_, std::nullopt));
+  sums_ = {tally, last_kicks().empty() ? checksum({}) : sum_of_kicks};
 }
 
 SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Record record,
@@ -181,6 +244,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
     return Diagnostics::measure(physics_, particles_, begin, end, forces, before, doubtful);
   });
 
+  const uint64_t sum_of_kicks = checksum(undo.kicks);
   if (record != Record::nothing && motion.kick_bytes() == kCodedKickBytes) {
     encode_kicks(undo.kicks, predict_kicks(last_kicks(), undo.holes, particles_.size()), change);
   } else if (record != Record::nothing) {
@@ -188,7 +252,7 @@ SliceStepper::Finished SliceStepper::finish(std::span<const Force> forces, Recor
   }
   if (record == Record::kicks) change += checksum_bytes(change, undo.kicks);
   finished.change = share(std::move(change));
-  finished_.push_back(*std::exchange(unfinished_, std::nullopt));
+  end_step(finished.tally, sum_of_kicks);
   return finished;
 }
 
@@ -238,12 +302,13 @@ SliceStepper::Finished SliceStepper::finish_with(GivenKicks kicks) {
   Undo& step = *unfinished_;
   Bytes change = encode_migration(step) + kicks.code;
   step.kicks = std::move(kicks.words);
+  const uint64_t sum_of_kicks = checksum(step.kicks);
   Finished finished = kick_and_drift([&](size_t begin, size_t end) {
     require_on_grid(motion.kick(particles_, begin, end, step.kicks, Direction::forward), particles_, kTooFast);
     return Diagnostics();
   });
   finished.change = share(std::move(change));
-  finished_.push_back(*std::exchange(unfinished_, std::nullopt));
+  end_step(finished.tally, sum_of_kicks);
   return finished;
 }
 
@@ -260,6 +325,7 @@ std::vector<Key> SliceStepper::preview(double share) const {
 }
 
 void SliceStepper::undo_migration(const Undo& undo) {
+  sums_ = undo.sums_before;
   particles_.resize(undo.stayed);
   restore_particles(particles_, undo.holes, undo.departed);
   const Motion motion(physics_);

@@ -22,12 +22,21 @@ struct OffGridError : Error {
   using Error::Error;
 };
 
+// A slice is not as it was left, as after a flipped bit. Its stored base and changes are sound, so it is loaded anew.
+struct MemoryError : Error {
+  MemoryError() : Error("a slice has changed in memory by itself, so this machine's memory may be faulty") {}
+};
+
 // Throws OffGridError, since no grid can hold such a kick.
 void require_finite(const Force& force, uint64_t id);
 
 using Speeds = std::array<uint64_t, 3>;  // In the units of the velocity grid.
 
 // A slice in its owner's memory. A step is `depart`, `arrive`, `finish`, in that order.
+//
+// A step's tally must be what its change gives on another machine. So whatever waits in memory is summed when it is put
+// down, and again when it is taken up. `depart` and `finish` throw MemoryError if the sums differ, and the slice is then
+// of no further use.
 class SliceStepper {
  public:
   SliceStepper(const Physics& physics, Particles particles, Bytes last_kicks = {});
@@ -38,6 +47,9 @@ class SliceStepper {
   // particles, so a slice that is loaded gives the same changes as one that stayed in memory. They are empty before the
   // first step, and in a run whose kicks are too wide to code.
   ByteView last_kicks() const;
+
+  // Between steps: whether the particles have that tally, and the last kicks are as they were left.
+  bool is_intact(const Tally& expected) const;
 
   // On each axis, the greatest speed, to within one unit, of the particles that it has had since its last `finish`.
   const Speeds& greatest_speeds() const { return greatest_speeds_; }
@@ -91,6 +103,19 @@ class SliceStepper {
   void forget(size_t keep);
 
  private:
+  // Of a slice between steps.
+  struct Sums {
+    Tally tally;
+    uint64_t last_kicks = 0;
+  };
+  // Of a slice in the middle of a step. The particles that it holds and the departed add up to the drifted and the
+  // arrived.
+  struct MidStepSums {
+    Tally drifted;
+    Tally departed;
+    Tally arrived;
+    uint64_t holes = 0;
+  };
   // All that it takes to undo a step.
   struct Undo {
     std::vector<uint32_t> holes;  // Where the departed were, rising.
@@ -98,17 +123,21 @@ class SliceStepper {
     size_t stayed = 0;  // The arrivals follow these.
     Bytes kicks;
     StepPaths paths;
+    Sums sums_before;
   };
 
   Motion::Offender drift(const Motion& motion, const SharedPaths& paths, size_t begin, size_t end, Direction direction);
   Bytes encode_migration(const Undo& step) const;
   template <class Kick>
   Finished kick_and_drift(const Kick& kick);
+  void end_step(const Tally& tally, uint64_t sum_of_kicks);
   void undo_migration(const Undo& undo);
 
   Physics physics_;
   Particles particles_;
   Bytes oldest_kicks_;  // The last kicks before the steps in `finished_`.
+  Sums sums_;
+  MidStepSums mid_step_sums_;
   Speeds greatest_speeds_{};
   StepPaths next_paths_;
   std::optional<Undo> unfinished_;

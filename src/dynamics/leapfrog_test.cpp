@@ -4,6 +4,7 @@
 #include <hwy/targets.h>
 
 #include <cmath>
+#include <functional>
 #include <random>
 #include <set>
 
@@ -95,6 +96,52 @@ TEST(Leapfrog, GivesTheSameBitsOnAnySplitAndSimdTarget) {
       EXPECT_EQ(whole.total, split.total);
       EXPECT_EQ(whole.diagnostics.encode(), split.diagnostics.encode());
     }
+  }
+}
+
+// Each flips one bit of a slice in memory. The last would also take a particle off the grid.
+std::vector<std::function<void(const SliceStepper&)>> bit_flips() {
+  const auto flip = [](const auto& word, size_t bit) {
+    const_cast<uint8_t*>(reinterpret_cast<const uint8_t*>(&word))[bit / 8] ^= 1U << bit % 8;
+  };
+  return {[=](const SliceStepper& slice) { flip(slice.particles().id[7], 0); },
+          [=](const SliceStepper& slice) { flip(slice.particles().type[7], 0); },
+          [=](const SliceStepper& slice) { flip(slice.particles().mass[7], 0); },
+          [=](const SliceStepper& slice) { flip(slice.particles().position[1][7], 0); },
+          [=](const SliceStepper& slice) { flip(slice.particles().velocity[2].back(), 0); },
+          [=](const SliceStepper& slice) { flip(slice.last_kicks()[7], 3); },
+          [=](const SliceStepper& slice) { flip(slice.particles().velocity[0][7], 62); }};
+}
+
+TEST(Leapfrog, FinishesNoStepAfterABitHasFlipped) {
+  for (const auto& flip : bit_flips()) {
+    for (const bool is_mid_step : {false, true}) {
+      SlicedWorld world(unit_physics(), random_particles(20000, 1), 2);
+      world.step(1);
+      SliceStepper& slice = world.owners[0];
+      const auto step = [&] {
+        if (!is_mid_step) flip(slice);
+        world.migrate(1);
+        const std::vector<Force> forces = well(world.physics, slice.particles());
+        if (is_mid_step) flip(slice);
+        slice.finish(forces);
+      };
+      EXPECT_THROW(step(), MemoryError);
+    }
+  }
+}
+
+TEST(Leapfrog, IsNotIntactOnceWoundBackOverAFlippedBit) {
+  const Particles start = random_particles(20000, 1);
+  SlicedWorld world(unit_physics(), start, 1);
+  world.step(1);
+  for (const auto& flip : bit_flips()) {
+    SliceStepper sound = world.owners[0], flipped = sound;
+    flip(flipped);
+    sound.rewind(1);
+    flipped.rewind(1);
+    EXPECT_TRUE(sound.is_intact(tally(start)));
+    EXPECT_FALSE(flipped.is_intact(tally(start)));
   }
 }
 

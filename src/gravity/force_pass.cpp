@@ -106,7 +106,7 @@ Gravity::~Gravity() = default;
 
 std::unique_ptr<ForcePass> Gravity::begin(ServerId self, std::shared_ptr<const Decomposition> decomposition,
                                           std::vector<OwnedRange> owned, std::vector<RangeForecast> forecasts) {
-  if (memory_->hooks) memory_->hooks->on_begin(*decomposition);
+  if (memory_->hooks) memory_->hooks->on_begin(*decomposition, owned);
   return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(self, std::move(decomposition), std::move(owned)),
                                      std::move(forecasts), memory_->workspace);
 }
@@ -115,7 +115,7 @@ std::unique_ptr<ForcePass> Gravity::begin_hedged_walk(const Decomposition& decom
                                                       ByteView brief) {
   const auto with_hedged_walk = std::make_shared<Decomposition>(decomposition);
   with_hedged_walk->owners.at(range.range) = fmm::kHedgedWalk;
-  if (memory_->hooks) memory_->hooks->on_begin(*with_hedged_walk);
+  if (memory_->hooks) memory_->hooks->on_begin(*with_hedged_walk, {&range, 1});
   return std::make_unique<fmm::Pass>(memory_->rules, fmm::Domain(fmm::kHedgedWalk, with_hedged_walk, {range}),
                                      fmm::Brief::decode(brief), memory_->workspace);
 }

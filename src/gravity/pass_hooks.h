@@ -19,7 +19,7 @@ class PassHooks {
  public:
   virtual ~PassHooks() = default;
 
-  virtual void on_begin(const Decomposition& decomposition) = 0;
+  virtual void on_begin(const Decomposition& decomposition, std::span<const OwnedRange> owned) = 0;
   virtual void on_top_tree(const TopTree& top) = 0;
   // Stands in for fmm::run_job if the job's target lies in a branch node. Several threads call it at once.
   virtual JobResult run_job(const Walk& walk, const Job& job, uint32_t branch_node, WalkMemory& memory) const = 0;

@@ -33,8 +33,10 @@ std::vector<ServerId> holders_of(const SlicePlan& slice) {
 
 bool is_stored_whole(const Physics& physics) { return physics.substeps >= kSubstepsStoredWhole; }
 
-SharedBytes base_of(const SliceStepper& slice, const Physics& physics) {
-  return share(base_payload(pack(slice.particles()), is_stored_whole(physics) ? ByteView() : slice.last_kicks()));
+SharedBytes base_of(const SliceStepper& slice, const SliceInfo& info, const Physics& physics) {
+  Bytes base = base_payload(pack(slice.particles()), is_stored_whole(physics) ? ByteView() : slice.last_kicks());
+  if (!slice.is_intact(info.tally)) throw MemoryError();
+  return share(std::move(base));
 }
 
 Particles generate_blocks(const Model& model, const Grid& grid, const std::vector<size_t>& blocks) {
@@ -99,6 +101,7 @@ std::optional<size_t> LocalDomain::depth_of(const Slice& slice, const Version& v
   return depth <= slice.stepper.depth() ? std::optional(depth) : std::nullopt;
 }
 
+// If it fails, the slice in memory is of no use.
 bool LocalDomain::rewind(SliceId id, const Version& version) {
   const auto found = slices_.find(id);
   const std::optional<size_t> depth = found == slices_.end() ? std::nullopt : depth_of(found->second, version);
@@ -106,7 +109,9 @@ bool LocalDomain::rewind(SliceId id, const Version& version) {
   Slice& slice = found->second;
   while (slice.finished.back().version != version) slice.finished.pop_back();
   slice.stepper.rewind(*depth);
-  return true;
+  if (slice.stepper.is_intact(slice.finished.back().tally)) return true;
+  spdlog::warn("Slice {} is dropped from memory: {}", id, MemoryError().what());
+  return false;
 }
 
 SliceCopy LocalDomain::copy(SliceId id, const Version& version) {
@@ -142,6 +147,7 @@ void LocalDomain::load(SliceId id, const Version& version, HotSlices::Use use) {
   SliceState state = hot ? std::move(*hot) : store_.load(physics_, id, version, std::move(start));
   slices_.emplace(id,
                   Slice{SliceStepper(physics_, std::move(state.particles), std::move(state.last_kicks)), {state.info}});
+  if (!slices_.at(id).stepper.is_intact(state.info.tally)) throw MemoryError();
   fit_hot_slices();
 }
 
@@ -251,7 +257,7 @@ StepOutput LocalDomain::open(const pb::Run& run, const Assignment& assignment, b
   }
   each_in_parallel(output.deliveries.size(), [&](size_t i) {
     SliceRecord& record = output.deliveries[i].record;
-    record.payload = base_of(slices_.at(record.info.slice).stepper, physics_);
+    record.payload = base_of(slices_.at(record.info.slice).stepper, record.info, physics_);
   });
   if (2 * owned_count() < most_owned_) free_passes();
   output.preview = preview(assignment);
@@ -635,7 +641,7 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
   const bool has_change = slice.so_far.changes.size() == physics_.substeps;
   bool is_base = !has_change || is_turn_for_base(slice, range);
   if (!is_base && physics_.substeps > 1 && slice.so_far.change_bytes > kMinPackedBytes * info.tally.count) {
-    packed = base_of(slice.stepper, physics_);
+    packed = base_of(slice.stepper, info, physics_);
     is_base = packed->size() <= slice.so_far.change_bytes;
   }
 
@@ -651,7 +657,7 @@ std::vector<Delivery> LocalDomain::deliveries(const Assignment& assignment, size
     result.push_back(std::move(changed));
   }
   if (!whole.holders.empty()) {
-    whole.record.payload = packed ? packed : base_of(slice.stepper, physics_);
+    whole.record.payload = packed ? packed : base_of(slice.stepper, info, physics_);
     result.push_back(std::move(whole));
   }
   return result;

@@ -9,7 +9,7 @@ namespace {
 
 class WrongHedgedWalks final : public fmm::PassHooks {
  public:
-  void on_begin(const Decomposition& decomposition) override {
+  void on_begin(const Decomposition& decomposition, std::span<const OwnedRange>) override {
     is_hedged_walk_ = std::ranges::count(decomposition.owners, fmm::kHedgedWalk) > 0;
   }
   void on_top_tree(const fmm::TopTree&) override {}

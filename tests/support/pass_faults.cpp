@@ -3,6 +3,8 @@
 //   DRIFTWELL_FLIP_FORCE_BITS=1          flips a bit in one force of every 16, as broken hardware might.
 //   DRIFTWELL_FLIP_FORCE_BITS=one-force  flips a bit in only one force of each pass.
 //   DRIFTWELL_FLIP_FORCE_BITS=hedged_walks flips a bit in every force, but only in the slices of other servers.
+//   DRIFTWELL_FLIP_PARTICLE_BIT=FIELD    flips the lowest bit of one owned particle's id, mass, position or velocity,
+//       once, at the end of the process's tenth pass with particles.
 //   DRIFTWELL_FREEZE_AS_A_HELPER=1       stops the process in the middle of its first hedged walk, until SIGCONT.
 //   DRIFTWELL_SKEW_FORCES=FACTOR         multiplies every force by FACTOR, as a hostile member might.
 //   DRIFTWELL_EXPENSIVE_REGION="FACTOR [SHARE [PASSES]]"
@@ -23,12 +25,24 @@ namespace driftwell::fmm {
 namespace {
 
 constexpr uint32_t kFlippedBit = 1 << 16;  // Of the mantissa: half a percent.
+constexpr int kPassWithFlippedParticle = 10;
 constexpr double kRegionStart = 0.3;
 constexpr double kPassesToMoveByWidth = 20;
 
 std::string from_environment(const char* name) {
   const char* const value = std::getenv(name);
   return value != nullptr ? value : "";
+}
+
+void flip_once(const Particles* owned) {
+  static const std::string kField = from_environment("DRIFTWELL_FLIP_PARTICLE_BIT");
+  static std::atomic<int> passes = 0;
+  if (kField.empty() || owned == nullptr || owned->empty() || ++passes != kPassWithFlippedParticle) return;
+  auto& particles = const_cast<Particles&>(*owned);
+  if (kField == "id") particles.id[0] ^= 1;
+  if (kField == "mass") particles.mass[0] = std::bit_cast<double>(std::bit_cast<uint64_t>(particles.mass[0]) ^ 1);
+  if (kField == "position") particles.position[0][0] ^= 1;
+  if (kField == "velocity") particles.velocity[0][0] ^= 1;
 }
 
 class PassFaults final : public PassHooks {
@@ -42,9 +56,10 @@ class PassFaults final : public PassHooks {
     std::istringstream(from_environment("DRIFTWELL_EXPENSIVE_REGION")) >> factor_ >> given_share_ >> passes_;
   }
 
-  void on_begin(const Decomposition& decomposition) override {
+  void on_begin(const Decomposition& decomposition, std::span<const OwnedRange> owned) override {
     std::set servers(decomposition.owners.begin(), decomposition.owners.end());
     is_hedged_walk_ = servers.erase(kHedgedWalk) > 0;
+    first_owned_ = is_hedged_walk_ || owned.empty() ? nullptr : owned.front().particles;
     if (flips_hedged_walks_) flip_every_ = is_hedged_walk_ ? 1 : 0;
     share_ = given_share_ > 0 ? given_share_ : 1 / static_cast<double>(servers.size());
     const double turns = kRegionStart + share_ * static_cast<double>(passes_++) / kPassesToMoveByWidth;
@@ -78,6 +93,7 @@ class PassFaults final : public PassHooks {
   }
 
   void on_finished(std::span<Force> forces) override {
+    flip_once(first_owned_);
     for (Force& force : forces) {
       for (float& component : force.acceleration) component *= skew_;
     }
@@ -97,6 +113,7 @@ class PassFaults final : public PassHooks {
   uint64_t passes_ = 0;
 
   // Of the pass under way. The region's start and width are shares of all particles, along the curve.
+  const Particles* first_owned_ = nullptr;
   double start_ = 0;
   double share_ = 0;
   std::vector<double> factors_;  // For each branch node.
