@@ -54,14 +54,27 @@ Authenticated Authenticator::by_token(const RequestHead& head) const {
           }};
 }
 
-void Authenticator::note_median_date(int64_t date) { median_date_at_start_ = date - seconds_since_start(); }
+void Authenticator::note_dates(int64_t median, std::optional<int64_t> reached) {
+  median_date_at_start_ = median - seconds_since_start();
+  if (reached) date_reached_at_start_ = *reached - seconds_since_start();
+}
+
+std::optional<WallTime> Authenticator::date_reached() const {
+  const int64_t at_start = date_reached_at_start_;
+  if (at_start == 0) return std::nullopt;
+  return std::chrono::system_clock::from_time_t(at_start + seconds_since_start());
+}
 
 // A signature that most members would take is no fault of its sender's. It is still not accepted, since their date is
-// only the leader's word, and a hostile leader could otherwise bring old signatures back to life.
+// only the leader's word, and a hostile leader could otherwise bring old signatures back to life. An upload
+// cannot go to another server instead, so it is also taken by the date that no leader can put back.
 VerifiedRequest Authenticator::verify(const RequestHead& head, WallTime now) const try {
   return verify_request(access_, head.authorization, head.method, head.target, now);
 } catch (const DataError&) {
   const VerifiedRequest request = verify_request(access_, head.authorization, head.method, head.target, std::nullopt);
+  const std::optional<WallTime> reached = date_reached();
+  if (head.target == kSlicePath && reached && request.is_recent(*reached))
+    return verify_request(access_, head.authorization, head.method, head.target, *reached);
   const int64_t median_date = median_date_at_start_ + seconds_since_start();
   if (request.is_recent(now) || !request.is_recent(std::chrono::system_clock::from_time_t(median_date))) throw;
   const int64_t lead_s = std::chrono::system_clock::to_time_t(now) - median_date;
@@ -74,7 +87,8 @@ Authenticated Authenticator::by_signature(const RequestHead& head) {
   const std::shared_ptr<const PoolView> view = view_();
   const WallTime now = std::chrono::system_clock::now();
   const VerifiedRequest request = verify(head, now);
-  used_signatures_.erase(used_signatures_.begin(), used_signatures_.lower_bound({now, 0}));
+  const WallTime passed = std::min(now, date_reached().value_or(now));
+  used_signatures_.erase(used_signatures_.begin(), used_signatures_.lower_bound({passed, 0}));
   if (!used_signatures_.emplace(request.expires, request.nonce).second) {
     throw DataError("the signature has been used before");
   }

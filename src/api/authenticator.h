@@ -28,10 +28,12 @@ class Authenticator {
   // Throws HttpError. A signature is accepted only once, so that another server cannot repeat what it was sent.
   Authenticated authenticate(const RequestHead& head);
 
-  // What most members say that the date is now, in seconds since 1970. Any thread may call this.
-  void note_median_date(int64_t date);
+  // What most members say that the date is now, and Node::date_reached, in seconds since 1970. Any thread may call
+  // this.
+  void note_dates(int64_t median, std::optional<int64_t> reached);
 
  private:
+  std::optional<WallTime> date_reached() const;
   VerifiedRequest verify(const RequestHead& head, WallTime now) const;
   int64_t seconds_since_start() const { return (clock_.now() - started_) / std::chrono::seconds(1); }
   Authenticated by_token(const RequestHead& head) const;
@@ -43,6 +45,7 @@ class Authenticator {
   const ViewSource view_;
   const Instant started_ = clock_.now();
   std::atomic<int64_t> median_date_at_start_ = 0;
+  std::atomic<int64_t> date_reached_at_start_ = 0;
   std::set<std::pair<WallTime, uint64_t>> used_signatures_;  // The expiry and nonce of each, until it expires.
 };
 

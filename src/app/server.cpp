@@ -17,6 +17,7 @@
 #include "app/handover_note.h"
 #include "app/server_folder.h"
 #include "cluster/catalog/member_check.h"
+#include "cluster/consensus/told_dates.h"
 #include "gravity/force_pass.h"
 #include "platform/event_loop.h"
 #include "platform/folder_quota.h"
@@ -45,8 +46,7 @@ constexpr int kRefusedStatus = 2;  // As for any bad input, so that systemd does
 constexpr Duration kLongestHandover = 2min;
 constexpr Duration kLongestHandoverOfAGuest = 18s;  // Slurm kills a job 30 s after SIGTERM.
 constexpr Duration kLongestElection = 10s;          // A handover outlasts a change of leader, but not an outage.
-constexpr Duration kLeaderless = 5s;         // After this long with no leader, a server stops hoping for one's word.
-constexpr Duration kClocksAgreeWithin = 3s;  // Members give their dates in whole seconds, and some time ago.
+constexpr Duration kLeaderless = 5s;  // After this long with no leader, a server stops hoping for one's word.
 constexpr Duration kPassOnRecordsWithin = 20s;
 // A packed particle takes about a tenth of the memory that computing it does, so any honest packet fits in this.
 constexpr uint64_t kPacketShareOfMemory = 4;
@@ -225,7 +225,8 @@ class Server {
     };
     node.is_signed = [this](const pb::Command& command) {
       // The wall clock may have been set since the start.
-      return was_signed_since(credentials_.access(), command, system_clock::now() - (loop_.now() - started_),
+      const WallTime now = system_clock::now() - std::max(lead_over(node_->date_reached()), Duration{});
+      return was_signed_since(credentials_.access(), command, now - (loop_.now() - started_),
                               credentials_.identity().lab);
     };
     node.date = [] { return system_clock::to_time_t(system_clock::now()); };
@@ -251,10 +252,10 @@ class Server {
     if (signatures_.has_unsigned_past()) {
       credentials_.access().take_unsigned_revocations(*view->config, /*is_final=*/view->caught_up);
     }
-    const Duration error = view->leader == view->self ? lead_over_most_clocks() : Duration{};
+    const Duration error = lead_over(node_->date_for_deadlines());
     peer_authorizer_.set_clock_error(error);
     signatures_.set_clock_error(error);
-    if (view->caught_up) authenticator_.note_median_date(node_->median_date().value_or(0));
+    if (view->caught_up) authenticator_.note_dates(node_->median_date().value_or(0), node_->date_reached());
     if (view->last_append.first > last_epoch_) last_epoch_ = view->last_append.first;
     founding_ = view->config->founding();
     peer_authorizer_.update(*view);
@@ -264,11 +265,10 @@ class Server {
     references_.update(view);
   }
 
-  // A leader whose clock is fast would turn away every newcomer. The others still check each deadline by their own.
-  Duration lead_over_most_clocks() const {
-    const std::optional<int64_t> median = node_->median_date();
-    const Duration lead = std::chrono::seconds(median ? system_clock::to_time_t(system_clock::now()) - *median : 0);
-    return lead > kClocksAgreeWithin ? lead : Duration{};
+  // How far this server's clock is ahead of that date, if the two disagree.
+  static Duration lead_over(std::optional<int64_t> date) {
+    const int64_t lead_s = date ? system_clock::to_time_t(system_clock::now()) - *date : 0;
+    return std::chrono::seconds(std::abs(lead_s) > kClocksAgreeWithinS ? lead_s : 0);
   }
 
   // A record may have come straight from the operator while there was no leader, or a leader may have dropped it. The

@@ -16,7 +16,6 @@ void CommitFollower::accepted() {
 }
 
 void CommitFollower::committed(const pb::Append& append) {
-  if (append.median_date() > 0) told_median_date_.emplace(append.median_date(), context_.now());
   const pb::ClusterConfig& config = *metadata_.config();
   const std::map<RunId, Step> ends = history_ends(append, config);
   // Every epoch begins with a new configuration, and only a new one raises the floor.
@@ -66,11 +65,6 @@ void CommitFollower::publish() {
     context_.options.on_member_keys(keys_of(*metadata_.config()), {});
   }
   parts_.publisher.publish(std::move(status));
-}
-
-std::optional<int64_t> CommitFollower::median_date() const {
-  if (!told_median_date_) return std::nullopt;
-  return told_median_date_->first + (context_.now() - told_median_date_->second) / std::chrono::seconds(1);
 }
 
 }  // namespace driftwell

@@ -31,8 +31,6 @@ class CommitFollower {
   // For a server whose disk is too full to take an append. The leader has sent it this configuration instead.
   void make_room(ServerId from, const pb::ClusterConfig& config);
   void publish();
-  // By the last append that had one.
-  std::optional<int64_t> median_date() const;
 
  private:
   void retain(const pb::ClusterConfig& committed, const Version& stored);
@@ -43,7 +41,6 @@ class CommitFollower {
   MetadataLog& metadata_ = parts_.metadata;
   const Roles& roles_ = parts_.roles;
   SharedConfig retained_;
-  std::optional<std::pair<int64_t, Instant>> told_median_date_;  // With the time at which it came.
 };
 
 }  // namespace driftwell

@@ -1,6 +1,7 @@
 #include "cluster/member.h"
 
 #include "cluster/consensus/log_text.h"
+#include "cluster/consensus/quorum.h"
 #include "cluster/log_rules.h"
 #include "store/wire.h"
 
@@ -184,7 +185,18 @@ void Member::command(pb::Command command, std::function<void(pb::Reply)> done) {
 }
 
 std::optional<int64_t> Member::median_date() const {
-  return roles_.leader() || !commits_.median_date() ? polls_.median_date() : commits_.median_date();
+  const std::optional<int64_t> told = polls_.told_dates().median(context_.now());
+  return roles_.leader() || !told ? polls_.median_date() : told;
+}
+
+std::optional<int64_t> Member::date_reached() const {
+  return forks_.is_in_fork() ? std::nullopt : polls_.told_dates().reached(context_.now());
+}
+
+// A follower checks what a leader has admitted, so it takes two clocks to make it refuse.
+int64_t Member::date_for_deadlines() const {
+  if (roles_.leader()) return polls_.date_for_deadlines();
+  return std::min(context_.options.date(), date_reached().value_or(INT64_MAX));
 }
 
 void Member::copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done) {
@@ -228,6 +240,8 @@ void Member::committed(const pb::Append& append) {
   self_.log_is_current = true;
   roles_.committed();
   if (!forks_.is_in_fork()) metadata_.note_date(append.date());
+  const bool is_of_several_clocks = count_voting(metadata_.committed_config()) > 1;
+  polls_.told_dates().note(is_of_several_clocks ? append.date() : 0, append.median_date(), context_.now());
   metadata_.mark_committed();
   progress_watch_.rejoined();
   auditor_.committed();

@@ -20,6 +20,10 @@ void Node::fetch_histories_anew() { member_->fetch_histories_anew(); }
 
 std::optional<int64_t> Node::median_date() const { return member_->median_date(); }
 
+std::optional<int64_t> Node::date_reached() const { return member_->date_reached(); }
+
+int64_t Node::date_for_deadlines() const { return member_->date_for_deadlines(); }
+
 void Node::copy_slice(SliceId slice, const Version& version, std::function<void(SliceCopy)> done) {
   member_->copy_slice(slice, version, std::move(done));
 }

@@ -35,8 +35,8 @@ using Speeds = std::array<uint64_t, 3>;  // In the units of the velocity grid.
 // A slice in its owner's memory. A step is `depart`, `arrive`, `finish`, in that order.
 //
 // A step's tally must be what its change gives on another machine. So whatever waits in memory is summed when it is put
-// down, and again when it is taken up. `depart` and `finish` throw MemoryError if the sums differ, and the slice is then
-// of no further use.
+// down, and again when it is taken up. `depart` and `finish` throw MemoryError if the sums differ, and the slice is
+// then of no further use.
 class SliceStepper {
  public:
   SliceStepper(const Physics& physics, Particles particles, Bytes last_kicks = {});

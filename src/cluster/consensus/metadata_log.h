@@ -57,6 +57,7 @@ class MetadataLog {
   void note_up_to_date(Instant time) { up_to_date_at_ = time; }
   // The same for the date of a committed append, which outlasts a restart.
   void note_date(int64_t date);
+  int64_t up_to_date_on() const { return state_.up_to_date_on; }
   // This server has been part of a fork, so it has not been up to date since the cold start in which it took part.
   void note_fork();
   // Why it does not believe that the pool has made this configuration, which may be null, and these commits since then,

@@ -7,6 +7,7 @@
 #include "cluster/consensus/disputes.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/metadata_log.h"
+#include "cluster/consensus/quorum.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -89,7 +90,10 @@ void Polls::drop_forged_config(pb::Answers& answers) {
 }
 
 Polls::Polls(Context& context, MetadataLog& metadata, Responder responder)
-    : context_(context), metadata_(metadata), responder_(std::move(responder)) {
+    : context_(context),
+      metadata_(metadata),
+      responder_(std::move(responder)),
+      told_dates_(metadata.up_to_date_on(), context.now()) {
   const auto merge = [this](const net::TreeTask& task, const std::vector<SharedBytes>& parts,
                             const net::Responder& merged) {
     const auto question = parse<pb::Poll::Question>(*task.question);
@@ -136,7 +140,7 @@ std::vector<int64_t> Polls::sorted_dates() const {
     const auto found = sightings_.find(id_of(member.server()));
     if (member.server().is_guest() || found == sightings_.end()) continue;
     if (found->second.date <= 0 || found->second.date > UINT32_MAX) continue;
-    dates.push_back(found->second.date + (context_.now() - found->second.at) / std::chrono::seconds(1));
+    dates.push_back(found->second.date_at(context_.now()));
   }
   std::ranges::sort(dates);
   return dates;
@@ -144,7 +148,24 @@ std::vector<int64_t> Polls::sorted_dates() const {
 
 std::optional<int64_t> Polls::median_date() const {
   const std::vector<int64_t> dates = sorted_dates();
-  return dates.empty() ? std::nullopt : std::optional(dates[dates.size() / 2]);
+  if (dates.empty()) return std::nullopt;
+  const int64_t lower = dates[(dates.size() - 1) / 2], upper = dates[dates.size() / 2];
+  const std::optional<int64_t> reached = told_dates_.reached(context_.now()), told = told_dates_.median(context_.now());
+  if (!reached || !told || dates.size() >= count_voting(*metadata_.config())) return upper;
+  // An early date would bring old signatures back to life, so a leader's word for it is not enough.
+  return std::clamp(std::max(*reached, *told), lower, upper);
+}
+
+// Sightings may be old, and all clocks may have been put back since. So they overrule this clock in that direction only
+// if it was behind them even then.
+int64_t Polls::date_for_deadlines() const {
+  const std::vector<int64_t> dates = sorted_dates();
+  const int64_t today = context_.options.date();
+  const auto own = sightings_.find(context_.self);
+  if (dates.empty()) return today;
+  const int64_t lower = dates[(dates.size() - 1) / 2];
+  const bool was_slow = own != sightings_.end() && own->second.date_at(context_.now()) + kClocksAgreeWithinS < lower;
+  return std::max(was_slow ? lower : 0, std::min(today, median_date().value_or(today)));
 }
 
 int64_t Polls::date_reached() const {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cluster/consensus/context.h"
+#include "cluster/consensus/told_dates.h"
 
 namespace driftwell {
 
@@ -39,10 +40,15 @@ class Polls {
   void sight(const pb::NodeStatus& status);
   // The server as it was last sighted. `enrolled` is its contact in the configuration, if it has one.
   PollTarget target_for(ServerId server, const pb::Contact& enrolled = {}) const;
-  // The median of the dates that the members gave when they were last sighted, each advanced to the present.
+  // The median of the dates that the members gave when they were last sighted, each advanced to the present. If some
+  // have not been sighted, what the leaders have told decides between the two middle dates.
   std::optional<int64_t> median_date() const;
   // The latest date that this server's clock and more than half of those clocks have reached, or 0.
   int64_t date_reached() const;
+  // For a leader: the date by which it judges invitations. It is that of its own clock, unless most clocks disagree.
+  int64_t date_for_deadlines() const;
+  ToldDates& told_dates() { return told_dates_; }
+  const ToldDates& told_dates() const { return told_dates_; }
 
  private:
   std::vector<int64_t> sorted_dates() const;
@@ -50,6 +56,8 @@ class Polls {
     pb::Contact contact;
     Instant at{};
     int64_t date = 0;
+
+    int64_t date_at(Instant now) const { return date + (now - at) / std::chrono::seconds(1); }
   };
 
   void answer(const net::TreeTask& task, const net::Responder& responder);
@@ -61,6 +69,7 @@ class Polls {
   MetadataLog& metadata_;
   Responder responder_;
   std::map<ServerId, Sighting> sightings_;
+  ToldDates told_dates_;
 };
 
 }  // namespace driftwell
