@@ -61,10 +61,10 @@ def test_a_server_with_a_wrong_clock_takes_its_copy_of_a_file(labs, tmp_path, er
     wait_for_step(labs, 3)
 
 
-@pytest.mark.parametrize("fast", "bc")  # Either may be the next leader.
-def test_commands_pass_when_a_fast_clock_takes_over_from_a_dead_leader(labs, fast):
-    labs.clocks.set(fast, HOUR)
-    form_one_by_one(labs, "abc")
+@pytest.mark.parametrize("names", ["abc", "acb"])  # In one of these, the last to join is the next leader.
+def test_commands_pass_when_a_fast_clock_takes_over_from_a_dead_leader(labs, names):
+    labs.clocks.set(names[-1], HOUR)
+    form_one_by_one(labs, names)
     labs.operate("submit", "--ic", IC)
     labs.advance()
     labs.servers["a"].kill()
