@@ -1,4 +1,4 @@
-"""The environment in which the program's syncs are logged, or one of its renames fails. See file_faults.c."""
+"""The environment in which the program's syncs are logged, a rename fails, or writes hang. See file_faults.c."""
 
 import subprocess
 from pathlib import Path
