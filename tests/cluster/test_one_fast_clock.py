@@ -1,5 +1,7 @@
 """Clocks that are some minutes fast harm neither a join, a departure, an upload nor the commands after a crash."""
 
+import time
+
 import pytest
 
 from support.clocks import HOUR, MINUTE, ConsortiumWithClocks
@@ -67,6 +69,7 @@ def test_commands_pass_when_a_fast_clock_takes_over_from_a_dead_leader(labs, nam
     form_one_by_one(labs, names)
     labs.operate("submit", "--ic", IC)
     labs.advance()
+    time.sleep(5)  # A server that has only just joined is not the first to stand for election.
     labs.servers["a"].kill()
     wait_until(lambda: labs.status().get("leader") not in (None, "a"), "a new leader")
     labs.operate("pause")
