@@ -31,3 +31,5 @@ Dead links between servers that others can still hear are waited for as before, 
 **The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step of its own still costs two minutes, since loading slices is one long job.
 
 **The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`, and the two tests `simulator_hang_*_into_a_large_run`.
+
+**One worker's fault on real machines.** On 80 machines with a mean step of 3 s, a power loss cost 10.9 s and a kill 9.9 s, where about 8 s are promised. [The costs of a recovery](what-faults-cost.md) and one step add up to more than that bound, so it needs a takeover within the step, which was not built. No test shows it.

@@ -518,3 +518,17 @@ The reviewer's own changes were read by someone else. 403eece6 plants a bug whol
 | 6fbd66ff | The tests of a late server's hurry went | Justified, since it is gone |
 | b4b5ca3a, 9c563a54, 116ab5d0, e98912f5 | Tests follow the product, and the harness strikes helpers | They accept nothing more |
 | 97362ef4, 0c8289e7 | Two campaigns share their set-up, and a test names its seeds | As strict. No fault, client or check changed |
+
+## The fixes of the bugs of release 0.6
+
+The reviewer (a model) wrote none of these. The verdicts are from reading.
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| 73692131 | The test of a late release pins a step of a run with two copies, and not three | As strict. With one of three servers paused, only the bug could confirm a pin of three copies. No assertion changed |
+| 60aa295a | The steps that a revocation keeps again include four checkpoints | As strict. The list is still compared exactly |
+| 2891d97b | The doubt of a run from a model begins at step 0, and not 1 | Stricter |
+| feb3416f | The referee of copies forgets a copy once its receiver has seen the step's last hold end | Justified, though looser. A server rightly deletes that copy, and a revocation may hold the step again. Any other second copy still fails |
+| cc4ab812 | The pool turns a fifth upload away, where that used to end the first | As strict. The submission that lacks its upload is refused as before |
+| 966436b4, 30a9f94c | The simulated servers have no folder for snapshots, and a unit test of the handover calls another function | They accept nothing more, but should have been commits of their own |
+| 6dd7a112 | The simulator's invitations state a number of servers | It accepts nothing more, but the simulator thus never meets the new limit on a lab's votes |
