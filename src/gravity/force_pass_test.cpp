@@ -186,15 +186,20 @@ TEST(ForcePass, WeakFieldsInALargeRunAreCheapAndKeepTheirBits) {
     alone.run({});
     return std::pair(alone.servers()[0].pass->cost_so_far(), alone.forces());
   };
-  const auto [cost, expected] = cost_with(10);
-  EXPECT_LT(cost, 0.6 * cost_with(9).first);
-  limit_simd("avx2");
-  SimulatedPass simulated_pass(physics, particles, random_decomposition(particles, 60, 9, 9));
-  simulated_pass.run(shuffled(9));
-  limit_simd("avx512");
-  ASSERT_TRUE(same_bits(simulated_pass.forces(), expected));
-  for (const SimulatedPass::Server& server : simulated_pass.servers())
-    EXPECT_TRUE(audit(physics, server.pass->audit_sample(1, 1)));
+  const double cost_of_own_walks = cost_with(9).first;
+  for (const auto& [version, share] : {std::pair(10U, 0.6), std::pair(11U, 0.8)}) {
+    Physics versioned = physics;
+    versioned.version = version;
+    const auto [cost, expected] = cost_with(version);
+    EXPECT_LT(cost, share * cost_of_own_walks) << version;
+    limit_simd("avx2");
+    SimulatedPass simulated_pass(versioned, particles, random_decomposition(particles, 60, 9, 9));
+    simulated_pass.run(shuffled(9));
+    limit_simd("avx512");
+    ASSERT_TRUE(same_bits(simulated_pass.forces(), expected)) << version;
+    for (const SimulatedPass::Server& server : simulated_pass.servers())
+      EXPECT_TRUE(audit(versioned, server.pass->audit_sample(1, 1)));
+  }
 }
 
 // Tracers in the middle of masses that lie in opposite pairs sum the pulls of all particles, in doubles.
@@ -294,7 +299,7 @@ TEST(ForcePass, GivesTheKnownAnswerOfEveryVersion) {
                                                            {8, 0xfdf9f130d45e1af4U},
                                                            {9, 0x2c34655a480c5444U},
                                                            {10, 0xc81345dd2d3e1e72U},
-                                                           {11, 0xc81345dd2d3e1e73U}}));
+                                                           {11, 0x018c68c0d809e41bU}}));
 }
 
 TEST(ForcePass, RefusesAVersionThatItLacks) {
