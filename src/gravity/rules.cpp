@@ -39,6 +39,7 @@ struct VersionConstants {
   bool guards_only_where_needed = false;
   bool heeds_weakest_field = false;
   bool has_shortcuts = false;
+  bool has_wider_limits = false;
   bool sums_whole_masses = false;
 };
 
@@ -96,15 +97,12 @@ constexpr VersionConstants kVersions[] = {
      .guards_only_where_needed = true,
      .heeds_weakest_field = true,
      .has_shortcuts = true,
+     .has_wider_limits = true,
      .sums_whole_masses = true},
-    // Version 11 places galaxies from files otherwise (formats/galaxy_measure.h).
+    // Version 11: see journal/bugs/thin-discs-missed-the-accuracy.md. It also places galaxies from files otherwise
+    // (formats/galaxy_measure.h).
     {.upper = {.tolerance = 6e-4, .angle = 0.75, .graininess = 10, .octupole_share = 0.62F, .cancellation = 1},
-     .lower = {.tolerance = 1.2e-3,
-               .angle = 0.9,
-               .graininess = 40,
-               .octupole_share = 0.25F,
-               .cancellation = 2,
-               .ordinary_pulls = 1.5F},
+     .lower = {.tolerance = 7e-4, .angle = 0.9, .graininess = 40, .octupole_share = 0.25F, .cancellation = 1},
      .opening_ratio_for_leaves = 1.2F,
      .min_share_for_small_runs = 0.15,
      .most_cancellation = 8,
@@ -128,7 +126,7 @@ constexpr double kFinestAccuracy = 1e-6;  // Floats give no more.
 constexpr double kSmallRun = 200'000;
 constexpr uint64_t kFewBodies = 256;
 
-constexpr float kWiderAngle = 0.95F / 0.9F;  // See Rules::has_shortcuts.
+constexpr float kWiderAngle = 0.95F / 0.9F;  // See Rules::has_wider_limits.
 constexpr double kShareInANucleus = 1e-3;    // The accuracy sets no limit beyond the 99.9th percentile.
 
 // From this many grid steps, half a step changes a pull by less than the fast pair force is off.
@@ -181,6 +179,7 @@ Rules::Rules(const Physics& physics)
       keeps_remainders && (!constants.guards_only_where_needed || kernel_size[0] < kFarFromRounding * kGridStep);
   blurs_itself = !constants.guards_only_where_needed;
   has_shortcuts = constants.has_shortcuts;
+  has_wider_limits = constants.has_wider_limits;
   core = plummer ? 0.8F : 0.4F;
   // Plummer's force differs from Newton's by 1.5 (length / distance)^2, which may take a quarter of the error.
   clearance = plummer ? static_cast<float>(std::sqrt(6 / accuracy)) : 1;
@@ -192,7 +191,8 @@ Rules Rules::for_tree(const Cell& root, uint64_t count) const {
   rules.may_sum_directly = allows_direct_sum_of(count);
   const double smallness = std::sqrt(static_cast<double>(count) / kSmallRun);
   rules.has_shortcuts &= smallness >= 1 && !precise;
-  if (rules.has_shortcuts) rules.lower.angle *= kWiderAngle;
+  rules.has_wider_limits &= rules.has_shortcuts;
+  if (rules.has_wider_limits) rules.lower.angle *= kWiderAngle;
   if (rules.has_shortcuts) rules.most_in_a_nucleus = kShareInANucleus * static_cast<double>(count);
   const auto share = static_cast<float>(std::clamp(smallness, min_share_for_small_runs, 1.0));
   rules.upper.tolerance *= share;

@@ -31,7 +31,7 @@ constexpr float kShareOfPulls = 0.022F;   // Where pulls cancel, this share of t
 constexpr float kShareInWideKernel = 0.2F;
 constexpr float kToleranceInWideKernel = 0.4F;
 
-// A leaf is sparse if its radius is over this many kernel sizes. It then errs less at the same tolerance.
+// A leaf is sparse if its radius is over this many kernel sizes. See Rules::has_wider_limits.
 constexpr float kSparseRadius = 2;
 constexpr float kToleranceIfSparse = 1.5F;
 
@@ -98,9 +98,11 @@ struct Rules {
   bool keeps_far_remainders;
   // Whether a particle's distance from itself counts as a blurred pair. Older versions' bits depend on that.
   bool blurs_itself;
-  // Rough pair kernels, a wider angle within the buckets, and more tolerance for sparse leaves. Small runs and precise
-  // ones have none of them.
+  // Rough pair kernels, and second walks that a bucket shares. Small runs and precise ones have neither.
   bool has_shortcuts;
+  // With those, a wider angle within the buckets, and more tolerance for sparse leaves. Thin discs then miss the
+  // accuracy, since the errors of sources in one plane add up.
+  bool has_wider_limits;
   float core;       // In kernel sizes: nearer than this, the softened field is no rougher than here.
   float clearance;  // In kernel sizes: from here on, the difference between two softenings does not matter.
 

@@ -71,6 +71,16 @@ def collapse(rng, n):
     return Workload(Snapshot.of(on_spheres(rng, 20 * np.cbrt(rng.random(n))), 0, 100 / n))
 
 
+def thin_disc(rng, n):
+    """A light disc that has nearly all the particles, in a heavy halo."""
+    stars = n - n // 20
+    radius, azimuth = rng.gamma(2, 3, stars), rng.uniform(0, 2 * np.pi, stars)
+    sheet = np.column_stack([radius * np.cos(azimuth), radius * np.sin(azimuth), rng.logistic(0, 0.015, stars)])
+    root = np.sqrt(rng.uniform(0, 0.8, n - stars))
+    halo = Snapshot.of(on_spheres(rng, 20 * root / (1 - root)), 0, 80 / (n - stars))
+    return Workload(halo + Snapshot.of(sheet, 0, 1 / stars, 2), softening=0.03)
+
+
 def hotspot(rng, n):
     return Workload(merger(rng, n - n // 20).snapshot + blob(rng, n // 20, 0.002, 0.05, [5, 40, 8]))
 
@@ -84,7 +94,7 @@ def tracers_in_an_even_shell(rng, n):
     return Workload(Snapshot.of(on_spheres(rng, 10 * np.cbrt(rng.random(2000))), 0, 0, 2) + shell, 0.1, 1e-5)
 
 
-ORDINARY = {make.__name__: make for make in (merger, plummer, collapse, hotspot)}
+ORDINARY = {make.__name__: make for make in (merger, plummer, collapse, hotspot, thin_disc)}
 AWKWARD = {}
 
 

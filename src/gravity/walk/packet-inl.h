@@ -221,7 +221,7 @@ class Packet {
     const Floats divisor = fma(criteria_.ordinary_pulls > 0 ? cancelling : pulls, -criteria_.cancellation,
                                fma(own_field, criteria_.graininess, field));
     const bool has_leaves = lane_limit_ == kLanes && !target_.is_upper;
-    const float if_sparse = criteria_.tolerance * (has_leaves && rules_.has_shortcuts ? kToleranceIfSparse : 1);
+    const float if_sparse = criteria_.tolerance * (has_leaves && rules_.has_wider_limits ? kToleranceIfSparse : 1);
     const Floats tolerance =
         field * (field / divisor) *
         hn::IfThenElse(radius > size * all(kSparseRadius), all(if_sparse), all(criteria_.tolerance));
