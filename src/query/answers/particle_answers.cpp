@@ -6,9 +6,7 @@
 #include "proto/query.pb.h"
 #include "query/answers/answers.h"
 #include "query/answers/files.h"
-#include "query/answers/mass_models.h"
 #include "query/holder/fields.h"
-#include "query/holder/smooth_potential.h"
 #include "query/params.h"
 
 namespace driftwell {
@@ -22,6 +20,7 @@ constexpr uint64_t kMaxInMemory = 200'000;
 static_assert(kMaxInMemory <= kMaxMomentsInAllCells);  // Each potential is a moment.
 constexpr uint64_t kMaxParticles = 50'000'000;         // Keeps a .npz under 4 GiB.
 constexpr uint64_t kScratchBytesPerParticle = 65;      // In HDF5. Packed particles never take more.
+constexpr size_t kPackedBytesPerParticle = 25;
 // A cutout in memory is there twice while it is sorted, with the keys that it is sorted by.
 constexpr uint64_t kMemoryBytesPerParticle = 110;
 // For its potential it is also in the question, which is copied for the servers that are asked, and in their sums.
@@ -37,8 +36,7 @@ constexpr const char* kHdf5 = "application/x-hdf5";
 struct Batch {
   const Physics& physics;
   const Particles& particles;
-  std::span<const Force> forces;         // Empty unless potentials are wanted.
-  const pb::MassModel* model = nullptr;  // Gives the potentials of a large cutout, in place of those.
+  std::span<const Force> forces;  // Empty unless potentials are wanted.
 };
 
 struct Column {
@@ -51,10 +49,9 @@ struct Column {
 Bytes potentials_of(const Batch& batch) {
   const double unit = force_units(batch.physics).potential;
   std::vector<double> potentials;
-  const std::vector<Force> forces = batch.model ? smooth_potentials(*batch.model, batch.particles)
-                                                : std::vector(batch.forces.begin(), batch.forces.end());
-  for (size_t i = 0; i < forces.size(); ++i) {
-    potentials.push_back(unit * forces[i].potential + external_force(batch.physics, batch.particles, i).potential);
+  for (size_t i = 0; i < batch.forces.size(); ++i) {
+    potentials.push_back(unit * batch.forces[i].potential +
+                         external_force(batch.physics, batch.particles, i).potential);
   }
   return Bytes(bytes_of(potentials));
 }
@@ -98,15 +95,22 @@ struct ResultSet {
   void for_each(const std::function<void(const Batch&)>& visit) const {
     if (!file) return visit({physics, few, forces});
     uint64_t offset = 0;
-    for (const size_t size : part_bytes)
-      visit({physics, unpack(file->read(std::exchange(offset, offset + size), size)), {}, model.get()});
+    const auto read = [&](size_t size) { return file->read(std::exchange(offset, offset + size), size); };
+    for (const size_t size : part_bytes) {
+      const Particles part = unpack(read(size));
+      std::vector<Force> of_part(has_potentials ? part.size() : 0);
+      const Bytes potentials = read(of_part.size() * sizeof(float));
+      ByteReader in(potentials);
+      for (Force& force : of_part) force.potential = in.get<float>();
+      visit({physics, part, of_part});
+    }
   }
 
   Physics physics;
   uint64_t count = 0;
   Particles few;
   std::vector<Force> forces;
-  std::shared_ptr<const pb::MassModel> model;
+  bool has_potentials = false;  // In the file, those of each part follow it.
   std::shared_ptr<OpenFile> file;
   std::vector<size_t> part_bytes;  // Of the packed parts in the file. There are none if it is the finished HDF5.
   Admission::Ticket transfer;      // For the file.
@@ -169,6 +173,7 @@ class Fetcher {
     const bool scans_all =
         (selection.has_sample() || selection.has_id_range() || !selection.cuts().empty()) && selection.ids().empty();
     result_->physics = reader_.physics();
+    result_->has_potentials = has(fields_, "potential");
     if (!selection.ids().empty()) reserve_answer(selection.ids_size());
     // This is the long wait, so it comes before any particle is in memory.
     if (has(fields_, "potential")) {
@@ -183,16 +188,19 @@ class Fetcher {
     pick.set_without_velocities(!has(fields_, "velocities"));
     if (selection.ids().empty()) first_scan_ = room_.allow_first_scan(reader_.asker());
     pick.set_max_per_part(reader_.share_of_first_scan(selection, first_scan_.particles));
-    reader_.pick(selection, pick, std::bind_front(&Fetcher::make_room, this, std::cref(selection)),
-                 std::bind_front(&Fetcher::store, this));
+    reader_.pick(selection, pick, std::bind_front(&Fetcher::make_room, this), std::bind_front(&Fetcher::store, this));
 
+    store_with_potentials();
     if (writer_) {
       reader_.compute(kMaxInMemory, [&] { writer_->finish(); });
       result_->file = std::make_shared<OpenFile>(path_);
       std::filesystem::remove(path_);
     }
     reader_.compute(result_->few.size(), [&] { result_->few = sorted_by_id(result_->few); });
-    if (has(fields_, "potential") && !result_->model) add_potentials();
+    if (result_->has_potentials && !result_->file) {
+      place_.reset();
+      result_->forces = potentials_at(result_->few);
+    }
     return result_;
   }
 
@@ -203,7 +211,7 @@ class Fetcher {
   }
 
   // The count is the first good estimate of a cutout's cost. Little has been spent on it so far.
-  void make_room(const pb::Selection& selection, uint64_t total) {
+  void make_room(uint64_t total) {
     result_->count = total;
     if (total <= kMaxInMemory) {
       reserve_answer(total);
@@ -214,14 +222,12 @@ class Fetcher {
       return result_->few.reserve(total);
     }
     // A potential adds an eighth to a particle's bytes.
-    const uint64_t stored = total + (has(fields_, "potential") && format_ == "hdf5" ? total / 8 : 0);
+    const uint64_t stored = total + (result_->has_potentials ? total / 8 : 0);
     check_room(room_, stored);
     place_.reset();
     reader_.asker().reserve_answer(kStreamBytes);
     result_->transfer = room_.admit_transfer(reader_.asker(), stored * kScratchBytesPerParticle);
-    if (has(fields_, "potential")) {
-      result_->model = reader_.pool().mass_models.get(reader_, selection);
-    } else {
+    if (!result_->has_potentials) {
       place_ = room_.admit_bulk(reader_);
       reader_.set_scans_ahead(room_.scans_ahead_in_bulk());
     }
@@ -235,14 +241,17 @@ class Fetcher {
   }
 
   void store(std::span<const Bytes> batch) {
-    constexpr size_t kPackedBytesPerParticle = 25;
+    if (result_->has_potentials && result_->count > kMaxInMemory) {
+      for (const Bytes& packed : batch) await_potentials(packed);
+      first_scan_ = {};
+      return;
+    }
     uint64_t bytes = 0;
     for (const Bytes& packed : batch) bytes += packed.size();
     reader_.compute(bytes / kPackedBytesPerParticle, [&] {
       for (const Bytes& packed : batch) {
         if (writer_) {
-          const Particles part = unpack(packed);
-          writer_->append(part, result_->model ? smooth_potentials(*result_->model, part) : std::vector<Force>());
+          writer_->append(unpack(packed), {});
         } else if (result_->file) {
           result_->file->append(packed);
           result_->part_bytes.push_back(packed.size());
@@ -254,12 +263,47 @@ class Fetcher {
     first_scan_ = {};
   }
 
+  // A large cutout gets its potentials for as many particles at a time as fit in memory.
+  void await_potentials(const Bytes& packed) {
+    Particles part;
+    reader_.compute(packed.size() / kPackedBytesPerParticle, [&] { part = unpack(packed); });
+    if (waiting_count_ + part.size() > kMaxInMemory) store_with_potentials();
+    waiting_count_ += part.size();
+    waiting_.push_back(std::move(part));
+  }
+
+  void store_with_potentials() {
+    if (waiting_.empty()) return;
+    Particles targets;
+    for (const Particles& part : waiting_) targets.append(part);
+    const std::vector<Force> forces = potentials_at(std::move(targets));
+    reader_.compute(forces.size(), [&] {
+      std::span<const Force> rest = forces;
+      for (const Particles& part : waiting_) {
+        store_part(part, rest.first(part.size()));
+        rest = rest.subspan(part.size());
+      }
+    });
+    waiting_.clear();
+    waiting_count_ = 0;
+  }
+
+  void store_part(const Particles& part, std::span<const Force> forces) {
+    if (writer_) return writer_->append(part, forces);
+    const Bytes packed = pack(part);
+    ByteWriter potentials;
+    for (const Force& force : forces) potentials.put(force.potential);
+    result_->file->append(packed + potentials.take());
+    result_->part_bytes.push_back(packed.size());
+  }
+
   // Steps are stored without them, and they cost every server about a force pass.
-  void add_potentials() {
-    place_.reset();
+  std::vector<Force> potentials_at(Particles targets) {
+    const size_t count = targets.size();
     reader_.set_urgency(pb::QueryTask::BULK);
-    result_->forces = tree_potentials(reader_.field_at(result_->few, pb::FieldAt::TREE_POTENTIAL));
-    if (result_->forces.size() != result_->few.size()) throw DataError("some potentials are missing");
+    std::vector<Force> forces = tree_potentials(reader_.field_at(std::move(targets), pb::FieldAt::TREE_POTENTIAL));
+    if (forces.size() != count) throw DataError("some potentials are missing");
+    return forces;
   }
 
   StepReader& reader_;
@@ -272,6 +316,8 @@ class Fetcher {
   Admission::Ticket memory_;
   Room::FirstScan first_scan_;
   const std::shared_ptr<ResultSet> result_ = std::make_shared<ResultSet>();
+  std::vector<Particles> waiting_;  // Parts of a large cutout that lack their potentials.
+  uint64_t waiting_count_ = 0;
   std::filesystem::path path_;
   std::optional<SnapshotWriter> writer_;  // Of an HDF5 file that is too large for memory.
 };

@@ -270,16 +270,4 @@ void SmoothPotential::evaluate(const Particles& particles, IndexSpan indices, do
   }
 }
 
-std::vector<Force> smooth_potentials(const pb::MassModel& model, const Particles& particles) {
-  SmoothPotential potential(model);
-  std::vector<uint32_t> all(particles.size());
-  std::iota(all.begin(), all.end(), 0);
-  std::vector<double> values(particles.size());
-  potential.evaluate(particles, all, values.data());
-  std::vector<Force> forces(particles.size());
-  const double unit = force_units(potential.physics()).potential;
-  for (size_t i = 0; i < forces.size(); ++i) forces[i].potential = static_cast<float>(values[i] / unit);
-  return forces;
-}
-
 }  // namespace driftwell

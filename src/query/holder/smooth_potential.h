@@ -98,7 +98,4 @@ class SmoothPotential {
   std::array<double, 27> depths_at_nodes_{};
 };
 
-// The same for any number of particles, in the units of a Force. The accelerations are left at zero.
-std::vector<Force> smooth_potentials(const pb::MassModel& model, const Particles& particles);
-
 }  // namespace driftwell
