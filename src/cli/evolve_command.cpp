@@ -57,18 +57,20 @@ pb::Commit take_step(SerialRun& run, const Physics& physics, uint64_t step) {
     commit.set_interval_s(commit.interval_s() + seconds);
   };
   SliceStepper::Finished finished;
+  Diagnostics diagnostics;
   for (uint32_t substep = 0; substep < physics.substeps; ++substep) {
     run.drift();
     lap("drift");
     run.compute_forces();
     lap("forces");
     finished = run.kick_and_drift();
+    diagnostics.add_substep(physics, finished.diagnostics);
     lap("kick");
   }
 
   commit.set_step(step);
   *commit.mutable_tally() = to_wire(finished.tally);
-  describe(finished.diagnostics.result(physics), commit);
+  describe(diagnostics.result(physics), commit);
   commit.mutable_costs()->set_slowest_busy_s(commit.interval_s());
   return commit;
 }

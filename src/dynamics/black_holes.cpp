@@ -307,12 +307,16 @@ double BlackHolePaths::time_of(size_t stop) const {
          physics_.hole_substeps;
 }
 
-// From a mass over a squared distance in grid steps to a change of velocity. If a stop falls on the middle of the step,
-// each drift has half of its kick.
+// If a stop falls on the middle of the step, each drift has half of its kick.
+double BlackHolePaths::share_of_step_at(size_t stop) const {
+  return (time_of(stop) == 0 ? 0.5 : 1) / physics_.hole_substeps;
+}
+
+// From a mass over a squared distance in grid steps to a change of velocity.
 double BlackHolePaths::kick_scale_at(size_t stop) const {
   const Grid& grid = physics_.grid;
-  const double share_of_step = (time_of(stop) == 0 ? 0.5 : 1) / physics_.hole_substeps;
-  return physics_.G / (grid.position_unit * grid.position_unit) * physics_.dt / grid.velocity_unit * share_of_step;
+  return physics_.G / (grid.position_unit * grid.position_unit) * physics_.dt / grid.velocity_unit *
+         share_of_step_at(stop);
 }
 
 template <class AtStop>
@@ -330,30 +334,36 @@ Motion::Offender BlackHolePaths::take_substeps(Particles& particles, Direction d
   return offender;
 }
 
-Motion::Offender BlackHolePaths::kick(Particles& particles, size_t stop, Direction direction) const {
+auto BlackHolePaths::kicks_at(const Particles& particles, size_t first, size_t count, size_t stop,
+                              Direction direction) const {
   const double sign = static_cast<int>(direction), scale = kick_scale_at(stop) * sign;
   const Positions& holes = stops_[stop];
+  std::array<Column, 3> kicks;
+  for (Column& column : kicks) std::fill_n(column.begin(), count, 0);
+  for (size_t hole = 0; hole < start_.size(); ++hole) {
+    const Pairs pairs(physics_, particles, first, count, holes, hole);
+    vectorized([&, count, types = &particles.type[first], factor = scale * start_.mass[hole]] {
+#pragma omp simd
+      for (size_t i = 0; i < count; ++i) {
+        const double near_share = 1 - pairs.far_share[i];
+        const double weight = factor * pairs.strength[i] * (types[i] == kBlackHoleType ? 1 : near_share);
+        for (int axis = 0; axis < 3; ++axis) kicks[axis][i] += weight * pairs.to_hole[axis][i];
+      }
+    });
+  }
+  for (size_t i = stop < recoils_.size() && has_black_holes(particles, first, count) ? 0 : count; i < count; ++i) {
+    if (particles.type[first + i] != kBlackHoleType) continue;
+    const size_t hole = std::ranges::find(start_.id, particles.id[first + i]) - start_.id.begin();
+    for (int axis = 0; hole < start_.size() && axis < 3; ++axis)
+      kicks[axis][i] += sign * recoils_[stop][3 * hole + axis];
+  }
+  return kicks;
+}
+
+Motion::Offender BlackHolePaths::kick(Particles& particles, size_t stop, Direction direction) const {
   Motion::Offender offender;
   for_blocks(0, particles.size(), [&](size_t first, size_t count) {
-    std::array<Column, 3> kicks;
-    for (Column& column : kicks) std::fill_n(column.begin(), count, 0);
-    for (size_t hole = 0; hole < start_.size(); ++hole) {
-      const Pairs pairs(physics_, particles, first, count, holes, hole);
-      vectorized([&, count, types = &particles.type[first], factor = scale * start_.mass[hole]] {
-#pragma omp simd
-        for (size_t i = 0; i < count; ++i) {
-          const double near_share = 1 - pairs.far_share[i];
-          const double weight = factor * pairs.strength[i] * (types[i] == kBlackHoleType ? 1 : near_share);
-          for (int axis = 0; axis < 3; ++axis) kicks[axis][i] += weight * pairs.to_hole[axis][i];
-        }
-      });
-    }
-    for (size_t i = stop < recoils_.size() && has_black_holes(particles, first, count) ? 0 : count; i < count; ++i) {
-      if (particles.type[first + i] != kBlackHoleType) continue;
-      const size_t hole = std::ranges::find(start_.id, particles.id[first + i]) - start_.id.begin();
-      for (int axis = 0; hole < start_.size() && axis < 3; ++axis)
-        kicks[axis][i] += sign * recoils_[stop][3 * hole + axis];
-    }
+    const std::array<Column, 3> kicks = kicks_at(particles, first, count, stop, direction);
     for (int axis = 0; axis < 3; ++axis) {
       const auto kick_one = [velocity = particles.velocity[axis].data(), change = kicks[axis].data(), first](size_t i) {
         return add_rounded<ByHalves>(velocity[i], change[i - first]);
@@ -420,6 +430,26 @@ Motion::Offender BlackHolePaths::deflect(Particles& particles, size_t begin, siz
     }
   }
   return offender ? Motion::Offender(places[*offender]) : std::nullopt;
+}
+
+// Copies go back through the drift, so it does not matter in which slice a particle began it.
+double BlackHolePaths::sharpness_behind(const Particles& particles, size_t begin, size_t end) const {
+  const Indices places = find_near(physics_, particles, begin, end, end_.position, range_);
+  if (places.empty()) return 0;
+  Particles near = gather(particles, places);
+  double sharpest = 0;
+  take_substeps(near, Direction::backward, [&](size_t stop) {
+    const double per_kick = physics_.grid.velocity_unit / std::abs(physics_.dt * share_of_step_at(stop));
+    for_blocks(0, near.size(), [&](size_t first, size_t count) {
+      const auto [x, y, z] = kicks_at(near, first, count, stop, Direction::forward);
+      for (size_t i = 0; i < count; ++i) {
+        const double acceleration = per_kick * std::sqrt(x[i] * x[i] + y[i] * y[i] + z[i] * z[i]);
+        const double softening = physics_.softening[near.type[first + i]];
+        if (softening > 0) sharpest = std::max(sharpest, acceleration / softening);
+      }
+    });
+  });
+  return sharpest / physics_.hole_substeps / physics_.hole_substeps;
 }
 
 Bytes StepPaths::encode() const {

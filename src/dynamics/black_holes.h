@@ -55,14 +55,20 @@ class BlackHolePaths {
   // Call this right after Motion::drift, or Motion::advance to the end of a step. Those of the particles that pass near
   // a hole are taken back, and through the substeps instead.
   Motion::Offender deflect(Particles& particles, size_t begin, size_t end, Direction direction) const;
+  // For particles at the end of this drift: the greatest acceleration over softening that any had at its stops, in the
+  // user's units. It is divided by the square of the number of substeps, so that it advises a whole step.
+  double sharpness_behind(const Particles& particles, size_t begin, size_t end) const;
 
  private:
   using Positions = std::array<std::vector<int64_t>, 3>;
 
   double time_of(size_t stop) const;
+  double share_of_step_at(size_t stop) const;
   double kick_scale_at(size_t stop) const;
   template <class AtStop>
   Motion::Offender take_substeps(Particles& particles, Direction direction, const AtStop& at_stop) const;
+  // Of one block, along each axis and in units of the velocity grid.
+  auto kicks_at(const Particles& particles, size_t first, size_t count, size_t stop, Direction direction) const;
   Motion::Offender kick(Particles& particles, size_t stop, Direction direction) const;
 
   Physics physics_;

@@ -15,9 +15,8 @@ namespace {
 
 // GADGET-2's ErrTolIntAccuracy in its examples: dt = sqrt(2 eta softening / |a|) (Springel 2005, equation 34).
 constexpr double kEta = 0.025;
-// An external potential is smooth on the scale of the distance from its centre, however small the softening is. With
-// this fraction of that distance in place of the softening, the criterion gives 200 steps to a circular orbit.
-constexpr double kExternalLengthOverRadius = 0.02;
+// Servers of release 0.6 can share a run of this version, and cannot decode the counts of earlier substeps.
+constexpr uint32_t kLastVersionWithOneCount = 10;
 
 // In grid units from the grid's centre. Halving first keeps the difference within 64 bits.
 template <class Convert>
@@ -163,11 +162,27 @@ Diagnostics Diagnostics::measure(const Physics& physics, const Particles& partic
   return measured;
 }
 
+void Diagnostics::allow_for(const Physics& physics, double sharpness) {
+  const double scaled = sharpness * physics.grid.position_unit / force_units(physics).acceleration;
+  sharpest_ = std::max(sharpest_, scaled * scaled);
+}
+
 Diagnostics& Diagnostics::operator+=(const Diagnostics& other) {
   for (int k = 0; k < kQuantities; ++k) sums_[k] += other.sums_[k];
   sharpest_ = std::max(sharpest_, other.sharpest_);
   coarse_kicks_ += other.coarse_kicks_;
+  earlier_coarse_kicks_.resize(std::max(earlier_coarse_kicks_.size(), other.earlier_coarse_kicks_.size()));
+  for (size_t i = 0; i < other.earlier_coarse_kicks_.size(); ++i)
+    earlier_coarse_kicks_[i] += other.earlier_coarse_kicks_[i];
   return *this;
+}
+
+void Diagnostics::add_substep(const Physics& physics, const Diagnostics& next) {
+  sums_ = next.sums_;
+  sharpest_ = std::max(sharpest_, next.sharpest_);
+  if (physics.substeps > 1 && physics.version > kLastVersionWithOneCount)
+    earlier_coarse_kicks_.push_back(coarse_kicks_);
+  coarse_kicks_ = next.coarse_kicks_;
 }
 
 Conserved Diagnostics::result(const Physics& physics) const {
@@ -186,6 +201,7 @@ Conserved Diagnostics::result(const Physics& physics) const {
   }
   conserved.advised_dt = advised_time_step(grid.position_unit, std::sqrt(sharpest_) * std::abs(units.acceleration));
   conserved.coarse_kicks = coarse_kicks_;
+  for (const uint64_t count : earlier_coarse_kicks_) conserved.coarse_kicks = std::max(conserved.coarse_kicks, count);
   return conserved;
 }
 
@@ -194,6 +210,7 @@ Bytes Diagnostics::encode() const {
   for (const ReproducibleSum& sum : sums_) sum.encode(out);
   out.put(sharpest_);
   out.put(coarse_kicks_);
+  for (const uint64_t count : earlier_coarse_kicks_) out.put(count);
   return out.take();
 }
 
@@ -203,7 +220,8 @@ Diagnostics Diagnostics::decode(ByteView bytes) {
   for (ReproducibleSum& sum : decoded.sums_) sum = ReproducibleSum::decode(in);
   decoded.sharpest_ = in.get<double>();
   decoded.coarse_kicks_ = in.get<uint64_t>();
-  if (!in.done() || !(decoded.sharpest_ >= 0)) throw DataError("the diagnostics are malformed");
+  while (!in.done()) decoded.earlier_coarse_kicks_.push_back(in.get<uint64_t>());
+  if (!(decoded.sharpest_ >= 0)) throw DataError("the diagnostics are malformed");
   return decoded;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "dynamics/reproducible_sum.h"
 #include "gravity/force_pass.h"
@@ -15,10 +16,12 @@ struct Conserved {
   double potential = 0;  // Includes the energy of the particles in any external potentials.
   std::array<double, 3> momentum{};
   std::array<double, 3> angular_momentum{};  // About the origin of the user's coordinates.
-  // The longest step that suits every particle, by GADGET's usual criterion. Infinite if nothing accelerates.
+  // The longest step that suits every particle, by GADGET's usual criterion, in every substep. Infinite if nothing
+  // accelerates.
   double advised_dt = 0;
   // The particles whose kick was so weak that rounding it to the velocity grid took over half of the error allowed,
-  // or whose force is itself in doubt (ForcePass::doubtful_forces). Each counts once.
+  // or whose force is itself in doubt (ForcePass::doubtful_forces). Each counts once. With substeps, this is the
+  // greatest count of any of them.
   uint64_t coarse_kicks = 0;
 };
 
@@ -37,7 +40,12 @@ class Diagnostics {
                              std::span<const Force> all_forces, const Velocities& before,
                              std::span<const uint32_t> doubtful);
 
-  Diagnostics& operator+=(const Diagnostics& other);
+  // Makes the advised step allow for a particle with this acceleration over its softening, in the user's units.
+  void allow_for(const Physics& physics, double sharpness);
+
+  Diagnostics& operator+=(const Diagnostics& other);  // Of other particles, in the same leapfrog steps.
+  // Goes on to the next leapfrog step of a step, whose sums replace these. What shows a lack of accuracy stays.
+  void add_substep(const Physics& physics, const Diagnostics& next);
   Conserved result(const Physics& physics) const;
 
   Bytes encode() const;
@@ -49,6 +57,8 @@ class Diagnostics {
   std::array<ReproducibleSum, kQuantities> sums_;  // In the units of the grid and of a Force.
   double sharpest_ = 0;                            // The greatest (acceleration / softening)^2.
   uint64_t coarse_kicks_ = 0;
+  std::vector<uint64_t>
+      earlier_coarse_kicks_;  // One for each substep, so that the greatest total is that of any split.
 };
 
 }  // namespace driftwell

@@ -9,6 +9,10 @@
 
 namespace driftwell {
 
+// An external potential is smooth on the scale of the distance from its centre, however small the softening is. With
+// this fraction of that distance in place of the softening, the criterion gives 200 steps to a circular orbit.
+constexpr double kExternalLengthOverRadius = 0.02;
+
 // In the user's units, with G included.
 struct ExternalForce {
   Vector acceleration{};

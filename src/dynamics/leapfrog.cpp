@@ -201,6 +201,10 @@ SliceStepper::Finished SliceStepper::kick_and_drift(const Kick& kick) {
   const Motion motion(physics_);
   const Summary summary = sum_chunks(particles_.size(), [&](Chunk chunk) {
     Summary sum;
+    const auto judge_substeps = [&](const SharedPaths& paths) {
+      if (paths) sum.diagnostics.allow_for(physics_, paths->sharpness_behind(particles_, chunk.begin, chunk.end));
+    };
+    judge_substeps(unfinished_->paths.before_kick);
     for_blocks(chunk, [&](size_t begin, size_t end) {
       sum.move.make(particles_, begin, end, [&] {
         sum.diagnostics += kick(begin, end);
@@ -210,6 +214,7 @@ SliceStepper::Finished SliceStepper::kick_and_drift(const Kick& kick) {
       sum.box += bounds(particles_, begin, end);
       raise_speeds(sum.speeds, particles_, begin, end);
     });
+    judge_substeps(unfinished_->paths.after_kick);
     return sum;
   });
   Tally found = summary.move.before, expected = mid_step_sums_.drifted;

@@ -570,9 +570,11 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
       finished = slice.stepper.finish(forces, record, pass_->doubtful_forces(i));
     }
     add_substep(slice, std::move(finished.change));
+    slice.so_far.diagnostics.add_substep(physics_, finished.diagnostics);
     const uint64_t migrants = slice.so_far.migrants / physics_.substeps;
     slices[i].load = {plan.id, pass_->profile(i, is_last ? profile_pieces(*layout.plan) : 1), migrants};
     if (!is_last) return;
+    finished.diagnostics = slice.so_far.diagnostics;
     slice.finished.push_back({plan.id, assignment.version, plan.from, finished.tally, finished.box});
     slices[i].deliveries = deliveries(assignment, layout.owned[i]);
   });

@@ -150,6 +150,7 @@ class LocalDomain {
     size_t change_bytes = 0;
     uint64_t migrants = 0;  // Departures and arrivals.
     uint64_t arrivals = 0;
+    Diagnostics diagnostics;
   };
   struct Slice {
     SliceStepper stepper;
