@@ -49,6 +49,7 @@ void StepPrinter::print(const pb::Commit& commit, const pb::Standing& standing) 
   if (standing.kind() != last_standing_ && !is_sound(standing)) spdlog::warn("{}", standing.why());
   last_standing_ = standing.kind();
   warn_if_coarse(commit);
+  warn_if_energy_drifts(commit);
   if (has_inexact_forces(commit) && !std::exchange(warned_of_grid_, true)) {
     spdlog::warn("at step {}, {}", commit.step(), kInexactForcesWarning);
   }
@@ -81,6 +82,22 @@ void StepPrinter::warn_if_coarse(const pb::Commit& commit) {
   warned_at_dt_ = advised;
   spdlog::warn("--dt {:g} is too coarse for the accelerations at step {}: {:.2g} would suit them", options_.dt,
                commit.step(), advised);
+}
+
+// A step between the advised one and a coarse one ruins some runs and not others, and the energy tells which.
+void StepPrinter::warn_if_energy_drifts(const pb::Commit& commit) {
+  constexpr double kWorthAWarning = 0.02;
+  if (!has_diagnostics(commit) || warned_of_energy_ || warned_at_dt_) return;
+  const double energy = commit.kinetic() + commit.potential();
+  if (!first_printed_energy_) first_printed_energy_ = energy;
+  worst_over_advised_ = std::max(worst_over_advised_, dt_over_advised(options_.dt, commit));
+  // The total can be near zero, as on a parabolic orbit.
+  const double scale = std::max(std::abs(*first_printed_energy_), commit.kinetic());
+  const double change = std::abs(energy - *first_printed_energy_);
+  if (worst_over_advised_ <= 1 || change <= kWorthAWarning * scale) return;
+  warned_of_energy_ = true;
+  spdlog::warn("the energy has changed by {:.1f}% at step {}, since --dt {:g} is too long: {:.2g} would suit the run",
+               100 * change / scale, commit.step(), options_.dt, std::abs(options_.dt) / worst_over_advised_);
 }
 
 void StepPrinter::draw_progress(const pb::Commit& commit) {

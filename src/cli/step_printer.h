@@ -32,7 +32,7 @@ class StepPrinter {
   StepPrinter& operator=(const StepPrinter&) = delete;
 
   // Call once for each step, in order. Also warns, seldom, when the step or the grid is too coarse for the
-  // accelerations, and when the steps cease to be sound.
+  // accelerations, when a long step has changed the energy, and when the steps cease to be sound.
   void print(const pb::Commit& commit, const pb::Standing& standing = {});
   // Call before writing anything else to the terminal. The next step draws the line again.
   void clear_progress();
@@ -40,11 +40,15 @@ class StepPrinter {
  private:
   void print_text(const pb::Commit& commit);
   void warn_if_coarse(const pb::Commit& commit);
+  void warn_if_energy_drifts(const pb::Commit& commit);
   void draw_progress(const pb::Commit& commit);
   double time_of(const pb::Commit& commit) const;
 
   Options options_;
   std::optional<double> warned_at_dt_;
+  std::optional<double> first_printed_energy_;
+  double worst_over_advised_ = 0;
+  bool warned_of_energy_ = false;
   std::deque<double> recent_wall_s_;
   pb::Standing::Kind last_standing_ = pb::Standing::SOUND;
   bool warned_of_grid_ = false;

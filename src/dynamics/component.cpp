@@ -19,9 +19,11 @@ constexpr double kDiscVerticalShare = 0.9999;     // Cuts the sheet off at five 
 constexpr double kFastestOverEscapeSpeed = 0.95;  // A Gaussian's tail would leave the galaxy.
 constexpr double kLargestDeviate = 7;             // Box and Muller's method gives at most 6.8 from 32 bits.
 
-// Every server draws a whole disc to find its drift, which takes under a second up to this size. The noise of a larger
-// disc moves a galaxy like the Milky Way by under 0.01 km/s.
-constexpr uint64_t kMostParticlesForDrift = 1 << 20;
+// A server draws the whole zone of a block to find its drift. Up to this size that takes under a second, and a
+// component is one zone.
+constexpr uint64_t kMostParticlesInOneZone = 1 << 20;
+// Otherwise a zone has at least so many. Subtracting their mean lowers their variance by one part in this number.
+constexpr uint64_t kFewestParticlesInAZone = 1 << 14;
 
 // Eight numbers in (0, 1), which depend on the seed and the ID alone.
 std::array<double, 8> draw(uint64_t seed, uint64_t id) {
@@ -93,6 +95,20 @@ Component::Component(Profile profile, const Placement& placement, const Populati
     const size_t count = blocks_in_shell(first);
     add_rings(first, count);
     first += count;
+  }
+  add_zones();
+}
+
+void Component::add_zones() {
+  const bool is_large = population_.count > kMostParticlesInOneZone;
+  if (is_large && population_.drift_cure != DriftCure::always) return;
+  const uint64_t fewest = is_large ? kFewestParticlesInAZone : population_.count;
+  for (const Ring& ring : rings_) {
+    const uint64_t before = count_before(ring.first_block);
+    if (zones_.empty() ||
+        std::min(before - count_before(zones_.back()->first_block), population_.count - before) >= fewest)
+      zones_.emplace_back(std::make_unique<Zone>())->first_block = ring.first_block;
+    zones_.back()->end_block = ring.first_block + ring.blocks;
   }
 }
 
@@ -241,23 +257,24 @@ Component::Sample Component::sample(size_t block) const {
   return drawn;
 }
 
-const Vector& Component::drift() const {
-  std::call_once(drift_->found, [this] {
-    if (population_.count > kMostParticlesForDrift) return;
+Vector Component::drift(size_t block) const {
+  if (zones_.empty()) return {};
+  Zone& zone = **std::ranges::partition_point(zones_, [&](const auto& other) { return other->end_block <= block; });
+  std::call_once(zone.found, [&] {
     Vector all{};
-    for (size_t block = 0; block < blocks_; ++block) all = sum(all, total(sample(block).velocities));
-    drift_->velocity = scaled(all, 1 / static_cast<double>(population_.count));
+    for (size_t each = zone.first_block; each < zone.end_block; ++each) all = sum(all, total(sample(each).velocities));
+    zone.drift = scaled(all, 1 / static_cast<double>(count_before(zone.end_block) - count_before(zone.first_block)));
   });
-  return drift_->velocity;
+  return zone.drift;
 }
 
 void Component::draw_from_sampler(const Grid& grid, size_t block, size_t first, Particles& out) const {
   Sample drawn = sample(block);
-  if (population_.cancels_momentum && !profile_.is_isotropic) {
+  if (population_.drift_cure != DriftCure::none && !profile_.is_isotropic) {
     // Turning the velocities of each block would take away their rotation or their anisotropy.
-    const Vector correction = scaled(drift(), -1);
+    const Vector correction = scaled(drift(block), -1);
     for (Vector& velocity : drawn.velocities) velocity = sum(velocity, correction);
-  } else if (population_.cancels_momentum) {
+  } else if (population_.drift_cure != DriftCure::none) {
     turn_until_balanced(drawn.velocities);
   }
   for (size_t i = 0; i < drawn.positions.size(); ++i)

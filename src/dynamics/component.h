@@ -24,6 +24,13 @@ struct Placement {
   Vector rotate(const Vector& v) const;
 };
 
+// Whether a sampler's velocities are adjusted so that their noise does not make a whole component drift.
+enum class DriftCure : uint8_t {
+  none,
+  unless_large,  // Not in a rotating or anisotropic component of over about a million particles.
+  always,
+};
+
 class Component {
  public:
   struct Population {
@@ -34,8 +41,7 @@ class Component {
     // A sampler's random numbers depend on the seed, on this stream, and on the particle's ID less this offset.
     uint64_t stream = 0;
     uint64_t id_offset = 0;
-    // A sampler's velocities are adjusted so that their noise does not make the whole component drift.
-    bool cancels_momentum = false;
+    DriftCure drift_cure = DriftCure::none;
   };
 
   // `blocks` is between 1 and the count.
@@ -73,14 +79,18 @@ class Component {
     std::vector<Vector> positions;
     std::vector<Vector> velocities;
   };
-  struct Drift {
+  // Whole rings, whose true mean velocity is zero by their symmetry.
+  struct Zone {
+    size_t first_block = 0;
+    size_t end_block = 0;
     std::once_flag found;
-    Vector velocity{};
+    Vector drift{};
   };
 
   Span shell(size_t first_block, size_t blocks) const;
   size_t blocks_in_shell(size_t first_block) const;
   void add_rings(size_t first_block, size_t blocks);
+  void add_zones();
 
   const Ring& ring_of(size_t block) const;
   Site site(const Ring& ring, size_t block, std::span<const double, 3> uniforms) const;
@@ -91,8 +101,8 @@ class Component {
   uint64_t count_before(size_t block) const { return population_.count * block / blocks_; }
   // As the sampler draws the block, in the component's own frame.
   Sample sample(size_t block) const;
-  // The mean velocity of all the samples, or 0 if they are so many that it does not matter.
-  const Vector& drift() const;
+  // The mean velocity of the samples in the block's zone, or 0 if there are no zones.
+  Vector drift(size_t block) const;
   // Both give positions and velocities to the particles from `first` to the end of `out`, which have their IDs.
   void draw_from_rows(const Grid& grid, size_t block, size_t first, Particles& out) const;
   void draw_from_sampler(const Grid& grid, size_t block, size_t first, Particles& out) const;
@@ -102,7 +112,7 @@ class Component {
   Population population_;
   size_t blocks_;
   std::vector<Ring> rings_;
-  std::unique_ptr<Drift> drift_ = std::make_unique<Drift>();
+  std::vector<std::unique_ptr<Zone>> zones_;
 };
 
 }  // namespace driftwell

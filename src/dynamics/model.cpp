@@ -26,11 +26,15 @@ constexpr double kBounceRadiusInSpacings = 0.65;
 // In the bounce the potential energy is many times the total, whose error is 8% at the advised step with n = 20,000.
 constexpr double kCollapseStepOverAdvised = 0.5;
 
-constexpr uint32_t kLastPhysicsVersionOfOldDefaults = 9;
+constexpr double kShareInABody = 0.99;  // Of the mass, within Body::radius.
+
+constexpr uint32_t kPhysicsVersionOf0_6 = 10;
 
 // Every server looks at every block, and a slice should hold many.
 constexpr uint64_t kMaxBlocks = 300'000;
 constexpr uint64_t kMinBlockSize = 32;
+
+uint64_t read_count(KeyValues& parameters) { return parameters.whole("n", 100'000, 1, kMaxModelParticles); }
 
 // The defaults of merger, plummer and collapse. The scales are relative to those of the model's default parameters.
 void set_defaults(Recipe& recipe, uint64_t count, double G, double length_scale, double mass_scale) {
@@ -122,15 +126,27 @@ bool has_physical_defaults(const std::string& ic) {
 bool is_model(const std::string& ic) { return recipe_readers().contains(ic.substr(0, ic.find(':'))); }
 
 ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version) {
-  const bool is_old = asked_physics_version && *asked_physics_version <= kLastPhysicsVersionOfOldDefaults;
-  return is_old ? ModelDefaults::before_0_6 : ModelDefaults::current;
+  if (!asked_physics_version || *asked_physics_version > kPhysicsVersionOf0_6) return ModelDefaults::current;
+  return *asked_physics_version == kPhysicsVersionOf0_6 ? ModelDefaults::of_0_6 : ModelDefaults::before_0_6;
 }
 
 std::string with_newest_version(const std::string& ic, ModelDefaults defaults) {
   const std::string name = ic.substr(0, ic.find(':'));
   if ((name != "encounter" && name != "galaxy") || KeyValues("model", ic).has("version")) return ic;
-  const int version = defaults == ModelDefaults::current ? galaxy::kModelVersion : galaxy::kFirstVersionAtRest - 1;
+  const int version = defaults == ModelDefaults::current  ? galaxy::kModelVersion
+                      : defaults == ModelDefaults::of_0_6 ? galaxy::kFirstVersionAtRest
+                                                          : galaxy::kFirstVersionAtRest - 1;
   return with_entry(ic, fmt::format("version={}", version));
+}
+
+bool is_benchmarks_step(const std::string& ic, double dt) try {
+  if (ic.substr(0, ic.find(':')) != "merger") return false;
+  KeyValues parameters("model", ic);
+  Recipe recipe;
+  set_defaults(recipe, read_count(parameters), parameters.positive("G", kGadgetG), 1, 1);
+  return recipe.benchmark_step == std::abs(dt);
+} catch (const InputError&) {
+  return false;
 }
 
 std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double> G, const ImportedGalaxies& imported) {
@@ -144,7 +160,7 @@ std::unique_ptr<Model> Model::parse(const std::string& ic, std::optional<double>
     model->name_ = with_entry(ic, fmt::format("G={}", *G));
     parameters = KeyValues("model", model->name_);
   }
-  const uint64_t count = parameters.whole("n", 100'000, 1, kMaxModelParticles);
+  const uint64_t count = read_count(parameters);
   const uint64_t seed = parameters.whole("seed", 1, 0, 0x1p53 - 1);
   model->defaults_.G = parameters.positive("G", kGadgetG);
   Recipe recipe = imported.empty() ? recipe_readers().at(parameters.name())(parameters, count, model->defaults_.G)
@@ -167,6 +183,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
     numbered += part.count;
     smallest_softening_ = std::min(smallest_softening_, recipe.softening_of(part.type));
     softening_of_whole_[part.type] = recipe.softening_of(part.type);
+    bodies_.push_back({part.placement.centre, part.placement.motion, part.profile.radius_at(kShareInABody), part.type});
     if (part.is_left_out) continue;
     // A galaxy's random numbers do not depend on the others, so the first one of an encounter is the same as alone.
     if (galaxy_of(id_offset) != part.galaxy) id_offset = first_id - 1;
@@ -176,7 +193,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
                                            .seed = seed,
                                            .stream = std::max<uint64_t>(1, part.galaxy),
                                            .id_offset = id_offset,
-                                           .cancels_momentum = recipe.cancels_momentum};
+                                           .drift_cure = recipe.drift_cure};
     const size_t part_blocks = (part.count + block_size - 1) / block_size;
     components_.emplace_back(std::move(part.profile), part.placement, population, part_blocks).add_to(extent_);
     type_counts_[part.type] += part.count;
@@ -199,6 +216,12 @@ void Model::check() const {
 double Model::time_step(double softening, ModelDefaults defaults, uint32_t hole_substeps) const {
   return defaults == ModelDefaults::before_0_6 && benchmark_step_ ? *benchmark_step_
                                                                   : time_step_(softening, hole_substeps);
+}
+
+double Model::external_time_step(const Physics& physics) const {
+  double step = INFINITY;
+  for (const Body& body : bodies_) step = std::min(step, driftwell::external_time_step(physics, body));
+  return step;
 }
 
 Physics Model::physics(ModelDefaults defaults) const {

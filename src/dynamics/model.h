@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "dynamics/external_step.h"
 #include "dynamics/recipe.h"
 #include "world/physics.h"
 
@@ -15,9 +16,9 @@ namespace driftwell {
 // Whether `ic` names a model, such as "merger:n=2e6,seed=1", and not a file.
 bool is_model(const std::string& ic);
 
-// Release 0.6 changed the models' defaults. Whoever asks for an older physics version wants the bits of an older
+// The models' defaults differ between releases. Whoever asks for an older physics version wants the bits of an older
 // program, and so gets that program's defaults too.
-enum class ModelDefaults : uint8_t { current, before_0_6 };
+enum class ModelDefaults : uint8_t { current, of_0_6, before_0_6 };
 ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version);
 
 // Whether the model's defaults are those of a real galaxy. Its keys `unit_length` and `unit_mass` then convert them.
@@ -29,6 +30,9 @@ std::string with_entry(const std::string& ic, const std::string& entry);
 // A model's text that names no version means the first version, because that is how older runs have stored it. This
 // adds the newest version to such a text, as a user means it for a new run. Throws InputError.
 std::string with_newest_version(const std::string& ic, ModelDefaults defaults = ModelDefaults::current);
+
+// Whether a stored model's text is that of the benchmark, and `dt` its default step, which is too long for science.
+bool is_benchmarks_step(const std::string& ic, double dt);
 
 class Model {
  public:
@@ -54,8 +58,10 @@ class Model {
   const Physics& defaults() const { return defaults_; }
   // The default softenings with the galaxies that `alone` leaves out. 0 for a type that none of them has.
   const std::array<double, kTypes>& softening_of_whole() const { return softening_of_whole_; }
-  // The default dt for a run whose smallest softening is this.
+  // The default dt for a run whose smallest softening is this, if it has no external potentials.
   double time_step(double softening, ModelDefaults defaults, uint32_t hole_substeps = 1) const;
+  // The longest dt that the run's external potentials allow. Infinite if there are none.
+  double external_time_step(const Physics& physics) const;
   // With those defaults, and the grid that goes with them.
   Physics physics(ModelDefaults defaults = ModelDefaults::current) const;
   // Its particles and its time step never change, even where that step is too coarse.
@@ -81,6 +87,7 @@ class Model {
   std::array<double, kTypes> softening_of_whole_{};
   double smallest_softening_ = INFINITY;
   decltype(Recipe::time_step) time_step_;
+  std::vector<Body> bodies_;  // With those that are left out.
   std::optional<double> benchmark_step_;
   bool is_benchmark_ = false;
   std::function<void()> check_;

@@ -44,7 +44,7 @@ struct Recipe {
   // The benchmark's step, scaled to this model. Before release 0.6 it was the default of the spheres too.
   std::optional<double> benchmark_step;
   bool is_benchmark = false;
-  bool cancels_momentum = false;  // As in Component::Population.
+  DriftCure drift_cure = DriftCure::none;
   // Does the checks that are too slow to repeat whenever the model's text is read. Throws InputError. May be empty.
   std::function<void()> check;
   std::vector<std::string> notes;          // For the user who starts the run.

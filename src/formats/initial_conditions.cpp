@@ -446,9 +446,12 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
       settle_physics(leaves_holes_out ? without_hole_substeps(choices) : choices, model->defaults(), present);
   if (!choices.dt) {
     const Physics whole = physics_for_default_step(*model, choices, physics);
-    physics.dt = std::copysign(
-        model->time_step(smallest_softening(whole), defaults_for(choices.version), whole.hole_substeps), physics.dt);
-    physics.guards_dt = !model->is_benchmark() && defaults_for(choices.version) == ModelDefaults::current;
+    const ModelDefaults defaults = defaults_for(choices.version);
+    double dt = model->time_step(smallest_softening(whole), defaults, whole.hole_substeps);
+    if (defaults == ModelDefaults::current && !model->is_benchmark())
+      dt = std::min(dt, model->external_time_step(whole));
+    physics.dt = std::copysign(dt, physics.dt);
+    physics.guards_dt = !model->is_benchmark() && defaults != ModelDefaults::before_0_6;
   }
   physics.grid = choose_grid(model->extent(), physics);
   InitialConditions initial{.physics = physics,

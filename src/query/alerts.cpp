@@ -10,6 +10,7 @@
 #include "cluster/catalog/run_queue.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/retention/retention_policy.h"
+#include "dynamics/model.h"
 #include "query/answers/snapshots.h"
 
 namespace driftwell {
@@ -81,7 +82,16 @@ std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, cons
     inherit_marks(marks, (*ancestor)->accuracy_marks(), last_shared);
     last_shared = std::min(last_shared, (*ancestor)->first_step());
   }
-  return describe_marks(marks);
+  std::vector<std::string> warnings = describe_marks(marks);
+  const auto has_benchmarks_step = [](const pb::Run* source) {
+    return is_benchmarks_step(source->model(), source->physics().dt());
+  };
+  if (std::ranges::any_of(lineage, has_benchmarks_step)) {
+    warnings.emplace_back(
+        "The run began with the default time step of the benchmark `merger`, which is about three times the advised "
+        "one, and changes the energy by several percent. Give a shorter --dt for science.");
+  }
+  return warnings;
 }
 
 // The commands give the run's ID, since its name may need quoting, or may still mean a run that it replaces.

@@ -46,6 +46,11 @@ State read_state(KeyValues& given, const DefaultUnits& units) {
 
 uint64_t read_version(KeyValues& given) { return given.whole("version", 1, 1, kModelVersion); }
 
+DriftCure drift_cure_of(uint64_t version) {
+  if (version < kFirstVersionAtRest) return DriftCure::none;
+  return version < kFirstVersionAtRestAtAnySize ? DriftCure::unless_large : DriftCure::always;
+}
+
 bool has_state(const KeyValues& given) {
   return std::ranges::any_of(std::array{"x", "y", "z", "vx", "vy", "vz"},
                              [&](const char* key) { return given.has(key); });
@@ -137,7 +142,7 @@ Recipe single_galaxy(KeyValues& given, uint64_t count, double G) {
   galaxy.count = count;
   shift(galaxy.placement, read_state(given, units), 1);
   Recipe recipe = recipe_of_galaxies({galaxy}, given, G);
-  recipe.cancels_momentum = read_version(given) >= kFirstVersionAtRest;
+  recipe.drift_cure = drift_cure_of(read_version(given));
   return recipe;
 }
 
@@ -200,7 +205,7 @@ Recipe encounter(KeyValues& given, uint64_t count, double G, const ImportedGalax
   share_particles(galaxies, given, count);
   Recipe recipe = recipe_of_galaxies(galaxies, given, G);
   recipe.imported = std::move(placements);
-  recipe.cancels_momentum = version >= kFirstVersionAtRest;
+  recipe.drift_cure = drift_cure_of(version);
   for (Recipe::Part& part : recipe.parts) part.is_left_out = alone > 0 && part.galaxy != alone;
   if (alone == 0) recipe.notes = std::move(notes);
   return recipe;

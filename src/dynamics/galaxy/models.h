@@ -12,8 +12,9 @@ Recipe single_galaxy(KeyValues& given, uint64_t count, double G);
 // either model therefore gets a new value of its key `version`. A text without that key is of version 1, whose orbits
 // are those of point masses. From version 2 on they are solved in the galaxies' mass profiles. From version 3 on, the
 // random velocities of a galaxy's particles give it no momentum.
-constexpr int kModelVersion = 3;
+constexpr int kModelVersion = 4;
 constexpr int kFirstVersionAtRest = 3;
+constexpr int kFirstVersionAtRestAtAnySize = 4;
 
 // The keys of galaxy k start with "k.", as in "2.inclination=60". Each galaxy after the first approaches those before
 // it, on an orbit with the given pericentre and eccentricity or from a given position and velocity.

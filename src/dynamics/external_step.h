@@ -1,0 +1,21 @@
+// The time step that a run's external potentials demand of a built-in model, estimated before it has any particles.
+#pragma once
+
+#include "world/physics.h"
+
+namespace driftwell {
+
+// One component of a model, at the start.
+struct Body {
+  Vector centre{};
+  Vector motion{};
+  double radius = 0;  // Nearly all of its particles are within this.
+  uint8_t type = 0;
+};
+
+// The advised step where the body comes nearest to the potentials' centre. Infinite if there are no potentials.
+// A bound body comes back to its pericentre again and again, so that counts. An unbound one may never get there within
+// its run, and is judged where it starts.
+double external_time_step(const Physics& physics, const Body& body);
+
+}  // namespace driftwell

@@ -1,0 +1,55 @@
+"""The advised step sees every substep, a default step allows for external potentials, and a lost energy is told."""
+
+import numpy as np
+import pytest
+
+from support.snapshots import Snapshot
+from support.workloads import PLUNGE, Workload
+
+DWARF = "galaxy:n=500,softening=0.1,halo_mass=0.003,halo_scale=0.7,halo_cutoff=1.5,disc_mass=0,bulge_mass=0"
+HOST = "--external", "nfw:mass=55,scale=16", "--external", "miyamoto-nagai:mass=7.5,a=3,b=0.28"
+
+
+def least_advised(result):
+    return min(line["advised_dt"] for line in result.lines[1:])
+
+
+def test_a_step_advises_what_its_worst_substep_does(evolve):
+    ic, *flags = *PLUNGE, "--dt", 3e-4
+    single, whole = evolve(ic, 150, *flags), evolve(ic, 1, *flags, "--substeps", 150)
+    assert whole.lines[1]["advised_dt"] == least_advised(single) < single.lines[-1]["advised_dt"] / 10
+    assert whole.lines[1]["energy"] == single.lines[-1]["energy"] and "too coarse" in whole.stderr
+
+
+@pytest.mark.parametrize("substeps", [3, 6])
+@pytest.mark.parametrize("partner", [5, 3], ids=["hole", "star"])
+def test_hole_substeps_advise_as_many_times_the_step_of_a_plain_run(partner, substeps, evolve):
+    pair = Snapshot.of([[-0.002, 0, 0], [0.002, 0, 0]], [[0, -8, 0], [0, 8, 0]], type=[5, partner])
+    softening = [0, 0, 0, 0.001, 0, 0.001]
+    plain = evolve(Workload(pair, softening, 1e-6, G=1), 100 * substeps)
+    split = evolve(Workload(pair, softening, 1e-6 * substeps, G=1), 100, "--hole-substeps", substeps)
+    assert least_advised(split) == pytest.approx(substeps * least_advised(plain), rel=0.1)
+
+
+@pytest.mark.parametrize("ic, external, end", [
+    ("plummer:n=1000", ("--external", "plummer:mass=3,scale=0.3"), 0.5),
+    ("plummer:n=300", ("--external", "hernquist:mass=30,scale=1"), 0.2),
+    (DWARF + ",x=100,z=30,vy=10", HOST, 1.2),
+], ids=["core", "cusp", "plunge"])
+def test_a_default_step_allows_for_external_potentials(ic, external, end, evolve):
+    dt = evolve(ic, 1, *external).lines[1]["time"]
+    result = evolve(ic, int(np.ceil(end / dt)), *external)
+    assert 0.3 < dt / least_advised(result) < 1.5
+    assert result.lines[-1]["energy"] == pytest.approx(result.lines[1]["energy"], rel=0.01)
+
+
+def test_a_distant_orbit_and_physics_version_10_keep_the_models_own_step(evolve):
+    own = evolve(DWARF, 1).lines[1]["time"]
+    assert evolve(DWARF + ",x=300,vy=120", 1, *HOST).lines[1]["time"] == own
+    assert evolve(DWARF + ",x=100,vy=10", 1, *HOST, "--physics-version", 10).lines[1]["time"] == own
+
+
+def test_a_step_that_is_long_but_not_coarse_draws_a_warning_once_the_energy_changes(evolve):
+    dt = 3 * evolve("plummer:n=100", 1).lines[1]["time"]
+    result = evolve("plummer:n=100", 1000, "--dt", dt)
+    assert result.stderr.count("the energy has changed by") == 1
