@@ -60,13 +60,18 @@ void hide(pb::ClusterConfig& config, pb::Run& run) {
 
 // A step that was under way when the operator asked for none does not count, as the other servers cannot tell it from a
 // lie.
-bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
+bool has_earned_its_place(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
   if (run.replaces() == 0 || !has_advanced(run, history_of(histories, run.id()))) return false;
   if (run.has_last_step() && run.last_step() <= run.first_step()) return false;
-  // The old run stays until it has the snapshots that are due.
-  const pb::Run* old = find_run(config, run.replaces());
-  if (old && !old->hidden() && owes_snapshots(config, histories, *old)) return false;
   return !is_replacement_withdrawn(config, run);
+}
+
+// The old run stays until it has the snapshots that are due, and until the run that it has itself replaced is gone.
+bool has_replaced(const pb::ClusterConfig& config, const pb::Run& run, const Histories& histories) {
+  if (!has_earned_its_place(config, run, histories)) return false;
+  const pb::Run* old = find_run(config, run.replaces());
+  return !old || old->hidden() ||
+         !(owes_snapshots(config, histories, *old) || has_earned_its_place(config, *old, histories));
 }
 
 // What is left to remove of the deleted runs that are no longer active.
@@ -121,6 +126,7 @@ std::string describe_replacement(pb::ClusterConfig config, const Histories& hist
     text +=
         fmt::format(" It stays for now, since the new run asks for no step beyond its first ({}).", run.first_step());
   }
+  if (has_snapshots(old)) text += " It keeps its name and stays at least until its due snapshots are written.";
   hide(config, old);
   return text + fmt::format(" When the new run has computed and committed step {}, it will be deleted {}",
                             run.first_step() + 1, describe_deletion(config, histories, old));

@@ -14,6 +14,7 @@
 #include "cluster/catalog/guests.h"
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/run_list.h"
+#include "cluster/catalog/snapshot_debts.h"
 #include "cluster/catalog/snapshot_schedule.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
@@ -295,9 +296,17 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
       const pb::Run* run = find_run(lead_.config(), command.run());
       if (run && command.has_gone() && !has_number(command.gone(), run->number()))
         return refuse("the order does not name the run's number");
-      if (run && !run->hidden() && !command.force() && owes_snapshots(lead_.config(), inputs.histories, *run))
+      if (run && !run->hidden() && !command.force() && owes_snapshots(lead_.config(), inputs.histories, *run)) {
+        // Waiting may not help with that, so `driftwell delete` must not take it for snapshots that are due.
+        if (departure_relies_on(lead_.config(), *run) && !mending_relies_on(lead_.config(), *run)) {
+          return refuse(
+              fmt::format("a server's departure counts on writing a snapshot of run {} again. Bring absent "
+                          "servers back or finish their removal, and try again; or give the snapshot up with --force",
+                          run->name()));
+        }
         return refuse(
             fmt::format("run {} {}; wait for them, or give them up with --force", run->name(), kSnapshotsAreDue));
+      }
       pb::Reply reply = delete_run(replicator.amend(), inputs.histories, command.run(), command.signed_request());
       Deletions(lead_.config(), context_.signatures).forget_in(replicator.amend());
       return reply;

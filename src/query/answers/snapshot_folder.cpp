@@ -114,6 +114,7 @@ void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responde
       run_serially([&] {
         if (task.lists_runs()) {
           for (const RunId run : runs_with_folders()) files.add_runs(run);
+          files.add_files()->set_server(pool_.watch.view()->self);  // It sets this answer apart from one of 0.6.
         } else if (task.list()) {
           files = list_files(task);
         } else if (!task.piece_of().empty()) {
@@ -147,7 +148,10 @@ pb::SnapshotFiles SnapshotFolder::list_files(const pb::SnapshotTask& task) {
       if (!is_snapshot_name(name) || (!is_deleted && &writer_of(view, step_of_snapshot(name)) != run)) continue;
       if (task.lists_one_step() && step_of_snapshot(name).value != task.version().step()) continue;
       if (!described.empty()) {
-        if (is_taken_away(folder / name)) files.add_files()->set_name(entry.path().filename());
+        if (!is_taken_away(folder / name)) continue;
+        ListedFile& receipt = *files.add_files();
+        receipt.set_name(entry.path().filename());
+        receipt.set_server(view.self);
         continue;
       }
       std::optional<ListedFile> file = checker_.glance_at(entry.path(), run, step_of_snapshot(name), deadline);

@@ -6,9 +6,9 @@
 #include <fstream>
 #include <sstream>
 
+#include "cluster/catalog/snapshot_debts.h"
 #include "cluster/catalog/snapshot_schedule.h"
 #include "cluster/consensus/quorum.h"
-#include "query/answers/snapshot_listing.h"
 #include "query/answers/snapshot_notes.h"
 #include "store/wire.h"
 
@@ -130,15 +130,38 @@ class HeirChoice {
   std::map<ServerId, int> heirs_of_;
 };
 
-// No listing shows a small snapshot of which two silent servers have all copies. A deleted run's would be lost.
-std::string doubt_about_silent_partners(ServerId server, const std::set<ServerId>& silent,
-                                        const pb::ClusterConfig& config) {
-  if (config.deletions().empty()) return "";
+// No listing shows a small snapshot of which two such servers have all copies. A deleted run's would be lost.
+std::string doubt_about_unlisted_partners(ServerId server, const Unlisted& unlisted, const pb::ClusterConfig& config) {
+  const std::set<uint64_t> unsettled = ids_in_note(config, kUnsettledServersNote);
   for (const ServerId id : partners_of(server, config)) {
-    const pb::MemberEntry* partner = silent.contains(id) ? find_member(config, id) : nullptr;
-    if (!partner || (partner->departure().has_ended() && partner->departure().has_order())) continue;
-    return fmt::format("it and {}, which is absent too, may have all copies of a deleted run's snapshot",
-                       partner->server().name());
+    const pb::MemberEntry* partner = find_member(config, id);
+    const bool is_too_old = unlisted.too_old.contains(id);
+    if (partner && !is_too_old && !unlisted.silent.contains(id)) continue;
+    const bool has_gone = !partner || (partner->departure().has_ended() && partner->departure().has_order());
+    if (has_gone && !is_too_old && !unsettled.contains(id)) continue;
+    if (!partner) return "it and a server that was removed may have all copies of a deleted run's snapshot";
+    return fmt::format("it and {}, which {}, may have all copies of a deleted run's snapshot", partner->server().name(),
+                       is_too_old ? "must be upgraded before it can list them" : "is absent too");
+  }
+  return "";
+}
+
+// Why a silent server may have the last copy of a file of the selected run that will never be written again, or
+// nothing.
+std::string doubt_about_last_copies(ServerId server, const PoolView& view, const SnapshotListing& listing) {
+  const pb::Run& run = view.run();
+  for (const auto& [step, files] : listing.files) {
+    const bool can_be_written_again = run.id() != 0 && (!run.hidden() || was_scheduled(view, run, step));
+    if (can_be_written_again || !whole_files(view, step, files).empty()) continue;
+    return fmt::format("it may have the last copy of a file of the deleted run {}'s snapshot of step {}",
+                       run_id_text(view.selected), step.value);
+  }
+  // Without the server, such a snapshot would pass for one that its owners have taken away.
+  const std::set<ServerId> partners = partners_of(server, *view.config);
+  for (const auto& [holder, step] : listing.with_lone_receipt) {
+    if (holder != 0 && !partners.contains(holder)) continue;  // Version 0.6 does not say who has a receipt.
+    return fmt::format("it may have the last copy of run {}'s snapshot of step {}, whose other copy is gone",
+                       run_id_text(view.selected), step.value);
   }
   return "";
 }
@@ -308,6 +331,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   const bool must_be_sure = leaver.for_good || leaver.is_down;
   bool has_failed_to_list = false;
   std::string lack;
+  std::set<uint64_t> owing;
   const auto take = [&](const PoolView& of_run, const SnapshotListing& listing) {
     const bool is_silent = listing.silent.contains(leaver.id);
     has_failed_to_list |= is_silent && !leaver.is_down && has_snapshots(of_run.run());
@@ -317,16 +341,17 @@ void SnapshotHandover::take_inventory(Progress& progress) {
       for (WantedCopy& copy : wanted_copies(files, sources, staying, places_wanted(leaver, staying))) {
         progress.to_copy[of_run.selected].push_back(std::move(copy));
       }
-      const bool can_be_written_again =
-          of_run.run().id() != 0 && (!of_run.run().hidden() || was_scheduled(of_run, of_run.run(), step));
-      if (must_be_sure && is_silent && !can_be_written_again && whole_files(of_run, step, files).empty() &&
-          !has_lost_a_file(files, listing.excused)) {
-        lack = fmt::format("it may have the last copy of a file of the deleted run {}'s snapshot of step {}",
-                           run_id_text(of_run.selected), step.value);
-      }
     }
+    if (!must_be_sure || !is_silent) return;
+    if (lack.empty()) lack = doubt_about_last_copies(leaver.id, of_run, listing);
+    if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) owing.insert(of_run.selected);
   };
-  const std::set<ServerId> silent = list_every_run(pool_.engine, *view, take);
+  const Unlisted unlisted = list_every_run(pool_.engine, *view, take);
+  progress.has_too_old_servers = !unlisted.too_old.empty();
+  const bool is_too_old = unlisted.too_old.contains(leaver.id);
+  const bool hides_deleted_runs =
+      !view->config->deletions().empty() && (is_too_old || unlisted.silent.contains(leaver.id));
+  has_failed_to_list |= hides_deleted_runs && !is_too_old && !leaver.is_down;
   if (has_failed_to_list) {
     progress.to_copy.clear();
     progress.next_try = pool_.watch.now() + kAfterFailure;
@@ -334,9 +359,33 @@ void SnapshotHandover::take_inventory(Progress& progress) {
       finish(progress, Handover::lacking("it does not list its files of snapshots"));
     return;
   }
-  if (lack.empty() && must_be_sure && silent.contains(leaver.id))
-    lack = doubt_about_silent_partners(leaver.id, silent, *view->config);
-  if (progress.to_copy.empty()) finish(progress, lack.empty() ? Handover::safe() : Handover::lacking(lack));
+  // A run may be deleted until the note is committed, so only a later inventory can rely on it.
+  if (!progress.to_copy.empty() || !add_to_note(kOwingRunsNote, owing)) return;
+  if (lack.empty() && must_be_sure && hides_deleted_runs) {
+    lack = is_too_old ? "it must be upgraded before it can hand over the snapshots of deleted runs"
+                      : doubt_about_unlisted_partners(leaver.id, unlisted, *view->config);
+  }
+  // It may go in spite of a lack, by force.
+  if (hides_deleted_runs && (is_too_old || !lack.empty())) add_to_note(kUnsettledServersNote, {leaver.id});
+  finish(progress, lack.empty() ? Handover::safe() : Handover::lacking(lack));
+}
+
+void SnapshotHandover::settle(const PoolView& view, const Unlisted& unlisted, const std::set<RunId>& lacking) {
+  const auto is_departing = [](const pb::MemberEntry& member) {
+    return member.has_departure() && !member.departure().has_ended();
+  };
+  if (std::ranges::any_of(view.config->members(), is_departing)) return;
+  const std::set<ServerId> members = members_of(view);
+  const auto is_unlisted = [&](ServerId id) { return unlisted.silent.contains(id) || unlisted.too_old.contains(id); };
+  const auto keep_only = [&](const char* key, const std::function<bool(uint64_t)>& stays) {
+    std::set<uint64_t> ids = ids_in_note(*view.config, key);
+    if (std::erase_if(ids, std::not_fn(stays)) > 0) commit_note(key, note_of_ids(ids));
+  };
+  // With no member silent, whatever is lacking has been noted as lost.
+  keep_only(kOwingRunsNote, [&](RunId run) { return lacking.contains(run) && !unlisted.silent.empty(); });
+  keep_only(kUnsettledServersNote, [&](ServerId id) {
+    return members.contains(id) ? is_unlisted(id) : std::ranges::any_of(partners_of(id, *view.config), is_unlisted);
+  });
 }
 
 void SnapshotHandover::copy_batch(Progress& progress) {
@@ -348,7 +397,14 @@ void SnapshotHandover::copy_batch(Progress& progress) {
   std::map<ServerId, pb::SnapshotTask> batches;
   for (; !copies.empty(); copies.pop_back()) {
     const ServerId heir = choice.for_departure(copies.back(), staying, progress.failures);
-    if (heir == 0) return finish(progress, Handover::lacking("no other server could take its files of snapshots"));
+    if (heir == 0) {
+      const bool needs_upgrades = progress.has_too_old_servers && !find_run(*view->config, run);
+      return finish(
+          progress,
+          Handover::lacking(needs_upgrades
+                                ? "more servers must be upgraded before they can take its snapshots of deleted runs"
+                                : "no other server could take its files of snapshots"));
+    }
     if (is_full(batches[heir])) break;
     *batches[heir].add_inherit() = std::move(copies.back().source);
   }
@@ -424,11 +480,27 @@ void SnapshotHandover::note_heirs(const Heirs& added) {
   Heirs heirs = heirs_in(*pool_.watch.view()->config);
   if (std::ranges::includes(heirs, added)) return;
   heirs.insert(added.begin(), added.end());
+  std::string note;
+  for (const auto& pair : heirs) note += fmt::format("{} {}\n", pair.first, pair.second);
+  commit_note(kHeirsNote, note);
+}
+
+bool SnapshotHandover::add_to_note(const char* key, const std::set<uint64_t>& ids) {
+  std::set<uint64_t> noted = ids_in_note(*pool_.watch.view()->config, key);
+  if (std::ranges::includes(noted, ids)) return true;
+  noted.insert(ids.begin(), ids.end());
+  commit_note(key, note_of_ids(noted));
+  return false;
+}
+
+void SnapshotHandover::commit_note(const char* key, const std::string& value) {
   pb::Command command;
-  command.mutable_note()->set_key(kHeirsNote);
-  for (const auto& pair : heirs)
-    *command.mutable_note()->mutable_value() += fmt::format("{} {}\n", pair.first, pair.second);
-  const auto is_noted = [&](const PoolView& view) { return std::ranges::includes(heirs_in(*view.config), added); };
+  command.mutable_note()->set_key(key);
+  command.mutable_note()->set_value(value);
+  const auto is_noted = [&](const PoolView& view) {
+    const auto note = view.config->notes().find(key);
+    return (note == view.config->notes().end() ? "" : note->second) == value;
+  };
   if (pool_.commands.send(command).outcome() != pb::Reply::DONE ||
       !is_noted(*pool_.watch.wait(kAfterFailure, is_noted))) {
     throw Error("the pool has no leader");

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "cluster/consensus/handover.h"
+#include "query/answers/snapshot_listing.h"
 #include "query/answers/snapshot_sets.h"
 #include "query/answers/step_reader.h"
 
@@ -64,6 +65,9 @@ class SnapshotHandover {
   std::set<ServerId> partners_of_absent(const std::set<ServerId>& silent) const;
   // The servers that have not answered a whole look. For the same thread.
   void note_silent(const std::set<ServerId>& silent);
+  // Ends what departures have left unsettled, as far as a look that began with this view allows. Its losses must have
+  // been noted. `lacking` has the runs of which it missed a snapshot. For the same thread.
+  void settle(const PoolView& view, const Unlisted& unlisted, const std::set<RunId>& lacking);
 
  private:
   struct Progress {
@@ -71,6 +75,7 @@ class SnapshotHandover {
     std::map<RunId, std::vector<WantedCopy>> to_copy;  // No list is empty.
     std::map<ServerId, int> failures;                  // Of each heir that was tried.
     int silences = 0;
+    bool has_too_old_servers = false;
     Instant next_try{};
     Handover verdict;  // Guarded by the mutex. Only `advance` uses the rest.
   };
@@ -81,6 +86,9 @@ class SnapshotHandover {
   // Returns the heirs that have failed.
   std::vector<ServerId> order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches);
   void note_heirs(const Heirs& added);
+  // Returns whether the note had all of these IDs already.
+  bool add_to_note(const char* key, const std::set<uint64_t>& ids);
+  void commit_note(const char* key, const std::string& value);
   void finish(Progress& progress, Handover verdict);
 
   const PoolAccess pool_;

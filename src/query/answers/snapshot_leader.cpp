@@ -212,13 +212,18 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   members_at_last_look_ = members_of(view);
   bool has_more_to_copy = false;
   std::erase_if(mending_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
-  handover_.note_silent(list_every_run(pool_.engine, view, [&](const PoolView& of_run, const SnapshotListing& listing) {
-    has_more_to_copy |= look_at_run(of_run, listing);
-  }));
+  std::set<RunId> lacking;
+  const Unlisted unlisted =
+      list_every_run(pool_.engine, view, [&](const PoolView& of_run, const SnapshotListing& listing) {
+        has_more_to_copy |= look_at_run(of_run, listing);
+        if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) lacking.insert(of_run.selected);
+      });
+  handover_.note_silent(unlisted.silent);
   const Instant ended = pool_.watch.now();
   next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
   if (has_more_to_copy) next_look_ = ended + kAfterFailure;
   report_losses(view);
+  handover_.settle(view, unlisted, lacking);
 }
 
 // The whole snapshot is written again, since a replay divides the particles in another way.

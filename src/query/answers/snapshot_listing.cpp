@@ -26,7 +26,7 @@ pb::SnapshotFiles ask_for_list(EngineClient& engine, pb::SnapshotTask task, net:
   return parse<pb::SnapshotFiles>(result.answer ? *result.answer : Bytes());
 }
 
-std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, std::set<ServerId>& silent) {
+std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, Unlisted& unlisted) {
   pb::SnapshotTask task;
   task.set_lists_runs(true);
   // To a server of version 0.6 this is a question about a step that has no files.
@@ -34,7 +34,10 @@ std::set<RunId> runs_with_folders(EngineClient& engine, const PoolView& view, st
   task.mutable_version()->set_step(UINT64_MAX);
   task.set_lists_one_step(true);
   const pb::SnapshotFiles listed =
-      ask_for_list(engine, task, targets_of(view, Audience::everyone), ListingPurpose::look, silent);
+      ask_for_list(engine, task, targets_of(view, Audience::everyone), ListingPurpose::look, unlisted.silent);
+  unlisted.too_old = members_of(view);
+  for (const ServerId server : unlisted.silent) unlisted.too_old.erase(server);
+  for (const ListedFile& mark : listed.files()) unlisted.too_old.erase(mark.server());
   return {listed.runs().begin(), listed.runs().end()};
 }
 
@@ -53,47 +56,61 @@ SnapshotListing ask_for_files(EngineClient& engine, const PoolView& view, Audien
   const std::set<ServerId> departing = departing_members(*view.config);
   std::stable_partition(listed.mutable_files()->begin(), listed.mutable_files()->end(),
                         [&](const ListedFile& file) { return departing.contains(file.server()); });
+  std::map<std::string, std::vector<ServerId>> receipts;
   for (ListedFile& file : *listed.mutable_files()) {
     if (const std::string gone = name_on_receipt(file.name()); is_snapshot_name(gone)) {
       listing.taken_away.insert(step_of_snapshot(gone));
+      receipts[gone].push_back(file.server());
     }
     if (!is_snapshot_name(file.name()) || find_member(*view.config, file.server()) == nullptr) continue;
     const Step step = step_of_snapshot(file.name());
     listing.files[step].push_back(std::move(file));
   }
   std::erase_if(listing.taken_away, [&](Step step) { return listing.files.contains(step); });
+  for (const auto& [name, servers] : receipts) {
+    const Step step = step_of_snapshot(name);
+    if (servers.size() == 1 && listing.taken_away.contains(step)) listing.with_lone_receipt.emplace(servers[0], step);
+  }
   return listing;
 }
 
-std::set<ServerId> list_every_run(EngineClient& engine, const PoolView& view,
-                                  const std::function<void(const PoolView&, const SnapshotListing&)>& take) {
-  std::set<ServerId> silent;
+Unlisted list_every_run(EngineClient& engine, const PoolView& view,
+                        const std::function<void(const PoolView&, const SnapshotListing&)>& take) {
+  Unlisted unlisted;
   // Deleted runs come last, because a server of version 0.6 refuses to list them, and then counts as silent.
   std::vector<RunId> runs;
   for (const pb::Run& run : view.config->runs()) {
     if (has_snapshots(run) && !run.has_replay()) runs.push_back(run.id());
   }
-  for (const RunId run : runs_with_folders(engine, view, silent)) {
+  for (const RunId run : runs_with_folders(engine, view, unlisted)) {
     const pb::Run* known = find_run(*view.config, run);
     if (run != 0 && (!known || !has_snapshots(*known))) runs.push_back(run);
   }
   for (const RunId run : runs) {
     const PoolView of_run = view.for_run(run);
     SnapshotListing listing =
-        ask_for_files(engine, of_run, Audience::everyone, std::nullopt, ListingPurpose::look, silent);
+        ask_for_files(engine, of_run, Audience::everyone, std::nullopt, ListingPurpose::look, unlisted.silent);
     std::erase_if(listing.files, [&](const auto& entry) {
       return of_run.run().id() != 0 && writer_of(of_run, entry.first).id() != run;
     });
-    silent = listing.silent;
+    unlisted.silent = listing.silent;
     take(of_run, listing);
   }
-  return silent;
+  return unlisted;
 }
 
 std::map<std::string, ListedFile> whole_files(const PoolView& view, Step step, std::span<const ListedFile> files) {
   if (view.run().id() == 0) return whole_snapshot(files, nullptr);
   const pb::Commit* commit = history_of(view.histories, writer_of(view, step).id()).find(step);
   return whole_snapshot(files, commit != nullptr ? &commit->tally() : nullptr);
+}
+
+bool lacks_a_snapshot(const PoolView& view, const SnapshotListing& listing) {
+  return std::ranges::any_of(written_steps(view, view.run()), [&](Step step) {
+    const auto files = listing.files.find(step);
+    return files == listing.files.end() ? !listing.taken_away.contains(step)
+                                        : whole_files(view, step, files->second).empty();
+  });
 }
 
 std::set<ServerId> members_of(const PoolView& view) {

@@ -26,6 +26,8 @@ using ListedFile = pb::SnapshotFiles::File;
 struct SnapshotListing {
   std::map<Step, std::vector<ListedFile>> files;
   std::set<Step> taken_away;  // No file is left, but a finished file's receipt is, so the disk was not lost.
+  // The servers that have the only listed receipt of such a file. A silent server may still have its other copy.
+  std::map<ServerId, Step> with_lone_receipt;
   std::set<ServerId> silent;
   std::set<ServerId> excused;  // The writers whose files may be on a silent server.
 };
