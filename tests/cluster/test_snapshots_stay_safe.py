@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -175,30 +176,51 @@ LAST = 60
 BEHIND = "--ic", "plummer:n=300", "--dt", 0.0002, "--name", "a", "--steps", LAST, "--snapshot-every", 1
 
 
-def let_the_snapshots_fall_behind(start_pool):
-    runs = Runs(start_pool(*BEHIND, "--stay"))
+def let_the_snapshots_fall_behind(start_pool, folder):
+    """None is written until `release_the_snapshots`."""
+    hung = with_file_faults(folder, HUNG_FOLDER="/snapshots/run-", HUNG_UNTIL=folder / "released")
+    runs = Runs(start_pool(*BEHIND, "--stay", env=hung))
     runs.pool.wait_for_step(LAST)
-    if len(steps_on_disk(runs.pool.dir)) > LAST - 10:
-        pytest.skip("the snapshots have kept up with the run")
+    assert steps_on_disk(runs.pool.dir) == set()
     return runs
 
 
+def release_the_snapshots(folder):
+    (folder / "released").touch()
+
+
 @pytest.mark.parametrize("command", [("delete", "a"), ("submit", "--ic", IC, "--name", "b", "--steps", 1, "--replace")])
-def test_a_run_goes_only_once_its_due_snapshots_are_written(command, start_pool):
-    runs = let_the_snapshots_fall_behind(start_pool)
-    runs.operate(*command)
+def test_a_run_goes_only_once_its_due_snapshots_are_written(command, start_pool, tmp_path):
+    runs = let_the_snapshots_fall_behind(start_pool, tmp_path)
+    with ThreadPoolExecutor() as threads:
+        done = threads.submit(runs.operate, *command)
+        time.sleep(3)  # Without its wait, the run would go meanwhile.
+        has_stayed = "a" in runs.listed()
+        release_the_snapshots(tmp_path)
+        done.result()
+    assert has_stayed
     wait_until(lambda: "a" not in runs.listed(), "the run to go")
     assert steps_on_disk(runs.pool.dir) == set(range(LAST + 1))
 
 
-def test_a_forced_deletion_gives_due_snapshots_up(start_pool):
-    runs = let_the_snapshots_fall_behind(start_pool)
+def test_a_replacement_that_waits_is_carried_out_before_it_is_itself_replaced(start_pool, tmp_path):
+    runs = let_the_snapshots_fall_behind(start_pool, tmp_path)
+    for old, name in "ab", "bc":
+        runs.operate("submit", "--ic", "plummer:n=100", "--name", name, "--steps", 2, "--replace", "--run", old)
+        runs.wait_for(name)
+    release_the_snapshots(tmp_path)
+    wait_until(lambda: set(runs.listed()) == {"c"}, "both old runs to go")
+    assert steps_on_disk(runs.pool.dir) == set(range(LAST + 1))
+
+
+def test_a_forced_deletion_gives_due_snapshots_up(start_pool, tmp_path):
+    runs = let_the_snapshots_fall_behind(start_pool, tmp_path)
     assert "waits" not in runs.operate("delete", "a", "--force").stderr
     assert "a" not in runs.listed()
 
 
-def test_a_new_period_drops_no_snapshot_that_is_due(start_pool):
-    pool = let_the_snapshots_fall_behind(start_pool).pool
+def test_a_new_period_drops_no_snapshot_that_is_due(start_pool, tmp_path):
+    pool = let_the_snapshots_fall_behind(start_pool, tmp_path).pool
     pool.kill()
     driftwell("run", "--dir", pool.dir, "--threads", 1, "--steps", LAST + 10, "--snapshot-every", 7)
     assert steps_on_disk(pool.dir) == {*range(LAST + 1), 63, 70}

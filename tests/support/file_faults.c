@@ -2,7 +2,7 @@
 //
 // SYNC_LOG names a file that gets the path of everything that is synced. The rename with the number FAILING_RENAME fails
 // with EIO, and at the one with the number KILLING_RENAME the process is killed. Writes to paths that contain
-// HUNG_FOLDER never return.
+// HUNG_FOLDER hang, until the file that HUNG_UNTIL names exists.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -35,7 +35,8 @@ static const char* path_of(int descriptor, char path[PATH_MAX]) {
 
 static void hang_if_asked(int descriptor) {
   char path[PATH_MAX];
-  while (getenv("HUNG_FOLDER") && strstr(path_of(descriptor, path), getenv("HUNG_FOLDER"))) sleep(1);
+  if (!getenv("HUNG_FOLDER") || !strstr(path_of(descriptor, path), getenv("HUNG_FOLDER"))) return;
+  while (!getenv("HUNG_UNTIL") || access(getenv("HUNG_UNTIL"), F_OK) != 0) sleep(1);
 }
 
 ssize_t write(int descriptor, const void* bytes, size_t count) {
