@@ -335,6 +335,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   const auto take = [&](const PoolView& of_run, const SnapshotListing& listing) {
     const bool is_silent = listing.silent.contains(leaver.id);
     has_failed_to_list |= is_silent && !leaver.is_down && has_snapshots(of_run.run());
+    if (is_silent && !must_be_sure) return;
     // Nobody knows which files a silent server has, so all get their copies.
     const std::set<ServerId> sources = is_silent ? members_of(*view) : std::set{leaver.id};
     for (const auto& [step, files] : listing.files) {
@@ -342,7 +343,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
         progress.to_copy[of_run.selected].push_back(std::move(copy));
       }
     }
-    if (!must_be_sure || !is_silent) return;
+    if (!is_silent) return;
     if (lack.empty()) lack = doubt_about_last_copies(leaver.id, of_run, listing);
     if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) owing.insert(of_run.selected);
   };
