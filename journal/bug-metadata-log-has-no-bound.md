@@ -11,7 +11,8 @@ to 0.9 MB a run, and no submission counts it. It has two consequences.
   (`kMaxBacklogBytes`). Nobody has staged that.
 
 **What was tried.** [The spare file grows with the log](bugs/large-log-on-a-full-disk.md), and [a log may pass 2 GiB](bugs/metadata-log-written-as-empty.md).
-Neither bounds it. The limit on catching up was left as it is, since it guards a server's memory against a hostile leader.
+Neither bounds it. A repeat of the case of 160 runs was ended after 22 minutes on busy cores, with the pool alive and the runs unfinished,
+so it proves nothing. The limit on catching up was left as it is, since it guards a server's memory against a hostile leader.
 
 **What is left.** Keep the histories of resting runs in files of their own, and count them at submission. They cannot simply be thinned,
 since a revocation takes a gap in the last 2,048 commits for a forgery.

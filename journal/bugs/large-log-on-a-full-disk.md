@@ -10,6 +10,7 @@ not write their logs, so no command worked, not even `delete`.
 **Fix.** The spare file grows with the log while the file system has room, and shrinks with it. It counts against `--disk`. Thinning the
 histories of resting runs was not tried, since a revocation takes a gap in them for a forgery.
 
-**Test.** `KeepsSpareRoomForASecondCopyOfTheJournal` in `src/platform/posix_disk_test.cpp`.
+**Test.** `KeepsSpareRoomForASecondCopyOfTheJournal` in `src/platform/posix_disk_test.cpp`. The tester's case passed afterwards. Its logs
+had 15 MB at the end of that run, and their size before the restarts was not noted.
 
 **Cost.** A log of over 12 MiB takes its room twice. [Nothing bounds the log itself](../bug-metadata-log-has-no-bound.md).
