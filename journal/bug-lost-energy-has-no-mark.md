@@ -7,7 +7,7 @@
 **The cause.** The lasting mark and the pause come only above four times the advised step.
 
 **What was done.** [The default steps allow for external potentials, and that of `merger` is marked](bugs/default-step-ignored-external-potentials.md). A step in this range is now one that the user chose,
-or a default that the run has outgrown, as on an unbound orbit through an external potential. One more is the default of a `galaxy` whose types have unequal softenings, when `--softening` gives them all exactly the smallest.
+or a default that the run has outgrown, as on an unbound orbit through an external potential.
 
 **What is left.** A mark needs the first energy and the worst ratio among the run's `AccuracyMarks`, which all servers must agree on. There was no time to add and test that.
 

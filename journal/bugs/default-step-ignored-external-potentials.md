@@ -10,6 +10,7 @@
 
 - From physics version 11 on, a default step is at most the advised one where the model comes nearest to the potentials' centre (`dynamics/external_step.h`). That is the pericentre of a bound orbit, less the radius that holds 99% of the mass.
   An unbound orbit is judged at its start, since the run may end long before the passage.
+- A `galaxy` with unequal softenings took a `--softening` of exactly its smallest length to mean that it kept the others too, which gave 3.3 times the advised step. All the lengths are now compared.
 - `merger` keeps its step, and the status and the record of a run with that step have a mark among their `accuracy_warnings`. It follows from the run's model and step, so older runs have it too. It is no alert, since nothing has gone wrong with the pool.
 - `evolve` and `run` warn once if a step was over the advised one and the energy has changed by over 2%.
 

@@ -44,7 +44,7 @@ void set_defaults(Recipe& recipe, uint64_t count, double G, double length_scale,
   const double dt = kReferenceStep * std::min(spacing, 2 * std::sqrt(spacing)) * length_scale / speed_scale;
   recipe.softening = kReferenceSoftening * spacing * length_scale;
   recipe.benchmark_step = dt;
-  recipe.time_step = [dt](double, uint32_t) { return dt; };
+  recipe.time_step = [dt](double, uint32_t, bool) { return dt; };
 }
 
 void add_galaxy(Recipe& recipe, const Galaxy& galaxy, const Placement& placement, uint64_t count) {
@@ -84,7 +84,7 @@ Recipe sphere(KeyValues& parameters, uint64_t count, double G) {
       .size = radius};
   set_defaults(recipe, count, G, radius / usual_radius, mass / kReferenceSphereMass);
   const auto n = static_cast<double>(count);
-  recipe.time_step = [=](double softening, uint32_t) {
+  recipe.time_step = [=](double softening, uint32_t, bool) {
     if (!cold) {
       const double smooth = kPlummerPeakAcceleration * mass / (radius * radius);
       const double grainy =
@@ -201,7 +201,7 @@ void Model::assemble(Recipe recipe, uint64_t seed) {
     defaults_.softening[part.type] = recipe.softening_of(part.type);
   }
   time_step_ = std::move(recipe.time_step);
-  defaults_.dt = time_step_(smallest_softening_, 1);
+  defaults_.dt = time_step_(smallest_softening_, 1, false);
   benchmark_step_ = recipe.benchmark_step;
   is_benchmark_ = recipe.is_benchmark;
   check_ = std::move(recipe.check);
@@ -213,9 +213,11 @@ void Model::check() const {
   if (check_) check_();
 }
 
-double Model::time_step(double softening, ModelDefaults defaults, uint32_t hole_substeps) const {
-  return defaults == ModelDefaults::before_0_6 && benchmark_step_ ? *benchmark_step_
-                                                                  : time_step_(softening, hole_substeps);
+double Model::time_step(double softening, ModelDefaults defaults, uint32_t hole_substeps,
+                        bool has_other_lengths) const {
+  return defaults == ModelDefaults::before_0_6 && benchmark_step_
+             ? *benchmark_step_
+             : time_step_(softening, hole_substeps, has_other_lengths);
 }
 
 double Model::external_time_step(const Physics& physics) const {

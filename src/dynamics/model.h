@@ -58,8 +58,10 @@ class Model {
   const Physics& defaults() const { return defaults_; }
   // The default softenings with the galaxies that `alone` leaves out. 0 for a type that none of them has.
   const std::array<double, kTypes>& softening_of_whole() const { return softening_of_whole_; }
-  // The default dt for a run whose smallest softening is this, if it has no external potentials.
-  double time_step(double softening, ModelDefaults defaults, uint32_t hole_substeps = 1) const;
+  // The default dt for a run whose smallest softening is this, if it has no external potentials. The flag is
+  // that of Recipe::time_step.
+  double time_step(double softening, ModelDefaults defaults, uint32_t hole_substeps = 1,
+                   bool has_other_lengths = false) const;
   // The longest dt that the run's external potentials allow. Infinite if there are none.
   double external_time_step(const Physics& physics) const;
   // With those defaults, and the grid that goes with them.

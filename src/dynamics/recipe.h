@@ -39,8 +39,9 @@ struct Recipe {
   double size = 0;  // As in InputExtent.
   double softening = 0;
   std::array<double, kTypes> own_softenings{};  // 0 for a type that has that one.
-  // The default time step, for a run whose smallest softening is this.
-  std::function<double(double softening, uint32_t hole_substeps)> time_step;
+  // The default time step, for a run whose smallest softening is this. The flag says that its other lengths are not the
+  // model's.
+  std::function<double(double softening, uint32_t hole_substeps, bool has_other_lengths)> time_step;
   // The benchmark's step, scaled to this model. Before release 0.6 it was the default of the spheres too.
   std::optional<double> benchmark_step;
   bool is_benchmark = false;

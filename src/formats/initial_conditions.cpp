@@ -447,7 +447,10 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
   if (!choices.dt) {
     const Physics whole = physics_for_default_step(*model, choices, physics);
     const ModelDefaults defaults = defaults_for(choices.version);
-    double dt = model->time_step(smallest_softening(whole), defaults, whole.hole_substeps);
+    const auto is_kept = [](double own, double given) { return own == 0 || own == given; };
+    const bool has_other_lengths = defaults == ModelDefaults::current &&
+                                   !std::ranges::equal(model->softening_of_whole(), whole.softening, is_kept);
+    double dt = model->time_step(smallest_softening(whole), defaults, whole.hole_substeps, has_other_lengths);
     if (defaults == ModelDefaults::current && !model->is_benchmark())
       dt = std::min(dt, model->external_time_step(whole));
     physics.dt = std::copysign(dt, physics.dt);

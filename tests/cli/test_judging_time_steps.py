@@ -49,6 +49,12 @@ def test_a_distant_orbit_and_physics_version_10_keep_the_models_own_step(evolve)
     assert evolve(DWARF + ",x=100,vy=10", 1, *HOST, "--physics-version", 10).lines[1]["time"] == own
 
 
+def test_a_default_step_allows_for_a_softening_that_replaces_the_models_wider_ones(evolve):
+    model = "galaxy:n=5e3,softening=0.05,halo_softening=0.5,black_hole_mass=0.5,black_hole_softening=0.5"
+    result = evolve(model, 20, "--softening", 0.05)
+    assert result.lines[1]["time"] < 1.5 * least_advised(result)
+
+
 def test_a_step_that_is_long_but_not_coarse_draws_a_warning_once_the_energy_changes(evolve):
     dt = 3 * evolve("plummer:n=100", 1).lines[1]["time"]
     result = evolve("plummer:n=100", 1000, "--dt", dt)

@@ -238,9 +238,10 @@ Recipe recipe_of_galaxies(const std::vector<GalaxyDescription>& galaxies, KeyVal
   std::array<double, kTypes> softenings;
   softenings.fill(INFINITY);
   for (const Recipe::Part& part : recipe.parts) softenings[part.type] = recipe.softening_of(part.type);
-  recipe.time_step = [G, parts_by_galaxy, softenings](double softening, uint32_t hole_substeps) {
+  recipe.time_step = [G, parts_by_galaxy, softenings](double softening, uint32_t hole_substeps,
+                                                      bool has_other_lengths) {
     // Each type's softening over the smallest. If the run has other lengths than the model's, they may all be equal.
-    const bool has_own_lengths = softening == std::ranges::min(softenings);
+    const bool has_own_lengths = !has_other_lengths && softening == std::ranges::min(softenings);
     std::array<double, kTypes> widenings;
     for (int type = 0; type < kTypes; ++type) widenings[type] = has_own_lengths ? softenings[type] / softening : 1;
     widenings[kBlackHoleType] *= hole_substeps;
