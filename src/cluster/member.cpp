@@ -52,7 +52,8 @@ void Member::tick() {
 }
 
 void Member::watch_progress(Duration elapsed) {
-  progress_watch_.tick(elapsed);
+  const std::shared_ptr<LocalDomain>& domain = domains_.of_active_run().domain;
+  progress_watch_.tick(elapsed, domain ? domain->pieces_loaded() : 0);
   const std::string& why = progress_watch_.why_stuck();
   disk_.tick(!why.empty());
   if (why.empty() || !disk_.is_fit()) return;

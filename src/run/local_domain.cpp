@@ -144,7 +144,9 @@ void LocalDomain::load(SliceId id, const Version& version, HotSlices::Use use) {
   ++(hot ? takeovers_.hot : takeovers_.cold);
   std::optional<SliceState> start;
   if (auto prepared = prepared_.extract(id)) start = std::move(prepared.mapped());
-  SliceState state = hot ? std::move(*hot) : store_.load(physics_, id, version, std::move(start));
+  SliceState state =
+      hot ? std::move(*hot) : store_.load(physics_, id, version, std::move(start), [this] { ++pieces_loaded_; });
+  ++pieces_loaded_;
   slices_.emplace(id,
                   Slice{SliceStepper(physics_, std::move(state.particles), std::move(state.last_kicks)), {state.info}});
   if (!slices_.at(id).stepper.is_intact(state.info.tally)) throw MemoryError();

@@ -85,6 +85,8 @@ class LocalDomain {
   HotSlices& hot_slices() { return hot_; }
   // Any thread. Mail cuts a turn of a walk short.
   void set_has_mail(bool has_mail) { has_mail_ = has_mail; }
+  // It rises as long as a job that loads slices gets further. Any thread may ask.
+  uint64_t pieces_loaded() const { return pieces_loaded_; }
 
   // Sets up the owned slices at the version that an epoch starts from. `generate` makes them from the run's model.
   // Otherwise only the backups in `fills` lack them.
@@ -199,6 +201,7 @@ class LocalDomain {
   Version last_copied_;
   BlackHoleFollower black_holes_;
   std::atomic<bool> has_mail_ = false;
+  std::atomic<uint64_t> pieces_loaded_ = 0;
   std::unique_ptr<Gravity> gravity_;
   std::unique_ptr<ForcePass> pass_;
   std::set<Route> arrived_;     // In that pass.

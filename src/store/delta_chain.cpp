@@ -40,12 +40,13 @@ std::span<const StoredRecord> first_batch(const Physics& physics, std::span<cons
 }
 
 const StoredRecord* follow_delta_chain(Disk& disk, const Physics& physics, std::span<const StoredRecord> delta_chain,
-                                       SliceState& slice, bool careful) {
+                                       SliceState& slice, bool careful, const std::function<void()>& on_progress) {
   while (!delta_chain.empty()) {
     const auto batch = careful ? delta_chain.first(1) : first_batch(physics, delta_chain);
     delta_chain = delta_chain.subspan(batch.size());
     if (!apply_records(disk, physics, batch, slice)) return &batch.back();
     if ((careful || delta_chain.empty()) && tally(slice.particles) != batch.back().info.tally) return &batch.back();
+    if (on_progress) on_progress();
   }
   return nullptr;
 }

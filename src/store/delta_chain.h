@@ -1,6 +1,7 @@
 // Rebuilds a slice's particles from the records that the catalog names for it.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "store/catalog.h"
@@ -13,6 +14,6 @@ std::span<const StoredRecord> first_batch(const Physics& physics, std::span<cons
 // Applies the records in turn, and returns null if all is well. Only if `careful` are they taken one at a time, with
 // the digest checked after each, so only then is the record that it returns sure to be the bad one.
 const StoredRecord* follow_delta_chain(Disk& disk, const Physics& physics, std::span<const StoredRecord> delta_chain,
-                                       SliceState& slice, bool careful);
+                                       SliceState& slice, bool careful, const std::function<void()>& on_progress = {});
 
 }  // namespace driftwell

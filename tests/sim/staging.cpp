@@ -808,6 +808,24 @@ class Stage : Actors {
     require_promised_gap([](Host& host) { host.set_hang(Queue::compute, Runtime::Hang::spinning); }, 2s);
   }
 
+  // The spin begins with a new epoch, before that has committed anything.
+  void spin_as_an_epoch_opens() {
+    advance(run_, 10);
+    const std::shared_ptr<const Plan> plan = leader().view()->plan;
+    const auto is_a_follower_with_work = [&](const Host& host) {
+      return std::ranges::count(plan->slices, host.id, &SlicePlan::owner) > 0 && host.id != leader().id;
+    };
+    const auto host = std::ranges::find_if(world.hosts, is_a_follower_with_work);
+    if (host == world.hosts.end()) return;
+    const Duration bound = promised_gap(*host);
+    const uint64_t epoch = referee.config().epoch();
+    admin.revoke_stranger([] {});
+    require(world.timeline.run(10s, [&] { return leader().view()->config->epoch() != epoch; }), "no epoch opens");
+    host->set_hang(Queue::compute, Runtime::Hang::spinning);
+    require_left_out(*host, "thread", bound + 2s);  // The end of the first epoch is a second fault.
+    host->set_hang(Queue::compute, Runtime::Hang::none);
+  }
+
   void pause_a_worker() {
     require_promised_gap([](Host& host) { host.pause(); }, 2s);
   }
@@ -1695,6 +1713,7 @@ const std::map<std::string, Situation>& situations() {
       {"hung-queue", {&Stage::hang_for_good, keep_true_time}},
       {"ceaseless-commands",
        {&Stage::change_runs_amid_commands, [](Scenario& scenario) { set_up_labs(scenario, 5, 0); }}},
+      {"spin-as-an-epoch-opens", {&Stage::spin_as_an_epoch_opens, keep_true_time}},
       {"spinning-thread", {&Stage::spin_for_good, keep_true_time}},
       {"hang-in-a-large-pool", {&Stage::pause_a_worker, wait_as_a_large_pool}},
       {"dead-links-inside-a-lab", {&Stage::cut_links_inside_a_lab, keep_true_time}},

@@ -163,7 +163,6 @@ void FaultReview::review_block(ServerId server, const pb::Delays& report) {
   if (!lead_.is_running() || blocked < limit) return;
   const std::vector<RunId> held_up = runs_held_up(server, limit);
   if (held_up.empty()) return;
-  if (report.is_spinning() && !has_advanced()) return;  // Loading slices is one long job.
   if (last_blocked_.size() > std::max<size_t>(1, participants.size() / health::kRelievedUpToOneIn)) return;
   // If leaving out one server has not led to a stored step, leaving out the next will hardly do better.
   const bool was_in_vain = told_to_give_up_in_.value_or(lead_.number()) != lead_.number();

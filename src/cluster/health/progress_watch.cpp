@@ -22,11 +22,15 @@ ProgressWatch::ProgressWatch(Context& context, const MetadataLog& metadata)
   for (size_t i = 0; i < kSideQueues; ++i) queues_.push_back({side_queue(i), "side run", false});
 }
 
-void ProgressWatch::tick(Duration elapsed) {
+void ProgressWatch::tick(Duration elapsed, uint64_t pieces_loaded) {
   note_advance();
   why_stuck_.clear();
   const Duration cpu_before = std::exchange(process_cpu_time_, context_.executor.process_cpu_time());
-  for (WatchedQueue& watched : queues_) watch(watched, elapsed, process_cpu_time_ - cpu_before);
+  const bool has_loaded = std::exchange(pieces_loaded_, pieces_loaded) != pieces_loaded;
+  for (WatchedQueue& watched : queues_) {
+    watch(watched, elapsed, process_cpu_time_ - cpu_before);
+    if (has_loaded && watched.queue == Queue::compute) watched.computed = {};
+  }
   if (measure(disk_, context_.disk.oldest_operation(), elapsed, for_waiting_)) {
     why_stuck_ = fmt::format("its disk fails: it has not answered in {:.0f} s", seconds(disk_.length));
   }

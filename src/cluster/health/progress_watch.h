@@ -19,8 +19,9 @@ class ProgressWatch {
  public:
   ProgressWatch(Context& context, const MetadataLog& metadata);
 
-  // `elapsed` leaves out any time for which the whole process stood still.
-  void tick(Duration elapsed);
+  // `elapsed` leaves out any time for which the whole process stood still. Loading slices is one job of any length,
+  // which does not count as a spin while `pieces_loaded` changes.
+  void tick(Duration elapsed, uint64_t pieces_loaded);
   // An append has been committed with this server, so it now knows what the pool did in its absence.
   void rejoined();
 
@@ -77,6 +78,7 @@ class ProgressWatch {
   std::vector<WatchedQueue> queues_;
   Delay disk_;
   Duration process_cpu_time_{};
+  uint64_t pieces_loaded_ = 0;
   std::string why_stuck_;
 
   std::pair<RunId, Step> newest_{};
