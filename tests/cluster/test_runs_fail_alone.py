@@ -104,7 +104,7 @@ def test_a_departure_does_not_wait_for_a_submitter_with_few_cores(tmp_path, subs
         ada("submit", "--name", "slow", "--ic", "plummer:n=50000", "--dt", 0.001, "--substeps", substeps, "--copies", 3)
         wait_until(lambda: step_of(labs, "slow") >= (1 if substeps == 20 else 0), "the run to begin")
         leaver = "c" if status_of(labs)["leader"] != "c" else "b"
-        labs.operate("leave", leaver)
+        driftwell("leave", "--pool", labs.pool, leaver, timeout_s=60)
         assert labs.servers[leaver].wait() == 0
 
 

@@ -3,18 +3,31 @@
 import json
 import os
 
+import pytest
+
 from support.program import FAULTY_BINARY, driftwell, evolve_digests, wait_until
 from support.runs import Runs
-from support.stored_steps import alerts_with, get_json, pool_of, status_of, wait_for_step
+from support.stored_steps import alerts_with, get_json, pool_of, wait_for_step
 from support.wrong_rounding import ACTIVE_RUN, QUERIES, SIDE_RUNS, add_server_that_rounds_wrongly
 
 IC = "plummer:n=20000"
 DT = "--dt", 0.001
 
 
-def file_of_particles(folder):
-    driftwell("evolve", "--ic", IC, *DT, "--steps", 0, "--out", folder / "ic.hdf5")
+def file_of_particles(folder, ic=IC):
+    driftwell("evolve", "--ic", ic, *DT, "--steps", 0, "--out", folder / "ic.hdf5")
     return folder / "ic.hdf5"
+
+
+def add_server_that_flips_bits(labs, name):
+    command = [FAULTY_BINARY, "server", *labs.flags(name, labs.invite(name))]
+    labs.launch(name, command, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
+    labs.wait_for_members(*labs.servers)
+
+
+def restart_with_flipped_bits(server, environment=os.environ):
+    server.kill()
+    server.start(executable=FAULTY_BINARY, env={**environment, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
 
 
 def wait_for_the_bar_of(labs, name):
@@ -28,23 +41,49 @@ def digests_once_finished(labs, run, steps):
     return [commit["digest"] for commit in get_json(labs, f"/v1/runs/{run}/history")["commits"]]
 
 
-def test_a_server_that_spoils_every_step_is_barred_and_computes_no_side_run(tmp_path):
+def test_a_server_that_spoils_every_step_is_barred_and_the_run_goes_on(tmp_path):
     ic = file_of_particles(tmp_path)
     with pool_of(tmp_path, "abcdefg") as labs:
-        add_server_that_rounds_wrongly(labs, "h", ACTIVE_RUN, SIDE_RUNS)
+        add_server_that_rounds_wrongly(labs, "h", ACTIVE_RUN)
         labs.operate("submit", "--name", "main", "--ic", ic, "--steps", 3)
         wait_for_the_bar_of(labs, "h")
+        wait_for_step(labs, 3)
+        assert alerts_with(labs, "cannot be barred") == []
+
+
+@pytest.mark.parametrize("threads, flags", [(ACTIVE_RUN, []), (SIDE_RUNS, ["--share", 1])])
+def test_without_audits_an_error_that_repeats_fails_its_run_until_it_is_resumed(tmp_path, threads, flags):
+    ic = file_of_particles(tmp_path, "plummer:n=60000")
+    with pool_of(tmp_path, "abc") as labs:
+        add_server_that_rounds_wrongly(labs, "d", threads)
+        labs.operate("submit", "--ic", ic, "--steps", 100_000, "--audit-share", 0, "--balance", "fixed", *flags)
+        failure = wait_until(lambda: get_json(labs, "/v1/status")["run"].get("failure"), "the run to fail")
+        assert "10 tries have ended with the same error" in failure
+        labs.servers.pop("d").kill()
+        labs.operate("resume")
+        labs.advance()
+
+
+def test_a_barred_server_computes_no_side_run(tmp_path):
+    """It is partly chance which holder of a slice comes to own it."""
+    ic = file_of_particles(tmp_path)
+    with pool_of(tmp_path, "abcdefg") as labs:
+        add_server_that_flips_bits(labs, "h")
+        labs.operate("submit", "--name", "main", "--ic", ic, "--steps", 3, "--audit-share", 1, "--balance", "fixed")
+        wait_for_the_bar_of(labs, "h")
         truth = evolve_digests(ic, 3)
-        for number in range(4):
+        for number in range(12):
             labs.operate("submit", "--name", f"b{number}", "--run", "main", "--branch", 0, "--share", 1, "--steps", 3)
             assert digests_once_finished(labs, f"b{number}", 3) == truth
-        assert alerts_with(labs, "cannot be barred") == []
 
 
 def test_a_models_step_0_is_in_doubt_and_a_recheck_finds_it_wrong(tmp_path):
     with pool_of(tmp_path, "abc") as labs:
         add_server_that_rounds_wrongly(labs, "d", ACTIVE_RUN)
-        labs.operate("submit", "--name", "main", "--ic", IC, *DT, "--steps", 5, "--audit-share", 1)
+        labs.operate("submit", "--name", "main", "--ic", IC, *DT, "--steps", 0, "--audit-share", 1)
+        wait_for_step(labs, 0)
+        restart_with_flipped_bits(labs.servers["d"])
+        labs.operate("resume", "--steps", 100_000)
         wait_for_the_bar_of(labs, "d")
         step = get_json(labs, "/v1/steps/0")
         assert step["digest"] != evolve_digests(IC, 0, *DT)[0]
@@ -74,7 +113,7 @@ def test_no_answer_or_row_of_a_barred_server_is_served(tmp_path, start_pool):
                 return answer.status == 200 and json.loads(answer.body).get("rows")
             return wait_until(whole, "the series")
 
-        add_server_that_rounds_wrongly(labs, "d", SIDE_RUNS, QUERIES)
+        environment = add_server_that_rounds_wrongly(labs, "d", QUERIES)
         labs.operate("submit", *flags, "--balance", "fixed")
         wait_for_step(labs, 2)
         order = "/v1/runs/good/series?query=sums&from=0&to=2&every=1"
@@ -82,7 +121,8 @@ def test_no_answer_or_row_of_a_barred_server_is_served(tmp_path, start_pool):
         spoiled_rows = rows()
         assert answers() != truth
 
-        labs.operate("submit", "--name", "next", "--ic", "plummer:n=80000", *DT, "--share", 1, "--audit-share", 1)
+        restart_with_flipped_bits(labs.servers["d"], environment)
+        labs.operate("submit", "--name", "next", "--ic", IC, *DT, "--audit-share", 1)
         wait_for_the_bar_of(labs, "d")
         labs.operate("delete", "next")
         labs.operate("recheck", "--run", "good")
@@ -92,12 +132,6 @@ def test_no_answer_or_row_of_a_barred_server_is_served(tmp_path, start_pool):
         assert rows() != spoiled_rows
         refusal = labs.request("d", "/v1/runs/good/steps/2/sums")
         assert refusal.status == 503 and b"barred" in refusal.body
-
-
-def add_server_that_flips_bits(labs, name):
-    command = [FAULTY_BINARY, "server", *labs.flags(name, labs.invite(name))]
-    labs.launch(name, command, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
-    labs.wait_for_members(*labs.servers)
 
 
 def test_a_recheck_of_a_wrong_branch_that_waits_for_its_turn_fails(tmp_path):
@@ -117,17 +151,19 @@ def test_a_recheck_of_a_wrong_branch_that_waits_for_its_turn_fails(tmp_path):
 
 
 def test_a_server_that_repeats_its_mistake_cannot_condemn_a_true_run(tmp_path):
-    """The run has no audits, so the server is never caught."""
+    """The run has no audits, and its fixed split gives the faulty server the same particles in every replay."""
     with pool_of(tmp_path, "ab") as labs:
-        labs.start("x", labs.invite("x"))
+        labs.start("x", labs.invite("x"), "--guest")
         labs.wait_for_members(*"abx")
-        labs.operate("submit", "--name", "main", "--ic", IC, *DT, "--steps", 5, "--audit-share", 0)
-        wait_for_step(labs, 5)
-        labs.servers.pop("x").kill()
-        labs.operate("revoke", "server", "x")
-        labs.servers["b"].kill()
-        labs.servers["b"].start(executable=FAULTY_BINARY, env={**os.environ, "DRIFTWELL_FLIP_FORCE_BITS": "1"})
+        labs.operate("leave", "x")
+        labs.servers.pop("x").wait()
+        labs.operate("submit", "--ic", IC, *DT, "--steps", 3, "--audit-share", 0, "--balance", "fixed")
+        wait_for_step(labs, 3)
+        labs.operate("revoke", "lab", "x")
+        labs.servers["a"].kill()
+        labs.servers["a"].start(executable=FAULTY_BINARY, env={**os.environ, "DRIFTWELL_SKEW_FORCES": "1.01"})
         labs.wait_for_members(*"ab")
 
-        labs.operate("recheck", check=False)
-        assert status_of(labs)["run"]["wrong"] is None
+        verdict = labs.operate("recheck", check=False)
+        assert get_json(labs, "/v1/status?current=1")["run"]["wrong"] is None
+        assert verdict.returncode == 0, verdict.stderr

@@ -19,7 +19,8 @@ def rounding_wrongly(folder, *threads):
 
 
 def add_server_that_rounds_wrongly(labs, name, *threads):
-    """Adds it to a Consortium, in a lab of its own."""
+    """Adds it to a Consortium, in a lab of its own. Returns its environment."""
     environment = {**os.environ, **rounding_wrongly(labs.folder, *threads)}
     labs.launch(name, [BINARY, "server", *labs.flags(name, labs.invite(name))], env=environment)
     labs.wait_for_members(*labs.servers)
+    return environment
