@@ -28,7 +28,7 @@ The time in which the others compute is free, since the bound allows for that st
 The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
 Dead links between servers that others can still hear are waited for as before, for up to 15 s in those first steps.
 
-**The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step of its own still costs two minutes, since loading slices is one long job.
+**The limits.** A thread that spins on a throttled server is found later, in proportion. One that spins before its epoch has committed a step [is found as quickly as any other](bugs/spin-before-the-first-commit.md).
 
 **The tests.** The situations `spinning-thread`, `hang-in-a-large-pool` and `dead-links-inside-a-lab`, and the two tests `simulator_hang_*_into_a_large_run`.
 
