@@ -1,0 +1,11 @@
+# Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot
+
+**Found by.** An independent tester of this round's fixes (a model).
+
+**How it shows.** `leave NAME` fails after some seconds, and says that more servers must be upgraded. Nothing is lost. Servers of 0.6 can leave, so the upgrade can go on.
+
+**The cause.** A departure needs two copies that have been seen on the servers that stay. A server of 0.6 neither lists nor takes a deleted run's files, so only upgraded servers count.
+
+**Why it is open.** To succeed, the command would have to count a copy that nobody has seen. Only the reason that it gives has been mended. Upgrade two more servers in different labs first, or stop the server with SIGTERM.
+
+**The test.** tests/known_issues/test_leave_during_an_upgrade.py.
