@@ -446,9 +446,15 @@ InitialConditions open_stored_model(const std::string& text, const PhysicsChoice
       settle_physics(leaves_holes_out ? without_hole_substeps(choices) : choices, model->defaults(), present);
   if (!choices.dt) {
     const Physics whole = physics_for_default_step(*model, choices, physics);
-    physics.dt = std::copysign(
-        model->time_step(smallest_softening(whole), defaults_for(choices.version), whole.hole_substeps), physics.dt);
-    physics.guards_dt = !model->is_benchmark() && defaults_for(choices.version) == ModelDefaults::current;
+    const ModelDefaults defaults = defaults_for(choices.version);
+    const auto is_kept = [](double own, double given) { return own == 0 || own == given; };
+    const bool has_other_lengths = defaults == ModelDefaults::current &&
+                                   !std::ranges::equal(model->softening_of_whole(), whole.softening, is_kept);
+    double dt = model->time_step(smallest_softening(whole), defaults, whole.hole_substeps, has_other_lengths);
+    if (defaults == ModelDefaults::current && !model->is_benchmark())
+      dt = std::min(dt, model->external_time_step(whole));
+    physics.dt = std::copysign(dt, physics.dt);
+    physics.guards_dt = !model->is_benchmark() && defaults != ModelDefaults::before_0_6;
   }
   physics.grid = choose_grid(model->extent(), physics);
   InitialConditions initial{.physics = physics,
