@@ -11,3 +11,5 @@
 **The test.** `QueryServiceTest.AStepOfATrackCostsNoMoreIfManyOthersAreStored`. With the old listing, the track costs 26 times as much among 100,000 steps. The cache's part has no test of its own.
 
 **The cost.** None.
+
+**The tester's case again.** On a build without optimisation and on shared cores, the track came after about 60 s, with no standstill and no new epoch. The other run still fell from 52 to 28 steps a second at worst, which is below four fifths.

@@ -11,3 +11,5 @@
 **The test.** `QueryServiceTest.LongListsAreRefusedBeforeTheyAreMadeIfTheCallerHasNoRoom`, which fails without the reservations.
 
 **The cost.** A token's large lists wait for each other, and get a 429 if it leaves too many answers unread.
+
+**The tester's case again.** Our build without optimisation was too slow to make the 70,000 steps in time. So 0b7dbf46 made them, and the servers were restarted with the fix. All 32 records were answered, and the server stayed at 45 MB.
