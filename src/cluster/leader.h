@@ -74,7 +74,7 @@ class Leader final : private Leadership {
   Dismissals dismissals_{context_, metadata_, *this, departures_, disks_, health_, pending_};
   Joins joins_{context_, metadata_, *this, parts_.polls, departures_, dismissals_, health_, slow_links_};
   RunDrivers runs_;
-  FaultReview faults_{context_, metadata_, *this, workers_, runs_, health_, slow_links_, parts_.step_pace};
+  FaultReview faults_{context_, metadata_, *this, workers_, runs_, audits_, health_, slow_links_, parts_.step_pace};
   EpochReview review_{context_, metadata_, *this, departures_, disks_, workers_, joins_, runs_};
   CommandRunner commands_{context_, metadata_, *this, pending_, dismissals_, workers_};
   StatusReporter status_{context_, *this, departures_, disks_, health_, slow_links_, joins_, usage_};

@@ -413,8 +413,7 @@ void StepRunner::give_up_spoiled_step() {
   replicator_.send_all();
   const std::chrono::duration<double> pass(context_.meter.busy_s() / task_->substep());
   clock_.after(kLeastTimeForSamples + std::chrono::duration_cast<Duration>(pass), lifetime_.guard([this] {
-    context_.host.fail(
-        std::make_exception_ptr(DataError("the servers disagree on a cell, so one of them computes wrongly")));
+    context_.host.fail(std::make_exception_ptr(DataError("{}", kStepIsSpoiled)));
   }));
 }
 

@@ -27,6 +27,9 @@
 
 namespace driftwell {
 
+// The error of a step whose pass has met a misfit. Unlike other errors, it proves that some server is faulty.
+constexpr std::string_view kStepIsSpoiled = "the servers disagree on a cell, so one of them computes wrongly";
+
 // Used on the loop. It may be destroyed at any time between calls, even while one of its jobs runs.
 class StepRunner {
  public:

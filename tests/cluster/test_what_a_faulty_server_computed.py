@@ -59,6 +59,7 @@ def test_without_audits_an_error_that_repeats_fails_its_run_until_it_is_resumed(
         labs.operate("submit", "--ic", ic, "--steps", 100_000, "--audit-share", 0, "--balance", "fixed", *flags)
         failure = wait_until(lambda: get_json(labs, "/v1/status")["run"].get("failure"), "the run to fail")
         assert "10 tries have ended with the same error" in failure
+        wait_until(lambda: get_json(labs, "/v1/status")["run"]["in_doubt"], "the steps to be in doubt", 60)
         labs.servers.pop("d").kill()
         labs.operate("resume")
         labs.advance()

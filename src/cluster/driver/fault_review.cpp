@@ -14,6 +14,7 @@ void FaultReview::take(const net::Path& path, const pb::FailureReport& failure_r
   if (!lead_.in_epoch() || Epoch{failure_report.epoch()} != lead_.number() || !lead_.participant(from)) return;
   spdlog::info("The failure report {} came from {}", quote_briefly(failure_report.ShortDebugString()),
                describe(lead_.config(), path));
+  if (failure_report.stuck() == kStepIsSpoiled) audits_.take_spoiled_step();
   const Stint* stint = lead_.find_stint(failure_report.stint());
   if (stint && stint->coordinator->abandoned()) return;
   const std::string name = lead_.participant(from)->server().name();

@@ -5,6 +5,7 @@
 #include "cluster/driver/leadership.h"
 #include "cluster/driver/run_drivers.h"
 #include "cluster/driver/worker_choice.h"
+#include "cluster/health/audit_judge.h"
 #include "cluster/health/overwork.h"
 
 namespace driftwell {
@@ -12,12 +13,14 @@ namespace driftwell {
 class FaultReview {
  public:
   FaultReview(Context& context, const MetadataLog& metadata, Leadership& lead, const WorkerChoice& workers,
-              RunDrivers& runs, HealthMonitor& health, SlowLinks& slow_links, const StepPace& step_pace)
+              RunDrivers& runs, AuditJudge& audits, HealthMonitor& health, SlowLinks& slow_links,
+              const StepPace& step_pace)
       : context_(context),
         metadata_(metadata),
         lead_(lead),
         workers_(workers),
         runs_(runs),
+        audits_(audits),
         health_(health),
         slow_links_(slow_links),
         step_pace_(step_pace) {}
@@ -41,6 +44,7 @@ class FaultReview {
   Leadership& lead_;
   const WorkerChoice& workers_;
   RunDrivers& runs_;
+  AuditJudge& audits_;
   HealthMonitor& health_;
   SlowLinks& slow_links_;
   const StepPace& step_pace_;

@@ -154,6 +154,8 @@ void RunDriver::ask_for_new_epoch() {
     return;
   }
   context_.event("side run needs a new epoch");
+  if (!lead_.epoch()->winding_down)
+    spdlog::info("Run {} has to repeat a step, so a new epoch follows the active run's steps under way", run().name());
   lead_.epoch()->winding_down = true;
 }
 

@@ -64,8 +64,22 @@ void AuditJudge::begin_epoch() {
   for (const auto& [server, conviction] : std::map(convictions_)) convict(server, conviction);
 }
 
+void AuditJudge::take_spoiled_step() { spoiled_since_ = spoiled_since_.value_or(context_.now()); }
+
+void AuditJudge::review_spoiled_step() {
+  if (!spoiled_since_ || context_.now() < *spoiled_since_ + health::kAppealTimeouts * context_.suspicion_timeout)
+    return;
+  spoiled_since_ = context_.now();  // The epoch may end before the doubts are committed.
+  context_.event("spoiled step left unexplained");
+  raise_doubts(doubt_steps_of(handlers_.replicator()->amend(), metadata_.histories(), "an unknown server",
+                              "Some server computes wrongly, and no audit has shown which, so test the machines.",
+                              handlers_.last_step_begun()));
+  handlers_.replicator()->when_committed([this] { spoiled_since_.reset(); });
+}
+
 void AuditJudge::tick() {
   if (!handlers_.replicator()) return;
+  review_spoiled_step();
   std::map<std::string, Instant> known = std::exchange(last_heard_, {});
   for (const pb::Alert& alert : config().alerts()) {
     if (alert.key().starts_with(kDisputeAlert))
@@ -101,6 +115,7 @@ void AuditJudge::convict(ServerId server, const Conviction& conviction) {
     return void(convictions_.erase(server));
   }
   convictions_[server] = conviction;
+  spoiled_since_.reset();
   metadata_.forget_finished();
   if (!handlers_.replicator()) return;  // The next epoch begins with it.
   LogReplicator& replicator = *handlers_.replicator();

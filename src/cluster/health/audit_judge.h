@@ -31,6 +31,8 @@ class AuditJudge {
   // A dispute outlasts its epoch, and its subject need not be here. One that comes between two epochs is brought up
   // again.
   void take(const net::Path& path, pb::Audit audit);
+  // A step has shown that some server computes wrongly. Unless an audit soon tells which, all steps are in doubt.
+  void take_spoiled_step();
   // Commits the convictions that earlier epochs have left.
   void begin_epoch();
   // Closes the disputes that nobody brings up any more.
@@ -54,6 +56,7 @@ class AuditJudge {
   const pb::ClusterConfig& config() const { return *handlers_.config(); }
   void convict(ServerId server, const Conviction& conviction);
   void raise_doubts(const std::vector<pb::Alert>& alerts);
+  void review_spoiled_step();
   void note_dispute(const pb::Audit& audit);
   std::string name_of(ServerId server) const;
   std::string quarrel(ServerId subject, ServerId auditor) const;
@@ -69,6 +72,7 @@ class AuditJudge {
   std::map<std::tuple<ServerId, ServerId, uint64_t, Bytes>, Appeal> appeals_;
   std::map<std::string, Instant> last_heard_;   // Of each open dispute, by the key of its alert.
   std::map<ServerId, Conviction> convictions_;  // Until they are committed.
+  std::optional<Instant> spoiled_since_;        // Until a conviction, or until the doubts are committed.
 };
 
 }  // namespace driftwell
