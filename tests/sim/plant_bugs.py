@@ -25,7 +25,9 @@ SIMULATOR = "driftwell_sim"
 # Each edit is a .cpp file under src/, a text that occurs once in it, and what replaces that text.
 BUGS = {
     "slices-not-synced": [("store/slice_file.cpp", "file_->sync();", "")],
-    "journal-not-synced": [("store/journal.cpp", "\n  file.sync();", "\n  if (place.offset == 0 || part == Part::not_last) file.sync();")],
+    "journal-not-synced": [("store/journal.cpp", "\n  file.sync();", "\n  if (place.offset == 0 || part == Part::not_last) file.sync();"),
+                           ("store/journal.cpp", "\n  for (const uint64_t number : older) disk_.remove(",
+                            "\n  file->sync();\n  for (const uint64_t number : older) disk_.remove(")],
     "compaction-drops-last-kicks": [("store/store.cpp", "slice.last_kicks", "{}")],
     "commit-on-one-copy": [
         ("run/step_runner.cpp", "is_durable = [&](SliceId slice) {",
