@@ -144,7 +144,9 @@ void LocalDomain::load(SliceId id, const Version& version, HotSlices::Use use) {
   ++(hot ? takeovers_.hot : takeovers_.cold);
   std::optional<SliceState> start;
   if (auto prepared = prepared_.extract(id)) start = std::move(prepared.mapped());
-  SliceState state = hot ? std::move(*hot) : store_.load(physics_, id, version, std::move(start));
+  SliceState state =
+      hot ? std::move(*hot) : store_.load(physics_, id, version, std::move(start), [this] { ++pieces_loaded_; });
+  ++pieces_loaded_;
   slices_.emplace(id,
                   Slice{SliceStepper(physics_, std::move(state.particles), std::move(state.last_kicks)), {state.info}});
   if (!slices_.at(id).stepper.is_intact(state.info.tally)) throw MemoryError();
@@ -570,9 +572,11 @@ StepOutput LocalDomain::finish(const Assignment& assignment) {
       finished = slice.stepper.finish(forces, record, pass_->doubtful_forces(i));
     }
     add_substep(slice, std::move(finished.change));
+    slice.so_far.diagnostics.add_substep(physics_, finished.diagnostics);
     const uint64_t migrants = slice.so_far.migrants / physics_.substeps;
     slices[i].load = {plan.id, pass_->profile(i, is_last ? profile_pieces(*layout.plan) : 1), migrants};
     if (!is_last) return;
+    finished.diagnostics = slice.so_far.diagnostics;
     slice.finished.push_back({plan.id, assignment.version, plan.from, finished.tally, finished.box});
     slices[i].deliveries = deliveries(assignment, layout.owned[i]);
   });
