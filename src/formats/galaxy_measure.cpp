@@ -123,6 +123,57 @@ Bodies shrink(Bodies bodies) {
   return inside;
 }
 
+double mass_of(Bodies bodies) {
+  double mass = 0;
+  for (const GalaxyParticle& body : bodies) mass += body.mass;
+  return mass;
+}
+
+// With the potential of a sphere. The bodies are sorted about its centre.
+bool is_bound(Bodies bodies, double G) {
+  const Vector drift = mean(bodies, &GalaxyParticle::velocity);
+  double within = 0, energy = 0;
+  for (const GalaxyParticle& body : bodies) {
+    energy += body.mass * squared_distance(body.velocity, drift) / 2;
+    if (body.radius > 0) energy -= G * within * body.mass / body.radius;
+    within += body.mass;
+  }
+  return energy < 0;
+}
+
+struct Nucleus {
+  Vector centre;
+  size_t count;
+
+  explicit Nucleus(Bodies sphere) : centre(mean(sphere, &GalaxyParticle::position)), count(sphere.size()) {}
+};
+
+// Shrinking a sphere from all the particles may end in their debris, and the deepest well may be a star cluster's. So
+// the first counts if it lies in a bound system that is no lighter than the second's.
+Nucleus find_nucleus(const Physics& physics, const Particles& sample, Bodies bodies) {
+  const Nucleus of_all(shrink(bodies));
+  const Bodies around = main_body(of_all.centre, bodies);
+  const double bound_mass = is_bound(around, physics.G) ? mass_of(around) : 0;
+  const Bodies in_well = main_body(deepest_point(physics, sample), bodies);
+  return bound_mass >= mass_of(in_well) ? of_all : Nucleus(shrink(in_well));
+}
+
+// The mean speed of rotation about the bodies' own centre.
+double rotation_of(Bodies bodies, const Vector& drift) {
+  const Vector centre = mean(bodies, &GalaxyParticle::position);
+  Vector spin{};
+  double lever = 0;
+  for (const GalaxyParticle& body : bodies) {
+    for (int axis = 0; axis < 3; ++axis) {
+      const int next = (axis + 1) % 3, last = (axis + 2) % 3;
+      spin[axis] += body.mass * ((body.position[next] - centre[next]) * (body.velocity[last] - drift[last]) -
+                                 (body.position[last] - centre[last]) * (body.velocity[next] - drift[next]));
+    }
+    lever += body.mass * std::sqrt(squared_distance(body.position, centre));
+  }
+  return lever > 0 ? std::sqrt(squared_distance(spin, {})) / lever : 0;
+}
+
 struct MeanVelocity {
   Vector value;
   double mass = 0;
@@ -146,18 +197,27 @@ struct MeanVelocity {
 // A larger sphere has less noise, but debris can pull its mean velocity away from the galaxy's. So this goes outward
 // from the nucleus until a smaller sphere clearly moves otherwise. The bodies are sorted about the nucleus.
 Vector velocity_of_nucleus(Bodies bodies, size_t in_nucleus, const Vector& of_all) {
-  std::vector<MeanVelocity> spheres;
-  const auto is_ruled_out = [&](const Vector& velocity) {
-    return std::ranges::any_of(spheres, [&](const MeanVelocity& sphere) {
-      return sphere.rules_out(velocity, std::max(sphere.scatter, sphere.heat));
-    });
+  struct Sphere {
+    MeanVelocity velocity;
+    double noise;
   };
-  for (size_t count = std::max(in_nucleus, kFewestInNucleus); count < bodies.size(); count *= 2) {
-    const MeanVelocity sphere(bodies.first(count));
-    if (is_ruled_out(sphere.value)) return spheres.back().value;
-    spheres.push_back(sphere);
+  std::vector<Sphere> spheres;
+  const auto is_ruled_out = [&](const Vector& velocity) {
+    return std::ranges::any_of(spheres,
+                               [&](const Sphere& sphere) { return sphere.velocity.rules_out(velocity, sphere.noise); });
+  };
+  const size_t first = std::max(in_nucleus, kFewestInNucleus);
+  for (size_t count = first; count < bodies.size(); count *= 2) {
+    const MeanVelocity velocity(bodies.first(count));
+    if (is_ruled_out(velocity.value)) return spheres.back().velocity.value;
+    // In a flat core the centre is known only to about the nucleus's radius, and a sphere that is off centre
+    // takes part in the rotation, and as much in its shear.
+    const double radius = bodies[count - 1].radius;
+    const double off_centre = radius > 0 ? bodies[first - 1].radius / radius : 0;
+    const double carried = velocity.mass * off_centre * rotation_of(bodies.first(count), velocity.value);
+    spheres.push_back({velocity, std::max(velocity.scatter, velocity.heat) + 2 * carried * carried});
   }
-  return is_ruled_out(of_all) ? spheres.back().value : of_all;
+  return is_ruled_out(of_all) ? spheres.back().velocity.value : of_all;
 }
 
 // The rule of the versions before kFirstVersionThatPlacesByMass.
@@ -199,11 +259,10 @@ std::optional<MeasuredGalaxy> measure_galaxy(const InitialConditions& galaxy, ui
   std::vector<GalaxyParticle> bodies(sample.size());
   for (size_t i = 0; i < sample.size(); ++i) bodies[i] = GalaxyParticle::of(galaxy.physics.grid, sample, i);
 
-  const Bodies nucleus = shrink(by_mass ? main_body(deepest_point(galaxy.physics, sample), bodies) : Bodies(bodies));
-  const Vector centre = mean(nucleus, &GalaxyParticle::position);
-  sort_about(centre, bodies);
-  return MeasuredGalaxy{.nucleus = centre,
-                        .velocity = by_mass ? velocity_of_nucleus(bodies, nucleus.size(), totals.velocity)
+  const Nucleus nucleus = by_mass ? find_nucleus(galaxy.physics, sample, bodies) : Nucleus(shrink(bodies));
+  sort_about(nucleus.centre, bodies);
+  return MeasuredGalaxy{.nucleus = nucleus.centre,
+                        .velocity = by_mass ? velocity_of_nucleus(bodies, nucleus.count, totals.velocity)
                                             : velocity_of_inner_half(bodies, totals.velocity),
                         .profile = profile_of(bodies, totals.mass)};
 }

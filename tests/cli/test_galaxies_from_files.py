@@ -105,6 +105,24 @@ def test_a_stripped_galaxy_is_placed_by_its_nucleus(in_nucleus, splits, rng, evo
     assert np.linalg.norm(placed.velocity.mean(axis=0) - [0, 70, 0]) < 5
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_a_cold_disc_gets_no_kick_from_its_rotation(seed, evolve, tmp_path):
+    rng, count = np.random.default_rng(seed), 20_000
+    r, angle = rng.gamma(2, 3, count), rng.uniform(0, 2 * np.pi, count)
+    velocity = np.c_[-np.sin(angle), np.cos(angle), 0 * r] * 200 + rng.normal(0, 10, (count, 3))
+    disc = Snapshot.of(np.c_[r * np.cos(angle), r * np.sin(angle), rng.normal(0, 0.3, count)], velocity, 5 / count, 2)
+    placed = evolve(alone(write_hdf5(tmp_path / "disc.hdf5", disc)), 0, *STEP).snapshot()
+    assert np.linalg.norm(placed.velocity.mean(axis=0)) < 3
+
+
+def test_a_compact_satellite_does_not_take_its_hosts_orbit(rng, evolve, tmp_path):
+    host, satellite = sphere(rng, 20_000, mass=80, radius=20), sphere(rng, 750, mass=3, radius=0.3)
+    satellite.position += [50, 0, 0]
+    satellite.velocity += [0, 200, 0]
+    placed = evolve(alone(write_hdf5(tmp_path / "pair.hdf5", host + satellite)), 0, *STEP).snapshot()[:len(host)]
+    assert np.linalg.norm(np.median(placed.position, axis=0)) < 3 and np.linalg.norm(placed.velocity.mean(axis=0)) < 10
+
+
 @pytest.mark.parametrize("disc_mass", [1, 0])
 def test_a_heavy_centre_is_found_among_many_light_particles(disc_mass, rng, evolve, tmp_path):
     count = 600_000
