@@ -6,7 +6,7 @@
 
 **The cause.** Only the run that the command follows had a log of steps, and that log is what shows a rollback after a kill.
 
-**The fix.** The command logs every run's commits, about a second behind. A backup from before a run's submission still cannot be told from its deletion after a kill.
+**The fix.** The command logs every run's commits, about a second behind. An independent tester of this fix (a model) then lost a whole run by restoring a backup from before its submission. So the command also notes the newest run's number in `last-run`.
 
 **The test.** `test_older_folders_do_not_take_a_submitted_run_back` in `tests/cluster/test_resuming_with_other_runs.py`.
 

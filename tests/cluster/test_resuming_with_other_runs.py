@@ -70,6 +70,21 @@ def test_older_folders_do_not_take_a_submitted_run_back(start_pool, tmp_path):
     assert refused.returncode == 1 and "was committed, but" in refused.stderr
 
 
+def test_older_folders_do_not_drop_a_run_that_was_submitted_since(start_pool, tmp_path):
+    runs = finished_pool(start_pool)
+    back_up(runs.pool, tmp_path / "backup")
+    runs.operate("submit", *IC, "--name", "later", "--steps", 5)
+    log = runs.pool.dir / f"steps-{runs.wait_for('later')['id']}.jsonl"
+    wait_until(lambda: last_logged(log) == 5, "the later run's log", 30)
+    runs.pool.kill()
+    restore(runs.pool, tmp_path / "backup")
+    refused = driftwell("run", "--dir", runs.pool.dir, "--steps", 35, check=False)
+    assert refused.returncode == 1 and "older than a run's submission" in refused.stderr
+    (runs.pool.dir / "accept-loss").touch()
+    for last_step in 35, 36:
+        driftwell("run", "--dir", runs.pool.dir, "--steps", last_step)
+
+
 @pytest.mark.parametrize("end", ["finished", "stopped"])
 def test_a_plain_resume_for_a_submitters_run_leaves_an_ended_run_alone(start_pool, end):
     runs = finished_pool(start_pool)

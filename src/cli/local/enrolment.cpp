@@ -207,6 +207,7 @@ void enrol(StoppedPool& pool, const RunFolder& folder, const std::vector<pb::Ser
   for (const pb::Run* run : visible_runs(metadata_record.config)) {
     forget_logged_steps(step_log_file(folder, *run), history_of(metadata_record.histories, run->id()).end());
   }
+  fs::remove(folder.last_run_file());
   fs::remove(folder.accept_loss_file());
 }
 

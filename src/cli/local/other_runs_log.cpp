@@ -6,6 +6,7 @@
 #include "cli/admin/remote_pool.h"
 #include "cli/run_choice.h"
 #include "cluster/catalog/runs.h"
+#include "platform/files.h"
 
 namespace driftwell {
 namespace {
@@ -48,7 +49,9 @@ bool OtherRunsLog::catch_up(const HttpClient& client) try {
   if (answer.status != 200) return false;
   const RunList runs(Json::parse(answer.body));
   for (const ListedRun& run : runs.all()) {
-    if (run.id != followed_ && run.step) log_up_to(client, run.id, {*run.step});
+    if (run.id == followed_) continue;
+    if (!next_.contains(run.id)) meet(fetch_history(client, run_id_text(run.id), Step{UINT64_MAX}, 0).run());
+    if (run.step) log_up_to(client, run.id, {*run.step});
   }
   return true;
 } catch (const std::exception& error) {
@@ -56,15 +59,15 @@ bool OtherRunsLog::catch_up(const HttpClient& client) try {
   return false;
 }
 
+void OtherRunsLog::meet(const pb::Run& run) {
+  if (run.number() > last_noted_run(folder_)) write_secret(folder_.last_run_file(), fmt::format("{}\n", run.number()));
+  const std::optional<Step> logged = last_logged_step(step_log_file(folder_, run));
+  next_[run.id()] = logged ? *logged + 1 : Step{run.first_step()};
+}
+
 void OtherRunsLog::log_up_to(const HttpClient& client, RunId run, Step newest) {
-  const auto fetch_from = [&](Step step) { return fetch_history(client, run_id_text(run), step, 0); };
-  if (!next_.contains(run)) {
-    const pb::Run described = fetch_from(newest + 1).run();
-    const std::optional<Step> logged = last_logged_step(step_log_file(folder_, described));
-    next_[run] = logged ? *logged + 1 : Step{described.first_step()};
-  }
   for (Step& next = next_.at(run); next <= newest;) {
-    const pb::HistoryPage page = fetch_from(next);
+    const pb::HistoryPage page = fetch_history(client, run_id_text(run), next, 0);
     if (page.commits().empty()) return;
     StepLog log(step_log_file(folder_, page.run()));
     for (const pb::Commit& commit : page.commits()) log.append(page.run(), commit);

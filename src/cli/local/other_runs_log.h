@@ -23,6 +23,7 @@ class OtherRunsLog {
   void follow();
   // Returns whether that server gave all that was asked.
   bool catch_up(const HttpClient& client);
+  void meet(const pb::Run& run);
   void log_up_to(const HttpClient& client, RunId run, Step newest);
 
   const RunFolder folder_;

@@ -36,7 +36,8 @@ RunFolder::RunFolder(const Path& root) {
 }
 
 std::vector<fs::path> RunFolder::contents() const {
-  return {servers_file(), token_file(), steps_file(), last_config_file(), snapshots(), keys(), logs(), servers()};
+  return {servers_file(), token_file(), steps_file(), last_config_file(), last_run_file(),
+          snapshots(),    keys(),       logs(),       servers()};
 }
 
 bool RunFolder::holds_run() const {

@@ -31,6 +31,7 @@ class RunFolder {
   // Marks the last enrolment of the servers. After a tidy stop it also has the version of the newest configuration.
   Path last_config_file() const { return root_ / "last-config"; }
   // The operator makes this, to have the next resume go on with whatever folders there are.
+  Path last_run_file() const { return root_ / "last-run"; }  // The number of the newest run that the pool has had.
   Path accept_loss_file() const { return root_ / "accept-loss"; }
   Path snapshots() const { return root_ / "snapshots"; }
   Path keys() const { return root_ / "keys"; }

@@ -39,6 +39,12 @@ std::filesystem::path step_log_file(const RunFolder& folder, const pb::Run& run)
   return run.number() <= 1 ? folder.steps_file() : folder.root() / fmt::format("steps-{}.jsonl", run_id_text(run.id()));
 }
 
+uint64_t last_noted_run(const RunFolder& folder) {
+  uint64_t number = 0;
+  std::ifstream(folder.last_run_file()) >> number;
+  return number;
+}
+
 std::optional<Step> last_logged_step(const std::filesystem::path& file) { return find_last_line(file).step; }
 
 void forget_logged_steps(const std::filesystem::path& file, Step end) {

@@ -15,6 +15,9 @@ namespace driftwell {
 // steps.jsonl is the log of the run that the folder was made for. A later run has its ID in the name of its log.
 std::filesystem::path step_log_file(const RunFolder& folder, const pb::Run& run);
 
+// The number in RunFolder::last_run_file, or 0.
+uint64_t last_noted_run(const RunFolder& folder);
+
 std::optional<Step> last_logged_step(const std::filesystem::path& file);
 // For when the loss of the steps from `end` on has been accepted.
 void forget_logged_steps(const std::filesystem::path& file, Step end);

@@ -129,6 +129,7 @@ std::optional<std::string> StoppedPool::doubt_about(const pb::ClusterConfig& con
     if (stopped <= config_version(config)) return {};
     return "the servers' folders are older than they were at the last stop, and may lack runs or pins";
   }
+  if (last_noted_run(run_) > config.runs_submitted()) return "the servers' folders are older than a run's submission";
   std::vector<std::string> absent;
   for (const pb::MemberEntry& member : config.members()) {
     const auto folder = std::ranges::find(folders_, run_.server_dir(member.server().name()), &ServerFolder::dir);
