@@ -105,11 +105,15 @@ def _bases_of(units: dict[str, float]) -> Bases:
     return units["length_cm"], units["mass_g"], units["velocity_cm_s"]
 
 
+def _refuse_masked(name: str, value: Any) -> None:
+    if any(map(np.ma.is_masked, value if isinstance(value, (list, tuple)) else [value])):
+        raise BadRequest(f"{name} has masked values; leave those out, or fill them in")
+
+
 def _prepared(values: dict[str, Any]) -> tuple[dict[str, Any], list[str]]:
     """With the settings of units in CGS and no logarithms, and the names of the values that have a unit."""
     for name, value in values.items():
-        if np.ma.is_masked(value):
-            raise BadRequest(f"{name} has masked values; leave those particles out, or fill the values in")
+        _refuse_masked(name, value)
     values = {name: _unit_setting_in_cgs(name, value) if name in UNIT_SETTINGS else _linear(value)
               for name, value in values.items()}
     return values, [name for name in IN_RUN_UNITS if _unit_of(values.get(name)) is not None]
@@ -117,6 +121,7 @@ def _prepared(values: dict[str, Any]) -> tuple[dict[str, Any], list[str]]:
 
 def lengths_in(name: str, lengths: Any, ask_units: Callable[[], dict[str, float]]) -> Any:
     """Plain numbers in the units that `ask_units` gives, which is called only if it is needed."""
+    _refuse_masked(name, lengths)
     return lengths if _unit_of(lengths) is None else _convert(name, _linear(lengths), LENGTH, _bases_of(ask_units()))
 
 

@@ -58,8 +58,7 @@ def submit(coordinates=None, velocities=None, masses=None, ids=None, types=1, ti
     elif time != 0:
         raise BadRequest("time goes with arrays; a file or a model has its own")
     else:
-        settings = in_units_of_input(
-            settings, lambda plain: _run_program("submit", "--print-units", "--ic", ic, *_flags(plain))[0])
+        settings = in_units_of_input(settings, lambda plain: _units_of_input(ic, plain, vary))
     any_run = open_pool()  # From here on, a run that has been added is returned even if its servers fail.
 
     def open_runs(added: list[dict[str, Any]]) -> list[Any]:
@@ -110,6 +109,14 @@ def _urls_of(folder: str) -> list[str]:
     if (local := Path(folder, "servers.json")).is_file():
         return [server["url"] for server in json.loads(local.read_text())]
     return [url for url in urls if url.startswith("https://")] or urls
+
+
+def _units_of_input(ic: Any, plain_settings: dict[str, Any], vary: Any) -> Any:
+    variations = _variations(vary) or []
+    for variation in [variations] if isinstance(variations, str) else variations:
+        if (key := variation.partition("=")[0].strip()) in ("G", "unit_length", "unit_mass"):
+            raise BadRequest(f"varying {key} gives the runs different units, so the settings must be plain numbers")
+    return _run_program("submit", "--print-units", "--ic", ic, *_flags(plain_settings))[0]
 
 
 def _variations(vary):

@@ -161,3 +161,17 @@ def test_the_runs_of_a_half_submitted_suite_need_no_server(tmp_path, monkeypatch
         with pytest.raises(driftwell.DriftwellError) as failure:
             driftwell.submit(ic="plummer", vary={"seed": [1, 2]}, pool=url, key="key", token="token")
     assert [(run.id, run.name) for run in failure.value.runs] == [("00aa", "a")]
+
+
+def test_varied_units_and_masked_values_are_refused(start_pool, binary, monkeypatch):
+    monkeypatch.setenv("DRIFTWELL", str(binary))
+    pool = start_pool("--ic", "plummer:n=100", "--steps", 1, "--stay")
+    pool.wait_for_step(1)
+    with pytest.raises(driftwell.BadRequest, match="different units"):
+        driftwell.submit(ic="galaxy:n=1000", pool=pool.dir, steps=0, softening=100 * unyt.pc,
+                         vary={"unit_length": [3.085678e21, 3.085678e18]})
+    with pytest.raises(driftwell.BadRequest, match="masked"):
+        driftwell.connect(pool.servers[0].url, pool.token).field(np.ma.array([[1.0, 2, 3]], mask=[[0, 0, 1]]))
+    rows = np.ma.masked_greater(np.random.default_rng(0).normal(size=(50, 3)), 2)
+    with pytest.raises(driftwell.BadRequest, match="masked"):
+        driftwell.submit(list(rows), np.zeros((50, 3)), 1.0, pool=pool.dir, steps=0, softening=0.1, dt=1e-3, G=1)
