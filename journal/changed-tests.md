@@ -532,3 +532,13 @@ The reviewer (a model) wrote none of these. The verdicts are from reading.
 | cc4ab812 | The pool turns a fifth upload away, where that used to end the first | As strict. The submission that lacks its upload is refused as before |
 | 966436b4, 30a9f94c | The simulated servers have no folder for snapshots, and a unit test of the handover calls another function | They accept nothing more, but should have been commits of their own |
 | 6dd7a112 | The simulator's invitations state a number of servers | It accepts nothing more, but the simulator thus never meets the new limit on a lab's votes |
+| 0380c89c | A server with an empty disk passes `trust-disks` on, where the situation `trusted-empty-disk` had demanded that it fail | As strict. It must still confirm nothing by itself, and whoever confirms must do so only once the pool has gone on. The old demand was the bug |
+| 28a21414 | The pool remembers only the labs of guests that have gone | Both tests were new. Revoking such a guest must now fail without `--lab` |
+| 9465d9b3 | The unknown version of a model is 5, and not 4 | As strict, since 4 now exists |
+
+Another reviewer (a model) read these two.
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| 2a69e85a | Each expected failure names its assertion | Stricter. But `test_many_lost_steps` still takes any failure of its campaign for the known bug |
+| 17b0935c | The planted bug `journal-not-synced` follows its code | A little easier to catch, since it also dropped the last sync of a rewrite. 24f2e184 follows the reviewer's advice and keeps that sync. It was checked to fit the source, but not run |

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 namespace driftwell {
 namespace {
 
@@ -38,7 +36,7 @@ void move_if_there(const fs::path& from, const fs::path& to) {
 }
 
 void put_back(std::span<const fs::path> parts) {
-  for (const fs::path& part : std::views::reverse(parts)) move_if_there(aside(part), target_of(part));
+  for (auto part = parts.rbegin(); part != parts.rend(); ++part) move_if_there(aside(*part), target_of(*part));
 }
 
 // A part that was set aside and cannot be removed must not pass for one of the next replacement.
