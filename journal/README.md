@@ -218,27 +218,49 @@ Entries from the first release use some words that have since changed. [Plain na
 
 The [known issues](../README.md#known-issues) say what each means for a user. [The closed bugs](bugs/README.md) have an index of their own.
 
+- [A browser's exception for a server's certificate lapses (open)](bug-browser-exceptions-lapse.md)
+- [`centres` misses a diffuse satellite near its host's centre](bug-centres-miss-a-diffuse-satellite.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
+- [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
+- [Some saved files cannot show that their step is not sound (open)](bug-doubt-missing-from-some-files.md)
+- [A submitter's own client can upload duplicate IDs](bug-duplicate-ids-across-slices.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
 - [Forces that cancel below the rounding missed their accuracy (open for the strongest cancellation)](bug-forces-below-the-rounding.md)
+- [The forces of a run with substeps cannot be checked](bug-forces-unchecked-with-substeps.md)
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
 - [An isolated galaxy from DICE is refused as cosmological (open)](bug-isolated-galaxy-called-cosmological.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
+- [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
+- [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
+- [Under an operator's slow clock, `leave` can succeed while its server stays](bug-leave-under-a-slow-clock.md)
+- [A pool has no mark for a time step that loses energy below four times the advised one](bug-lost-energy-has-no-mark.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
+- [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
+- [Nothing bounds the histories of finished runs](bug-metadata-log-has-no-bound.md)
+- [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
+- [A needed server that is far behind gets all its commits in one append (open)](bug-needed-server-gets-all-commits-at-once.md)
 - [A new token got a 401 once](bug-new-token-got-a-401.md)
+- [A pool of three machines takes no file while one is down](bug-no-file-with-a-server-down.md)
 - [Some requests never got an owed step](bug-owed-step-never-comes-back.md)
 - [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](bug-owed-steps-come-late.md)
 - [One token or member could fill the servers' memory of pins](bug-pin-memory-fills-up.md)
 - [On nearly full disks, a reader can make the run wait for room (open)](bug-readers-make-the-run-wait.md)
+- [A replay stops the live run if both do not fit in memory (open)](bug-replay-stops-a-large-run.md)
 - [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [`run --json` once fell silent while its pool went on (cause not proven)](bug-run-fell-silent-once.md)
+- [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
 - [Kept steps fill small disks for good (open)](bug-small-disks-stay-full.md)
+- [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
+- [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A side run's status has the main run's figures for the servers (open)](bug-status-has-another-runs-figures.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
+- [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
+- [A server has too many peers when the leader's lab fails in a pool of 600 (open)](bug-too-many-peers-after-a-labs-failure.md)
+- [In a pool of up to three labs, a plain invitation can give one lab half of the votes](bug-votes-in-a-small-pool.md)
 - [yt cannot open a snapshot with gas unless its name ends in `.hdf5` (open)](bug-yt-fails-on-gas-in-h5.md)
 - [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)

@@ -534,6 +534,9 @@ The reviewer (a model) wrote none of these. The verdicts are from reading.
 | 6dd7a112 | The simulator's invitations state a number of servers | It accepts nothing more, but the simulator thus never meets the new limit on a lab's votes |
 | 0380c89c | A server with an empty disk passes `trust-disks` on, where the situation `trusted-empty-disk` had demanded that it fail | As strict. It must still confirm nothing by itself, and whoever confirms must do so only once the pool has gone on. The old demand was the bug |
 | 28a21414 | The pool remembers only the labs of guests that have gone | Both tests were new. Revoking such a guest must now fail without `--lab` |
+| 989a3309 | Four new tests of due snapshots stage their case with hung writes, and no longer skip | Stricter |
+| cad5617a | New tests of faulty servers each fail on 0.6 for their own bug | They accept nothing that the released tests refused |
+| 6cd37b8b | Weak fields in physics version 11 may cost 0.8 of version 9's walks, where version 10 must stay under 0.6 | As strict for version 10, whose bits are now checked by themselves. The limit for version 11 is the recorded cost of its accuracy |
 | 9465d9b3 | The unknown version of a model is 5, and not 4 | As strict, since 4 now exists |
 
 Another reviewer (a model) read these two.

@@ -22,11 +22,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A fifth upload ended the first, with a false reason](fifth-upload-ended-the-first.md)
 - [The epochs stormed when the last other disk filled while the servers with room were leaving](full-server-keeps-its-slices.md)
 - [A long history ended with a step that answered 410](history-ended-with-a-missing-step.md)
+- [A hung disk stopped a side run for 7 s](hung-disk-stops-side-runs.md)
 - [The end of one pinned block could cost another its replayed step](inner-block-costs-a-replayed-pin.md)
 - [The end of one pinned block could cost another its step](inner-block-costs-the-pin.md)
 - [With many kept steps, the inventory stalled repair and the status was false](inventory-of-many-steps.md)
 - [Kept steps were dropped even if that could not help](kept-steps-dropped-in-vain.md)
 - [A run that was brought back listed kept steps that could never be read](kept-steps-without-commits.md)
+- [Finished runs made the metadata log too large to rewrite on a full disk](large-log-on-a-full-disk.md)
 - [A late release ended a newer pin](late-release-of-a-pin.md)
 - [`latest` lagged by 30 s after a replay's turn](latest-lags-after-a-replay.md)
 - [`latest` lagged by a minute on small disks](latest-lags-on-small-disks.md)
@@ -56,6 +58,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [On large disks, rot counted as a copy for many hours](scrub-too-slow-for-large-disks.md)
 - [A step that a status showed could be gone within seconds](shown-step-is-gone.md)
 - [A small disk cost steps their second lab, and the status did not say so](small-disk-lost-the-second-lab.md)
+- [A thread that spun before its epoch's first commit stopped the run for two minutes](spin-before-the-first-commit.md)
 - [A run that had just been paused or replaced could lose a kept step](stopped-run-thinned.md)
 - [A revocation ended confirmed pins in a pool that had very many](too-many-pins.md)
 - [Tracks from a kept step got a 404](tracks-denied-a-kept-step.md)
@@ -67,11 +70,15 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [Planted answers outlasted a revocation](answers-outlast-a-revocation.md)
 - [A late append ends its epoch if a poll has brought its configuration first](append-overtaken-by-a-poll.md)
+- [A barred server computed side runs, and their steps had no mark](barred-server-computes-side-runs.md)
 - [A barred server got work again when sound servers left](barred-server-works-again.md)
 - [The cluster configuration grew with each deleted run](deletions-fill-the-configuration.md)
+- [A dispute was dropped when one of its servers had gone](dispute-ends-with-its-servers.md)
+- [The mark of doubt did not follow a snapshot into a new run](doubt-did-not-follow-a-file.md)
 - [A server that had dropped its history lent its rank to a false one](emptied-history-kept-its-rank.md)
 - [An expired invitation could still enrol a server](expired-invitation-enrols.md)
 - [A hostile member could make every other server exit](false-namesake.md)
+- [A faulty server ended every epoch, and was never named](faulty-server-ends-every-epoch.md)
 - [A revoked lab's steps were not marked if another lab had since used its server's name](former-lab-is-forgotten.md)
 - [A server that knew steps which `trust-disks` had given up was never taken back](given-up-steps-keep-a-server-out.md)
 - [`revoke` could not restore a pin on a step of a deleted parent](inherited-pin-not-restored.md)
@@ -84,6 +91,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [An honest server stayed on probation after an attack](probation-never-ends.md)
 - [One forged promise made the leaders depose themselves in turn](promise-at-the-ceiling.md)
 - [A server that refused the pool's configuration won an election](promise-without-its-commits.md)
+- [`recheck` called a wrong branch sound](recheck-calls-a-wrong-branch-sound.md)
+- [A recheck could condemn a true run](recheck-condemns-a-true-run.md)
 - [A revoked server came back under a new name with its old references](references-under-a-new-name.md)
 - [`remove` lost the checkpoints that a revocation holds](removal-loses-trusted-checkpoints.md)
 - [A revocation dropped kept steps of an earlier schedule](revocation-drops-kept-steps.md)
@@ -93,6 +102,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A branch that waited for its turn kept `revoke` from comparing histories](revoke-and-a-waiting-branch.md)
 - [`revoke` gave a replaced run's pins to its replacement](revoke-pins-a-replacement.md)
 - [Revoking a guest that had gone left its invitation in force](revoked-guest-enrolled-again.md)
+- [One faulty server got sound ones barred](sound-servers-are-barred.md)
 - [Steps that a faulty machine had computed as a guest escaped the doubt](steps-of-a-former-guest-escaped-doubt.md)
 - [A submitter reused a deleted run's ID, and destroyed its snapshots](submitter-reused-a-deleted-runs-id.md)
 - [A submitter took over the name of the operator's run](submitter-took-over-a-name.md)
@@ -167,7 +177,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [Removing all seeds at once cut the operator off](all-seeds-removed-at-once.md)
 - [No branch or replay began while the only server of the second machine was leaving](branch-waits-for-a-leaving-server.md)
+- [A deletion prevented the rewriting of a snapshot on which a removal had counted](deletion-undid-what-a-removal-counted-on.md)
 - [During a removal, new epochs voided all inventories](epochs-void-inventories.md)
+- [`leave` succeeded, and a server with a fast clock stayed](fast-server-declined-to-leave.md)
 - [`remove --force` was refused for lack of a majority while all servers were up](forced-removal-behind-a-relief.md)
 - [`revoke` and `remove --force` waited for a recomputation](forced-removal-waits.md)
 - [While guests worked, a dead server could not be removed](guests-blocked-a-removal.md)
@@ -177,7 +189,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A new leader gave slices to a server whose removal it was finishing](new-leader-gives-slices-to-a-removed-server.md) (replaced: [departures are committed](../committed-departures.md))
 - [A researcher's pin blocked `remove` for as long as it lasted](pin-blocked-every-removal.md)
 - [A recent step was gone after several removals](recent-step-gone-after-removals.md)
+- [A refused `leave` or `remove` could end with status 0](refused-departure-was-confirmed.md)
 - [`remove` succeeded although the server was still a member](removal-confirmed-too-early.md)
+- [A removal failed over a stall of seconds, and blamed a leader that was there](removal-failed-over-a-short-stall.md)
 - [A barred server that was removed came back unbarred](removal-lifts-a-bar.md)
 - [The removal of the leader began again under its successor](removal-of-the-leader-begins-again.md) (replaced: [departures are committed](../committed-departures.md))
 - [A removal gave up second copies while only one machine was present](removal-with-one-machine-present.md)
@@ -188,7 +202,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A repeated `leave --dir` skipped the handover, and reported a success](repeated-leave-skipped-the-handover.md)
 - [A server that restarted during its removal neither ended nor rejoined](restart-during-a-removal.md)
 - [A retried `leave` also ended the restarted server](retried-leave-stopped-a-restarted-server.md)
+- [The pool knew that some server computed wrongly, and doubted nothing](spoiled-step-leaves-no-doubt.md)
 - [An old `remove` sent away a server that had joined again](stale-removal.md)
+- [A submitter's throttled run held up `leave`](throttled-run-holds-up-departures.md)
 - [Two removals at once left a pool on one machine](two-removals-excuse-each-other.md)
 - [Removing two silent servers could take a step that had just been shown](two-removals-took-a-recent-step.md)
 - [Uploads went to a server that was being removed](uploads-hold-up-a-removal.md)
@@ -207,6 +223,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A retried command was carried out twice, and undid later ones](retried-command-acted-twice.md)
 - [A retried `pardon` lifted a newer bar](retried-pardon-lifted-a-newer-bar.md)
 - [A run that was brought back during an upload was deleted when the upload ended](upload-deletes-a-run-that-is-back.md)
+- [A replacement that waited for snapshots was forgotten when its new run was replaced](waiting-replacement-was-forgotten.md)
 
 ## Stopped folders and local runs
 
@@ -244,23 +261,28 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [A branch did not notice that it had lost a snapshot](branch-inherits-the-start-of-a-period.md)
 - [A changed schedule was applied to the past in three more places](changed-schedules-and-the-past.md)
+- [Snapshots in labs behind firewalls could not be fetched](closed-labs-kept-their-snapshots.md)
 - [A file with a lost or damaged receipt counted as a copy](damaged-receipt-counted-as-a-copy.md)
 - [A damaged file of a snapshot was listed as whole, and served](damaged-snapshot-served.md)
 - [`delete` dropped the snapshots that were still due](delete-dropped-due-snapshots.md)
+- [The snapshots of a submitter's deleted runs counted as nothing](deleted-runs-snapshots-were-free.md)
 - [The snapshots of a deleted run were lost in ordinary upkeep](deleted-runs-snapshots-were-lost.md)
 - [A download could mix files of two writings of one snapshot](download-mixed-two-writings.md)
 - [A lost snapshot of an earlier period was not missed](earlier-periods-snapshots-were-not-missed.md)
 - [A failed rename destroyed both the old and the new split snapshot](failed-rename-destroyed-a-split-snapshot.md)
 - [`driftwell_disk_free_bytes` counted snapshots as free](free-space-metric-ignored-snapshots.md)
 - [One hung server stopped all snapshots for 5 s a run](hung-server-stopped-snapshots.md)
+- [A hung `--snapshot-dir` blocked HDF5 answers, and held up the snapshots](hung-snapshot-folder-blocked-answers.md)
 - [`leave` made no second copies of snapshots](leave-made-no-second-copies-of-snapshots.md)
 - [A resumed `cp -al` copy overwrote the original's receipts of snapshots](linked-copy-spoiled-receipts.md)
 - [Another `--snapshot-every` dropped the snapshots that were still due](new-period-dropped-due-snapshots.md)
 - [A new period of snapshots was applied to the past](new-snapshot-period-rewrote-the-past.md)
 - [An old snapshot file with a damaged header was served while other servers were down](old-header-with-no-witness.md)
+- [During an upgrade, servers of 0.6 were removed with the snapshots of deleted runs](old-servers-were-removed-with-deleted-runs-snapshots.md)
 - [Damage to a snapshot of an older version went unnoticed](old-snapshots-are-taken-on-trust.md)
 - [A branch's list of snapshots did not wait for that of the parting step](parting-snapshot-not-pending.md)
 - [A deleted parent's snapshot of the parting step was not looked after](parting-snapshot-was-forgotten.md)
+- [The removal of a server that was down took the last sound copy of a snapshot](removal-took-the-last-sound-copy-of-a-snapshot.md)
 - [Repeating `run` after skipped snapshots gave status 0](repeated-run-hid-skipped-snapshots.md)
 - [A snapshot that was written again was listed before it had its copies](rewritten-snapshot-had-one-copy.md)
 - [`run` ended with status 0 and no word when its snapshots were skipped](run-hid-skipped-snapshots.md)
@@ -282,6 +304,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A power cut could lose digests](digests-not-synced.md)
 - [Old digests could be lost for good](digests-were-lost-for-good.md)
 - [A drain and a removal together could lose old digests](drain-took-the-digests.md)
+- [One flipped bit in an owner's memory committed steps that no disk could rebuild](flipped-bit-lost-committed-steps.md)
+- [One flipped bit in a mass froze the pool in silence](flipped-mass-froze-the-pool.md)
 - [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
 - [A longer history could replace a step that had been shown](longer-history-with-another-digest.md)
 - [A server that lacked many commits never caught up over a slow link](many-commits-in-one-append.md)
@@ -306,36 +330,49 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server blamed its peers for the delays of its own limit on bandwidth](own-limit-blamed-on-peers.md)
 - [A prepare round waited for the very lab whose links had ended the epoch](prepare-round-through-a-lossy-lab.md)
 - [A run was accepted that took twice the owners' `--memory`](run-exceeds-memory.md)
+- [A small side run stopped the main run](side-run-ends-every-epoch.md)
 - [One server's slow link set the pace of the pool](slow-link-sets-the-pace.md)
 - [A sound lab was left out for another lab's slow uplink](sound-lab-is-blamed.md)
 - [Where all links were slow, the leader threw out sound servers in turn](sound-servers-relieved-in-turn.md)
+- [A large galaxy with a spinning or anisotropic halo drifted](spinning-haloes-drifted.md)
 
 ## Queries
 
+- [A barred server computed answers, and its rows outlasted its bar](barred-server-computes-answers.md)
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [`centres` listed single particles in place of galaxies](centres-were-single-particles.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
 - [A deleted series came back with a returning server](deleted-series-came-back.md)
+- [Patches of a disc passed for groups](disc-patches-passed-for-groups.md)
 - [Dispersions were wrong for light or very cold particles](dispersions-of-light-particles.md)
 - [One crash made a series of `field` fail for good](field-refused-after-a-crash.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
+- [A host lost over half of its mass to nobody](host-lost-half-its-mass.md)
+- [A host took the ID of its finely sampled satellite](host-took-its-satellites-id.md)
 - [Lists of IDs timed out in a run that began from a sample](ids-of-a-sample-crowded-the-table.md)
 - [A late deletion ended a series that was ordered afterwards](late-deletion-ended-a-new-series.md)
 - [A logarithmic axis over negative values overflowed a signed integer](logarithm-of-a-negative-value.md)
+- [Long polls outlived their clients](long-polls-outlived-their-clients.md)
+- [One track through many kept steps stalled every server](long-track-stalled-the-run.md)
 - [`newest`, and so `export`, gave an old step](newest-was-old.md)
 - [One failed replay failed a series](one-failed-replay-failed-a-series.md)
 - [Orders that came at once passed the limit on series](orders-at-once-passed-the-limit.md)
 - [Particles on the edge of a bin went into the wrong one](particles-on-the-edge-of-a-bin.md)
 - [Potentials were 0 if one type had a tiny softening](potentials-with-a-tiny-softening.md)
 - [`record` wrote the record of a deleted run](record-of-a-deleted-run.md)
+- [Records took memory that nothing counted](records-took-any-memory.md)
 - [Three kinds of request were misread in silence](requests-that-were-misread.md)
+- [A resume on fewer servers deleted an accepted series](resume-deleted-a-series.md)
 - [The rows of another series were served](rows-of-another-series.md)
+- [A sampled group selected up to 28% more than its mass](sampled-group-selected-too-much.md)
 - [`centres` and `bound` missed a heavy body among light ones](samples-miss-heavy-bodies.md)
 - [Samples were far too large in a run that began from a sample](samples-of-a-sample.md)
 - [`bound` lost a living satellite, and `centres` omitted galaxies](satellites-were-missed.md)
 - [Series were accepted without room](series-accepted-without-room.md)
 - [Deleting a series ended its owner's own replay](series-ended-its-owners-replay.md)
+- [A series of groups or of rotation curves ignored its IDs](series-ignored-its-ids.md)
 - [A server listed series before it had caught up](series-listed-before-catching-up.md)
 - [A series never ended once its step `since` had gone](series-lost-its-step-since.md)
 - [The series of a replaced run locked their token out](series-of-a-replaced-run-locked-a-token-out.md)
@@ -345,11 +382,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [One client's hang-up cut another's download](shared-download-was-cut.md)
 - [Two slow readers shut everyone out of bulk work](slow-readers-block-bulk-work.md)
 - [A 503 from a server that was out of touch named no run](stale-refusal-names-no-run.md)
+- [`groups` missed a system that one body dominates](stars-of-a-black-hole-were-no-group.md)
 - [Three answers that were not true: a 429, a 413 and a silent pool](three-untrue-answers.md)
 - [The guide's formula for a step's time left out the substeps](time-of-a-step-with-substeps.md)
 - [A few tokens took a server far beyond its `--memory`](tokens-exceed-memory.md)
 - [A picture without `centre` used one frame for `cut` and another for `mean`](two-frames-in-one-picture.md)
 - [`nearest` and long lists of IDs took servers beyond `--memory`](wide-queries-exceed-memory.md)
+- [A bound satellite on a wide orbit had no host](wide-satellite-had-no-host.md)
 
 ## The HTTP server
 
@@ -380,13 +419,17 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Python took bytes for a list of numbers](python-bytes-as-numbers.md)
 - [Through a web proxy, Python checked the certificate against the proxy's host](python-checked-the-proxy.md)
 - [Python's `connect` learnt no servers from one that was cut off](python-connects-to-a-cut-off-server.md)
+- [Python could not send 100,000 IDs over a slow uplink](python-could-not-send-many-ids.md)
 - [Python's download gave up when one server died](python-download-needs-one-server.md)
 - [`field` dropped the units of its points](python-dropped-the-units-of-points.md)
 - [A redirection dropped the IDs of a query](python-followed-a-redirection.md)
+- [Python did not survive a server's death late in a long download](python-gave-up-late-in-a-download.md)
 - [Python raised `StepGone` for a step that was being restored](python-gave-up-on-a-restored-step.md)
 - [Python's `submit` hid the warning about a marked file](python-hid-the-notes-about-an-input.md)
 - [Ending a forked worker could hang every later query](python-hung-after-a-worker-ended.md)
+- [Python converted a setting once for runs with different units](python-ignored-varied-units.md)
 - [Python learnt the pool's servers only when it connected](python-learnt-servers-once.md)
+- [A replayed step went under a slow query](python-lost-a-replayed-step-under-its-query.md)
 - [`submit` took logarithmic units for linear ones](python-misread-logarithmic-units.md)
 - [One setting with a unit relabelled a file's units](python-relabelled-a-files-units.md)
 - [Python's `save` replaced a link, and a picture was written in place](python-replaced-a-link.md)
@@ -394,12 +437,15 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Python took an answer that was cut within its header for a whole, empty one](python-took-a-cut-header.md)
 - [Python chose its run from a stale status](python-trusted-a-stale-status.md)
 - [Queries about groups never left a hung server](python-waited-for-a-hung-server-about-groups.md)
+- [`download` waited out its patience for each snapshot on a dead server](python-waited-for-each-snapshot.md)
 - [`query` took a cut header for a whole, empty answer](query-took-a-cut-header.md)
 - [`driftwell query` waited an hour for a hung server](query-waits-for-a-hung-server.md)
 - [A series of no IDs was about all particles](series-of-no-ids.md)
 - [A slow export lost its step](slow-export-lost-its-step.md)
+- [A `--url` that ended in a slash broke failover and snapshots](url-with-a-slash.md)
 - [The velocity map counted particles outside the picture](velocity-map-counted-what-was-not-seen.md)
 - [A waiting `query` turned to another run](waiting-query-turned-to-another-run.md)
+- [A plain `wget` joined two steps into one file](wget-joined-two-steps.md)
 
 ## Keys, tokens and clocks
 
@@ -407,6 +453,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)
 - [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)
 - [A leader's fast clock made a newcomer exit for good](fast-clock-turns-newcomers-away.md)
+- [A valid join drove out every server whose clock was past the invitation's deadline](join-drove-out-fast-clocks.md)
+- [One lab with a plain invitation could stop the pool](one-lab-outvoted-the-pool.md)
 - [An order that was signed with a fast clock could not be undone](order-from-the-future.md)
 - [`revoke token` did not wait for every server that could still serve the token](revocation-did-not-wait.md)
 - [`revoke token` said that a token did not exist, and left it in force](revocation-refused-by-an-old-view.md)
@@ -419,6 +467,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A `trust-disks` that was signed with a fast clock outranked later ones](trust-disks-from-the-future.md)
 - [A server that was cut off called a valid token wrong](valid-token-called-wrong.md)
 - [One wrong clock blocked the operator's commands](wrong-clock-blocks-commands.md)
+- [One wrong clock blocked or stalled the submission of a file](wrong-clock-stopped-uploads.md)
 
 ## Input and output files
 
@@ -461,19 +510,27 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [A clump far smaller than its softening missed the accuracy, with no warning](clumps-on-the-position-grid.md)
 - [A particle could count twice in `coarse_kicks`](coarse-kicks-counted-twice.md)
+- [A default time step ignored external potentials, and the benchmark's had no mark](default-step-ignored-external-potentials.md)
 - [Very far outliers got no kick](far-outliers-get-no-kick.md)
 - [Forces at the inner edge of a shell missed their accuracy](forces-at-the-edge-of-a-hollow.md)
 - [Forces that all but cancel missed their accuracy](forces-that-all-but-vanish.md)
 - [Forces that cancel missed their accuracy](forces-that-cancel.md)
 - [A galaxy that was said to be at rest drifted](galaxies-drifted.md)
 - [Gravity was rounded away once a system spread out, and `--forces` hid it](gravity-rounded-away.md)
+- [Hole substeps hid a time step that was too coarse for a binary](hole-substeps-hid-a-coarse-step.md)
 - [Point masses on one point got a wrong potential after a restart with a smaller softening](kept-grid-hid-a-heap.md)
 - [A light body round a heavy one was refused](light-body-was-refused.md)
+- [A long step escaped `--cores`, revocation and deletion](long-step-escapes-the-limit-on-cores.md)
+- [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
 - [A large heap of coincident point masses got a NaN force](nan-force-in-a-heap.md)
 - [A point mass set velocities or kicks to zero](point-mass-froze-particles.md)
 - [Point masses on one point got a wrong potential](potential-of-coincident-point-masses.md)
+- [`energy` and `potential` were refused for two galaxies](potential-refused-for-two-galaxies.md)
 - [Pulls that cancelled inside the softening missed the accuracy, with no warning](pulls-that-cancel-inside-the-softening.md)
+- [`run --dir` waited for ever for steps that could not be recomputed](run-waits-for-steps-that-cannot-return.md)
 - [A softening of over 2^64 grid steps was silently narrowed](softening-wider-than-the-forces-hold.md)
+- [Substeps hid a time step that was too coarse](substeps-hid-a-coarse-step.md)
+- [A step 0 that a faulty server had made was called true](wrong-step-0-is-trusted.md)
 - [One force of zero made a server fetch the whole run](zero-force-fetches-the-run.md)
 
 ## Upgrades
@@ -493,10 +550,14 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 - [The referee checked only the newest of the steps that were shown together](adopted-steps-not-checked.md)
 - [A faulty server's steps in a branch were not put in doubt](branch-not-in-doubt.md)
+- [The `centre` of `bound` lay in empty space](centre-between-two-nuclei.md)
 - [Two containers counted as two machines](containers-as-two-machines.md)
 - [The example alerts fired for a healthy pool, and not for a dead one](example-alerts-were-inverted.md)
+- [After one crash, a leader with a fast clock refused every command](fast-leader-refused-all-commands.md)
 - [The fault harness passed campaigns in which servers crashed](harness-missed-crashes.md)
 - [A server could not start on a full disk](no-start-on-a-full-disk.md)
+- [One order of a submitter aborted every server](one-order-aborts-every-server.md)
+- [The simulator called a rightful second copy a waste](referee-counts-a-rightful-copy.md)
 - [On a disk with slow reads, old steps were never deleted](scrub-starves-deletion.md)
 - [A server of a small, fast run took seconds to restart](slow-restart-of-a-small-run.md)
 - [A step in doubt was exported and served with no mark](step-in-doubt-had-no-mark.md)
@@ -504,3 +565,4 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A copy with an unreadable sector counted as sound](unreadable-sector.md)
 - [An upload was confirmed with two copies, and a branch on another grid could not be recomputed](uploads-and-branches-on-another-grid.md)
 - [A branch that waited for its turn refused steps that it shares with its parent](waiting-branch-refuses-its-past.md)
+- [280 waiting runs kept servers from rejoining](waiting-runs-freeze-the-pool.md)
