@@ -11,4 +11,4 @@ That keeps the rotation and the anisotropy, and lowers the variance by at most o
 
 **The cost.** A server draws once more each zone in which it has a block, when it makes step 0. We did not measure that on a large pool.
 
-**The test.** `tests/cli/test_large_galaxies_at_rest.py` allows 0.001 km/s.
+**The test.** `tests/cli/test_large_galaxies_at_rest.py` allows 0.001 km/s. Its spinning halo fails with release 0.6. Its large disc passes with that release too.
