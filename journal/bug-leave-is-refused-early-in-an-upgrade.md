@@ -1,6 +1,6 @@
 # Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot
 
-**Found by.** An independent tester of this round's fixes (a model).
+**Found by.** An independent tester of the fixes after release 0.6 (a model).
 
 **How it shows.** `leave NAME` fails after some seconds, and says that more servers must be upgraded. Nothing is lost. Servers of 0.6 can leave, so the upgrade can go on.
 

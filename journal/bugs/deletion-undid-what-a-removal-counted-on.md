@@ -1,6 +1,6 @@
 # A deletion prevented the rewriting of a snapshot on which a removal had counted
 
-**Found by.** An independent tester of this round's fixes (a model).
+**Found by.** An independent tester of the fixes after release 0.6 (a model).
 
 **How it showed.** Both holders of a file of a living run's snapshot were down. Both were removed, and the run was deleted between the two commands or while they waited. Every command succeeded without `--force`, and the file was gone.
 

@@ -1,6 +1,6 @@
 # During an upgrade, servers of 0.6 were removed with the snapshots of deleted runs
 
-**Found by.** An independent tester of this round's fixes (a model).
+**Found by.** An independent tester of the fixes after release 0.6 (a model).
 
 **How it showed.** Only servers of 0.6 had the files of a deleted run. An upgraded leader removed each of them in a second, and the snapshots were gone.
 Once an upgraded server had such files, `leave NAME` could be refused for any server, with advice to free disk space.

@@ -1,6 +1,6 @@
 # The removal of a server that was down took the last sound copy of a snapshot
 
-**Found by.** An independent tester of this round's fixes (a model).
+**Found by.** An independent tester of the fixes after release 0.6 (a model).
 
 **How it showed.** One holder of a deleted run's file was down, and the other's copy was damaged. `remove` of the first succeeded without `--force`.
 If the other copy had instead been deleted, and the snapshot had only that file, `remove` succeeded even for a living run, and the snapshot was never written again.

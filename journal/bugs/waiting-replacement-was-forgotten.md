@@ -1,10 +1,10 @@
 # A replacement that waited for snapshots was forgotten when its new run was replaced
 
-**Found by.** An independent tester of this round's fixes (a model).
+**Found by.** An independent tester of the fixes after release 0.6 (a model).
 
 **How it showed.** Run b was to replace run a, which still owed snapshots. Run c then replaced b, and a stayed for good.
 
-**The cause.** A hidden run replaces nothing, and b was hidden while its own replacement of a was waiting. That wait was new in this round.
+**The cause.** A hidden run replaces nothing, and b was hidden while its own replacement of a was waiting. That wait was new.
 
 **The fix.** A run stays until the run that it has earned to replace is gone. `submit --replace` now also says that a run with snapshots keeps its name until the due ones are written.
 
