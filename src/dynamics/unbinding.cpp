@@ -19,6 +19,7 @@ constexpr size_t kSeedParticles = 31;
 constexpr size_t kFewestForVelocity = 100;
 // Several equally deep clumps keep the frame moving, so the search for passing ones cannot wait until it has settled.
 constexpr int kRoundsBetweenSearches = 15;
+constexpr size_t kMostHeavyBodies = 3;  // As many as `is_dominated` allows.
 
 // The first particles of an order, with their weights.
 struct Core {
@@ -34,23 +35,86 @@ struct Core {
     }
     return mean;
   }
+
+  // The mean square error of the mean.
+  template <class Value>
+  double squared_noise(const Value& value_of) const {
+    const double total = std::accumulate(weights.begin(), weights.end(), 0.0);
+    const Vector middle = mean(value_of);
+    double sum = 0;
+    for (size_t k = 0; k < members.size(); ++k) {
+      for (int axis = 0; axis < 3; ++axis) {
+        const double error = weights[k] / total * (value_of(members[k], axis) - middle[axis]);
+        sum += error * error;
+      }
+    }
+    return sum;
+  }
+
+  // Many light stars mark a centre more sharply than the few coarse particles that have its mass. So all count equally
+  // if that is less noisy, unless it disagrees with the mass, as it does where a fine satellite passes.
+  template <class Value>
+  Vector sharpest_mean(const Value& value_of) const {
+    constexpr double kAgreementInNoises = 2;
+    const Core equal{members, std::vector(members.size(), 1.0)};
+    const Vector by_weight = mean(value_of), by_count = equal.mean(value_of);
+    const double noise = squared_noise(value_of);
+    const bool agrees = squared_distance(by_weight, by_count) < kAgreementInNoises * kAgreementInNoises * noise;
+    return agrees && equal.squared_noise(value_of) < noise ? by_count : by_weight;
+  }
 };
 
-// Some of `order` must have mass.
-Core core_of(const Particles& particles, std::vector<size_t> order, size_t fewest) {
+std::vector<double> masses_of(const Particles& particles, std::span<const size_t> some) {
   std::vector<double> masses;
-  for (const size_t i : order) masses.push_back(particles.mass[i]);
-  const bool has_heavy_centre = is_dominated(masses);
-  if (has_heavy_centre) {
-    // A heavy body is not deep in the potential, which is mostly its own.
-    const double light = std::ranges::max(masses) / static_cast<double>(kMinParticles);
-    std::ranges::stable_partition(order, [&](size_t i) { return particles.mass[i] > light; });
-    std::ranges::stable_partition(masses, [&](double mass) { return mass > light; });
-  }
-  std::vector<double> weights = weights_of(masses);
+  for (const size_t i : some) masses.push_back(particles.mass[i]);
+  return masses;
+}
+
+// `weights` are those of `order`, and some must be positive.
+Core core_of(std::vector<size_t> order, std::span<const double> weights, size_t fewest) {
   order.resize(size_of_core(weights, fewest));
-  weights = weights_in_core(std::span(has_heavy_centre ? masses : weights).first(order.size()));
-  return {std::move(order), std::move(weights)};
+  std::vector<double> in_core = weights_in_core(weights.first(order.size()));
+  return {std::move(order), std::move(in_core)};
+}
+
+// Takes the bodies that have most of the mass out of `order`, if there are such. Their place in it means nothing, since
+// the potential that they lie in is not their own.
+Core take_heavy_bodies(const Particles& particles, std::vector<size_t>& order) {
+  if (!is_dominated(masses_of(particles, order))) return {};
+  std::vector<size_t> heavy = order;
+  std::ranges::stable_sort(heavy, std::greater(), [&](size_t i) { return particles.mass[i]; });
+  heavy.resize(kMostHeavyBodies);
+  const double light = particles.mass[heavy.front()] / static_cast<double>(kMinParticles);
+  std::erase_if(heavy, [&](size_t i) { return particles.mass[i] < light; });
+  std::erase_if(order, [&](size_t i) { return std::ranges::count(heavy, i) > 0; });
+  return {heavy, masses_of(particles, heavy)};
+}
+
+// The heavy body, or the close pair, that the deepest light particles surround. There is none if these lie to one side,
+// for then they are a nucleus by themselves.
+Core heavy_nucleus_of(const Grid& grid, const Particles& particles, const Core& heavy, const Core& light) {
+  constexpr double kMostLopsided = 0.75;  // The length of the mean direction, which is 1 for a distant clump.
+  if (heavy.members.empty()) return {};
+  const auto place = [&](size_t i) { return position_of(grid, particles, i); };
+  const auto distance = [&](size_t i, size_t k) { return std::sqrt(squared_distance(place(i), place(k))); };
+  const auto holder_of = [&](size_t i) {
+    return std::ranges::min(heavy.members, {}, [&](size_t body) { return distance(i, body) / particles.mass[body]; });
+  };
+  const size_t deepest = light.members.front(), holder = holder_of(deepest);
+  Core nucleus{heavy.members, {}};
+  std::erase_if(nucleus.members, [&](size_t body) { return distance(body, holder) > distance(deepest, holder); });
+  nucleus.weights = masses_of(particles, nucleus.members);
+
+  const Vector centre = nucleus.mean([&](size_t i, int axis) { return place(i)[axis]; });
+  Vector directions{};
+  double count = 0;
+  for (const size_t i : light.members) {
+    if (std::ranges::count(nucleus.members, holder_of(i)) == 0) continue;
+    ++count;
+    const double radius = std::sqrt(squared_distance(place(i), centre));
+    for (int axis = 0; axis < 3 && radius > 0; ++axis) directions[axis] += (place(i)[axis] - centre[axis]) / radius;
+  }
+  return std::sqrt(squared_distance(directions, {})) < kMostLopsided * count ? nucleus : Core{};
 }
 
 // The core may lie in several nuclei, and its mean in the empty space between them. This keeps the part that is about
@@ -123,10 +187,20 @@ void Unbinding::find_frame() {
   const Grid& grid = physics_.grid;
   const auto position = [&](size_t i, int axis) { return grid.position(axis, remaining_.position[axis][i]); };
   const auto velocity = [&](size_t i, int axis) { return grid.velocity(remaining_.velocity[axis][i]); };
-  const Core wider_core = core_of(remaining_, order, kFewestForVelocity);
+  const Core heavy = take_heavy_bodies(remaining_, order);
+  // What is left beside heavy bodies may be massless.
+  const std::vector<double> weights =
+      heavy.members.empty() ? weights_of(masses_of(remaining_, order)) : std::vector(order.size(), 1.0);
+  const Core core = core_of(order, weights, kMinParticles), wider_core = core_of(order, weights, kFewestForVelocity);
+  if (const Core nucleus = heavy_nucleus_of(grid, remaining_, heavy, core); !nucleus.members.empty()) {
+    frame_ = heavy.mean(velocity);
+    velocity_ = nucleus.mean(velocity);
+    centre_ = nucleus.mean(position);
+    return;
+  }
   frame_ = wider_core.mean(velocity);
-  velocity_ = first_nucleus_of(grid, remaining_, wider_core).mean(velocity);
-  centre_ = first_nucleus_of(grid, remaining_, core_of(remaining_, order, kMinParticles)).mean(position);
+  velocity_ = first_nucleus_of(grid, remaining_, wider_core).sharpest_mean(velocity);
+  centre_ = first_nucleus_of(grid, remaining_, core).sharpest_mean(position);
 }
 
 Particles Unbinding::bound_particles() const {

@@ -28,6 +28,7 @@ constexpr int kMaxWidenings = 10;
 constexpr size_t kFewestInSphere = 200;
 constexpr size_t kFewestToClose = 50;         // A sphere may shrink to this count, if a larger one slides off its peak.
 constexpr double kMinRadiusInSoftenings = 2;  // The softened force erases smaller peaks.
+constexpr double kLeewayOfABody = 0.125;      // In least radii, so a quarter of a softening.
 // A sphere is recentred until it moves by less than this share of its radius.
 constexpr double kStill = 1e-3;
 constexpr int kMaxMoves = 100;
@@ -200,6 +201,17 @@ class SphereSettler {
                     points_within(densest_covering(sphere.centre, sphere.radius), sphere.centre, sphere.radius));
   }
 
+  // Whether one body, such as a black hole, has most of its mass.
+  bool is_held_by_a_body(const Sphere& sphere) const {
+    double total = 0, heaviest = 0;
+    for (const Point& point :
+         points_within(densest_covering(sphere.centre, sphere.radius), sphere.centre, sphere.radius)) {
+      total += point.mass;
+      if (point.own_mass > common_mass_) heaviest = std::max(heaviest, point.own_mass);
+    }
+    return heaviest > total / 2;
+  }
+
   // Draws nothing.
   Sphere settle_roughly(Sphere sphere) const {
     constexpr double kSlack = 0.3;  // A sphere moves among the points near it until it has gone this many radii.
@@ -307,9 +319,13 @@ Sphere find_nucleus(SphereSettler& settler, const DensityPeak& peak, const Spher
     best = settler.settle(closer.centre, closer.radius);
   }
   if (!best.holds_a_peak()) {
+    // A lone body is too few particles to hold a peak, but it is one. Its sphere must not grow until a galaxy draws it
+    // off.
+    const Sphere first = best;
+    const double leeway = settler.is_held_by_a_body(first) ? kLeewayOfABody * settler.least_radius() : INFINITY;
     for (int widenings = 0; widenings < kMaxWidenings && !best.holds_a_peak(); ++widenings) {
       const Sphere wider = settler.settle(best.centre, best.radius / kShrink);
-      if (has_strayed(wider)) break;
+      if (has_strayed(wider) || std::sqrt(squared_distance(wider.centre, first.centre)) > leeway) break;
       best = wider;
     }
     return best;
