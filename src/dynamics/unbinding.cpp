@@ -44,8 +44,8 @@ Core core_of(const Particles& particles, std::vector<size_t> order, size_t fewes
   if (has_heavy_centre) {
     // A heavy body is not deep in the potential, which is mostly its own.
     const double light = std::ranges::max(masses) / static_cast<double>(kMinParticles);
-    std::ranges::stable_partition(order, [&](size_t i) { return particles.mass[i] > light; });
-    std::ranges::stable_partition(masses, [&](double mass) { return mass > light; });
+    std::stable_partition(order.begin(), order.end(), [&](size_t i) { return particles.mass[i] > light; });
+    std::stable_partition(masses.begin(), masses.end(), [&](double mass) { return mass > light; });
   }
   std::vector<double> weights = weights_of(masses);
   order.resize(size_of_core(weights, fewest));
