@@ -220,6 +220,7 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 
 - [A browser's exception for a server's certificate lapses (open)](bug-browser-exceptions-lapse.md)
 - [`centres` misses a diffuse satellite near its host's centre](bug-centres-miss-a-diffuse-satellite.md)
+- [`centres` can miss a point mass that has no massive particles near it](bug-centres-miss-a-lone-body.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
 - [Some saved files cannot show that their step is not sound (open)](bug-doubt-missing-from-some-files.md)

@@ -551,6 +551,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [The referee checked only the newest of the steps that were shown together](adopted-steps-not-checked.md)
 - [A faulty server's steps in a branch were not put in doubt](branch-not-in-doubt.md)
 - [The `centre` of `bound` lay in empty space](centre-between-two-nuclei.md)
+- [`centres` listed empty space for a point mass outside a galaxy](centre-slid-off-a-lone-body.md)
 - [Two containers counted as two machines](containers-as-two-machines.md)
 - [The example alerts fired for a healthy pool, and not for a dead one](example-alerts-were-inverted.md)
 - [After one crash, a leader with a fast clock refused every command](fast-leader-refused-all-commands.md)

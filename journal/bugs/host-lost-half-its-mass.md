@@ -16,3 +16,6 @@ The tester also saw a satellite with 200,000 massless tracers merge with its hos
 A coarse particle that is bound to a fine satellite is still counted whole, which made a satellite of two such particles' mass half too heavy.
 
 **What failed.** Plain weights made a galaxy's frame noisier, and [patches of its disc became groups](disc-patches-passed-for-groups.md).
+Weights also made the velocity of fine stars in a coarse halo that of about 100 of the halo's particles, which was 14 to 27 km/s off in three draws. The scene came from an independent tester of the fixes (a model).
+A nucleus's particles now count equally toward the reported centre and velocity, if that is less noisy and agrees with the weighted mean within twice its noise. Those draws are then within 4 km/s.
+The test is `test_fine_stars_give_the_velocity_of_their_coarse_halo` in `tests/cluster/test_centres_beside_heavy_bodies.py`.

@@ -20,6 +20,8 @@ constexpr size_t kFewestForVelocity = 100;
 // Several equally deep clumps keep the frame moving, so the search for passing ones cannot wait until it has settled.
 constexpr int kRoundsBetweenSearches = 15;
 constexpr size_t kMostHeavyBodies = 3;  // As many as `is_dominated` allows.
+constexpr double kLightShare =
+    0.05;  // Of a heavy body's mass. What is lighter does not compete with it for the centre.
 
 // The first particles of an order, with their weights.
 struct Core {
@@ -84,14 +86,14 @@ Core take_heavy_bodies(const Particles& particles, std::vector<size_t>& order) {
   std::vector<size_t> heavy = order;
   std::ranges::stable_sort(heavy, std::greater(), [&](size_t i) { return particles.mass[i]; });
   heavy.resize(kMostHeavyBodies);
-  const double light = particles.mass[heavy.front()] / static_cast<double>(kMinParticles);
+  const double light = kLightShare * particles.mass[heavy.front()];
   std::erase_if(heavy, [&](size_t i) { return particles.mass[i] < light; });
   std::erase_if(order, [&](size_t i) { return std::ranges::count(heavy, i) > 0; });
   return {heavy, masses_of(particles, heavy)};
 }
 
 // The heavy body, or the close pair, that the deepest light particles surround. There is none if these lie to one side,
-// for then they are a nucleus by themselves.
+// for then they are a nucleus by themselves, unless all the rest weighs next to nothing.
 Core heavy_nucleus_of(const Grid& grid, const Particles& particles, const Core& heavy, const Core& light) {
   constexpr double kMostLopsided = 0.75;  // The length of the mean direction, which is 1 for a distant clump.
   if (heavy.members.empty()) return {};
@@ -104,6 +106,10 @@ Core heavy_nucleus_of(const Grid& grid, const Particles& particles, const Core& 
   Core nucleus{heavy.members, {}};
   std::erase_if(nucleus.members, [&](size_t body) { return distance(body, holder) > distance(deepest, holder); });
   nucleus.weights = masses_of(particles, nucleus.members);
+
+  const double rest = std::accumulate(particles.mass.begin(), particles.mass.end(), 0.0) -
+                      std::accumulate(heavy.weights.begin(), heavy.weights.end(), 0.0);
+  if (rest < kLightShare * particles.mass[holder]) return nucleus;
 
   const Vector centre = nucleus.mean([&](size_t i, int axis) { return place(i)[axis]; });
   Vector directions{};
@@ -118,20 +124,26 @@ Core heavy_nucleus_of(const Grid& grid, const Particles& particles, const Core& 
 }
 
 // The core may lie in several nuclei, and its mean in the empty space between them. This keeps the part that is about
-// as near to its first particle as a core of that size would be.
+// as near to its first particle as a core of that count would be, or of that mass if the nucleus is coarser.
 Core first_nucleus_of(const Grid& grid, const Particles& particles, const Core& core) {
   constexpr double kReachInRadii = 2;
   const auto has_weight = [](double weight) { return weight > 0; };
   const size_t first = core.members[std::ranges::find_if(core.weights, has_weight) - core.weights.begin()];
   const Vector origin = position_of(grid, particles, first);
   const auto squared_radius = [&](size_t i) { return squared_distance(position_of(grid, particles, i), origin); };
-  std::vector<double> squared_radii(particles.size());
-  for (size_t i = 0; i < particles.size(); ++i) squared_radii[i] = squared_radius(i);
-  const auto last = squared_radii.begin() + std::ssize(core.members) - 1;
-  std::ranges::nth_element(squared_radii, last);
+  std::vector<std::pair<double, double>> shells(particles.size());  // Squared radii and masses.
+  for (size_t i = 0; i < particles.size(); ++i) shells[i] = {squared_radius(i), particles.mass[i]};
+  std::partial_sort(shells.begin(), shells.begin() + std::ssize(core.members), shells.end());
+  const std::vector<double> masses = masses_of(particles, core.members);
+  const double heaviest = std::ranges::max(masses), mass = std::accumulate(masses.begin(), masses.end(), 0.0);
+  double squared_reach = 0, within = 0;
+  for (size_t k = 0; k < masses.size() && within <= mass; ++k) {
+    squared_reach = kReachInRadii * kReachInRadii * shells[k].first;
+    within += std::min(shells[k].second, heaviest);
+  }
   Core nucleus;
   for (size_t k = 0; k < core.members.size(); ++k) {
-    if (squared_radius(core.members[k]) > kReachInRadii * kReachInRadii * *last) continue;
+    if (squared_radius(core.members[k]) > squared_reach) continue;
     nucleus.members.push_back(core.members[k]);
     nucleus.weights.push_back(core.weights[k]);
   }

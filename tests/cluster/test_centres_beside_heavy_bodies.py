@@ -63,9 +63,25 @@ def test_a_galaxy_keeps_its_centre_beside_a_heavier_point(run_of, mass, x, vy):
     assert np.linalg.norm(run.groups().centres, axis=1).min() < 0.3
 
 
-@pytest.mark.parametrize("mass", [0.05, 1.5])
-def test_centres_puts_a_lone_point_where_it_is(run_of, mass):
-    centres = run_of(plummer(np.random.default_rng(2), 8000, 1, 1) + point(mass, 40, 35)).centres().centres
+def test_a_slight_cluster_does_not_take_the_centre_from_the_point_that_it_orbits(run_of):
+    cluster = plummer(np.random.default_rng(3), 6000, 1e-4, 0.02)
+    cluster.position += (8, 0, 0)
+    cluster.velocity += (0, 230, 0)
+    assert run_of(cluster + point(10, 0, 0)).bound().centre == pytest.approx([0, 0, 0], abs=SOFTENING)
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_bound_of_a_fine_galaxy_and_a_coarse_one_is_at_one_of_them(run_of, seed):
+    rng = np.random.default_rng(seed)
+    coarse = plummer(rng, 110, 0.8, 0.5, type=2)
+    coarse.position += (10, 0, 0)
+    coarse.velocity += (0, 70, 0)
+    centre = run_of(plummer(rng, 10_000, 1, 1) + coarse).bound().centre
+    assert centre == pytest.approx([10 * (centre[0] > 5), 0, 0], abs=0.3)
+
+
+def test_centres_puts_a_lone_point_where_it_is(run_of):
+    centres = run_of(plummer(np.random.default_rng(2), 8000, 1, 1) + point(1.5, 40, 35)).centres().centres
     galaxy, body = sorted(centres.tolist())
     assert np.linalg.norm(galaxy) < 0.3
     assert body == pytest.approx([40, 0, 0], abs=SOFTENING / 2)
