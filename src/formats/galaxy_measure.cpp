@@ -141,6 +141,17 @@ bool is_bound(Bodies bodies, double G) {
   return energy < 0;
 }
 
+// The mass that is bound about a point, going outward from the main body, which may be just a nuclear cluster.
+double bound_mass_about(const Vector& centre, Bodies bodies, double G) {
+  double mass = 0;
+  for (size_t count = main_body(centre, bodies).size(); is_bound(bodies.first(count), G);) {
+    mass = mass_of(bodies.first(count));
+    if (count == bodies.size()) break;
+    count = std::min(2 * count, bodies.size());
+  }
+  return mass;
+}
+
 struct Nucleus {
   Vector centre;
   size_t count;
@@ -152,8 +163,7 @@ struct Nucleus {
 // the first counts if it lies in a bound system that is no lighter than the second's.
 Nucleus find_nucleus(const Physics& physics, const Particles& sample, Bodies bodies) {
   const Nucleus of_all(shrink(bodies));
-  const Bodies around = main_body(of_all.centre, bodies);
-  const double bound_mass = is_bound(around, physics.G) ? mass_of(around) : 0;
+  const double bound_mass = bound_mass_about(of_all.centre, bodies, physics.G);
   const Bodies in_well = main_body(deepest_point(physics, sample), bodies);
   return bound_mass >= mass_of(in_well) ? of_all : Nucleus(shrink(in_well));
 }

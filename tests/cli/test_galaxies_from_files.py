@@ -123,6 +123,15 @@ def test_a_compact_satellite_does_not_take_its_hosts_orbit(rng, evolve, tmp_path
     assert np.linalg.norm(np.median(placed.position, axis=0)) < 3 and np.linalg.norm(placed.velocity.mean(axis=0)) < 10
 
 
+def test_nor_does_it_if_the_host_has_a_nuclear_cluster(rng, evolve, tmp_path):
+    host, cluster, satellite = sphere(rng, 8000, 1, 3), sphere(rng, 1000, 0.02, 0.05), sphere(rng, 1000, 0.04, 0.05)
+    satellite.position += [15, 0, 0]
+    satellite.velocity += [0, 50, 0]
+    path = write_hdf5(tmp_path / "pair.hdf5", host + cluster + satellite)
+    placed = evolve(alone(path), 0, "--softening", 0.01, "--dt", 1e-7).snapshot()[:len(host)]
+    assert np.linalg.norm(np.median(placed.position, axis=0)) < 1 and np.linalg.norm(placed.velocity.mean(axis=0)) < 10
+
+
 @pytest.mark.parametrize("disc_mass", [1, 0])
 def test_a_heavy_centre_is_found_among_many_light_particles(disc_mass, rng, evolve, tmp_path):
     count = 600_000
