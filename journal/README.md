@@ -212,6 +212,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [A newcomer's trial of the manual](a-newcomers-trial.md): what stopped it, and what the design pages left out.
 - [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.
 - [A check of copies failed, although no copy was missing](a-copy-that-was-not-missing.md): what the record proves, and what it cannot show.
+- [Leads that the fixes after release 0.6 left](leads-after-release-0-6.md)
 - [The test of forked workers failed once](forked-workers-failed-once.md)
 
 ## Open bugs
@@ -249,6 +250,7 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](bug-owed-steps-come-late.md)
 - [One token or member could fill the servers' memory of pins](bug-pin-memory-fills-up.md)
 - [On nearly full disks, a reader can make the run wait for room (open)](bug-readers-make-the-run-wait.md)
+- [Repair can stay a few kept steps behind a run for good (open)](bug-repair-trails-a-run.md)
 - [A replay stops the live run if both do not fit in memory (open)](bug-replay-stops-a-large-run.md)
 - [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
@@ -261,6 +263,7 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when the leader's lab fails in a pool of 600 (open)](bug-too-many-peers-after-a-labs-failure.md)
+- [A galaxy that cannot bind itself is placed by its compact satellite (open)](bug-unbound-host-loses-to-its-satellite.md)
 - [In a pool of up to three labs, a plain invitation can give one lab half of the votes](bug-votes-in-a-small-pool.md)
 - [yt cannot open a snapshot with gas unless its name ends in `.hdf5` (open)](bug-yt-fails-on-gas-in-h5.md)
 - [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)

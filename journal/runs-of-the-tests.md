@@ -50,3 +50,8 @@ These drills have too little margin, and should be made cheaper.
 
 **That guess was wrong:** both were killed again, and the host then seemed quiet. They lie at the limit whenever every core is busy, probably since two virtual cores share a real one. Their profile is flat.
 So clang-tidy now runs beside the system tests, which leave cores idle, and no longer beside the simulator. The limit, the seeds and the drills are unchanged.
+
+## The first fixes after release 0.6
+
+At 235495be, five tests failed, and clang-tidy could not read one file. Two situations of the simulator showed that a new list of gone guests grew without bound, so that list went. One situation and one system test had demanded a bug, and [were replaced](changed-tests.md). A planted bug no longer fitted the source.
+We ended the run at b7f74f93 once clang-tidy had failed on another file, for the same reason: version 14 cannot read the views and subranges of this standard library.

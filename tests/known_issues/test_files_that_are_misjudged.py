@@ -74,3 +74,15 @@ def test_yt_opens_a_snapshot_with_gas_under_any_name(tmp_path):
         count = 0
     with known_issue("yt-fails-on-gas-in-h5"):
         assert count == 2000
+
+
+def test_a_host_that_needs_an_external_halo_is_not_placed_by_its_satellite(tmp_path):
+    host, satellite = sphere(tmp_path, "n=8000,mass=1,radius=3"), sphere(tmp_path, "n=1000,mass=0.04,radius=0.05")
+    host.velocity *= 3
+    satellite.position += [15, 0, 0]
+    path = write_hdf5(tmp_path / "pair.hdf5", host + satellite)
+    done = step_zero(f"encounter:galaxies=1,1.file={path}", tmp_path / "out.hdf5", "--softening", 0.01, "--dt", 1e-7)
+    assert done.returncode == 0, done.stderr
+    centre = np.median(read_hdf5(tmp_path / "out.hdf5").position[:len(host)], axis=0)
+    with known_issue("unbound-host-loses-to-its-satellite"):
+        assert np.linalg.norm(centre) < 1

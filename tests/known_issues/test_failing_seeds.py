@@ -1,0 +1,14 @@
+"""Seeds of the simulator that fail. Almost any change of the servers gives a seed another history."""
+
+import subprocess
+
+from support.known_issue import known_issue
+from support.program import BINARY
+
+
+def test_repair_catches_up_with_a_branch():
+    done = subprocess.run([BINARY.with_name("driftwell_sim"), "--seed", "4100692"], capture_output=True, text=True)
+    is_behind = "does not repair its old steps" in done.stdout + done.stderr
+    assert done.returncode == 0 or is_behind, done.stdout[-1000:]
+    with known_issue("repair-trails-a-run", always=False):
+        assert not is_behind
