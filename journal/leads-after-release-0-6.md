@@ -14,6 +14,7 @@ The authors of those fixes and their testers (all models) named these. None has 
 
 - On six seeds of `merger`, evolved discs list 17 small groups that match no satellite, against 12 in 0.6. Nobody checked whether they are bound.
 - A coarse particle that is bound to a finely sampled satellite counts whole, which made one tiny dwarf 50% too heavy.
+- In one of a tester's scenes, `groups` counted 276 of 5,003 particles. Nobody checked how many are bound.
 - A branch from a model's step 0 that is made after a revocation may lack the mark `unconfirmed`.
 
 **Waits and limits**
