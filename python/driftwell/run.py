@@ -34,7 +34,7 @@ def connect(url=None, token=None, ca=None, patience_s=120, progress=True, run=No
     ca: the file of the pool's certificate authority, for https; by default $DRIFTWELL_CA, or else the usual ones.
     patience_s: how long a query goes on being tried, while servers are down or busy.
     progress: whether a download that takes more than two seconds shows a bar.
-    run: the run's name or ID; by default the last submitted one that has committed a step.
+    run: the run's name or ID; by default the last of the operator's that has committed a step.
     """
     url = url or os.environ.get("DRIFTWELL_URL")
     if not url:
@@ -151,7 +151,7 @@ class Run(Step):
 
     def tracks(self, ids, steps=None, first=None, last=None):
         """`coordinates` and `velocities`, indexed [step, particle, axis], with their `steps`, `times` and `ids`. By
-        default over the kept steps and the newest."""
+        default over the latest step and the kept ones before it."""
         file = io.BytesIO()
         parameters = {"steps": steps, "from": first, "to": last, "format": "npz"}
         self._servers.fetch(file, "tracks", parameters, "POST", id_list(ids))

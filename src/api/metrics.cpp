@@ -49,9 +49,9 @@ void describe_all_runs(Sheet& sheet, const PoolView& view) {
     failed += run.state() == pb::Run::FAILED ? 1 : 0;
     steps += history.end().value;
   }
-  sheet.gauge("driftwell_runs_running", "Runs that are meant to advance.", with_work);
-  sheet.gauge("driftwell_runs_failed", "Runs that have failed.", failed);
-  sheet.gauge("driftwell_runs_steps", "The committed steps of all runs together.", steps);
+  sheet.gauge("driftwell_runs_running", "The operator's runs that are meant to advance.", with_work);
+  sheet.gauge("driftwell_runs_failed", "The operator's runs that have failed.", failed);
+  sheet.gauge("driftwell_runs_steps", "The committed steps of all of the operator's runs together.", steps);
 }
 
 void describe_usage(Sheet& sheet, const PoolView& view) {

@@ -28,7 +28,7 @@ void add_export_command(CLI::App& app) {
       ->envname("DRIFTWELL_POOL")
       ->required();
   command.add_option("--out", options->out, "The GADGET HDF5 file to write")->required()->check(hdf5_file_name());
-  add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
+  add_run_option(command, options->run, "The run (default: the operator's last one that has committed a step)");
   command.add_option("--step", options->step, "The step (default: the newest)")->check(whole_number(0, INT64_MAX));
   // Off by default, since the forces are not stored and must be computed: for 8 million particles that export took 19
   // to 40 s of CPU. Turn it on to check their accuracy, or to study potentials. The gain was not measured. See

@@ -254,7 +254,7 @@ void add_query_command(CLI::App& app) {
   command.add_option("--from,--pool", options->from, "Any server's URL (token in DRIFTWELL_TOKEN), or a pool's folder")
       ->envname("DRIFTWELL_POOL")
       ->required();
-  add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
+  add_run_option(command, options->run, "The run (default: the operator's last one that has committed a step)");
   command.add_option("--step", options->step, "A step's number")->capture_default_str();
   command
       .add_option("--ids,--points", options->list_file,

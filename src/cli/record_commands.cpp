@@ -85,7 +85,7 @@ void add_record_command(CLI::App& app) {
                   "A run's or an operator's folder, or a URL with a token in DRIFTWELL_TOKEN")
       ->envname("DRIFTWELL_POOL")
       ->required();
-  add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
+  add_run_option(command, options->run, "The run (default: the operator's last one that has committed a step)");
   command.add_option("--out", options->out, "The JSON file to write (default: stdout)");
   command.add_option("--every", options->steps.every, "List every K-th digest (default: up to 10,000 in all)")
       ->type_name("K")

@@ -33,7 +33,7 @@ void ServerOptions::add_to(CLI::App& command) {
   given_.threads = available_cores();
   given_.software = DRIFTWELL_VERSION;
   command.add_option("--dir", given_.dir, "The folder for this server's data")->required();
-  command.add_option("--invitation", invitation_, "The lab's invitation; needed only for the first start");
+  command.add_option("--invitation", invitation_, "The lab's invitation; for the first start, and for each of a guest");
   command.add_option("--credentials", given_.credentials_dir, "The folder for its keys (default: DIR.credentials)");
   command.add_option("--snapshot-dir", given_.snapshot_dir, "Where it writes snapshots (default: DIR/snapshots)");
   command.add_option("--name", given_.name, "Its name in the pool (default: the host in --address)");
@@ -85,7 +85,7 @@ void ServerOptions::add_limits(CLI::App& command) {
   command.add_option("--memory", given_.memory_bytes, "Take no more work than fits in this, such as 16GiB")
       ->transform(size_in_bytes())
       ->type_name("SIZE");
-  command.add_option("--disk", given_.disk_bytes, "Store no more than this, such as 500GB")
+  command.add_option("--disk", given_.disk_bytes, "Store no more than this, such as 500GB; at least 200MB")
       ->transform(size_in_bytes())
       ->type_name("SIZE");
   command.add_option("--bandwidth", given_.bytes_per_second, "Send other servers no more a second, such as 50MB")
