@@ -1,5 +1,7 @@
 """Without --force, no order of commands gives up the last copy of a snapshot's file."""
 
+import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -10,11 +12,20 @@ from support.snapshot_copies import (SMALL, holders, needs_0_6, pool_of_0_6_with
 from support.snapshots import read_hdf5
 from support.stored_steps import pool_of
 
+TWO_LOOKS_S = 25  # The leader looks at the snapshots every 10 s.
+
 
 def stop(labs, names):
     for name in names:
         labs.servers.pop(name).kill()
     wait_until(lambda: labs.status().get("leader") in labs.servers, "a leader")
+
+
+def replace_disk(labs, name):
+    labs.servers[name].kill()
+    shutil.rmtree(labs.servers[name].dir)
+    labs.launch(name, labs.servers[name].command, name)
+    wait_until(lambda: labs.request_succeeds(name, "/v1/runs?current=1"), f"{name} to catch up")
 
 
 def assert_refused(labs, *command, reason="snapshot"):
@@ -68,6 +79,55 @@ def test_a_forced_removal_gives_up_only_its_own_servers_copy(tmp_path):
         stop(labs, [first, second])
         labs.operate("remove", first, "--force")
         assert_refused(labs, "remove", second)
+
+
+def test_an_heir_and_the_other_holder_are_not_both_removed_while_they_are_down(tmp_path):
+    with pool_of(tmp_path, "abcdef") as labs:
+        first, _ = write_snapshot(labs, SMALL)
+        labs.operate("delete", "a")
+        labs.operate("remove", first)
+        stop(labs, [first])
+        second, heir = holders(labs)["snapshot_000000.0.hdf5"]
+        stop(labs, [second, heir])
+        assert_refused(labs, "remove", second)
+
+
+def test_a_holder_with_a_new_disk_excuses_no_removal(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        emptied, last = write_snapshot(labs, SMALL)
+        labs.operate("delete", "a")
+        stop(labs, [last])
+        replace_disk(labs, emptied)
+        assert_refused(labs, "remove", last)
+
+
+def test_a_dead_holder_of_a_snapshot_that_was_taken_away_is_removed(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        copies = write_snapshot(labs, SMALL)
+        for path in copies.values():
+            path.unlink()
+        time.sleep(TWO_LOOKS_S)
+        stop(labs, [max(copies)])
+        labs.operate("remove", max(copies))
+
+
+def test_an_absent_server_delays_only_the_copying_of_its_own_files(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        write_snapshot(labs, 2000)
+        labs.operate("delete", "a")
+        time.sleep(TWO_LOOKS_S)
+        before, leader = holders(labs), labs.status()["leader"]
+        # Five servers cannot all have just one partner.
+        _, absent, lost, copy = min((absent == leader, absent, lost, copy)
+                                    for its_own in before.values() for absent in its_own
+                                    for lost, copies in before.items()
+                                    if absent not in copies and set(copies) & set(its_own)
+                                    for name, copy in copies.items() if name not in its_own)
+        stop(labs, [absent])
+        copy.unlink()
+        wait_until(lambda: len(holders(labs)[lost]) == 2, "a new copy")
+        if absent != leader:
+            assert {len(holders(labs)[file]) for file, copies in before.items() if absent in copies} == {1}
 
 
 @needs_0_6

@@ -124,6 +124,23 @@ def test_a_keeper_goes_only_when_two_others_have_its_rows(start, command):
     assert len(keepers([server for server in pool.servers if server.name != leaver.name], name)) >= 2
 
 
+def test_rows_that_a_revocation_has_voided_hold_up_no_departure(start):
+    pool = start(5)
+    runs, name = Runs(pool), whole(pool)
+    leaver = [server for server in keepers(pool.servers, name) if server is not pool.servers[0]][0]
+    runs.operate("submit", "--ic", "plummer:n=100", "--name", "new", "--steps", 1, "--replace")
+    wait_until(lambda: list(runs.listed()) == ["new"], "the old run to go")
+    runs.operate("revoke", "server", [server for server in pool.servers if server is not leaver][-1].name)
+    runs.operate("leave", leaver.name)
+
+
+def test_a_series_beyond_a_pause_is_blocked(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=200", "--stay"))
+    runs.operate("pause")
+    path = "/v1/series/" + order(runs.pool, to=10**8, every=10**8)
+    wait_until(lambda: runs.pool.request(path).headers.get("Driftwell-Series") == "blocked", "the header")
+
+
 def test_a_repeated_deletion_succeeds_and_spares_a_later_order(start):
     pool = start()
     run = client.connect([server.url for server in pool.servers], pool.token, progress=False)

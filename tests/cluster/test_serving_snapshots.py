@@ -49,6 +49,16 @@ def test_any_server_passes_on_a_file_that_it_does_not_have(tmp_path):
         assert {path.name: path.read_bytes() for path in connect(labs).download(closed, tmp_path / "got")} == stored
 
 
+def test_a_file_whose_holders_are_away_is_not_said_to_be_gone(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        name = write_snapshots(labs)[0]["name"]
+        for copy in tmp_path.glob(f"*/snapshots/*/{name}"):
+            labs.servers.pop(copy.parents[2].name).kill()
+        for server in labs.servers:
+            wait_until(lambda: labs.request_succeeds(server, "/v1/runs?current=1"), "a leader")
+            assert labs.request(server, f"/v1/snapshots/{name}").status == 503
+
+
 def test_a_later_doubt_goes_into_a_downloaded_snapshot_and_all_that_follows_from_it(tmp_path):
     with pool_of(tmp_path, "abcd") as labs:
         write_snapshots(labs)

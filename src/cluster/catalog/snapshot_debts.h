@@ -14,8 +14,10 @@ namespace driftwell {
 constexpr const char* kOwingRunsNote = "snapshot_owing_runs";
 // The servers that may have gone without handing over their files of deleted runs.
 constexpr const char* kUnsettledServersNote = "snapshot_unsettled_servers";
+// How many snapshots the pool should have, which shows whether a silent server hides any. See SnapshotCensus.
+constexpr const char* kSnapshotCensusNote = "snapshot_census";
 
-// Each of the two notes has one ID on a line.
+// Each of the first two notes has one ID on a line.
 std::set<uint64_t> ids_in_note(const pb::ClusterConfig& config, const char* key);
 std::string note_of_ids(const std::set<uint64_t>& ids);
 

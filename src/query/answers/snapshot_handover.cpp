@@ -130,7 +130,8 @@ class HeirChoice {
   std::map<ServerId, int> heirs_of_;
 };
 
-// No listing shows a small snapshot of which two such servers have all copies. A deleted run's would be lost.
+// No listing shows a small snapshot of which two such servers have all copies. Nor does the census have it, if version
+// 0.6 deleted its run.
 std::string doubt_about_unlisted_partners(ServerId server, const Unlisted& unlisted, const pb::ClusterConfig& config) {
   const std::set<uint64_t> unsettled = ids_in_note(config, kUnsettledServersNote);
   for (const ServerId id : partners_of(server, config)) {
@@ -156,7 +157,11 @@ std::string doubt_about_last_copies(ServerId server, const PoolView& view, const
     return fmt::format("it may have the last copy of a file of the deleted run {}'s snapshot of step {}",
                        run_id_text(view.selected), step.value);
   }
-  // Without the server, such a snapshot would pass for one that its owners have taken away.
+  return "";
+}
+
+// Without the silent server, a snapshot that is gone from its other holder would pass for one that was taken away.
+std::string doubt_about_lone_receipts(ServerId server, const PoolView& view, const SnapshotListing& listing) {
   const std::set<ServerId> partners = partners_of(server, *view.config);
   for (const auto& [holder, step] : listing.with_lone_receipt) {
     if (holder != 0 && !partners.contains(holder)) continue;  // Version 0.6 does not say who has a receipt.
@@ -330,9 +335,11 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   // A server of version 0.6 lists no deleted run, and must still be able to leave for its upgrade.
   const bool must_be_sure = leaver.for_good || leaver.is_down;
   bool has_failed_to_list = false;
-  std::string lack;
+  std::string lack, lone_receipt;
   std::set<uint64_t> owing;
+  SnapshotCensus seen;
   const auto take = [&](const PoolView& of_run, const SnapshotListing& listing) {
+    seen.add(of_run, listing);
     const bool is_silent = listing.silent.contains(leaver.id);
     has_failed_to_list |= is_silent && !leaver.is_down && has_snapshots(of_run.run());
     if (is_silent && !must_be_sure) return;
@@ -345,6 +352,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
     }
     if (!is_silent) return;
     if (lack.empty()) lack = doubt_about_last_copies(leaver.id, of_run, listing);
+    if (lone_receipt.empty()) lone_receipt = doubt_about_lone_receipts(leaver.id, of_run, listing);
     if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) owing.insert(of_run.selected);
   };
   const Unlisted unlisted = list_every_run(pool_.engine, *view, take);
@@ -362,9 +370,14 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   }
   // A run may be deleted until the note is committed, so only a later inventory can rely on it.
   if (!progress.to_copy.empty() || !add_to_note(kOwingRunsNote, owing)) return;
+  const SnapshotCensus noted = SnapshotCensus::noted_in(*view->config);
+  if (lack.empty() && seen.taken_away != noted.taken_away) lack = lone_receipt;
   if (lack.empty() && must_be_sure && hides_deleted_runs) {
     lack = is_too_old ? "it must be upgraded before it can hand over the snapshots of deleted runs"
                       : doubt_about_unlisted_partners(leaver.id, unlisted, *view->config);
+    if (lack.empty() && seen.snapshots < noted.snapshots) {
+      lack = "it may have the last copy of a deleted run's snapshot that no other server lists";
+    }
   }
   // It may go in spite of a lack, by force.
   if (hides_deleted_runs && (is_too_old || !lack.empty())) add_to_note(kUnsettledServersNote, {leaver.id});
@@ -449,14 +462,15 @@ void SnapshotHandover::note_silent(const std::set<ServerId>& silent) {
   for (const ServerId server : silent) silent_since_.try_emplace(server, pool_.watch.now());
 }
 
-std::set<ServerId> SnapshotHandover::partners_of_absent(const std::set<ServerId>& silent) const {
-  std::set<ServerId> partners;
-  for (const ServerId server : silent) {
-    const bool is_expected =
-        !silent_since_.contains(server) || pool_.watch.now() - silent_since_.at(server) < kLongAbsence;
-    if (is_expected) partners.merge(partners_of(server, *pool_.watch.view()->config));
+std::set<ServerId> SnapshotHandover::expected_back(std::set<ServerId> silent) const {
+  for (const auto& [server, since] : silent_since_) {
+    if (pool_.watch.now() - since >= kLongAbsence) silent.erase(server);
   }
-  return partners;
+  return silent;
+}
+
+void SnapshotHandover::note_census(const SnapshotCensus& census) {
+  if (census != SnapshotCensus::noted_in(*pool_.watch.view()->config)) commit_note(kSnapshotCensusNote, census.note());
 }
 
 std::vector<ServerId> SnapshotHandover::order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches) {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "cluster/consensus/handover.h"
+#include "query/answers/snapshot_census.h"
 #include "query/answers/snapshot_listing.h"
 #include "query/answers/snapshot_sets.h"
 #include "query/answers/step_reader.h"
@@ -61,8 +62,10 @@ class SnapshotHandover {
   // Has a second copy made of these files of that run, as far as one batch for each heir goes. Returns whether it is
   // worth calling again with the rest. For the same thread.
   bool add_copies(RunId run, std::span<const ListedFile> files);
-  // The servers whose files may have their other copy on one that has not been silent for long. For the same thread.
-  std::set<ServerId> partners_of_absent(const std::set<ServerId>& silent) const;
+  // Those of these servers that have not been silent for long. For the same thread.
+  std::set<ServerId> expected_back(std::set<ServerId> silent) const;
+  // Commits it, unless the configuration has it already. For the same thread.
+  void note_census(const SnapshotCensus& census);
   // The servers that have not answered a whole look. For the same thread.
   void note_silent(const std::set<ServerId>& silent);
   // Ends what departures have left unsettled, as far as a look that began with this view allows. Its losses must have

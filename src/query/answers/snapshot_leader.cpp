@@ -90,6 +90,7 @@ void SnapshotLeader::lead() {
       pool_.watch.sleep(std::exchange(pause, {}));
       if (!leads(*pool_.watch.view())) {
         mending_.clear();
+        last_seen_.clear();
         pool_.watch.wait(1h, leads);
         continue;
       }
@@ -137,6 +138,7 @@ void SnapshotLeader::pin_due_steps(const PoolView& view) {
 void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
   const Step due = next_due(*view.config, run);
   last_served_ = run.id();
+  SnapshotCensus census = SnapshotCensus::noted_in(*pool_.watch.view()->config);
   try {
     write_step({run.id(), due}, false, failures_in_a_row_);
     lacks_room_ = false;
@@ -146,6 +148,7 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
     if (now.run().id() == 0 || !written.silent.empty() || !whole_files(now, due, written.files[due]).empty()) {
       if (handover_.add_copies(run.id(), files_in_one_lab(written.files[due], *now.config))) copy_step(run.id(), due);
       spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
+      ++census.snapshots;
     } else if (++failures_in_a_row_ < kRounds) {
       throw Error("the files of step {} do not add up to its commit", due.value);
     } else {
@@ -164,6 +167,7 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
   }
   failures_in_a_row_ = 0;
   move_note(view, run, due + 1);
+  handover_.note_census(census);
 }
 
 // A snapshot is pending until this has been tried. What fails here is left to the next look.
@@ -201,8 +205,7 @@ bool SnapshotLeader::look_at_run(const PoolView& view, const SnapshotListing& li
     }
   }
   if (is_listed) mending_[run.id()].steps = std::move(lost);
-  const std::set<ServerId> waiting = handover_.partners_of_absent(listing.silent);
-  std::erase_if(to_copy, [&](const ListedFile& file) { return waiting.contains(file.server()); });
+  last_seen_[view.selected].keep_only_lost(listing, handover_.expected_back(listing.silent), to_copy);
   return handover_.add_copies(view.selected, to_copy);
 }
 
@@ -213,9 +216,13 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   bool has_more_to_copy = false;
   std::erase_if(mending_, [&](const auto& entry) { return find_run(*view.config, entry.first) == nullptr; });
   std::set<RunId> lacking;
+  SnapshotCensus census;
+  bool has_lone_receipt = false;
   const Unlisted unlisted =
       list_every_run(pool_.engine, view, [&](const PoolView& of_run, const SnapshotListing& listing) {
         has_more_to_copy |= look_at_run(of_run, listing);
+        census.add(of_run, listing);
+        has_lone_receipt |= !listing.with_lone_receipt.empty();
         if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) lacking.insert(of_run.selected);
       });
   handover_.note_silent(unlisted.silent);
@@ -223,6 +230,12 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
   if (has_more_to_copy) next_look_ = ended + kAfterFailure;
   report_losses(view);
+  if (!unlisted.silent.empty() || !unlisted.too_old.empty()) {  // They may have what this look has missed.
+    const SnapshotCensus noted = SnapshotCensus::noted_in(*view.config);
+    census.snapshots = std::max(census.snapshots, noted.snapshots);
+    if (has_lone_receipt) census.taken_away = noted.taken_away;
+  }
+  handover_.note_census(census);
   handover_.settle(view, unlisted, lacking);
 }
 

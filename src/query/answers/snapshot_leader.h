@@ -48,6 +48,7 @@ class SnapshotLeader {
   RunId last_served_ = 0;
   std::map<ServerId, Instant> stalled_at_;  // Of the writers that have lately run out of time.
   std::map<RunId, Mending> mending_;
+  std::map<RunId, LastSeenCopies> last_seen_;
   Instant next_look_{};
   std::set<ServerId> members_at_last_look_;
 };

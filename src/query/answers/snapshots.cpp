@@ -144,11 +144,17 @@ HttpResponse Snapshots::answer_file(const PoolView& view, const Room& room, cons
 Snapshots::Source Snapshots::other_servers_file(const PoolView& view, const HttpRequest& request) {
   const std::string& name = request.captures.at("name");
   const Step step = step_of_snapshot(name);
-  const std::map<std::string, ListedFile> whole =
-      whole_files(view, step, ask_for_files(pool_.engine, view, Audience::working, step).files[step]);
-  // Only its own server can check a file that has no receipt.
-  if (!whole.contains(name) || !whole.at(name).has_receipt()) throw HttpError(404, kNoSuchFile);
+  SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::working, step);
+  if (whole_files(view, step, listing.files[step]).empty()) {
+    listing = ask_for_files(pool_.engine, view, Audience::everyone, step, ListingPurpose::look);
+  }
+  const std::map<std::string, ListedFile> whole = whole_files(view, step, listing.files[step]);
+  if (whole.empty() && !listing.silent.empty() && was_scheduled(view, writer_of(view, step), step)) {
+    throw HttpError(503, "servers that may have files of this snapshot do not answer");
+  }
+  if (!whole.contains(name)) throw HttpError(404, kNoSuchFile);
   const ListedFile& file = whole.at(name);
+  if (!file.has_receipt()) throw HttpError(503, "this file has no receipt, so only the server in its URL can check it");
   require_listed_layout(request, file);
   return {file.bytes(), [this, run = writer_of(view, step).id(), file](const BodySink& sink) {
             fetch_snapshot_file(pool_.engine, run, file, sink);

@@ -109,8 +109,10 @@ uint64_t SeriesHandover::spread_rows(const Leaver& leaver, const std::set<Server
     const size_t needed = leaver.is_own_wish ? 1 : std::clamp<size_t>(servers.size(), 1, kKeepers);
     std::erase_if(servers, [&](ServerId server) { return !present.contains(server); });
     const uint64_t lacks = keeper_.count_missing_rows(order, servers, needed);
-    // Rows that are nowhere but on a dead server are computed again, and its staying would not hasten that.
-    const bool are_lost = leaver.is_down && keeper_.count_missing_rows(order, servers, 1) > 0;
+    // Rows that are nowhere but on a dead server are computed again, and its staying would not hasten that. Nor
+    // would that of a server whose rows a revocation has voided.
+    const bool are_lost =
+        leaver.is_down ? keeper_.count_missing_rows(order, servers, 1) > 0 : keeper_.has_no_rows(order, leaver.id);
     if (order.state.stage() == State::WHOLE && lacks > 0 && open < kOfThePool.open) {
       keeper_.reopen(order.state);
       ++open;

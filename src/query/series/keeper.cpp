@@ -191,6 +191,11 @@ uint64_t SeriesKeeper::count_missing_rows(const SeriesOrder& order, std::vector<
   return std::accumulate(missing.begin(), missing.end(), uint64_t{0});
 }
 
+bool SeriesKeeper::has_no_rows(const SeriesOrder& order, ServerId server) {
+  const std::optional<pb::SeriesRows> found = call(server, order.state.id());
+  return found && count_rows(found->held()) == 0;
+}
+
 void SeriesKeeper::reopen(State state) {
   state.set_serial(state.serial() + 1);  // No more than that, so that a deletion wins.
   state.set_stage(State::OPEN);

@@ -35,6 +35,8 @@ class SeriesKeeper {
 
   // How many rows the best `copies` of these servers lack together. It asks the keepers and the first few.
   uint64_t count_missing_rows(const SeriesOrder& order, std::vector<ServerId> servers, size_t copies);
+  // False if the server does not answer.
+  bool has_no_rows(const SeriesOrder& order, ServerId server);
   void reopen(pb::SeriesState state);
 
  private:

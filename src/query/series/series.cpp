@@ -30,10 +30,9 @@ std::string obstacle_to(const pb::SeriesDefinition& series, const PoolView& view
     return fmt::format("the run ends at step {}, so the series waits until it is extended to step {}", run.last_step(),
                        last.value);
   }
-  const bool has_ended = run.state() == pb::Run::STOPPED || run.state() == pb::Run::FAILED;
-  return has_ended
-             ? fmt::format("the run has ended before step {}, so the series waits until it is resumed", last.value)
-             : "";
+  if (run.state() == pb::Run::RUNNING) return "";
+  return fmt::format("the run has {} before step {}, so the series waits until it is resumed",
+                     run.state() == pb::Run::PAUSED ? "paused" : "ended", last.value);
 }
 
 Json describe(const pb::SeriesDefinition& series, const State& state) {
