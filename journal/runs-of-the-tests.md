@@ -55,3 +55,5 @@ So clang-tidy now runs beside the system tests, which leave cores idle, and no l
 
 At 235495be, five tests failed, and clang-tidy could not read one file. Two situations of the simulator showed that a new list of gone guests grew without bound, so that list went. One situation and one system test had demanded a bug, and [were replaced](changed-tests.md). A planted bug no longer fitted the source.
 We ended the run at b7f74f93 once clang-tidy had failed on another file, for the same reason: version 14 cannot read the views and subranges of this standard library.
+At 11d08f5, two checks failed, and both were right. Two new headers each defined a `Body`, which the linker may merge. And the same request for many potentials got other last digits each time, since the order in which servers answered chose the batches.
+The parts are now put in order first (`test_the_same_request_gets_the_same_potentials`).

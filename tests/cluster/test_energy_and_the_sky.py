@@ -129,3 +129,11 @@ def test_point_masses_tracers_and_a_far_clump(start_pool, tmp_path):
 def test_senseless_requests_are_refused(kind, parameters, words, pool):
     answer = pool.request(target(f"steps/0/{kind}", **parameters))
     assert answer.status == 400 and words in answer.body.decode(), answer.body
+
+
+def test_the_same_request_gets_the_same_potentials(pool):
+    def potentials(server):
+        found = np.load(io.BytesIO(fetch(pool, "steps/0/particles", server, fields="ids,potential", format="npz").body))
+        return found["potential"][np.argsort(found["ids"])].tobytes()
+
+    assert len({potentials(server) for server in pool.servers * 2}) == 1
