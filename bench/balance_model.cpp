@@ -377,7 +377,7 @@ std::vector<Case> cases(const ModelSettings& quiet) {
 int main(int argc, char** argv) {
   using namespace driftwell;
   using namespace driftwell::balance;
-  ModelSettings settings;
+  ModelSettings settings{.late_load = 0.25, .joins_surfaces = true};
   if (argc > 1) settings.servers = std::max<size_t>(std::stoul(argv[1]), 2);
   if (argc > 2) settings.seed = std::stoul(argv[2]);
   settings.labs = std::clamp<size_t>(settings.servers / 2, 3, 40);

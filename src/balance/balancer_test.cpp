@@ -135,6 +135,7 @@ ModelSettings crowded_pool(uint64_t seed) {
           .jitter = 0.08,
           .seed = seed,
           .load_ns = 450,
+          .late_load = 0.25,
           .crowding = 0.18};
 }
 
@@ -646,7 +647,7 @@ TEST(Balancer, LendsACentreThatMovesTooFastToBeDealtOut) {
   pool.add_nucleus(id_of(pool, 7), 0.8);
   const double unrelieved = run(pool, 2).time_s;
   run(pool, 2);
-  EXPECT_LT(run(pool, 8).time_s, 0.8 * unrelieved);
+  EXPECT_LT(run(pool, 8).time_s, std::min(1.9, 0.8 * unrelieved));
 }
 
 TEST(Balancer, TheFixedSplitStandsStill) {

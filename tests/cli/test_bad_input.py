@@ -151,6 +151,14 @@ def test_inconsistent_hdf5(edit, words, snapshot, refused, tmp_path):
     refused(path, words)
 
 
+def test_junk_in_the_high_words_of_our_own_file_changes_no_particle(driftwell, reference, tmp_path):
+    path = tmp_path / "in.hdf5"
+    driftwell("evolve", "--ic", "plummer:n=200", "--steps", 0, "--out", path)
+    with h5py.File(path, "r+") as file:
+        set_header(NumPart_Total_HighWord=[0, 1, 0, 0, 0, 0])(file)
+    assert reference(path, 0) == reference("plummer:n=200", 0)
+
+
 @pytest.mark.parametrize("write, options", [(write_gadget, {}), (write_gadget, {"labelled": True}), (write_tipsy, {})])
 def test_a_damaged_header_never_crashes(write, options, snapshot, attempt, rng, tmp_path):
     path = write(tmp_path / "in", snapshot, **options)

@@ -53,6 +53,17 @@ def test_hot_slices_give_way_when_a_server_must_own_more(tmp_path):
 
 
 def test_servers_give_back_the_memory_of_particles_that_they_no_longer_own(tmp_path):
+    """There is no room for hot slices here, and dropping those would give memory back too."""
+    with pool_of(tmp_path, "ab", "--memory", MEMORY) as labs:
+        labs.operate("submit", "--ic", f"merger:n={3 * ROOM // 2}", "--steps", 3, "--balance", "fixed")
+        wait_until(lambda: status_of(labs)["step"] == 3, "the last step", 3 * TIMEOUT_S)
+        before = {server: memory_of(server)["RssAnon"] for server in labs.servers.values()}
+        labs.operate("submit", "--ic", "merger:n=1000", "--steps", 1)
+        wait_until(lambda: all(memory_of(server)["RssAnon"] < held / 2 for server, held in before.items()),
+                   "half of the memory to be given back")
+
+
+def test_servers_give_back_the_memory_of_a_side_run_that_has_finished(tmp_path):
     with pool_of(tmp_path, "ab") as labs:
         labs.operate("submit", "--ic", "merger:n=600000", "--steps", 3, "--balance", "fixed", "--share", 0.5)
         wait_until(lambda: status_of(labs)["step"] == 3, "the last step", 3 * TIMEOUT_S)

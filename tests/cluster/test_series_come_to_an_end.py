@@ -45,6 +45,16 @@ def test_deleting_a_series_leaves_its_owners_replay_alone(start_pool):
     assert runs.ask(None, "steps/4/sums").status == 200
 
 
+def test_a_pin_expires_though_a_series_has_read_its_step(start_pool):
+    runs = without_recent_steps(start_pool, "--ic", "plummer:n=200", "--steps", 8)
+    assert runs.ask(None, "steps/4/replay?seconds=5", "POST").status == 202
+    name = order(runs, query="sums", to=4, **{"from": 3})
+    assert runs.get(None, f"series/{name}")["steps"] == [3, 4]
+    # Unlike a query, this request renews no promise.
+    wait_until(lambda: all(runs.ask(None, f"steps/{step}/replay").status == 410 for step in (3, 4)),
+               "the steps to go", 200)
+
+
 def test_a_series_outlasts_a_replay_that_faulty_servers_spoil(start_pool, tmp_path):
     runs = without_recent_steps(start_pool, "--ic", "plummer:n=2000", "--steps", 6, "--audit-share", 0,
                                 env=rounding_wrongly(tmp_path, SIDE_RUNS))

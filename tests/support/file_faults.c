@@ -1,11 +1,13 @@
-// Preloaded into the program, to watch its syncs, to spoil one of its renames, or to hang its writes.
+// Preloaded into the program, to watch its syncs, to spoil one of its renames, or to hang its writes or syncs.
 //
 // SYNC_LOG names a file that gets the path of everything that is synced. The rename with the number FAILING_RENAME fails
 // with EIO, and at the one with the number KILLING_RENAME the process is killed. Writes to paths that contain
-// HUNG_FOLDER hang, until the file that HUNG_UNTIL names exists.
+// HUNG_FOLDER hang, until the file that HUNG_UNTIL names exists. Syncs of data whose paths match the pattern HUNG_SYNCS
+// hang while the file that HUNG_WHILE names exists.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <limits.h>
 #include <signal.h>
 #include <stdio.h>
@@ -51,6 +53,14 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
 
 ssize_t pwrite64(int descriptor, const void* bytes, size_t count, off64_t offset) {
   return pwrite(descriptor, bytes, count, offset);
+}
+
+int fdatasync(int descriptor) {
+  char path[PATH_MAX];
+  if (getenv("HUNG_SYNCS") && fnmatch(getenv("HUNG_SYNCS"), path_of(descriptor, path), 0) == 0) {
+    while (access(getenv("HUNG_WHILE"), F_OK) == 0) usleep(20000);
+  }
+  return (int)syscall(SYS_fdatasync, descriptor);
 }
 
 int fsync(int descriptor) {

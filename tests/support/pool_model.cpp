@@ -19,7 +19,6 @@ constexpr double kChildNs = 0.5;  // For each child of a relay, and each particl
 constexpr double kStretchNs = 2;  // The same, for the peers of each stretch, however short it is.
 
 constexpr double kLoadedBytes = 160;  // Read for each particle of a slice that is taken over: a base and its changes.
-constexpr double kLateLoad = 0.25;    // The share of the work of loading that is left for the step itself.
 
 // These are fitted to a working day on 80 one-core virtual machines. See journal/balancing-noisy-machines.md.
 constexpr double kLingering = 0.5;
@@ -186,7 +185,7 @@ void PoolModel::charge_stretches(std::map<ServerId, Work>& work) {
     for (; i < plan_.slices.size() && plan_.slices[i].owner == owner; ++i) count += count_of(i);
     auto& [start, end] = bodies.try_emplace(owner, passed, passed).first->second;
     const double apart = surface(count);
-    const double joined = surface(passed + count - start) - surface(end - start);
+    const double joined = settings_.joins_surfaces ? surface(passed + count - start) - surface(end - start) : apart;
     if (apart < joined) start = passed;
     end = passed += count;
     work[owner].late += even_share() * (kStretchNs + std::min(apart, joined));
@@ -234,7 +233,7 @@ double PoolModel::draw_stall() {
 // By how much a server's step is delayed because it takes over this many particles.
 double PoolModel::load_s(const ModelServer& server, double count, double slowness) const {
   const double work_s = count * settings_.load_ns * slowness;
-  const double done_early_s = std::min({(1 - kLateLoad) * work_s, server.idle_s, notice_s_});
+  const double done_early_s = std::min({(1 - settings_.late_load) * work_s, server.idle_s, notice_s_});
   return work_s - done_early_s + std::max(0.0, count * kLoadedBytes / server.disk_bytes_per_s - notice_s_);
 }
 

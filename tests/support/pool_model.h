@@ -29,9 +29,10 @@ struct ModelSettings {
   uint64_t seed = 1;
   bool working_day_speeds = false;  // Half of the servers run at full speed, 30% at 0.5, 15% at 0.4 and 5% at 0.1.
   int lag = 2;                      // The loads of a step shape the plan that is this many steps later.
-  // For each particle of a slice whose backup becomes its owner, and must replay the changes since the last base. Most
-  // of that is done in the idle time of the step before, if there is any.
+  // For each particle of a slice whose backup becomes its owner, and must replay the changes since the last base.
   double load_ns = 0;
+  // The share of that work which cannot be done in the idle time of the step before. On real machines it is a quarter.
+  double late_load = 1;
   // The load of other machines on the same host: the spread of the logarithm of speed, which changes in jumps, lasts
   // for about 25 steps, and is more often very bad than very good.
   double crowding = 0;
@@ -46,6 +47,7 @@ struct ModelSettings {
   // even share, and for each of its particles. It is about 110 on virtual machines whose bytes take their one core's
   // time.
   double surface_ns = 25;
+  bool joins_surfaces = false;  // Two stretches with a short gap cost less than two surfaces, as on real machines.
   double copy_ns =
       100;              // For each particle of a slice that goes to a new backup, at either end. There it is about 300.
   double step_ns = 10;  // For each particle of an even share: the top of the tree, and small messages. There about 60.

@@ -310,6 +310,19 @@ TEST_F(RetentionPolicyTest, ReadersGetNoRoomThatTheRunNeedsToAdvance) {
   commit_up_to(50);
   EXPECT_TRUE(name(50, "") && is_owed(config.retention(), kRun, {50}));
   EXPECT_EQ(find_pin(config.retention(), kRun, {50}, ""), nullptr);
+
+  const auto can_recompute = [&](double stored_steps) {
+    disks.used_share = stored_steps * bytes_of_steps(1) / static_cast<double>(disks.usable_bytes);
+    const RetentionInputs given = inputs();
+    return PoolRoom(config.retention(), given).has_room_to_recompute(kRun);
+  };
+  EXPECT_TRUE(can_recompute(steps_on_disk()));  // Beside the shortest logs.
+  set_room_for_steps(5);
+  EXPECT_FALSE(can_recompute(steps_on_disk()));
+  const double with_no_step_under_way = steps_on_disk() - 0.25;
+  EXPECT_FALSE(can_recompute(with_no_step_under_way));
+  config.mutable_runs(0)->set_state(pb::Run::PAUSED);
+  EXPECT_TRUE(can_recompute(with_no_step_under_way));
 }
 
 TEST_F(RetentionPolicyTest, FullDisksCostKeptStepsOnlyIfTheRunWantsToGoOn) {
@@ -898,8 +911,8 @@ TEST_F(RetentionPolicyTest, FastThinningOnSmallDisksEndsTheNoticeAfterItsPromise
   disks.tight = true;
   commit_up_to(40);
   EXPECT_TRUE(is_held(config, kRun, {5}));
-  EXPECT_FALSE(is_held(config, kRun, {11}));
-  commit_up_to(56);
+  EXPECT_FALSE(is_held(config, kRun, {7}));
+  commit_up_to(52);
   EXPECT_FALSE(is_held(config, kRun, {5}));
 }
 

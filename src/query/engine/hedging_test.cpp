@@ -192,6 +192,28 @@ TEST(Hedging, AHolderDoesNotReplayWhatTheOtherHasReadyUnlessThatOneIsStuck) {
   EXPECT_EQ(found_within(300ms), whole);
 }
 
+TEST(Hedging, ABackupThatStandsInForASilentOwnerNeedsItsThreadsForReplaysOnlyTheFirstTime) {
+  TestEngines pool(3, 180'000);
+  for (int step = 0; step < 3; ++step) pool.step();
+  *pool.config->mutable_retention()->add_holds() = hold_on_step(pb::Hold::PIN, SampleRun::kRun, {3}, 2);
+  pool.show(0, 3);
+  const pb::QueryTask task = picking({pool.sample.particles(1).id[7]});
+  const Tally from_owner = ask(pool, task, 3).found;
+  EXPECT_EQ(from_owner.count, 1U);
+  for (const bool is_stuck : {false, true}) {
+    if (is_stuck) {
+      occupy(pool.hosts[2], WorkClass::preparing);
+      occupy(pool.hosts[2], WorkClass::indexing);
+    }
+    pool.cut_off({1});
+    const Timed timed = ask(pool, task, 3);
+    EXPECT_EQ(timed.found, from_owner);
+    EXPECT_LT(timed.took, is_stuck ? 400ms : 700ms);
+    pool.cut_off({});
+    pool.run(12s);
+  }
+}
+
 TEST(Hedging, ABackupReplaysALargeSliceForAStuckOwnerButNotForABusyOne) {
   TestEngines pool(3, 180'000);
   pool.step();
