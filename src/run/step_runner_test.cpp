@@ -190,7 +190,8 @@ class SmallPool {
 
   // Runs the task after a random time, but after those that went before it on the same queue or link.
   void in_order(Instant& free_at, Task task) {
-    const Duration delay(random_() % (random_() % 8 == 0 ? 200'000 : 5'000));
+    const uint64_t drawn = random_();  // Within one expression, the order of two draws would depend on the build.
+    const Duration delay(drawn % (random_() % 8 == 0 ? 200'000 : 5'000));
     events_.emplace(free_at = std::max(free_at, now_ + delay), std::move(task));
   }
 
