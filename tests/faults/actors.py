@@ -56,7 +56,7 @@ class Desk:
         """Asks one server after another, until one gives an answer or a final refusal."""
         def final():
             exchange = self.ask(kind, path, run, **options)
-            return exchange["status"] not in (0, 429, 503) and exchange
+            return exchange["status"] not in record.UNAVAILABLE and exchange
 
         return self.stage.expect(final, f"an answer to {path} of run {run}")
 

@@ -70,7 +70,9 @@ def staged_run(out, ic, seed, *flags, physics=(), servers=7, labs=3, queries_per
             with stage.clients(*load):
                 stage.expect_health()
                 yield stage
+                stage.expect_shown_steps(main_run)
                 stage.expect_every_kind_of_answer()
+                stage.note("last outage")
                 stage.black_out()
         except TimeoutError as stall:
             stage.note("stall", what=str(stall), status=pool.status(), exit_status_of_run=pool.process.poll())

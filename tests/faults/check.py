@@ -65,6 +65,7 @@ def judge_run(history, truth, first_step=0):
         "4: every digest is that of evolve": promises.digests_match(history, truth),
         "4: equal questions get equal answers": promises.answers_never_vary(history),
         "4: every energy is that of evolve": promises.energies_match(history, truth),
+        "4: every time is that of evolve": promises.times_match(history, truth),
         MINORITIES: promises.minorities_stop(history),
         "latest never goes back for a client": promises.latest_never_goes_back(history),
         "a named step stays for 30 s": promises.named_steps_stay(history, first_step),

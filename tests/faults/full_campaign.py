@@ -66,6 +66,7 @@ class FullStage(Stage):
             if self._is_recording:
                 self.note("start", name=server.name, url=server.url)
             limit = self._disk_limits[server.name]
+            flags += ("--memory", self._options.memory) if self._options.memory else ()
             plain_start(*flags, *(["--disk", limit] if limit else []), env={**os.environ, **environment}, **popen_options)
 
         server.start = start
@@ -89,7 +90,7 @@ class FullStage(Stage):
         command = [sys.executable, HERE / "further_clients.py", "--out", self.out, "--pool", self.pool.dir,
                    "--seed", self.pool.step, *(["--extra"] if options.extra else []),
                    *(["--crowd"] if options.crowd else []), *(["--patient"] if options.patient else []),
-                   *(["--groups"] if options.groups else []),
+                   *(["--groups"] if options.groups else []), *(["--series"] if options.series else []),
                    *(["--main-run", operations.MAIN] if options.program == "several" else []),
                    *(machine.url for machine in self.machines)]
         self._further_clients = subprocess.Popen(list(map(str, command)))
@@ -98,13 +99,13 @@ class FullStage(Stage):
     @contextlib.contextmanager
     def clients(self, *flags):
         self._is_recording = True
-        self.note("options", disk=self._options.disk, groups=self._options.groups,
+        self.note("options", disk=self._options.disk, groups=self._options.groups, series=self._options.series,
                   labs={machine.name: machine.lab for machine in self.machines})
         if self._options.disk:
             threading.Thread(target=self._watch_folders, daemon=True).start()
         with super().clients(*flags):
             try:
-                if self._options.extra or self._options.crowd or self._options.patient or self._options.groups:
+                if any(vars(self._options)[name] for name in ("extra", "crowd", "patient", "groups", "series")):
                     self.expect_health()
                     self._start_further_clients()
                 yield
@@ -145,6 +146,8 @@ def main():
     parser.add_argument("--crowd", action="store_true", help="ask all servers the same wide question at once")
     parser.add_argument("--patient", action="store_true", help="add clients that ask for a named step until they get it")
     parser.add_argument("--groups", action="store_true", help="add a client that waits for catalogues of groups")
+    parser.add_argument("--series", action="store_true", help="add a client that orders, awaits and deletes series")
+    parser.add_argument("--memory", metavar="SIZE", help="every server's --memory")
     parser.add_argument("--disk", metavar="SIZE", help="every server's --disk")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="a new folder for the record, which is otherwise deleted")
     parser.add_argument("program", choices=["one", "several"])

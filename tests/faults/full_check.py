@@ -23,9 +23,14 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from faults import answers, check, disks, groups, reference
 from faults.history import History, Timeline, asked_step, read_lines
+from faults.promises import STEP_STAYS_S
+from faults.record import UNAVAILABLE
 
+COMMANDS = ("issue", "revoke", "export", "query", "pause")
 FEW_STEPS = 8  # "The few steps that are under way at a pause".
-BEHIND_S = 3  # A step that was shown this long before a request is no longer news.
+HEALS_S = 30  # So long after a fault's repair, the pool counts as healthy.
+NOTICES_CUT_S = 2.5
+STALE_STATUS_S = 20 + 2  # The promise, and the time in which a server still hears a leader that has been cut off with it.
 WORKER_FAULTS = {"kill_worker", "pause_worker"}
 OTHER_BOUNDED_FAULTS = {"kill_leader", "cut_voters_power", "cut_leaders_power", "cut_labs_power", "pause_leader",
                         "pause_leaders_lab", "cut_off_leader", "cut_off_lab", "pause_leaders_in_turn", "kill_one_voter",
@@ -162,6 +167,11 @@ class Record:
                               [(commit["at"], commit["step"]) for commit in self.history.commits])
         self.final_at = min((line["sent"] for line in self.kind("final reading")), default=math.inf)
         self.settings = (self.kind("secrets") or [{}])[0]
+        ends = [event["at"] for event in self.history.events("repaired")] + [math.inf]
+        self.faults = [(fault["at"], end) for fault, end in zip(self.history.events("fault"), ends) if fault["name"] != "rest"]
+        self.faults += [(-math.inf, event["at"]) for event in self.history.events("run")]  # Every server has just restarted.
+        self.faults += [(event["at"], math.inf) for event in self.history.events("last outage")]
+        self.is_thinned = any("thinned" in alert for line in self.kind("status") for alert in line.get("answer", {}).get("alerts", []))
         self.truth = None
 
     def kind(self, *kinds):
@@ -189,6 +199,9 @@ class Record:
     def first_shown(self, step):
         index = bisect.bisect_left(self.shown.steps, step)
         return self.shown.times[index] if index < len(self.shown.times) else math.inf
+
+    def was_healthy(self, line):
+        return not any(start - 1 < line["got"] and line["sent"] < end + HEALS_S for start, end in self.faults)
 
     def add_tasks(self, tasks, last_step):
         tasks = collections.defaultdict(list, tasks)
@@ -241,10 +254,45 @@ def named_steps_stay(r, by_header):
 
 def named_steps_are_given(r):
     """The other checks accept any number of 503s. A patient client gives up once servers that answered about `latest`
-    have refused it a named step for as long as the harness allows any recovery."""
+    have refused it a named step for the 30 s in which that can be asked for. Only a step that is being recomputed may
+    take as long as the harness allows any recovery."""
     for line in r.kind("wait"):
-        yield None if line["status"] not in (0, 429, 503) else (
+        yield None if line["status"] not in UNAVAILABLE and line["unexplained_s"] <= STEP_STAYS_S else (
             f"step {line['waited_for']}, shown at {line['sent']:.2f}, was refused for {line['refused_s']} s: {line['error']}")
+
+
+def nobody_waits_in_vain(r):
+    """A client that insists may have to give up only if the run stood still for most of its wait."""
+    for line in r.kind("gave up"):
+        still_s = sum(max(min(start + length, line["got"]) - max(start, line["sent"]), 0)
+                      for start, length in r.shown.gaps() if length > 5)
+        yield None if still_s > (line["got"] - line["sent"]) / 2 else tell(line)
+
+
+def a_healthy_pool_answers(r):
+    """It may say that a series or a step is being computed. Clients give up after seconds, so only a 503 counts."""
+    for line in r.own:
+        if r.was_healthy(line) and line["kind"] not in ("series", "awaited series") and "replay_header" not in line:
+            yield tell(line) if line["status"] == 503 else None
+
+
+def commands_end_well(r):
+    for line in r.kind(*COMMANDS):
+        yield None if line["exit"] in ((0,) if r.was_healthy(line) else (0, 1, 2)) else tell(line)
+
+
+def minorities_give_no_answer(r):
+    for cut in r.history.events("no majority"):
+        for line in r.requests:
+            if line["url"] in cut["urls"] and cut["since"] + NOTICES_CUT_S < line["sent"] and line["got"] < cut["at"] and (
+                    re.match("/v1/(steps|tracks|runs|record|series)", line["path"])):
+                yield tell(line) if line["status"] in (200, 202, 404, 410) else None
+
+
+def statuses_are_fresh(r):
+    for line in r.of_main:
+        if line["kind"] == "status" and (step := r.newest_told(line)) is not None:
+            yield None if step >= r.shown.newest_at(line["sent"] - STALE_STATUS_S) else f"{tell(line)} gave step {step}"
 
 
 def recent_steps_stay(r):
@@ -260,7 +308,7 @@ def recent_steps_stay(r):
 def refusals_are_right(r):
     for line in r.own:
         step = asked_step(line)
-        if line["status"] and line["kind"] not in ("trial", "trial pin", "default"):
+        if line["status"] and line["kind"] not in ("trial", "trial pin", "default", "series look", "series deletion"):
             is_false = (line["status"] in (400, 401, 403, 409, 413) or line["status"] in (404, 410) and step is None or
                         line["status"] == 404 and step <= r.shown.newest_at(line["sent"]))
             yield tell(line) if is_false else None
@@ -269,7 +317,7 @@ def refusals_are_right(r):
 def well_formed(r):
     for line in r.own:
         if line["status"]:
-            is_bad = "malformed" in line or line["status"] == 429 and "retry_after" not in line or line["status"] not in (
+            is_bad = "malformed" in line or line["status"] in (429, 503) and "retry_after" not in line or line["status"] not in (
                 200, 202, 400, 401, 403, 404, 409, 410, 413, 429, 503)
             yield f"{tell(line)} {line.get('malformed', '')}" if is_bad else None
 
@@ -306,8 +354,10 @@ def latest_is_newest_at_rest(r):
 
 def newest_is_newest(r):
     for line in r.extra:
-        if "step" in line and (line["kind"] == "export" or "/newest" in line.get("path", "")):
-            yield None if lag_of(r, line) < BEHIND_S else (
+        if line["kind"] == "steps" and (newest := r.newest_told(line)) is not None:
+            line = {**line, "step": newest}
+        if "step" in line and (line["kind"] in ("export", "steps") or "/newest" in line.get("path", "")):
+            yield None if lag_of(r, line) < 1e-3 else (
                 f"{tell(line)} gave {line['step']}, but {r.shown.newest_at(line['sent'])} had been shown, and the next {lag_of(r, line):.1f} s before")
 
 
@@ -353,13 +403,29 @@ def answers_never_vary(r):
 
 
 def series_are_never_lost(r):
-    for line in r.kind("series"):
+    """`nobody_waits_in_vain` judges how long one that is awaited may answer 503."""
+    for line in r.kind("series") + [line for line in r.kind("awaited series") if line["status"] not in UNAVAILABLE]:
         steps = list(range(line["ordered"]["from"], line["ordered"]["to"] + 1, line["ordered"]["every"]))
         found = [row["step"] for row in line.get("answer", {}).get("rows", [])]
         if "partial" in line["path"]:
             yield None if line["status"] in (0, 200, 429, 503) and set(found) <= set(steps) else tell(line)
         else:
             yield None if found == steps else tell(line)
+
+
+def series_are_known(r):
+    for line in r.kind("series list", "series look"):
+        if line["status"] not in UNAVAILABLE:
+            is_known = line["status"] == 200 and (
+                line["kind"] == "series look" or any(listed["id"] == line["series"] for listed in line["answer"]["series"]))
+            yield None if is_known == line["exists"] else f"{tell(line)} is wrong about series {line['series']}"
+
+
+def equal_orders_give_one_series(r):
+    names = {}
+    for line in r.kind("series order"):
+        if line["status"] == 202:
+            yield None if names.setdefault((line["client"], line["path"]), line["answer"]["id"]) == line["answer"]["id"] else tell(line)
 
 
 def runs_are_named(r):
@@ -371,7 +437,8 @@ def runs_are_named(r):
             yield None if len(ids) == 1 and "run_id" in line and r.main in (None, line.get("named_run")) else tell(line)
 
 
-def pins_hold(r, after_release):
+def spans_of_pins(r, after_release):
+    """Maps steps to the times from which and until which they must stay."""
     releases = collections.defaultdict(lambda: math.inf)
     for line in r.kind("unpin"):
         if line["client"] == "pinner":
@@ -381,6 +448,27 @@ def pins_hold(r, after_release):
         if pin["status"] == 200:
             release, end = releases[pin["step"]], pin["sent"] + int(answers.parameters(pin)["seconds"])
             spans[pin["step"]].append((release, min(release + 42, end)) if after_release else (pin["got"], min(end, release)))
+    return spans
+
+
+def pins_are_listed(r):
+    spans = spans_of_pins(r, False)
+    for line in r.kind("steps"):
+        for step, each in spans.items() if line["status"] == 200 else []:
+            if any(start < line["sent"] and line["got"] < end for start, end in each):
+                yield None if step in line["answer"]["pinned"] else f"{tell(line)} lacks the pin of step {step}"
+
+
+def kept_steps_are_listed(r):
+    for line in r.kind("steps") if r.settings and not r.is_thinned else []:
+        if line["status"] == 200:
+            every = r.settings["keep_every"]
+            lacking = sorted(set(range(every, line["answer"]["newest"] + 1, every)) - set(line["answer"]["scheduled"]))
+            yield f"{tell(line)} lacks {lacking[:5]}" if lacking else None
+
+
+def pins_hold(r, after_release):
+    spans = spans_of_pins(r, after_release)
     for line in r.of_main:
         if line["kind"] != "unpin" and any(start < line["sent"] and line["got"] < end for start, end in spans.get(asked_step(line), [])):
             yield denial(line)
@@ -403,8 +491,7 @@ def pins_expire(r):
 
 def kept_steps_can_be_read(r):
     read = {line.get("step") for line in r.kind("sums") if line["sent"] > r.final_at}
-    is_thinned = any("thinned" in alert for line in r.kind("status") for alert in line.get("answer", {}).get("alerts", []))
-    if r.settings and not r.operator and not is_thinned:
+    if r.settings and not r.operator and not r.is_thinned:
         for step in range(0, r.shown.steps[-1] + 1, r.settings["keep_every"]):
             yield None if step in read else f"kept step {step} could not be read in the end"
 
@@ -412,7 +499,7 @@ def kept_steps_can_be_read(r):
 def replays_succeed(r):
     for line in r.kind("progress", "everything"):
         is_bad = line["status"] in (404, 410) or line.get("answer", {}).get("stage") == "failed"
-        if line["status"] not in (0, 429, 503):
+        if line["status"] not in UNAVAILABLE:
             yield f"{tell(line)} {line.get('answer', '')}" if is_bad else None
 
 
@@ -427,6 +514,14 @@ def nobody_is_barred(r):
     for line in r.kind("status"):
         if "answer" in line:
             yield f"{tell(line)} {line['answer']['barred']}" if line["answer"]["barred"] else None
+
+
+def nothing_is_doubted(r):
+    for line in r.kind("status"):
+        if answer := line.get("answer"):
+            doubts = answer["in_doubt"] or answer["failure"] or [
+                alert for alert in answer["alerts"] if re.search("disagree|forked|another digest", alert)]
+            yield f"{tell(line)} {doubts}" if doubts else None
 
 
 def snapshots_are_written(r):
@@ -505,11 +600,14 @@ def python_never_goes_back(r):
 
 
 def gaps_are_bounded(r):
-    """Not with an operator or with replays, whose turns would count as gaps."""
+    """Not with an operator, nor where the statuses around a gap show a replay, since their turns would count."""
     gaps, faults = r.shown.gaps(), r.history.events("fault")
-    if r.operator or r.kind("replay") or not gaps:
+    if r.operator or not gaps:
         return
     step_s = statistics.median(length for _, length in gaps)
+    replaying = [line["sent"] for line in r.kind("status") if r.settings and line.get("answer", {}).get("replays")]
+    gaps = [(start, length) for start, length in gaps
+            if bisect.bisect(replaying, start - 2) == bisect.bisect(replaying, start + length + 2)]
     for fault, end in zip(faults, [fault["at"] for fault in faults[1:]] + [math.inf]):
         if fault["name"] in WORKER_FAULTS | OTHER_BOUNDED_FAULTS:
             longest = max((length for start, length in gaps if fault["at"] < start + length <= end), default=0)
@@ -525,10 +623,11 @@ def folders_fit(r):
 
 
 def further_verdicts(r):
-    commands = r.kind("issue", "revoke", "export", "query", "pause")
+    commands = r.kind(*COMMANDS)
     return {
         "P8 a restarted server shows at least what had been shown": restarts_catch_up(r),
         "P5 every digest is that of evolve": digests_are_true(r),
+        "P6 a minority gives no answer but a status or a history": minorities_give_no_answer(r),
         "P7 no valid request gets a final refusal": refusals_are_right(r),
         "P15 gaps are within their bounds": gaps_are_bounded(r),
         "P33 a step in a header stays for 30 s": named_steps_stay(r, True),
@@ -540,15 +639,24 @@ def further_verdicts(r):
         "P39 latest is the newest step of a paused run": latest_is_newest_at_rest(r),
         "P40 latest lags by at most 15 s": latest_is_fresh(r),
         "P41 newest is the newest step": newest_is_newest(r),
+        "P42 a confirmed pin is listed": pins_are_listed(r),
+        "P44 a healthy pool answers": a_healthy_pool_answers(r),
+        "P44 a client that insists gets its answer": nobody_waits_in_vain(r),
         "P46 samples are fixed and nested": samples_are_nested(r),
         "P47 cutouts are sorted and counted": cutouts_are_sorted(r),
         "P49 bound and rotation curves never vary": answers_never_vary(r),
         "P141 a series that was accepted becomes whole": series_are_never_lost(r),
+        "P141 in the end, a series has a row for each committed step": (
+            f"{tell(line)} lacks {line['lacking']}" if line["lacking"] else None for line in r.kind("final rows")),
+        "P269 the same order gives the same series": equal_orders_give_one_series(r),
+        "P274 every server knows an accepted series, and none a deleted one": series_are_known(r),
+        "P319 a status is at most 20 s old": statuses_are_fresh(r),
         "P57 answers name their run": runs_are_named(r),
         "P60 a pinned step stays": pins_hold(r, False),
         "P61 a released step stays for 45 s": pins_hold(r, True),
         "P62 pins expire": pins_expire(r),
         "P64 every kept step can be read in the end": kept_steps_can_be_read(r),
+        "P64 every kept step is listed": kept_steps_are_listed(r),
         "P68 no alert of a loss is left in the end": nothing_is_left(r),
         "P73 folders stay within --disk": folders_fit(r),
         "P76 a replay succeeds, and its step can then be read": replays_succeed(r),
@@ -558,6 +666,8 @@ def further_verdicts(r):
         "P83 a paused run stands still": pauses_hold(r),
         "P84 a current list is current": current_lists_are_current(r),
         "P89 no valid command is refused as bad input": (tell(line) if line["exit"] == 2 else None for line in commands),
+        "P151 no command crashes or hangs, and none fails in a healthy pool": commands_end_well(r),
+        "P154 no step of honest servers is doubted": nothing_is_doubted(r),
         "P93 an issued token gets no 401": issued_tokens_work(r),
         "P94 a revoked token is shown nothing": revoked_tokens_fail(r),
         "P95 a revocation releases pins": revocations_release_pins(r),
@@ -601,6 +711,8 @@ def main():
         further[promise] += verdicts
     for promise in (groups.SAME_BITS, groups.MEMBERS) if record.options.get("groups") else ():
         further[promise] = further[promise] or ["no client got a catalogue"]
+    if record.options.get("series") and not any(line["status"] == 200 for line in record.kind("awaited series")):
+        further["P0 the further clients themselves work"].append("no client got a whole series")
     check.print_verdicts({promise: further[promise] for promise in sorted(further, key=lambda text: int(text.split()[0][1:])) if further[promise]})
     broken = sorted({promise.split()[0] for promise, verdicts in further.items() if any(verdicts)})
     print(f"\n{len(record.history.events('fault'))} faults, {len(record.requests)} requests. check.py "

@@ -32,7 +32,7 @@ sys.path[:0] = [str(ROOT / "tests"), str(ROOT / "python")]
 
 import driftwell as package
 from faults import record
-from faults.record import now
+from faults.record import UNAVAILABLE, now
 from faults.reference import read_particles, read_physics
 from support.program import driftwell
 
@@ -75,12 +75,14 @@ def keep_status(body):
     shares = [s["disk_used_bytes"] / s["disk_usable_bytes"] for s in status["servers"] if s["disk_usable_bytes"]]
     return {"answer": {**{key: status.get(key) for key in ("step", "n", "digest", "leader", "alerts", "oldest", "replays")},
                        "stage": (status["run"] or {}).get("stage"), "fullest": max(shares, default=None),
+                       **{key: (status["run"] or {}).get(key) for key in ("in_doubt", "failure")},
                        "barred": [s["name"] for s in status["servers"] if s["state"] == "barred"]}}
 
 
 def keep_list(body):
     listing = json.loads(body)
     return {"answer": {"oldest": listing["oldest"], "newest": listing["newest"],
+                       "scheduled": [kept["step"] for kept in listing["kept"] if kept["scheduled"]],
                        "pinned": [kept["step"] for kept in listing["kept"] if kept["pinned"]]}}
 
 
@@ -133,10 +135,14 @@ class Clients:
         return self.write(line)
 
     def insist(self, *arguments, **options):
-        deadline = time.monotonic() + PATIENCE_S
-        while (line := self.ask(*arguments, **options))["status"] in (0, 429, 503) and time.monotonic() < deadline:
+        since, was_repeated = now(), False
+        while (line := self.ask(*arguments, **options))["status"] in UNAVAILABLE:
+            was_repeated = True
+            if now() > since + PATIENCE_S:
+                self.write({"sent": since, "got": now(), "kind": "gave up", "what": line["path"], "error": line.get("error")})
+                break
             time.sleep(0.2)
-        return line
+        return {**line, "was_repeated": was_repeated}
 
     def command(self, kind, *arguments, timeout_s=60, more=None, env=None):
         line = {"sent": now(), "kind": kind, "arguments": list(map(str, arguments)), **(more or {})}
@@ -205,8 +211,9 @@ class Clients:
                 self.write({"sent": named["sent"], "kind": "wait", "waited_for": step, **self.wait_for(step), "got": now()})
 
     def wait_for(self, step):
-        """Only the time in which a server answers about `latest`, and not about this step, counts as refused."""
-        refused_s, status, error = 0, None, None
+        """Only the time in which a server answers about `latest`, and not about this step, counts as refused. It is
+        unexplained unless the server says that the step is being recomputed."""
+        refused_s, unexplained_s, status, error = 0, 0, None, None
         while refused_s <= PATIENCE_S:
             url = random.choice(self.urls)
             latest = self.ask("patient", "sums", "/v1/steps/latest/sums", url=url)
@@ -215,12 +222,13 @@ class Clients:
                 continue
             asked = self.ask("patient", "sums", f"/v1/steps/{step}/sums", url=url, timeout_s=25)
             status, error = asked["status"], asked.get("error")
-            if status not in (0, 429, 503):
+            if status not in UNAVAILABLE:
                 break
             time.sleep(1)
             if self.ask("patient", "sums", "/v1/steps/latest/sums", url=url)["status"] == 200:
                 refused_s += now() - asked["sent"]
-        return {"status": status, "error": error, "refused_s": round(refused_s, 1)}
+                unexplained_s += 0 if "replay_header" in asked else now() - asked["sent"]
+        return {"status": status, "error": error, "refused_s": round(refused_s, 1), "unexplained_s": round(unexplained_s, 1)}
 
     def pin(self):
         """Pins a step, and leaves it alone until its pin, or the time after its release, is nearly over."""
@@ -264,12 +272,43 @@ class Clients:
             if self.series:
                 self.read_series(random.choice(self.series), "?partial=true")
 
-    def read_series(self, order, options=""):
-        line = self.insist("series", "series", f"/v1/series/{order['answer']['id']}{options}", timeout_s=25,
+    def read_series(self, order, options="", kind="series"):
+        """Returns the steps that have rows."""
+        line = self.insist(order["client"], kind, f"/v1/series/{order['answer']['id']}{options}", timeout_s=25,
                            more={"ordered": order["answer"]})
-        for row in line.get("answer", {}).get("rows", []):
+        rows = line.get("answer", {}).get("rows", [])
+        for row in rows:
             self.write({"sent": line["sent"], "got": line["got"], "kind": "row", "step": row["step"], "answer": row,
                         "what": order["path"]})
+        return {row["step"] for row in rows}
+
+    def turn_series_over(self):
+        """Orders a series of steps that have been shown, waits until it is whole, and deletes it. Each request goes to
+        any server, and `exists` says what that server must know."""
+        def insist(kind, path, **options):
+            return self.insist("orders", kind, path, timeout_s=25, **options)
+
+        def look(name, exists):
+            insist("series list", "/v1/series", more={"series": name, "exists": exists})
+            insist("series look", f"/v1/series/{name}?partial=true", more={"series": name, "exists": exists})
+
+        for turn in range(1, 10**6):
+            if self.stopping.wait(random.uniform(0.5, 2)):
+                return
+            if (last := insist("sums", "/v1/steps/latest/sums").get("step")) is None:
+                continue
+            # No two turns have the same order, so one that arrives late cannot be taken for another turn's.
+            path = f"/v1/series?query=sums&from={max(last - 8, 0)}&to={last}&every=2&sphere=0,0,0,{50 + turn}"
+            first, again = (insist("series order", path, method="POST") for _ in range(2))
+            if first["status"] != 202 or again["status"] != 202:
+                continue
+            name = again["answer"]["id"]
+            look(name, True)
+            self.read_series(again, kind="awaited series")
+            deletion = insist("series deletion", f"/v1/series/{name}?order={again['answer']['order']}", method="DELETE")
+            may_be_ordered_again = first["was_repeated"] or again["was_repeated"]  # By an attempt that arrives late.
+            if deletion["status"] in (200, 404) and not may_be_ordered_again:
+                look(name, False)
 
     def change_tokens(self):
         for number in range(1000):
@@ -440,7 +479,11 @@ class Clients:
             self.insist("prober", "record", "/v1/record?every=1", lambda body: {"answer": json.loads(body)["digests"]}, url, timeout_s=20)
         run = json.loads(ask(self.urls[0], f"/v1/runs/{self.run}/status" if self.run else "/v1/status", self.tokens["prober"]).body)
         for order in self.series:
-            self.read_series(order, "" if order["answer"]["to"] <= run["step"] else "?partial=true")
+            due = range(order["answer"]["from"], min(order["answer"]["to"], run["step"]) + 1, order["answer"]["every"])
+            options, deadline = "" if order["answer"]["to"] <= run["step"] else "?partial=true", now() + PATIENCE_S
+            while (lacking := set(due) - self.read_series(order, options)) and options and now() < deadline:
+                time.sleep(1)
+            self.write({"sent": now(), "kind": "final rows", "what": order["path"], "lacking": sorted(lacking)})
         if not self.run:  # operations.py has read them.
             for step in range(0, run["step"] + 1, run["run"]["keep_every"]):
                 self.insist("reader", "sums", f"/v1/steps/{step}/sums")
@@ -467,10 +510,12 @@ def main():
     parser.add_argument("--crowd", action="store_true")
     parser.add_argument("--patient", action="store_true")
     parser.add_argument("--groups", action="store_true")
+    parser.add_argument("--series", action="store_true")
     options = parser.parse_args()
     clients = Clients(options)
     signal.signal(signal.SIGTERM, lambda *_: clients.stopping.set())
     for name in ["crowd", *(["patient"] if options.patient else []), *(["groups"] if options.groups else []),
+                 *(["orders"] if options.series else []),
                  *(["prober", "visitor", "pinner", "replayer", "series", "reader", "python"] if options.extra else [])]:
         assert clients.issue(name), "a token could not be issued"
     time.sleep(1)
@@ -492,6 +537,8 @@ def main():
     threads = [threading.Thread(target=work, args=job, daemon=True) for job in jobs]
     patient_threads = [threading.Thread(target=work, args=(clients.wait_for_named_steps,), daemon=True)
                        for _ in range(PATIENT_CLIENTS if options.patient else 0)]
+    if options.series:
+        patient_threads.append(threading.Thread(target=work, args=(clients.turn_series_over,), daemon=True))
     for thread in threads + patient_threads:
         thread.start()
     (options.out / "extra.ready").touch()

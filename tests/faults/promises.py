@@ -61,6 +61,14 @@ def energies_match(history, truth):
             yield None if summary["energy"] == wanted else f"{where} has energy {summary['energy']}, not {wanted}"
 
 
+def times_match(history, truth):
+    for where, summary in summaries(history):
+        if "time" in summary:
+            wanted = truth[summary["step"]].get("time", math.nan)
+            is_right = math.isclose(summary["time"], wanted, rel_tol=1e-9, abs_tol=1e-12)
+            yield None if is_right else f"{where} has the time {summary['time']}, not {wanted}"
+
+
 def answers_never_vary(history):
     """Whoever is asked, and whoever holds the slices. A subsample has the same IDs in every step."""
     first = {}

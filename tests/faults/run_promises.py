@@ -20,6 +20,8 @@ ALWAYS_REPAIRED = {"Kept", "First", "Checkpoint"}
 PINS_ON_DISKS = "a confirmed pin is on the disks, less any one machine"
 KEPT_ON_DISKS = "after repair or remove, each kept step is on the disks, less any one machine"
 TRUE_ALERTS = "no alert calls a step lost unless two disks were"
+REPLACEMENTS = "a run is replaced only after the new one has computed a step"
+PINS_STAY = "a pinned step stays until it is released"
 SLOW_LINKS = "the pool works through a slow link"
 
 Pin = collections.namedtuple("Pin", "run step asked_at confirmed_at ends_at")
@@ -117,10 +119,29 @@ def replays_succeed(runs):
             yield None if answer["stage"] == "ready" else f"{describe(exchange)} failed: {answer['failure']}"
 
 
+def lists_of_runs(runs):
+    return [exchange for exchange in runs.history.exchanges if exchange["kind"] == "runs" and "answer" in exchange]
+
+
+def lists_are_sound(runs):
+    for exchange in lists_of_runs(runs):
+        names = [run["name"] for run in exchange["answer"]]
+        wrong = [run["name"] for run in exchange["answer"] if names.count(run["name"]) > 1
+                 or run["last_step"] is not None and (run["step"] or 0) > run["last_step"]]
+        yield f"{describe(exchange)} is wrong about {wrong}" if wrong else None
+
+
+def defaults_are_right(runs):
+    for exchange in lists_of_runs(runs):
+        wanted = [run["name"] for run in exchange["answer"] if not run["submitter"] and run["step"] is not None][-1:]
+        found = [run["name"] for run in exchange["answer"] if run["default"]]
+        yield None if found == wanted else f"{describe(exchange)} has {found} as the default, not {wanted}"
+
+
 def replacements_compute_first(runs):
     """A list that has the new run and not the old one must show a step that the new one has computed."""
-    for exchange in runs.history.exchanges:
-        listed = {entry["name"]: entry for entry in exchange.get("answer", [])} if exchange["kind"] == "runs" else {}
+    for exchange in lists_of_runs(runs):
+        listed = {entry["name"]: entry for entry in exchange["answer"]}
         for new in (run for run in runs if run.replaces and run.name in listed):
             old, step = new.replaces, listed[new.name]["step"]
             if not new.fails or exchange["got"] < old.may_go_at:
@@ -231,10 +252,12 @@ def judge(runs):
         "4: every digest in a list or a record is that of evolve": listed_digests_match(runs),
         "every answer names the run asked for": answers_name_their_run(runs),
         "a run exists until it is deleted or replaced": runs_exist_until_deleted(runs),
-        "a run is replaced only after the new one has computed a step": replacements_compute_first(runs),
+        "a list has each run once, and none beyond its last step": lists_are_sound(runs),
+        "the default run is the operator's newest that has a step": defaults_are_right(runs),
+        REPLACEMENTS: replacements_compute_first(runs),
         "a branch keeps its earlier steps when its parent goes": branches_outlive_their_parents(runs),
         "a kept step stays": kept_steps_stay(runs),
-        "a pinned step stays until it is released": pinned_steps_stay(runs, "pin"),
+        PINS_STAY: pinned_steps_stay(runs, "pin"),
         "a replayed step stays until it is released": pinned_steps_stay(runs, "replay"),
         "a replay succeeds": replays_succeed(runs),
         "a valid command or request is not refused as bad input": valid_requests_are_accepted(runs),
@@ -249,4 +272,5 @@ def judge(runs):
 
 def not_called_for(history):
     """The promises that this record need not test. A lost step may be back before any client sees its alert."""
-    return {TRUE_ALERTS} | (set() if history.events("slow link") else {SLOW_LINKS})
+    left_out = history.events("operator")[0].get("leaves_out", [])
+    return {TRUE_ALERTS, *left_out} | (set() if history.events("slow link") else {SLOW_LINKS})

@@ -1,4 +1,5 @@
-"""Ways for a machine to be partly sick: a disk that hangs or has bad sectors, a wrong clock, and a thread that hangs.
+"""Ways for a machine to be partly sick: a disk that hangs or has bad sectors, a wrong clock, a thread that hangs,
+and system calls that fail.
 
 The first two come from libraries that are preloaded into the server, and need a C compiler. The real clock is never
 changed.
@@ -10,6 +11,7 @@ import fcntl
 import mmap
 import os
 import struct
+import subprocess
 from pathlib import Path
 
 from faults.machines import shell
@@ -64,6 +66,18 @@ class Sickness:
         self._clock[0] = ahead_s
         yield
         self._clock[0] = 0
+
+
+@contextlib.contextmanager
+def failing_calls(pid, calls, error, every, log):
+    """One in `every` of these system calls fails with that error, in each thread. `log` lists the calls."""
+    command = ["strace", "--follow-forks", "-qq", "--output", log, "--attach", pid, f"--trace={calls}",
+               f"--inject={calls}:error={error}:when=1+{every}"]
+    with subprocess.Popen(list(map(str, command))) as tracer:
+        try:
+            yield
+        finally:
+            tracer.terminate()
 
 
 @contextlib.contextmanager

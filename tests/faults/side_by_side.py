@@ -15,6 +15,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 
 from faults import operations  # noqa: E402
 from faults.actors import MAIN, Desk, Run  # noqa: E402
+from faults.run_promises import PINS_ON_DISKS, PINS_STAY, REPLACEMENTS  # noqa: E402
 
 MAX_RUNS = 4
 
@@ -59,7 +60,7 @@ def begin_long_replay(desk):
 
 def operate(stage, faults, rounds, keep_every, model, physics):
     desk = Desk(stage, keep_every)
-    stage.note("operator", main_run=MAIN, keep_every=keep_every)
+    stage.note("operator", main_run=MAIN, keep_every=keep_every, leaves_out=[REPLACEMENTS, PINS_STAY, PINS_ON_DISKS])
     desk.command("token", "ada", "--submitter", "--out", stage.out / "ada")
     as_submitter = {"DRIFTWELL_KEY": str(stage.out / "ada.key")}
     time.sleep(60)  # Until then, every step is recent.

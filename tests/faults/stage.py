@@ -10,11 +10,12 @@ import subprocess
 import sys
 import threading
 import time
+import types
 from pathlib import Path
 
-from faults.history import told_step, whole_lines
+from faults.history import asked_step, told_step, whole_lines
 from faults.machines import Links, Machine, copy_folder, shell
-from faults.record import LOW_IDS, QUESTION_SHARES, now
+from faults.record import LOW_IDS, QUESTION_SHARES, RECALL_S, UNAVAILABLE, Recorder, keep_json, now
 from support.program import wait_until
 
 # More than can be in flight, so that going this far proves that new steps were computed.
@@ -156,6 +157,28 @@ class Stage:
         self.expect(lambda: all(server["state"] in ("working", "idle") for server in self.status()["servers"]),
                     "every server to be fit for work")
         self.expect_progress()
+
+    def expect_shown_steps(self, run):
+        """The clients accept a 503 and go on. So in the end, every server must give a final answer about `latest` and
+        the newest step, and some server about each step that has just been refused."""
+        def insist(machine, step):
+            def is_final():
+                exchange, _ = recorder.ask("last", machine.url, "sums", f"/v1/steps/{step}/sums", keep_json, run)
+                return exchange["status"] not in UNAVAILABLE
+
+            self.expect(is_final, f"{machine} to answer about step {step}")
+
+        since = now() - RECALL_S
+        with open(self.out / "clients.jsonl") as lines:
+            refused = {asked_step(exchange) for exchange in whole_lines(lines)
+                       if exchange["sent"] > since and exchange["status"] in UNAVAILABLE and exchange.get("run") == run}
+        os.environ["DRIFTWELL_TOKEN"] = self.pool.token
+        recorder = Recorder(types.SimpleNamespace(out=self.out / "clients-last.jsonl", ca=None))
+        for machine in self.machines:
+            insist(machine, "latest")
+            insist(machine, self.pool.step)
+        for step in sorted(refused - {None}):
+            insist(self.anyone(), step)
 
     def expect_every_kind_of_answer(self):
         """A short campaign may not have got to the rarer questions yet, and the checker demands them all."""

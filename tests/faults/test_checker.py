@@ -114,7 +114,14 @@ def event(at, name, /, **details):
 
 def listing(at, digests, **steps):
     return exchange(at, "runs", None, "runs", answer=[
-        {"name": name, "step": step, "digest": digests[name][step]} for name, step in steps.items()])
+        {"name": name, "step": step, "digest": digests[name][step], "last_step": 8, "submitter": None,
+         "default": name == list(steps)[-1]} for name, step in steps.items()])
+
+
+def forged_listing(digests, **fields):
+    line = listing(80, digests, new=8)
+    line["answer"][0].update(fields)
+    return line
 
 
 def status(at, digests, run, step, *alerts):
@@ -163,6 +170,8 @@ def breaches(digests):
         "a run exists until it is deleted or replaced": [exchange(34, "status", "new", "status", 404)],
         "a run is replaced only after the new one has computed a step": [listing(34, digests, bad=6)],
         "a branch keeps its earlier steps when its parent goes": [exchange(80, "sums", "new", "steps/4/sums", 410)],
+        "a list has each run once, and none beyond its last step": [forged_listing(digests, last_step=7)],
+        "the default run is the operator's newest that has a step": [forged_listing(digests, default=False)],
         "a kept step stays": [exchange(80, "sums", "main", "steps/6/sums", 410)],
         "a pinned step stays until it is released": [exchange(80, "sums", "new", "steps/1/sums", 410)],
         "a replayed step stays until it is released": [exchange(80, "sums", "main", "steps/3/sums", 410)],

@@ -55,6 +55,11 @@ def test_promises_hold(name, tmp_path):
     run_and_check("campaign.py", CAMPAIGNS[name], tmp_path / "record")
 
 
+def test_no_shown_step_and_no_series_stays_unavailable(tmp_path):
+    subprocess.run([sys.executable, HERE / "full_campaign.py", "--keep", tmp_path / "record", "--patient", "--series", "one",
+                    "rot_slices", "fail_syncs", "return_on_old_disk", "--particles=5200"], check=True)
+
+
 def test_no_step_is_lost_or_recomputed_when_all_guests_vanish_with_their_disks(tmp_path):
     subprocess.run([sys.executable, HERE / "guests.py", "--rounds", "2", "--out", tmp_path / "record"], check=True)
 

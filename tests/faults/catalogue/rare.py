@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import time
 
+from faults.catalogue import decay, stragglers
 from faults.catalogue.crashes import kill_leader, survive
 from faults.catalogue.network import CUT_OFF_S
 from faults.machines import Machine, copy_folder
@@ -70,6 +71,11 @@ def pause_everyone(stage):
     for machine in stage.random.sample(stage.machines, len(stage.machines)):
         machine.wake()
         stage.linger(0, 1)
+
+
+def rest(stage):
+    """No fault at all, for long enough that the checker holds the pool to the promises of a healthy one."""
+    time.sleep(50)
 
 
 # Restored machines.
@@ -278,7 +284,7 @@ def lower_disk_limit(stage):
     victim.start()
 
 
-LONG = [overlap, pause_for_long, cut_off_for_long, pause_everyone]
+LONG = [overlap, pause_for_long, cut_off_for_long, pause_everyone, rest]
 RARE_GROUPS = {
     "restores": [restore_lab_behind_a_cut, black_out_with_old_machines_in_several_labs,
                  return_on_old_machines_in_two_labs],
@@ -287,5 +293,8 @@ RARE_GROUPS = {
     "sectors": [return_with_bad_sectors, get_bad_sectors_while_running],
     "clocks": [set_leaders_clock_wrong, restart_with_a_wrong_clock],
     "limits": [lower_disk_limit],
+    "rot": [decay.rot_slices, decay.rot_caches],
+    "errors": [decay.fail_syncs, decay.fail_writes, decay.fail_reads, decay.fail_renames_and_deletions],
+    "stragglers": [stragglers.kill_beside_a_straggler, stragglers.pause_beside_a_straggler],
 }
 NEED_SHIMS = {fault for group in ("hangs", "sectors", "clocks") for fault in RARE_GROUPS[group]}
