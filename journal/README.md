@@ -225,7 +225,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
 - [Some saved files cannot show that their step is not sound (open)](bug-doubt-missing-from-some-files.md)
-- [A submitter's own client can upload duplicate IDs](bug-duplicate-ids-across-slices.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
@@ -238,7 +237,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
-- [Under an operator's slow clock, `leave` can succeed while its server stays](bug-leave-under-a-slow-clock.md)
 - [A pool has no mark for a time step that loses energy below four times the advised one](bug-lost-energy-has-no-mark.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
@@ -260,7 +258,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Kept steps fill small disks for good (open)](bug-small-disks-stay-full.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
-- [A side run's status has the main run's figures for the servers (open)](bug-status-has-another-runs-figures.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when the leader's lab fails in a pool of 600 (open)](bug-too-many-peers-after-a-labs-failure.md)

@@ -304,6 +304,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A power cut could lose digests](digests-not-synced.md)
 - [Old digests could be lost for good](digests-were-lost-for-good.md)
 - [A drain and a removal together could lose old digests](drain-took-the-digests.md)
+- [A submitter's own client could upload duplicate IDs](duplicate-ids-across-slices.md)
 - [One flipped bit in an owner's memory committed steps that no disk could rebuild](flipped-bit-lost-committed-steps.md)
 - [One flipped bit in a mass froze the pool in silence](flipped-mass-froze-the-pool.md)
 - [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
@@ -442,6 +443,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`driftwell query` waited an hour for a hung server](query-waits-for-a-hung-server.md)
 - [A series of no IDs was about all particles](series-of-no-ids.md)
 - [A slow export lost its step](slow-export-lost-its-step.md)
+- [A side run's status had the main run's figures for the servers](status-has-another-runs-figures.md)
 - [A `--url` that ended in a slash broke failover and snapshots](url-with-a-slash.md)
 - [The velocity map counted particles outside the picture](velocity-map-counted-what-was-not-seen.md)
 - [A waiting `query` turned to another run](waiting-query-turned-to-another-run.md)
@@ -454,6 +456,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)
 - [A leader's fast clock made a newcomer exit for good](fast-clock-turns-newcomers-away.md)
 - [A valid join drove out every server whose clock was past the invitation's deadline](join-drove-out-fast-clocks.md)
+- [Under an operator's slow clock, `leave` could succeed while its server stayed](leave-under-a-slow-clock.md)
 - [One lab with a plain invitation could stop the pool](one-lab-outvoted-the-pool.md)
 - [An order that was signed with a fast clock could not be undone](order-from-the-future.md)
 - [`revoke token` did not wait for every server that could still serve the token](revocation-did-not-wait.md)

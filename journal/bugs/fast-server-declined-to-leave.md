@@ -6,7 +6,7 @@
 
 **Cause.** A server obeys only an order that was signed since it started, so that a hostile leader cannot repeat an old one. It dated its start by its own clock.
 
-**Fix.** It dates its start by the earlier of its clock and [the date that no leader can put back](join-drove-out-fast-clocks.md). The case of [an operator's slow clock](../bug-leave-under-a-slow-clock.md) is still open.
+**Fix.** It dates its start by the earlier of its clock and [the date that no leader can put back](join-drove-out-fast-clocks.md). The case of [an operator's slow clock](leave-under-a-slow-clock.md) was fixed later.
 
 **Test.** `test_a_server_that_has_just_started_under_a_fast_clock_leaves` in `tests/cluster/test_one_fast_clock.py`, which fails on 0.6. The tester's script passes.
 

@@ -162,7 +162,7 @@ void Leader::take(uint32_t stint, pb::Report report) {
 }
 
 void Leader::take(const pb::Request& request, const net::Responder& responder, net::Cancellation& cancellation) {
-  if (request.command().has_status()) return status_.answer(responder);
+  if (request.command().has_status()) return status_.answer(request.command().run(), responder);
   if (!request.command().has_read_barrier()) return commands_.take(request, responder, cancellation);
   if (read_barriers_.add(request.id(), responder) && is_running()) read_barriers_.issue(replicator(), epoch_);
 }

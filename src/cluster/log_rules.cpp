@@ -53,8 +53,17 @@ class PoolLogRules final : public LogRules {
     return driftwell::fixed_ends(floor, config);
   }
 
+  History::StepFilter needed_commits(const pb::ClusterConfig& config, const pb::Floor& floor,
+                                     RunId run) const override {
+    return steps_that_may_be_stored(config, run, floor_checkpoints(floor, run));
+  }
+
   void thin(Histories& histories, const pb::ClusterConfig& config, const pb::Floor& floor) const override {
-    for (auto& [run, history] : histories) thin_history(history, config, run, floor_checkpoints(floor, run));
+    for (const pb::Run& run : config.runs()) {
+      const auto found = histories.find(run.id());
+      if (found != histories.end() && may_need_thinning(found->second, config, run))
+        thin_history(found->second, config, run.id(), floor_checkpoints(floor, run.id()));
+    }
   }
 };
 

@@ -36,6 +36,7 @@ void Member::tick() {
     link_watch_.observe(context_.net.overlay, context_.suspicion_timeout);
     metadata_.tick(was_paused);
     store_worker_.tick();
+    id_source_.tick();
     watch_progress(was_paused ? Duration{} : interval);
     auditor_.tick(leader());
     if (session()) session()->tick(was_paused);
@@ -82,6 +83,10 @@ void Member::serve_peers() {
   rpc.serve(pb::METHOD_COPY, [this](const net::Request& request, const net::Responder& responder) {
     if (roles_.is(MemberRole::dismissed)) return responder.refuse("it has left the pool");
     store_worker_.serve_copy(*metadata_.config(), request, responder);
+  });
+  rpc.serve(pb::METHOD_IDS, [this](const net::Request& request, const net::Responder& responder) {
+    require_sender(request.from == leader());
+    id_source_.serve(*metadata_.config(), parse<pb::IdRequest>(*request.body), responder);
   });
   rpc.serve(pb::METHOD_COMMAND, [this](const net::Request& request, const net::Responder& responder) {
     auto command = parse<pb::Request>(*request.body);
@@ -240,6 +245,7 @@ void Member::committed(const pb::Append& append) {
   DW_CHECK(session() && session()->confirmed());  // Rule 5 of consensus/quorum.h: only a commit makes a witness.
   self_.log_is_current = true;
   roles_.committed();
+  membership_.note_commit();
   if (!forks_.is_in_fork()) metadata_.note_date(append.date());
   const bool is_of_several_clocks = count_voting(metadata_.committed_config()) > 1;
   polls_.told_dates().note(is_of_several_clocks ? append.date() : 0, append.median_date(), context_.now());

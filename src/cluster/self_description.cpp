@@ -25,6 +25,7 @@ pb::NodeStatus SelfDescription::node_status(bool with_log) const {
   status.set_caught_up(log_is_current);
   status.set_unfit(disk.why_unfit());
   status.set_asked_to_leave(membership.has_asked_to_leave());
+  status.set_declines_to_leave(membership.has_declined_to_leave());
   for (const ServerId peer : link_watch.stalled_links()) status.add_stalled_links(peer);
   own_speed.describe(status);
   describe_committed(metadata.committed_config(), status);

@@ -192,6 +192,8 @@ void QueryService::forget_digests() { parts_->digests.start_afresh(); }
 
 bool QueryService::lacks_digests() const { return parts_->digests.is_behind(); }
 
+Step QueryService::end_of_digests(RunId run) const { return parts_->digests.fetched_end(run); }
+
 Handover QueryService::handover(const Leaver& leaver) const {
   const Handover series = parts_->series ? parts_->series->handover(leaver) : Handover::safe();
   return parts_->snapshots.handover(leaver) & parts_->digests.handover(leaver) & series;

@@ -65,6 +65,8 @@ class QueryService {
 
   // Whether this server has yet to fetch the digests of old steps from the others. Any thread.
   bool lacks_digests() const;
+  // For NodeOptions::end_of_digests. Any thread.
+  Step end_of_digests(RunId run) const;
   // For NodeOptions::handover.
   Handover handover(const Leaver& leaver) const;
 

@@ -73,6 +73,35 @@ def test_a_slice_with_duplicate_ids_is_refused(runs):
     runs.wait_for("mine")
 
 
+@pytest.mark.parametrize("ids", [[1, 2, 2, 3], [0, 1, 2, 0], [2**64 - 1, 1, 2, 2**64 - 1]])
+def test_a_run_whose_slices_share_an_id_fails_before_its_first_commit(runs, ids):
+    ada = Submitter(runs, "ada")
+    run = announce(ada, 4)
+    slices = slice_of(run["id"], ids[:2], PLACES[:2]), slice_of(run["id"], ids[2:], PLACES[2:], 2, b"\x1a\x01\x80")
+    for server, body in enumerate(slices):  # No server has both.
+        assert ada.signed("/v1/admin/slices", body, server).status == 200
+    assert ada.order(submit={"run": dict(run, initial=tally(ids, PLACES))}).status == 200
+    for _ in range(2):
+        mine = wait_until(lambda: (now := runs.listed()["mine"])["stage"] in ("failed", "finished") and now, "its end")
+        assert mine["step"] is None and "duplicate particle ID" in mine["failure"]
+        ada.run("resume", "--run", "mine")
+
+
+def test_the_operators_run_with_such_slices_fails_too_and_the_next_has_its_turn(runs):
+    operator = Submitter(runs, "ada")
+    operator.key_file = None
+    run = announce(operator, 4)
+    slices = slice_of(run["id"], [1, 2], PLACES[:2]), slice_of(run["id"], [2, 3], PLACES[2:], 2, b"\x1a\x01\x80")
+    for body in slices:
+        for server in range(3):
+            assert operator.signed("/v1/admin/slices", body, server).status == 200
+    assert operator.order(submit={"run": dict(run, initial=tally([1, 2, 2, 3], PLACES))}).status == 200
+    runs.operate("submit", "--ic", "plummer:n=200", "--name", "next", "--steps", 1)
+    runs.wait_for("next")
+    mine = runs.listed()["mine"]
+    assert mine["step"] is None and "duplicate particle ID 2" in mine["failure"]
+
+
 def test_a_slice_takes_no_memory_for_the_particles_that_it_claims(runs):
     count, chunk = 8_000_000, 8192
     ada = Submitter(runs, "ada")

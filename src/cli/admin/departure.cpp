@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "cluster/catalog/own_membership.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/driver/dismissals.h"
 #include "platform/trust/signed_request.h"
@@ -13,6 +14,7 @@ namespace driftwell {
 namespace {
 
 constexpr auto kTimeForOthersToReturn = std::chrono::seconds(30);
+constexpr auto kTimeToElect = std::chrono::seconds(5);
 
 // The leader answers when others have copies of all that the server stores, which can take longer than a request may
 // last. The order stands meanwhile. It outlasts any one signature, so each attempt has a date of its own.
@@ -46,15 +48,38 @@ void await_departure(RemotePool& pool, const pb::Command& order) {
   }
 }
 
+// Has an order to leave name the process that the leader hears, if any. The order then depends on no clock.
+void name_process(RemotePool& pool, pb::Command& order) {
+  if (!order.has_drain()) return;
+  order.clear_run();
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToElect;
+  for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(std::chrono::milliseconds(300))) {
+    const Json servers = Json::parse(pool.request("GET", "/v1/status").body).at("servers");
+    const auto server = std::find_if(servers.begin(), servers.end(),
+                                     [&](const Json& each) { return each.at("name") == order.drain(); });
+    if (server == servers.end()) return;
+    if (server->at("state") == "unknown") continue;
+    if (const Json process = server->value("process", Json()); process.is_string())
+      order.set_run(std::strtoull(process.get<std::string>().c_str(), nullptr, 16));
+    return;
+  }
+}
+
 }  // namespace
 
 void send_away(RemotePool& pool, pb::Command order) {
   pool.order_after_earlier_orders(order);  // Only once, or a repetition could remove a server that has joined again.
+  name_process(pool, order);
   std::chrono::steady_clock::time_point patient_until;
   for (;; std::this_thread::sleep_for(std::chrono::seconds(1))) {
     try {
       return await_departure(pool, order);
     } catch (const InputError& refusal) {
+      if (std::string_view(refusal.what()).find(kHasStartedAgain) != std::string_view::npos) {
+        spdlog::info("{}; telling the new process to leave", refusal.what());
+        name_process(pool, order);
+        continue;
+      }
       const auto now = std::chrono::steady_clock::now();
       if (std::string_view(refusal.what()).find(kSinceOthersAreAway) != std::string_view::npos) {
         spdlog::info("{}; waiting for them to return", refusal.what());

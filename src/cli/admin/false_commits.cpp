@@ -72,6 +72,12 @@ Step end_of_true_steps(RemotePool& pool, RunId run, const std::vector<Step>& com
   return *gap;
 }
 
+// A server that abridges a history keeps the digests of the commits that it drops.
+bool skips_a_step(RemotePool& pool, RunId run, const std::vector<Step>& committed) {
+  const auto has_no_digest = [&](Step step) { return recorded_digest(pool, run, step) == ""; };
+  return has_impossible_gap(committed) || std::ranges::any_of(steps_missing_from(committed), has_no_digest);
+}
+
 // The branch takes over the name, which only a replacement can. An interrupted command may have submitted it already.
 void go_on_from(RemotePool& pool, const pb::ClusterConfig& config, const pb::Run& run, Step step, Step true_end) {
   const auto is_successor = [&](const pb::Run& other) {
@@ -109,7 +115,7 @@ std::optional<Step> review_commits(RemotePool& pool, RunId id, Deadline deadline
     const std::vector<Step> committed = committed_steps(pool, *run);
     if (committed.empty() || committed.back().value == run->first_step()) return Step{run->first_step()};
     if (can_be_read(pool, id, committed.back())) return committed.back();
-    const bool is_proven = has_impossible_gap(committed);
+    const bool is_proven = skips_a_step(pool, id, committed);
     if (is_proven || is_refuted(config, *run, committed.back())) {
       const Step step = step_to_go_on_from(pool, config, *run, committed);
       using Verdict = SecondOpinion::Verdict;

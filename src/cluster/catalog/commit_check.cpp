@@ -29,8 +29,10 @@ uint64_t last_allowed_step(const KnownHistory& known, const pb::ClusterConfig& c
 
 std::string check_commits(const KnownHistory& known, const pb::ClusterConfig& config, const Commits& commits) {
   std::map<RunId, uint64_t> ends;
+  const pb::Run* run = nullptr;
   for (const pb::Commit& commit : commits) {
-    const pb::Run* run = commit.run() == 0 ? &active_run(config) : find_run(config, commit.run());
+    if (!run || run->id() != commit.run())
+      run = commit.run() == 0 ? &active_run(config) : find_run(config, commit.run());
     if (!run) continue;  // It is not kept.
     if (commit.step() > last_allowed_step(known, config, *run)) {
       return fmt::format("step {} lies beyond the last step of run {:?}", commit.step(), run->name());

@@ -10,6 +10,12 @@
 
 namespace driftwell {
 
+uint64_t process_named_by(const pb::Command& order) { return order.has_drain() ? order.run() : 0; }
+
+bool is_for_process(const pb::Command& order, uint64_t incarnation) {
+  return process_named_by(order) == 0 || process_named_by(order) == incarnation;
+}
+
 pb::Enrolment OwnMembership::enrolment() const {
   const pb::Server& self = context_.options.self;
   const pb::ClusterConfig& config = *metadata_.config();
@@ -34,7 +40,8 @@ bool OwnMembership::must_obey(const pb::Decommission& order, bool has_taken_part
     if (!is_in_touch && may_order && removal.serial > enrolment().signed_at()) return true;
   }
   const bool names_this_server =
-      (command.has_drain() ? command.drain() : command.remove()) == context_.options.self.name();
+      (command.has_drain() ? command.drain() : command.remove()) == context_.options.self.name() &&
+      is_for_process(command, context_.incarnation);
   const auto& is_signed = context_.options.is_signed;
   if (order.refused()) {
     const bool is_dropped_guest = context_.options.self.is_guest() && !is_in_touch;
@@ -44,7 +51,7 @@ bool OwnMembership::must_obey(const pb::Decommission& order, bool has_taken_part
       return false;
   } else if (!asked_to_leave_ && !(names_this_server && (!is_signed || is_signed(command)))) {
     if (std::exchange(has_declined_to_leave_, true)) return false;
-    spdlog::warn("This server was told to leave, but stays: no operator has signed that since it started");
+    spdlog::warn("This server was told to leave, but stays: no operator has signed that for this process");
     return false;
   }
   return true;

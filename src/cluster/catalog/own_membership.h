@@ -5,6 +5,12 @@
 
 namespace driftwell {
 
+// The incarnation that an order to leave is for. With 0, it is for any that started before the order was signed.
+uint64_t process_named_by(const pb::Command& order);
+bool is_for_process(const pb::Command& order, uint64_t incarnation);
+// Follows the server's name in the refusal of an order that names another process.
+constexpr const char* kHasStartedAgain = "has started again since this command was given";
+
 class OwnMembership {
  public:
   OwnMembership(const Context& context, const MetadataLog& metadata) : context_(context), metadata_(metadata) {}
@@ -18,6 +24,9 @@ class OwnMembership {
   // Takes each command that this server sends to the leader.
   void note_command(const pb::Command& command);
   bool has_asked_to_leave() const { return asked_to_leave_; }
+  // The leader must be told, or it would leave this server out for good.
+  bool has_declined_to_leave() const { return has_declined_to_leave_; }
+  void note_commit() { has_declined_to_leave_ = false; }
 
  private:
   Order read_own_removal(const pb::Command::SignedRequest& request) const;

@@ -5,7 +5,10 @@
 namespace driftwell {
 namespace {
 
-constexpr size_t kMaxBacklogBytes = 512 << 20;  // A hundred runs with the longest histories take 300 MB.
+// Far more than history_budget.h leaves. Only the commits of millions of kept steps can take more, and the other
+// servers then have several times as much in their memory.
+constexpr uint64_t kBytesInAnyMemory = 512 << 20;
+constexpr uint64_t kMemoryOverBytes = 4;
 
 uint64_t end_in(const MetadataLog::HistoryEnds& ends, RunId run) { return ends.contains(run) ? ends.at(run) : 0; }
 
@@ -53,7 +56,7 @@ bool CommitBacklog::add(pb::BacklogPiece piece) {
   };
   const auto is_new = [&](const pb::Commit& commit) { return commit.step() >= end_in(ends, commit.run()); };
   if (!std::ranges::all_of(piece.commits(), follows_on) || std::ranges::none_of(piece.commits(), is_new)) return false;
-  if (bytes_ + piece.ByteSizeLong() > kMaxBacklogBytes) return false;
+  if (bytes_ + piece.ByteSizeLong() > std::max(kBytesInAnyMemory, memory_bytes_ / kMemoryOverBytes)) return false;
   bytes_ += piece.ByteSizeLong();
   for (pb::Commit& commit : *piece.mutable_commits()) {
     ends_[commit.run()] = std::max(ends_[commit.run()], commit.step() + 1);

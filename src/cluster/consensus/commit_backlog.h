@@ -19,7 +19,8 @@ constexpr uint64_t kPiecesInAnAppend = 2;
 
 class CommitBacklog {
  public:
-  explicit CommitBacklog(const MetadataLog& metadata) : metadata_(metadata) {}
+  CommitBacklog(const MetadataLog& metadata, uint64_t memory_bytes)
+      : metadata_(metadata), memory_bytes_(memory_bytes) {}
 
   // The leader from which the pieces come, or 0. Another leader may have another history, so they go when it changes.
   ServerId source() const { return source_; }
@@ -34,6 +35,7 @@ class CommitBacklog {
 
  private:
   const MetadataLog& metadata_;
+  const uint64_t memory_bytes_;  // See pb::Server.
   ServerId source_ = 0;
   Commits commits_;
   std::map<RunId, uint64_t> ends_;

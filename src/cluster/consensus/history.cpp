@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/errors.h"
+#include "cluster/consensus/disputes.h"
 
 namespace driftwell {
 namespace {
@@ -11,10 +12,11 @@ namespace {
 constexpr size_t kChunkCommits = 64;
 constexpr uint64_t kRecentSteps = 4096;   // Far more than a client that follows the run can fall behind.
 constexpr uint64_t kOlderSamples = 1024;  // Enough for a plot of the whole run.
+constexpr uint64_t kMinRecentSteps = 24;  // They tell the pace, and include all that can be in dispute.
+static_assert(kMinRecentSteps >= 2 * kMaxUnshownCommits);
 constexpr uint64_t kMaxStepNumber = uint64_t{1}
                                     << 48;  // No run gets that far, and sums of such numbers cannot overflow.
-constexpr uint64_t kStepsWithCosts = 512;
-constexpr size_t kMaxCommitBytes = 4096;  // An honest one takes under a thousand, with its costs.
+constexpr size_t kMaxCommitBytes = 4096;    // An honest one takes under a thousand, with its costs.
 
 // The commit of a kept step stays for good, and goes to every newcomer.
 pb::Commit without_padding(pb::Commit commit) {
@@ -26,7 +28,38 @@ pb::Commit without_padding(pb::Commit commit) {
   return pb::Commit(commit);  // Only a new copy gives the memory back.
 }
 
+uint64_t stride_for(uint64_t steps, uint64_t samples) { return std::bit_ceil(steps / samples + 1); }
+
+// The factors are for a history that was thinned when it was a little longer.
+std::vector<Step> missing_steps(const std::vector<Step>& committed, uint64_t recent, uint64_t samples) {
+  std::vector<Step> missing;
+  for (size_t i = 1; i < committed.size(); ++i) {
+    const uint64_t newest = committed.back().value;
+    const uint64_t after = committed[i].value;
+    const uint64_t stride = newest - after < recent / 2 ? 1 : 2 * stride_for(newest, samples);
+    if (after - committed[i - 1].value > stride) missing.push_back({(after - 1) / stride * stride});
+  }
+  return missing;
+}
+
 }  // namespace
+
+size_t History::size() const { return empty() ? 0 : (chunks_.size() - 1) * kChunkCommits + chunks_.back()->size(); }
+
+// Steps rise, so the commits that are followed by no gap come last.
+Step History::whole_from() const {
+  size_t low = 0;
+  for (size_t high = size(); low < high;) {
+    const size_t middle = (low + high) / 2;
+    const uint64_t step = (*chunks_[middle / kChunkCommits])[middle % kChunkCommits]->step();
+    if (end_.value - step == size() - middle) {
+      high = middle;
+    } else {
+      low = middle + 1;
+    }
+  }
+  return end() - (size() - low);
+}
 
 const pb::Commit& History::newest() const {
   DW_CHECK(!empty());
@@ -102,24 +135,34 @@ void History::push(std::shared_ptr<const pb::Commit> commit) {
   chunks_.push_back(std::make_shared<const Chunk>(std::move(last)));
 }
 
-void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool keeps_costs) {
+void History::thin(const StepFilter& is_needed, bool keeps_costs) {
+  const uint64_t last = end().value;
+  const uint64_t recent = last - std::min(last, kRecentSteps);
+  const uint64_t stride = stride_for(recent, kOlderSamples);
+  keep([&](uint64_t step) { return step >= recent || step % stride == 0 || is_needed(step); },
+       end() - std::min(last, keeps_costs ? kStepsWithCosts : 0));
+}
+
+void History::abridge(const StepFilter& is_needed, Step end, uint64_t samples) {
+  DW_CHECK(samples >= kMinSamples);
+  if (empty()) return;
+  end = std::min(end, end_ - std::min(end_.value, kMinRecentSteps));
+  const uint64_t stride = size() <= samples ? 1 : stride_for(end_.value - chunks_.front()->front()->step(), samples);
+  keep([&](uint64_t step) { return step >= end.value || step % stride == 0 || is_needed(step); }, end);
+}
+
+void History::keep(const StepFilter& stays, Step costs_from) {
   if (empty()) return;
   const uint64_t first = chunks_.front()->front()->step();
-  const uint64_t last = end().value;
-  const uint64_t whole_from = last - std::min(last, kRecentSteps);
-  const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
   std::vector<std::shared_ptr<const Chunk>> thinned;
   std::shared_ptr<Chunk> open;
   for (const auto& chunk : chunks_) {
     for (auto commit : *chunk) {
       const uint64_t step = commit->step();
       // The second step has the first energies, against which all later ones are judged.
-      if (step < whole_from && step % stride != 0 && step > first + 1 && !is_needed(step)) continue;
-      if (commit->has_costs() && (step + kStepsWithCosts < last || !keeps_costs)) {
-        auto bare = std::make_shared<pb::Commit>(*commit);
-        bare->clear_costs();
-        commit = std::move(bare);
-      }
+      if (step > first + 1 && !stays(step)) continue;
+      if (commit->has_costs() && step < costs_from.value)
+        commit = std::make_shared<pb::Commit>(without_padding(*commit));
       if (!open || open->size() == kChunkCommits) thinned.push_back(open = std::make_shared<Chunk>());
       open->push_back(std::move(commit));
     }
@@ -127,15 +170,12 @@ void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool kee
   chunks_ = std::move(thinned);
 }
 
-// The factors are for a history that was thinned when it was a little longer.
+std::vector<Step> steps_missing_from(const std::vector<Step>& committed) {
+  return missing_steps(committed, kRecentSteps, kOlderSamples);
+}
+
 bool has_impossible_gap(const std::vector<Step>& committed) {
-  if (committed.empty()) return false;
-  const uint64_t newest = committed.back().value;
-  const uint64_t longest_stride = 2 * std::bit_ceil(newest / kOlderSamples + 1);
-  const auto is_too_wide = [&](Step before, Step after) {
-    return after.value - before.value > (newest - after.value < kRecentSteps / 2 ? 1 : longest_stride);
-  };
-  return std::ranges::adjacent_find(committed, is_too_wide) != committed.end();
+  return !missing_steps(committed, kMinRecentSteps, History::kMinSamples).empty();
 }
 
 const History& history_of(const Histories& histories, RunId run) {

@@ -339,6 +339,10 @@ void MetadataLog::save(Task done) {
 
 void MetadataLog::tick(bool was_paused) {
   if (was_paused && writing_since_) writing_since_ = context_.now();  // The disk is not to blame.
+  if (budget_.enforce(state_.histories, *state_.config, state_.floor)) {
+    must_rewrite_ = true;
+    save([] {});
+  }
   if (synced_end_ && context_.now() >= scrub_at_) scrub(*synced_end_);
 }
 

@@ -9,6 +9,7 @@
 
 #include "cluster/consensus/epoch_limiter.h"
 #include "cluster/consensus/finished_steps.h"
+#include "cluster/consensus/history_budget.h"
 #include "cluster/consensus/rules.h"
 #include "cluster/consensus/run_blocks.h"
 #include "cluster/consensus/withdrawn_commits.h"
@@ -83,7 +84,7 @@ class MetadataLog {
   void save(Task done);
   // How long a write takes at present.
   Duration sync_time() const;
-  // Also scrubs the journal, and writes it anew from memory if it is damaged.
+  // Also bounds the histories, scrubs the journal, and writes it anew from memory if it is damaged.
   void tick(bool was_paused);
 
   struct State {
@@ -112,6 +113,7 @@ class MetadataLog {
   State state_;
   FinishedSteps finished_;
   WithdrawnCommits withdrawn_;
+  HistoryBudget budget_{context_, rules_};
   Journal journal_;                           // Used on Queue::metadata while a write is under way.
   std::optional<Journal::Place> synced_end_;  // Not set while the journal is being replaced.
   Journal::Place scrubbed_;

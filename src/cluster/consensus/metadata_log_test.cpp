@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr uint64_t kShownDigest = 100;
 constexpr uint64_t kSpoiledDigest = 666;
+constexpr uint64_t kNeededStep = 777;
 
 struct NoRules : LogRules {
   using Config = pb::ClusterConfig;
@@ -31,6 +32,9 @@ struct NoRules : LogRules {
   bool raise_floor(pb::Floor&, const Config&, const Histories&, const Timing&) const override { return false; }
   void lower_floor(pb::Floor&, RunId, Step) const override {}
   std::map<RunId, Step> fixed_ends(const pb::Floor&, const Config&) const override { return {}; }
+  History::StepFilter needed_commits(const Config&, const pb::Floor&, RunId) const override {
+    return [](uint64_t step) { return step == kNeededStep; };
+  }
   void thin(Histories&, const Config&, const pb::Floor&) const override {}
 };
 
@@ -117,6 +121,91 @@ TEST(MetadataLog, KeepsHistoriesThatNoSingleMessageCouldHold) {
   EXPECT_EQ(state.promised, Epoch{7});
   EXPECT_FALSE(state.incomplete);
   EXPECT_EQ(history_of(state.histories, 1).since({}).size(), kCommits);
+}
+
+// A server whose log has a hundred finished runs of 4,000 steps, and an active one.
+struct LongHistories : testing::Test {
+  static constexpr RunId kActive = 101;
+  static constexpr uint64_t kSteps = 4000;
+
+  static NodeOptions options_with(const Step& end_of_digests) {
+    NodeOptions options{.end_of_digests = [&end_of_digests](RunId) { return end_of_digests; }};
+    options.self.set_memory_bytes(128 << 20);
+    return options;
+  }
+
+  void SetUp() override {
+    pb::MetadataRecord news;
+    news.mutable_config()->set_epoch(7);
+    for (RunId id = 1; id <= kActive; ++id) {
+      pb::Run& run = *news.mutable_config()->add_runs();
+      run.set_id(id);
+      if (id != kActive) run.set_suspended_at(kSteps);
+      for (uint64_t step = 0; step < kSteps; ++step) {
+        pb::Commit& commit = *news.add_commits();
+        commit.set_run(id);
+        commit.set_step(step);
+      }
+    }
+    log.learn(std::move(news));
+    log.save([] {});
+  }
+
+  void run(Duration time) {
+    for (const Instant end = context.now() + time; context.now() < end; pool.run(100ms)) log.tick(false);
+  }
+
+  net::TestPool pool{{1}};
+  SlowExecutor executor{pool};
+  NoSignatures signatures;
+  MemoryDisk disk;
+  Store store{disk, {}};
+  Step end_of_digests{kSteps};
+  Context context{{pool, executor, pool[1], disk, store, signatures}, options_with(end_of_digests)};
+  const NoRules rules{};
+  MetadataLog log{context, rules, {}};
+};
+
+TEST_F(LongHistories, AreAbridgedToOneBudgetOnceClientsHaveHadTimeToFollowThem) {
+  run(25s);
+  EXPECT_EQ(log.history(1).size(), kSteps);
+  run(45s);
+  uint64_t commits = 0;
+  for (const auto& [id, history] : MetadataLog::read_state(disk, rules).histories) {
+    commits += history.size();
+    EXPECT_GE(history.size(), 100U);
+    EXPECT_EQ(history.end(), Step{kSteps});
+    EXPECT_LE(history.whole_from(), overlap_before(history.end()));
+    EXPECT_TRUE(id == kActive || !history.find(history.whole_from() - 1));
+    EXPECT_TRUE(history.find({0}) && history.find({1}) && history.find({kNeededStep}));
+  }
+  EXPECT_LT(commits, (4 << 20) / 170);
+  EXPECT_EQ(log.history(kActive).size(), kSteps);
+}
+
+TEST_F(LongHistories, KeepEveryCommitWhoseDigestIsNotStoredYet) {
+  end_of_digests = {1000};
+  run(70s);
+  EXPECT_EQ(log.history(1).whole_from(), Step{1000});
+  end_of_digests = {kSteps};
+  run(40s);
+  EXPECT_LT(log.history(1).size(), 300U);
+}
+
+TEST(History, ThatIsAbridgedAsFarAsItGoesLooksLikeNoForgery) {
+  for (const uint64_t first : {0, 1'000'003}) {
+    History history;
+    for (uint64_t step = first; step < first + 3000; ++step) {
+      pb::Commit commit;
+      commit.set_step(step);
+      history.add(commit);
+      if (step % 7 == 0) history.abridge([](uint64_t) { return false; }, history.end(), History::kMinSamples);
+      std::vector<Step> committed;
+      for (const pb::Commit* kept : history.since({})) committed.push_back({kept->step()});
+      ASSERT_FALSE(has_impossible_gap(committed)) << step;
+      ASSERT_LE(committed.size(), 42U);
+    }
+  }
 }
 
 // Only the second revision of the configuration lets the run take steps.

@@ -74,13 +74,15 @@ struct NodeOptions {
   std::function<bool(const pb::Server&)> has_reference;
   // Run by the leader once on every command but a request for the status. If it is unset, all are allowed.
   std::function<CommandVerdict(const pb::Command&, ServerId sender, const pb::ClusterConfig&)> authorize;
-  // Whether an operator has signed the command since this process started. A server asks this before it obeys an order
-  // to leave. If it is unset, every command counts as signed.
+  // Whether an operator has signed the command, and since this process started unless it names a process. A server asks
+  // this before it obeys an order to leave. If it is unset, every command counts as signed.
   std::function<bool(const pb::Command&)> is_signed;
   // The seconds since 1970 by this server's wall clock, which may be wrong.
   std::function<int64_t()> date = [] { return 0; };
   // Whether this server has yet to fetch the digests of old steps from the others.
   std::function<bool()> lacks_digests = [] { return false; };
+  // The step before which this server has stored all of a run's digests that can be had.
+  std::function<Step(RunId)> end_of_digests = [](RunId) { return Step{}; };
   // Asked of the leader, again and again, about all but the steps of a departing server that has no more work.
   std::function<Handover(const Leaver&)> handover = [](const Leaver&) { return Handover::safe(); };
   // Signs with this server's own key, and checks another server's signature. Both are called from any thread.

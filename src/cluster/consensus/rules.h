@@ -38,6 +38,9 @@ class LogRules {
                            const Timing& timing) const = 0;
   virtual void lower_floor(pb::Floor& floor, RunId run, Step history_end) const = 0;
   virtual std::map<RunId, Step> fixed_ends(const pb::Floor& floor, const pb::ClusterConfig& config) const = 0;
+  // Those of the steps that may be stored.
+  virtual History::StepFilter needed_commits(const pb::ClusterConfig& config, const pb::Floor& floor,
+                                             RunId run) const = 0;
   // Drops old commits that nothing needs.
   virtual void thin(Histories& histories, const pb::ClusterConfig& config, const pb::Floor& floor) const = 0;
 };

@@ -9,6 +9,7 @@
 #include "cluster/catalog/enrolments.h"
 #include "cluster/catalog/guests.h"
 #include "cluster/catalog/member_check.h"
+#include "cluster/catalog/own_membership.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/replies.h"
 #include "cluster/driver/order_outcomes.h"
@@ -21,9 +22,13 @@ pb::Reply Dismissals::send_away(const pb::Command& order) {
   const ServerId id = server_id(name);
   const pb::MemberEntry* member = find_member(lead_.config(), id);
   const auto present = lead_.participants().find(id);
+  const uint64_t process = present != lead_.participants().end()
+                               ? present->second.incarnation()
+                               : departures_.process_outside(id, context_.now(), context_.suspicion_timeout);
+  if (process != 0 && !is_for_process(order, process)) return refuse(fmt::format("{} {}", name, kHasStartedAgain));
   if (present == lead_.participants().end()) {
     if (!member && !departures_.contains(id)) return strike_off(order);
-    departures_.order(order, departures_.process_outside(id, context_.now(), context_.suspicion_timeout));
+    departures_.order(order, process != 0 ? process : process_named_by(order));
     commit_departures();
     return accept();
   }
@@ -48,7 +53,7 @@ pb::Reply Dismissals::send_away(const pb::Command& order) {
     }
     return refuse(why);
   }
-  departures_.order(order, present->second.incarnation());
+  departures_.order(order, process);
   commit_departures();
   return accept();
 }
@@ -275,7 +280,7 @@ void Dismissals::confirm(const pb::Request& request) {
                             refuse(fmt::format("the removal of {} was called off; give the command again", name)));
   }
   if (request.command().has_drain() && !departure && find_member(*metadata_.config(), server_id(name))) {
-    // The new process obeys only an order that was signed after its start, as the client's next attempt will be.
+    // The new process obeys only an order that was given after its start.
     return pending_.respond(
         request, reply_of(pb::Reply::UNAVAILABLE, fmt::format("{} has started again before it had left", name)));
   }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 
+#include "cluster/driver/id_check.h"
 #include "cluster/driver/recovery_point.h"
 #include "cluster/driver/step_coordinator.h"
 #include "cluster/health/step_pace.h"
@@ -27,6 +28,7 @@ struct Stint {
   std::set<ServerId> sole_holders;               // Of some slice of its start.
   std::optional<uint32_t> number;                // See pb::Message. Absent until its start has been found.
   std::unique_ptr<StepCoordinator> coordinator;  // Null until its first plan has been announced, or without steps.
+  std::unique_ptr<IdCheck> id_check;
   Lifetime lifetime;
 };
 

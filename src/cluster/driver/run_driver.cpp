@@ -230,8 +230,20 @@ void RunDriver::announce(const RecoveryPoint& point, const Version& start, Plann
         StepCoordinator::Parts{context_, parts_.metadata, session, lead_.replicator(), lead_.participants(), planner_,
                                next_worker_set, last_plan_, *stint().number},
         start, std::move(planned), point.adopted);
+    if (point.found && run().model().empty() && !run().has_replay() && parts_.metadata.history(id_).empty())
+      check_ids(*point.found);
   };
   is_active() ? lead_.begin_to_run(start, planned.plan, coordinate) : coordinate();
+}
+
+// It waits for an append, so that every holder knows the run.
+void RunDriver::check_ids(const WholeVersion& first_step) {
+  stint().coordinator->hold_commits();
+  const auto done = during_stint([this](const std::optional<Setback>& setback) {
+    setback ? set_back(*setback) : stint().coordinator->release_commits();
+  });
+  lead_.replicator().when_committed(during_stint(
+      [this, first_step, done] { stint().id_check = std::make_unique<IdCheck>(context_, first_step, done); }));
 }
 
 // Choosing takes time in proportion to the pool, and dozens of small runs may each plan many steps a second.

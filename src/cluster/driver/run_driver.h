@@ -71,6 +71,7 @@ class RunDriver {
   void note(const RecoveryPoint& point);
   void plan(const RecoveryPoint& point);
   void announce(const RecoveryPoint& point, const Version& start, Planned planned);
+  void check_ids(const WholeVersion& first_step);
   const WorkerSet& recent_worker_set();
   void review_need(StepCoordinator& coordinator, bool is_wanted);
   void review_stall(const StepCoordinator& coordinator);

@@ -31,11 +31,21 @@ void describe_work(const Planned& planned, std::map<ServerId, pb::ServerStatus>&
   }
 }
 
+std::set<ServerId> holders_in(const StepCoordinator* coordinator) {
+  std::set<ServerId> holders;
+  if (!coordinator) return holders;
+  for (const SlicePlan& slice : coordinator->latest().plan->slices) {
+    holders.insert(slice.owner);
+    holders.insert(slice.backups.begin(), slice.backups.end());
+  }
+  return holders;
+}
+
 }  // namespace
 
-void StatusReporter::answer(const net::Responder& responder) {
+void StatusReporter::answer(RunId run, const net::Responder& responder) {
   const bool can_answer = lead_.is_running() && lead_.replicator().committed_plan() && has_time_for_status();
-  can_answer ? responder.respond(share(status().SerializeAsString())) : responder.refuse("it is busy");
+  can_answer ? responder.respond(share(status(run).SerializeAsString())) : responder.refuse("it is busy");
 }
 
 // Each status describes every server. When 600 servers asked at once, the leader fell silent and was replaced.
@@ -48,18 +58,16 @@ bool StatusReporter::has_time_for_status() {
   return ++statuses_ <= kMaxInASecond;
 }
 
-pb::Reply StatusReporter::status() const {
+pb::Reply StatusReporter::status(RunId run) const {
   std::map<ServerId, pb::ServerStatus> servers;
-  // The slices that it lists are those of the active run, unless only a side run advances.
-  const StepCoordinator* coordinator = lead_.coordinator();
-  for (const auto& [run, stint] : lead_.epoch()->stints) {
-    if (stint.coordinator && stint.number > 0U && !lead_.steps_under_way()) coordinator = stint.coordinator.get();
-  }
-  if (coordinator) describe_work(coordinator->latest(), servers);
+  if (run == 0) run = lead_.epoch()->run;
+  if (const StepCoordinator* coordinator = lead_.coordinator_of(run)) describe_work(coordinator->latest(), servers);
+  const std::set<ServerId> workers = holders_in(lead_.coordinator());
 
   const std::set<ServerId> slow_links = slow_links_.spared(context_.now());
   pb::Reply reply;
   *reply.mutable_usage() = usage_.totals(lead_.config());
+  reply.set_described_run(run);
   reply.set_run(lead_.replicator().opening_run());
   if (const std::optional<Step> shown = lead_.replicator().newest_shown()) reply.set_step(shown->value);
   for (const pb::MemberEntry& member : lead_.config().members()) {
@@ -67,6 +75,9 @@ pb::Reply StatusReporter::status() const {
     pb::ServerStatus& status = *reply.add_servers() = servers[id];
     status.set_name(member.server().name());
     status.set_voter(is_voter(lead_.config(), id));
+    status.set_process(lead_.participants().contains(id)
+                           ? lead_.participants().at(id).incarnation()
+                           : departures_.process_outside(id, context_.now(), context_.suspicion_timeout));
     status.set_why(member.barred());
     if (const pb::DiskReport* disk = disks_.report_of(id)) *status.mutable_disk() = *disk;
     if (slow_links.contains(id)) status.set_why("its link is slow, so it works only if it is needed");
@@ -86,7 +97,7 @@ pb::Reply StatusReporter::status() const {
     } else if (departures_.contains(id)) {
       status.set_state(pb::ServerStatus::DRAINING);
     } else {
-      const bool works = status.owned() + status.followed() > 0 || lead_.has_side_work(id);
+      const bool works = workers.contains(id) || lead_.has_side_work(id);
       status.set_state(works ? pb::ServerStatus::WORKING : pb::ServerStatus::IDLE);
     }
   }

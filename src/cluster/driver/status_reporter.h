@@ -21,11 +21,12 @@ class StatusReporter {
         joins_(joins),
         usage_(usage) {}
 
-  void answer(const net::Responder& responder);
+  // The servers' states are the pool's. Their slices and loads are those of the run, or with 0 of the active one.
+  void answer(RunId run, const net::Responder& responder);
 
  private:
   bool has_time_for_status();
-  pb::Reply status() const;
+  pb::Reply status(RunId run) const;
 
   const Context& context_;
   const Leadership& lead_;

@@ -217,9 +217,16 @@ void StepCoordinator::note_finished(const pb::Report::Loads& loads) {
   finished_.push_back(std::move(commit));
 }
 
+void StepCoordinator::release_commits() try {
+  may_commit_ = true;
+  if (!abandoned_) check_stored();
+} catch (const DataError&) {
+  parts_.session.fail_in(parts_.stint, std::current_exception());
+}
+
 // A step waits for its loads too, as relays forget its plan once it is committed.
 void StepCoordinator::check_stored() {
-  if (run().id() == 0) return;
+  if (run().id() == 0 || !may_commit_) return;
   while (checked_ <= observed_ && stored_.contains(checked_)) {
     const Step step = checked_;
     StoredStep stored{step == start_.step ? start_ : Version{start_.run, step, parts_.session.epoch()}};

@@ -48,6 +48,9 @@ class StepCoordinator {
   // Gives up the steps that are not stored yet, too.
   void abandon() { held_ = abandoned_ = true; }
   bool abandoned() const { return abandoned_; }
+  // Between these two calls it computes steps, but commits none.
+  void hold_commits() { may_commit_ = false; }
+  void release_commits();
   // Begins no steps while the disks are full.
   void wait_for_room(bool waits) { waiting_for_room_ = waits; }
   // Puts off the next step, although the run wants it.
@@ -105,6 +108,7 @@ class StepCoordinator {
   bool planning_ = false;
   bool held_ = false;
   bool abandoned_ = false;
+  bool may_commit_ = true;
   bool waiting_for_room_ = false;
   bool is_throttled_ = parts_.stint != 0;
   Work work_;

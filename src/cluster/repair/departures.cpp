@@ -128,7 +128,8 @@ void DepartureList::note_join_request(const pb::NodeStatus& status, Instant now)
 
 bool DepartureList::is_unwanted(const pb::NodeStatus& status) const {
   const Entry* entry = find(server_id(status.server().name()));
-  return entry && !entry->record.has_order() && !status.asked_to_leave();
+  if (!entry || status.asked_to_leave()) return false;
+  return !entry->record.has_order() || (entry->record.has_ended() && status.declines_to_leave());
 }
 
 uint64_t DepartureList::process_outside(ServerId server, Instant now, Duration suspicion_timeout) const {

@@ -46,6 +46,12 @@ uint64_t most_kept_steps(const pb::Run& run, const History& history) {
   return std::min(run.keep_bytes() / particles / kPackedBytesPerParticle / copies_of(run), kMaxKeptSteps);
 }
 
+bool is_old(const History& history, const pb::ClusterConfig& config, const pb::Run& run) {
+  constexpr uint64_t kRunsWithCosts = 100;  // Of those that rest. The costs take most of a commit's memory.
+  return run.number() != 0 && run.number() + kRunsWithCosts <= config.runs_submitted() && run.has_suspended_at() &&
+         !wants_steps(run, history);
+}
+
 }  // namespace
 
 bool note_checkpoints(pb::Floor& floor, const pb::ClusterConfig& committed, const Histories& histories,
@@ -116,28 +122,35 @@ void add_floors(Retention& retention, const pb::Floor& floor, const pb::ClusterC
   }
 }
 
-void thin_history(History& history, const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints) {
-  constexpr uint64_t kRunsWithCosts = 100;  // Of those that rest. The costs take most of a commit's memory.
+History::StepFilter steps_that_may_be_stored(const pb::ClusterConfig& config, RunId run, std::set<Step> checkpoints) {
   const pb::Run* listed = find_run(config, run);
-  const bool is_old = listed && listed->number() != 0 && listed->number() + kRunsWithCosts <= config.runs_submitted() &&
-                      listed->has_suspended_at() && !wants_steps(*listed, history);
-  if (history.empty() || (is_old && !history.newest().has_costs())) return;
   const std::vector<StepRange> schedules = listed ? schedules_of(*listed) : std::vector<StepRange>();
   // A replaced run has no holds, but may be brought back with all of its kept steps, and with those of its ancestors.
   const uint64_t most = listed && is_deleted(*listed) ? kMaxKeptSteps : kKeptStepsOfAFloor;
   // This depends on the step's place in its schedule and not on the run's length, which a hostile leader can invent.
-  const auto may_be_kept = [&](uint64_t step) {
+  const auto may_be_kept = [schedules, most](uint64_t step) {
     return std::ranges::any_of(schedules, [&](const StepRange& schedule) {
       if (!schedule.contains({step})) return false;
       const uint64_t place = (step - schedule.first.value) / schedule.stride;
       return step / schedule.stride % std::bit_ceil(place / (2 * most) + 1) == 0;
     });
   };
-  const Wanted holds = wanted(config, run);
-  const auto may_be_stored = [&](uint64_t step) {
-    return covers(holds, {step}) || checkpoints.contains({step}) || may_be_kept(step);
+  const Wanted listed_holds = wanted(config, run);
+  std::vector<StepRange> held;
+  for (const pb::Hold& hold : listed_holds) held.push_back(range_of(hold));
+  return [may_be_kept, held = std::move(held), checkpoints = std::move(checkpoints)](uint64_t step) {
+    return std::ranges::any_of(held, [&](const StepRange& range) { return range.contains({step}); }) ||
+           checkpoints.contains({step}) || may_be_kept(step);
   };
-  history.thin(may_be_stored, !is_old);
+}
+
+bool may_need_thinning(const History& history, const pb::ClusterConfig& config, const pb::Run& run) {
+  return !history.empty() && (history.newest().has_costs() || !is_old(history, config, run));
+}
+
+void thin_history(History& history, const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints) {
+  const pb::Run* listed = find_run(config, run);
+  history.thin(steps_that_may_be_stored(config, run, checkpoints), !listed || !is_old(history, config, *listed));
 }
 
 }  // namespace driftwell

@@ -28,5 +28,9 @@ void add_floors(Retention& retention, const pb::Floor& floor, const pb::ClusterC
 // Thins the history. It keeps the commits of the steps that the configuration holds, and those that a floor may need:
 // of the kept steps, and of `checkpoints`.
 void thin_history(History& history, const pb::ClusterConfig& config, RunId run, const std::set<Step>& checkpoints = {});
+// The steps whose commits that keeps in any case.
+History::StepFilter steps_that_may_be_stored(const pb::ClusterConfig& config, RunId run, std::set<Step> checkpoints);
+// False for a run that has long rested, and has been thinned since.
+bool may_need_thinning(const History& history, const pb::ClusterConfig& config, const pb::Run& run);
 
 }  // namespace driftwell

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/catalog/former_members.h"
+#include "cluster/catalog/own_membership.h"
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
@@ -146,7 +147,8 @@ void require_right_to(const pb::Command& command, const VerifiedRequest& request
 bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time,
                       const std::string& own_lab) try {
   const VerifiedRequest request = check_signature(access, command, std::nullopt);
-  return request.signed_at >= system_clock::to_time_t(time) && (request.lab.empty() || request.lab == own_lab);
+  const bool is_in_time = process_named_by(command) != 0 || request.signed_at >= system_clock::to_time_t(time);
+  return is_in_time && (request.lab.empty() || request.lab == own_lab);
 } catch (const Error&) {
   return false;
 }

@@ -29,6 +29,7 @@ RunId id_from_seed(const std::string& submitter, uint64_t seed);
 void require_right_to(const pb::Command& command, const VerifiedRequest& request);
 
 // For NodeOptions.is_signed. The signature may be hours old, since handing over a server's data can take that long.
+// Nobody can name a process before it has started, so the date of an order that does is not looked at.
 bool was_signed_since(const AccessList& access, const pb::Command& command, WallTime time,
                       const std::string& own_lab = "");
 

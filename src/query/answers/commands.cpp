@@ -31,6 +31,17 @@ pb::Reply unavailable() {
   return reply;
 }
 
+void forget_work(pb::Reply& status) {
+  for (pb::ServerStatus& server : *status.mutable_servers()) {
+    server.clear_owned();
+    server.clear_followed();
+    server.clear_particles();
+    server.clear_busy_s();
+    server.clear_speed();
+    server.clear_ranges();
+  }
+}
+
 pb::Command pin_command(const StepKey& step, std::chrono::seconds duration, const std::string& user,
                         bool may_be_owed = false) {
   pb::Command command;
@@ -133,11 +144,14 @@ RunId Commands::new_run_id() {
   return std::uniform_int_distribution<RunId>(1)(random_);
 }
 
-std::shared_ptr<const pb::Reply> Commands::status(Duration max_age) {
-  return replies_.get("status", max_age, [&] {
+std::shared_ptr<const pb::Reply> Commands::status(RunId run, Duration max_age) {
+  return replies_.get(fmt::format("status {}", run), max_age, [&] {
     pb::Command command;
     command.set_status(true);
-    return send(command);
+    command.set_run(run);
+    pb::Reply reply = send(command);
+    if ((reply.described_run() != 0 ? reply.described_run() : reply.run()) != run) forget_work(reply);
+    return reply;
   });
 }
 

@@ -24,8 +24,8 @@ class Commands {
 
   // UNAVAILABLE if there is no reply in good time.
   pb::Reply send(const pb::Command& command);
-  // At most `max_age` old.
-  std::shared_ptr<const pb::Reply> status(Duration max_age);
+  // With the servers' work for that run. At most `max_age` old.
+  std::shared_ptr<const pb::Reply> status(RunId run, Duration max_age);
   // Waits until this server's view has all that the pool had committed when the call began. Returns false if that
   // cannot be made sure in good time.
   bool catch_up();

@@ -105,6 +105,7 @@ Json describe(const pb::MemberEntry& member, const pb::ServerStatus& status) {
           {"why", status.why()},
           {"standing", lower(pb::MemberEntry::State_Name(member.state()))},
           {"software", server.software()},
+          {"process", status.process() == 0 ? Json() : Json(fmt::format("{:016x}", status.process()))},
           {"threads", server.threads()},
           {"guest", server.is_guest()},
           {"voter", status.voter()},
@@ -124,6 +125,7 @@ std::map<ServerId, pb::ServerStatus> guess_statuses(const PoolView& view) {
   std::map<ServerId, pb::ServerStatus> statuses;
   for (const auto& voter : view.config->succession().voters()) statuses[voter.server()].set_voter(true);
   for (const auto& [server, parent] : view.plan->parents) statuses[parent].set_relay(true);
+  if (view.run().id() != active_run(*view.config).id()) return statuses;
   for (const SlicePlan& slice : view.plan->slices) {
     statuses[slice.owner].set_owned(statuses[slice.owner].owned() + 1);
     for (const ServerId server : slice.backups) statuses[server].set_followed(statuses[server].followed() + 1);
@@ -273,7 +275,7 @@ std::optional<Step> end_of_waiting_branch(const PoolView& view) {
 
 HttpResponse answer_status(const PoolAccess& pool, std::vector<std::string> signed_alerts) {
   pool.watch.trusted_view();
-  const auto reply = pool.commands.status(kStatusLasts);
+  const auto reply = pool.commands.status(pool.view().run().id(), kStatusLasts);
   const PoolView view = pool.view();
   const pb::ClusterConfig& config = *view.config;
   Json json{{"step", nullptr}, {"time", nullptr}, {"n", nullptr}, {"digest", nullptr}};

@@ -97,10 +97,10 @@ Step end_of_gaps(Step first, const Digests& digests) {
   return last == digests.rend() ? Step{} : first + (digests.rend() - last);
 }
 
-// The pool itself keeps the commits from this step on.
+// From this step on, a server gives up a commit only once its file has the digest.
 Step end_of_thinned(const PoolView& view, RunId run) {
-  const Step end = history_of(view.histories, run).end();
-  return end - std::min(end.value, kCommitsSurelyKept);
+  const History& history = history_of(view.histories, run);
+  return std::max(history.whole_from(), history.end() - std::min(history.end().value, kCommitsSurelyKept));
 }
 
 }  // namespace

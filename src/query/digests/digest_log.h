@@ -36,6 +36,8 @@ class DigestLog {
 
   // Whether others may have digests of thinned commits that this server has not fetched yet. Any thread.
   bool is_behind() const;
+  // Before this step, the file has all that the commits and the other servers could give. Any thread.
+  Step fetched_end(RunId run) const;
   // Whether the servers that stay have every digest that the leaver may have. See NodeOptions::handover.
   Handover handover(const Leaver& leaver);
 
@@ -65,7 +67,6 @@ class DigestLog {
   void fetch_missing(const PoolView& view, RunId run, Step first, Digests& digests, Progress& progress);
   void write_new_commits(const PoolView& view, const pb::Run& run, Progress& progress) const;
   void fill_gaps(const PoolView& view, const pb::Run& run, Progress& progress);
-  Step fetched_end(RunId run) const;
   void set_fetched_end(RunId run, Step end);
   void remove_deleted_runs(const PoolView& view);
   size_t ask(const net::TreeTargets& targets, RunId run, Step first, Digests& digests);
