@@ -139,7 +139,7 @@ def test_a_pool_that_has_long_been_without_a_leader_names_the_absent_and_takes_t
 
 def test_after_the_forced_revocation_of_a_majority_the_rest_restart_by_themselves(tmp_path):
     with Consortium(tmp_path, list("abc")) as labs:
-        good, bad = labs.invite("good"), labs.invite("bad")
+        good, bad = labs.invite("good"), labs.invite("bad", "--servers", 3)
         for name in "abcde":
             labs.start(name, good if name in "ab" else bad, *(["--found"] if name == "a" else []))
         labs.wait_for_members(*"abcde")

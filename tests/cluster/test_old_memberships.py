@@ -58,7 +58,7 @@ def test_it_rejoins_when_the_leader_calls_it(labs):
 
 def test_a_pool_restarts_by_itself_after_a_majority_with_a_seed_was_revoked(tmp_path):
     with Consortium(tmp_path, "abc") as labs:
-        north, south = labs.invite("north"), labs.invite("south")
+        north, south = labs.invite("north"), labs.invite("south", "--servers", 3)
         for name in "abcde":
             labs.start(name, north if name in "ab" else south, *(["--found"] if name == "a" else []))
         labs.wait_for_members(*"abcde")

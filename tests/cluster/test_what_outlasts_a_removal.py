@@ -14,7 +14,7 @@ from support.stored_steps import pool_of
 
 def test_a_revoked_majority_stops_even_if_the_others_cannot_lead_yet(tmp_path):
     with Consortium(tmp_path, "abx") as labs:
-        theirs = labs.invite("theirs")
+        theirs = labs.invite("theirs", "--servers", 3)
         for name in "abxyz":
             labs.start(name, labs.invite(name) if name in "ab" else theirs, *(["--found"] if name == "a" else []))
         labs.wait_for_members(*"abxyz")
