@@ -262,6 +262,5 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when the leader's lab fails in a pool of 600 (open)](bug-too-many-peers-after-a-labs-failure.md)
 - [A galaxy that cannot bind itself is placed by its compact satellite (open)](bug-unbound-host-loses-to-its-satellite.md)
-- [In a pool of up to three labs, a plain invitation can give one lab half of the votes](bug-votes-in-a-small-pool.md)
 - [yt cannot open a snapshot with gas unless its name ends in `.hdf5` (open)](bug-yt-fails-on-gas-in-h5.md)
 - [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)

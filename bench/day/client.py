@@ -27,7 +27,7 @@ def prepare(program, plan, folder):
     seeds = [f"--seed={server.name}={server.address}" for server in list(labs.values())[:SEEDS]]
     subprocess.run([program, "found", "--pool", folder / "pool", *seeds], check=True, stdout=subprocess.DEVNULL)
     for lab in labs:
-        subprocess.run([program, "invite", "--pool", folder / "pool", "--lab", lab,
+        subprocess.run([program, "invite", "--pool", folder / "pool", "--lab", lab, "--servers", "1000",
                         "--out", folder / f"{lab}.invitation"], check=True, stdout=subprocess.DEVNULL)
 
 

@@ -110,6 +110,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Submitters' runs raised alerts](submitters-runs-raised-alerts.md)
 - [A member could make a peer hold 2 GiB on each lane of each link](unfinished-packets-take-memory.md)
 - [An upload took 65 times its size in memory](upload-took-any-memory.md)
+- [In a pool of up to three labs, a plain invitation could give one lab half of the votes](votes-in-a-small-pool.md)
 - [A key that a revoked lab had vouched for kept the lead](vouching-outlasts-a-revocation.md)
 
 ## Replays and lost steps

@@ -91,8 +91,10 @@ void issue_credentials(const RunFolder& folder, const std::vector<pb::Server>& m
     seeds.push_back(parse_seed(member.name() + "=" + member.address()));
     labs.insert(member.lab());
   }
+  // All labs are the user's own, and a stated number lets each have any share of the votes.
   for (const std::string& lab : labs) {
-    write_invitation(folder.invitation(lab), authority.invite(lab, kInvitationLifetime, seeds));
+    write_invitation(folder.invitation(lab),
+                     authority.invite(lab, kInvitationLifetime, seeds, kAnyNumberOfServers - 1));
   }
   AccessList access(authority.signer().certificate);
   access.add_notes(config);

@@ -1,5 +1,6 @@
 // Keeps a lab whose invitation states no number of servers from getting half of the votes, with which its loss would
-// stop the pool. With fewer than three other labs a pool cannot grow without that, so the rule does not apply to it.
+// stop the pool. Every lab may have one vote. Of two labs one must have half, and that may be only the founding one:
+// the lab of the oldest member.
 #pragma once
 
 #include <map>

@@ -43,9 +43,26 @@ TEST_F(VoteBalanceTest, AServerIsRefusedIfTheOtherLabsDoNotGrow) {
   EXPECT_EQ(ask("x3", 130s), Verdict::refuse);
 }
 
-TEST_F(VoteBalanceTest, APoolOfThreeLabsCanGrow) {
+TEST_F(VoteBalanceTest, APoolOfThreeLabsGrowsByTwoServersAtOnce) {
   enrol({"a", "b", "c"});
+  EXPECT_EQ(ask("a2"), Verdict::wait);
+  EXPECT_EQ(ask("a3"), Verdict::wait);
+  EXPECT_EQ(ask("b2", 30s), Verdict::wait) << "the others may have been stopped";
+  EXPECT_EQ(ask("a2", 31s), Verdict::admit);
+  EXPECT_EQ(ask("b2", 31s), Verdict::admit);
+  EXPECT_EQ(ask("a3", 31s), Verdict::wait);
+}
+
+TEST_F(VoteBalanceTest, OfTwoLabsOnlyTheFoundingOneMayHaveHalf) {
+  enrol({"a"});
+  EXPECT_EQ(ask("b"), Verdict::admit);
+  EXPECT_EQ(ask("b2"), Verdict::wait);
   EXPECT_EQ(ask("a2"), Verdict::admit);
+  EXPECT_EQ(ask("b2"), Verdict::wait);
+  EXPECT_EQ(ask("a3"), Verdict::admit);
+  EXPECT_EQ(ask("b2"), Verdict::admit);
+  EXPECT_EQ(ask("c"), Verdict::admit);
+  EXPECT_EQ(ask("a4"), Verdict::wait);
 }
 
 }  // namespace
