@@ -19,6 +19,10 @@ still joins. It leaves that host out of its certificate, and warns. `127.0.0.1` 
 standard TLS client knows only what the pool's key has signed. We weighed two more cures. A compulsory `--hosts` breaks the documented commands. A list of each host's lab beside the pool's certificate
 would protect only our own clients, and would refuse a machine that has changed hands. `curl` still goes by a common name, so give it full domain names.
 
+**What was tried since.** We wrote an `invite` that asks for `--hosts` unless the pool is on one machine, with `--hosts any` as a waiver. That would close the hole for new invitations. It was withdrawn untested, since scripts that follow the guide of 0.6 would fail.
+We then traced what would follow if a plain invitation were simply valid for no other machine. Off loopback a server speaks HTTPS by default. Uploads, tokens and revocations go to each member's URL, and Prometheus scrapes each with an ordinary client.
+All of those would fail, and later than a refusal does. An ordinary client cannot tell a lab's true later host from a false one, so no fix keeps every such script working.
+
 **Test.** `test_hosts_of_labs.py` and `test_posing_as_a_host.py` in `tests/cluster`. The case that is left is in `tests/known_issues/test_posing_as_a_later_host.py`.
 
 **Cost.** A new flag.

@@ -7,6 +7,9 @@
 **The cause.** The particles of a file cannot be made again, so they are promised three machines before the run is confirmed.
 
 **Why it stays.** Taking two copies would break that promise, and waiting would break the one that `submit` waits for no server that is down. The refusal is clear and
-loses nothing, so we kept it. No fix was tried.
+loses nothing, so we kept it. The guide and `submit --help` also promise this very refusal.
+
+Two ways round were weighed. Repair could add the third copy later, but until then two lost disks would lose a confirmed run, which today they do not. The command could stay until
+the third machine is back, but that is the wait which was ruled out. Neither was built.
 
 **The test.** `tests/known_issues/test_file_with_a_server_down.py`.
