@@ -110,6 +110,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Submitters' runs raised alerts](submitters-runs-raised-alerts.md)
 - [A member could make a peer hold 2 GiB on each lane of each link](unfinished-packets-take-memory.md)
 - [An upload took 65 times its size in memory](upload-took-any-memory.md)
+- [In a pool of up to three labs, a plain invitation could give one lab half of the votes](votes-in-a-small-pool.md)
 - [A key that a revoked lab had vouched for kept the lead](vouching-outlasts-a-revocation.md)
 
 ## Replays and lost steps
@@ -304,6 +305,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A power cut could lose digests](digests-not-synced.md)
 - [Old digests could be lost for good](digests-were-lost-for-good.md)
 - [A drain and a removal together could lose old digests](drain-took-the-digests.md)
+- [A submitter's own client could upload duplicate IDs](duplicate-ids-across-slices.md)
 - [One flipped bit in an owner's memory committed steps that no disk could rebuild](flipped-bit-lost-committed-steps.md)
 - [One flipped bit in a mass froze the pool in silence](flipped-mass-froze-the-pool.md)
 - [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
@@ -442,6 +444,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`driftwell query` waited an hour for a hung server](query-waits-for-a-hung-server.md)
 - [A series of no IDs was about all particles](series-of-no-ids.md)
 - [A slow export lost its step](slow-export-lost-its-step.md)
+- [A side run's status had the main run's figures for the servers](status-has-another-runs-figures.md)
 - [A `--url` that ended in a slash broke failover and snapshots](url-with-a-slash.md)
 - [The velocity map counted particles outside the picture](velocity-map-counted-what-was-not-seen.md)
 - [A waiting `query` turned to another run](waiting-query-turned-to-another-run.md)
@@ -454,6 +457,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)
 - [A leader's fast clock made a newcomer exit for good](fast-clock-turns-newcomers-away.md)
 - [A valid join drove out every server whose clock was past the invitation's deadline](join-drove-out-fast-clocks.md)
+- [Under an operator's slow clock, `leave` could succeed while its server stayed](leave-under-a-slow-clock.md)
 - [One lab with a plain invitation could stop the pool](one-lab-outvoted-the-pool.md)
 - [An order that was signed with a fast clock could not be undone](order-from-the-future.md)
 - [`revoke token` did not wait for every server that could still serve the token](revocation-did-not-wait.md)
