@@ -198,6 +198,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A removal gave up second copies while only one machine was present](removal-with-one-machine-present.md)
 - [A removal began again when the leader was removed with it](removals-begin-again.md) (replaced: [departures are committed](../committed-departures.md))
 - [A slow removal made the leader refuse all commands](removals-crowd-out-commands.md)
+- [`remove` guessed which snapshots a dead server had](remove-guessed-what-a-dead-server-had.md)
 - [The removal of a leader begins again if its successor gives it a copy](removed-leader-gets-a-copy.md)
 - [A removed server came back by itself](removed-server-returns.md)
 - [A repeated `leave --dir` skipped the handover, and reported a success](repeated-leave-skipped-the-handover.md)
@@ -209,6 +210,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Two removals at once left a pool on one machine](two-removals-excuse-each-other.md)
 - [Removing two silent servers could take a step that had just been shown](two-removals-took-a-recent-step.md)
 - [Uploads went to a server that was being removed](uploads-hold-up-a-removal.md)
+- [After a revocation, the keepers of a replaced run's series could not leave](voided-rows-held-up-departures.md)
 
 ## Replacing and recovering runs
 
@@ -260,6 +262,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Scheduled snapshots
 
+- [While a server was away, lost copies of other servers' snapshots were not made again](absent-server-held-up-others-copies.md)
+- [A snapshot's file got a final 404 while its holders were away](absent-snapshot-got-a-404.md)
 - [A branch did not notice that it had lost a snapshot](branch-inherits-the-start-of-a-period.md)
 - [A changed schedule was applied to the past in three more places](changed-schedules-and-the-past.md)
 - [Snapshots in labs behind firewalls could not be fetched](closed-labs-kept-their-snapshots.md)
@@ -293,7 +297,9 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A snapshot that lost all of its files was not written again](snapshot-lost-whole.md)
 - [A snapshot that needed a replay was skipped or held up for no good reason](snapshot-replays-were-refused.md)
 - [A snapshot was skipped, and a replay failed, while their only source was being restored](snapshot-skipped-during-a-restoration.md)
+- [Snapshots kept a single copy in silence when other labs were full](snapshots-kept-one-copy-in-silence.md)
 - [Removing one server spoiled every scheduled snapshot](snapshots-lost-with-a-server.md)
+- [Snapshots were skipped although some servers had room](snapshots-skipped-with-room-left.md)
 - [Rot in a snapshot's file was found only after a day](snapshots-were-not-scrubbed.md)
 - [A receipt without its file ended the repair of a snapshot](stray-receipt-ended-snapshot-repair.md)
 - [A write-protected snapshot could not be downloaded](write-protected-snapshot.md)
@@ -362,6 +368,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [One failed replay failed a series](one-failed-replay-failed-a-series.md)
 - [Orders that came at once passed the limit on series](orders-at-once-passed-the-limit.md)
 - [Particles on the edge of a bin went into the wrong one](particles-on-the-edge-of-a-bin.md)
+- [A series that waited for a paused run said that it was computing](paused-series-said-computing.md)
 - [Potentials were 0 if one type had a tiny softening](potentials-with-a-tiny-softening.md)
 - [`record` wrote the record of a deleted run](record-of-a-deleted-run.md)
 - [Records took memory that nothing counted](records-took-any-memory.md)

@@ -384,7 +384,8 @@ class Servers:
                 raise BeingRecomputed(_complaint(response))
             if stage := response.headers.get("Driftwell-Series"):
                 done = int(response.headers["Driftwell-Rows"].partition("/")[0])
-                raise NotWholeYet(_complaint(response), done, stage == "blocked")
+                has_ended = stage == "blocked" and "Driftwell-Paused" not in response.headers
+                raise NotWholeYet(_complaint(response), done, has_ended)
             if response.status_code == 429 or response.status_code >= 500:
                 retry_after = response.headers.get("Retry-After", "")
                 raise _TryAgain(_complaint(response), int(retry_after) if retry_after.isdigit() else 0)

@@ -185,7 +185,7 @@ void add_control_commands(CLI::App& app) {
   add_about_run("pause", "Hold a run at a committed step", "the one that the pool is working on").callback([options] {
     halt(*options, pb::Run::PAUSED);
   });
-  add_about_run("resume", "Let a paused or stopped run go on", "the one that is paused")
+  add_about_run("resume", "Let a paused or stopped run go on", "the paused one, or else the one at work")
       .callback([options] { resume(*options); })
       ->add_option("--steps", options->steps, "A new last step")
       ->check(whole_number(0, INT64_MAX));

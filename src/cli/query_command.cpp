@@ -164,8 +164,9 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
   if (options.out.extension() == ".npz") parameters.emplace("format", "npz");
   for (int poll = 1, refusals = 0;; ++poll) {
     HttpResponse response = settled.run.request(client, "GET", http_target(path, parameters), {}, write);
-    const bool is_computing = response.headers["driftwell-series"] == "computing";
-    if (response.headers["driftwell-series"] == "blocked" || (is_computing && options.no_wait)) {
+    const bool is_computing =
+        response.headers["driftwell-series"] == "computing" || response.headers.contains("driftwell-paused");
+    if (is_computing ? options.no_wait : response.headers["driftwell-series"] == "blocked") {
       throw Error("{}. Its ID is {}", Json::parse(response.body).value("error", ""), id);
     }
     refusals = is_computing ? 0 : refusals + 1;

@@ -325,7 +325,7 @@ void add_submit_command(CLI::App& app) {
   command.add_option("--vary", options->variations, "One run for each value of a model's key. May be repeated")
       ->type_name("KEY=A,B,C")
       ->allow_extra_args(false);
-  command.add_option("--branch", options->branch, "Start from this kept step of a run, and not from --ic")
+  command.add_option("--branch", options->branch, "Start from this kept, pinned or replayed step, and not from --ic")
       ->check(whole_number(0, INT64_MAX));
   // Off by default, since it slows the run that has the pool. Turn it on for a run that should not wait for that one to
   // end. See journal/runs-side-by-side.md.

@@ -111,6 +111,17 @@ def test_a_dead_holder_of_a_snapshot_that_was_taken_away_is_removed(tmp_path):
         labs.operate("remove", max(copies))
 
 
+def test_a_snapshot_that_had_lost_a_file_before_holds_up_no_removal(tmp_path):
+    with pool_of(tmp_path, "abcd") as labs:
+        copies = write_snapshot(labs, 2000)
+        labs.operate("delete", "a")
+        for path in copies.values():
+            path.unlink()
+        time.sleep(TWO_LOOKS_S)
+        stop(labs, ["d"])
+        labs.operate("remove", "d")
+
+
 def test_an_absent_server_delays_only_the_copying_of_its_own_files(tmp_path):
     with pool_of(tmp_path, "abcde") as labs:
         write_snapshot(labs, 2000)

@@ -139,6 +139,14 @@ def test_a_series_beyond_a_pause_is_blocked(start_pool):
     runs.operate("pause")
     path = "/v1/series/" + order(runs.pool, to=10**8, every=10**8)
     wait_until(lambda: runs.pool.request(path).headers.get("Driftwell-Series") == "blocked", "the header")
+    run = client.connect(runs.pool.servers[0].url, runs.pool.token, progress=False)
+    last = runs.get(None, "status")["step"] + 20
+    with ThreadPoolExecutor() as threads:
+        rows = threads.submit(run.series("sums", range(last, last + 1), wait=False).result)
+        with pytest.raises(TimeoutError):
+            rows.result(timeout=3)
+        runs.operate("resume")
+        assert len(rows.result()) == 1
 
 
 def test_a_repeated_deletion_succeeds_and_spares_a_later_order(start):

@@ -14,11 +14,12 @@ namespace driftwell {
 SnapshotCensus SnapshotCensus::noted_in(const pb::ClusterConfig& config) {
   const auto note = config.notes().find(kSnapshotCensusNote);
   SnapshotCensus census;
-  if (note != config.notes().end()) std::istringstream(note->second) >> census.snapshots >> census.taken_away;
+  if (note != config.notes().end())
+    std::istringstream(note->second) >> census.snapshots >> census.taken_away >> census.is_complete;
   return census;
 }
 
-std::string SnapshotCensus::note() const { return fmt::format("{} {}", snapshots, taken_away); }
+std::string SnapshotCensus::note() const { return fmt::format("{} {} {:d}", snapshots, taken_away, is_complete); }
 
 void SnapshotCensus::add(const PoolView& view, const SnapshotListing& listing) {
   std::set<Step> steps = listing.taken_away;
@@ -31,6 +32,7 @@ void SnapshotCensus::add(const PoolView& view, const SnapshotListing& listing) {
     for (const Step step : written_steps(view, view.run())) steps.insert(step);
   }
   snapshots += steps.size();
+  is_complete = listing.silent.empty();
   for (const Step step : listing.taken_away) taken_away += checksum(fmt::format("{} {}", view.selected, step.value));
 }
 

@@ -9,8 +9,9 @@ namespace driftwell {
 
 // A summary of all runs' snapshots. The cluster configuration keeps it, so that later leaders know it too.
 struct SnapshotCensus {
-  uint64_t snapshots = 0;   // Those that are whole, have been taken away, or can be written again.
-  uint64_t taken_away = 0;  // A checksum of which ones have been taken away.
+  uint64_t snapshots = 0;    // Those that are whole, have been taken away, or can be written again.
+  uint64_t taken_away = 0;   // A checksum of which ones have been taken away.
+  bool is_complete = false;  // Every member has once been counted, so no snapshot of version 0.6 is left out.
 
   static SnapshotCensus noted_in(const pb::ClusterConfig& config);
   std::string note() const;

@@ -28,7 +28,6 @@ constexpr auto kAfterALack = 10s;
 constexpr int kTriesOfAnHeir = 2;
 constexpr size_t kMaxHeirsTried = 8;
 constexpr int kMaxSilences = 10;
-constexpr int kMaxHeirsForSecondCopies = 4;  // Of one giver. It bounds the note.
 // A failed heir rests for this long, and the longer the more of the leader's time it has taken.
 constexpr auto kRestOfAFailedHeir = 1min;
 constexpr int kRestOverWaiting = 10;
@@ -50,6 +49,28 @@ Places places_of(const pb::ClusterConfig& config, const std::function<bool(const
 
 Places places_of_members(const pb::ClusterConfig& config) {
   return places_of(config, [](const pb::MemberEntry&) { return true; });
+}
+
+Places machines_of_members(const pb::ClusterConfig& config) {
+  Places machines;
+  for (const pb::MemberEntry& member : config.members())
+    machines[server_id(member.server().name())] = member.server().machine();
+  return machines;
+}
+
+std::vector<ListedFile> files_in_one_place(std::span<const ListedFile> files, Places places) {
+  const std::map<std::string, ListedFile> whole = whole_snapshot(files, nullptr);
+  std::map<std::string, std::set<std::string_view>> places_of_file;
+  for (const ListedFile& file : files) {
+    if (whole.contains(file.name()) && can_stand_in(file, whole.at(file.name()))) {
+      places_of_file[file.name()].insert(places[file.server()]);
+    }
+  }
+  std::vector<ListedFile> found;
+  for (const auto& [name, file] : whole) {
+    if (places_of_file[name].size() < 2) found.push_back(file);
+  }
+  return found;
 }
 
 // Of the servers that stay and are present.
@@ -79,18 +100,22 @@ std::set<ServerId> partners_of(ServerId server, const pb::ClusterConfig& config)
 // A server keeps its heir, and otherwise gets one in another lab that has inherited from few.
 class HeirChoice {
  public:
-  explicit HeirChoice(const PoolView& view) : heirs_(heirs_in(*view.config)), places_(places_of_members(*view.config)) {
+  using Resting = std::map<ServerId, Instant>;
+
+  explicit HeirChoice(const PoolView& view)
+      : heirs_(heirs_in(*view.config)),
+        places_(places_of_members(*view.config)),
+        machines_(machines_of_members(*view.config)) {
     for (const pb::MemberEntry& member : view.config->members()) {
       const ServerId id = server_id(member.server().name());
       if (!member.has_departure() && !member.server().is_guest() && is_working(view, id)) inheritances_[id] = 0;
     }
     for (const auto& [giver, heir] : heirs_) {
       if (inheritances_.contains(heir)) ++inheritances_[heir];
-      if (places_.contains(heir)) ++heirs_of_[giver];
     }
   }
 
-  // Both return 0 if no server is left to try.
+  // These return 0 if no server is left to try.
   ServerId for_departure(const WantedCopy& copy, const Places& staying, const std::map<ServerId, int>& failures) {
     if (failures.size() >= kMaxHeirsTried) return 0;
     for (int allowed = 0; allowed < kTriesOfAnHeir; ++allowed) {
@@ -103,14 +128,16 @@ class HeirChoice {
     return 0;
   }
 
-  ServerId for_second_copy(ServerId giver, const std::map<ServerId, Instant>& failed) {
-    const bool may_have_more = heirs_of_[giver] < kMaxHeirsForSecondCopies;
-    return choose(giver, [&](ServerId id) {
-      return !failed.contains(id) && places_[id] != places_[giver] && (may_have_more || heirs_.contains({giver, id}));
-    });
+  ServerId in_another_lab(ServerId giver, const Resting& failed) { return for_second_copy(giver, failed, places_); }
+  ServerId on_another_machine(ServerId giver, const Resting& failed) {
+    return for_second_copy(giver, failed, machines_);
   }
 
  private:
+  ServerId for_second_copy(ServerId giver, const Resting& failed, Places& places) {
+    return choose(giver, [&](ServerId id) { return !failed.contains(id) && places[id] != places[giver]; });
+  }
+
   ServerId choose(ServerId giver, const std::function<bool(ServerId)>& is_fit) {
     if (!places_.contains(giver)) return 0;
     std::vector<std::tuple<bool, bool, int, ServerId>> candidates;
@@ -126,8 +153,8 @@ class HeirChoice {
 
   Heirs heirs_;
   Places places_;
+  Places machines_;
   std::map<ServerId, int> inheritances_;  // Of each server that may inherit.
-  std::map<ServerId, int> heirs_of_;
 };
 
 // No listing shows a small snapshot of which two such servers have all copies. Nor does the census have it, if version
@@ -148,8 +175,8 @@ std::string doubt_about_unlisted_partners(ServerId server, const Unlisted& unlis
 }
 
 // Why a silent server may have the last copy of a file of the selected run that will never be written again, or
-// nothing.
-std::string doubt_about_last_copies(ServerId server, const PoolView& view, const SnapshotListing& listing) {
+// nothing. Without a census, nobody knows whether such a snapshot was ever whole.
+std::string doubt_about_last_copies(const PoolView& view, const SnapshotListing& listing) {
   const pb::Run& run = view.run();
   for (const auto& [step, files] : listing.files) {
     const bool can_be_written_again = run.id() != 0 && (!run.hidden() || was_scheduled(view, run, step));
@@ -236,19 +263,7 @@ std::vector<WantedCopy> wanted_copies(std::span<const ListedFile> files, const s
 }
 
 std::vector<ListedFile> files_in_one_lab(std::span<const ListedFile> files, const pb::ClusterConfig& config) {
-  const std::map<std::string, ListedFile> whole = whole_snapshot(files, nullptr);
-  Places places = places_of_members(config);
-  std::map<std::string, std::set<std::string_view>> places_of_file;
-  for (const ListedFile& file : files) {
-    if (whole.contains(file.name()) && can_stand_in(file, whole.at(file.name()))) {
-      places_of_file[file.name()].insert(places[file.server()]);
-    }
-  }
-  std::vector<ListedFile> found;
-  for (const auto& [name, file] : whole) {
-    if (places_of_file[name].size() < 2) found.push_back(file);
-  }
-  return found;
+  return files_in_one_place(files, places_of_members(config));
 }
 
 void fetch_snapshot_file(EngineClient& engine, RunId run, const ListedFile& file, const BodySink& sink) {
@@ -337,6 +352,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   bool has_failed_to_list = false;
   std::string lack, lone_receipt;
   std::set<uint64_t> owing;
+  const SnapshotCensus noted = SnapshotCensus::noted_in(*view->config);
   SnapshotCensus seen;
   const auto take = [&](const PoolView& of_run, const SnapshotListing& listing) {
     seen.add(of_run, listing);
@@ -351,7 +367,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
       }
     }
     if (!is_silent) return;
-    if (lack.empty()) lack = doubt_about_last_copies(leaver.id, of_run, listing);
+    if (lack.empty() && !noted.is_complete) lack = doubt_about_last_copies(of_run, listing);
     if (lone_receipt.empty()) lone_receipt = doubt_about_lone_receipts(leaver.id, of_run, listing);
     if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) owing.insert(of_run.selected);
   };
@@ -370,14 +386,15 @@ void SnapshotHandover::take_inventory(Progress& progress) {
   }
   // A run may be deleted until the note is committed, so only a later inventory can rely on it.
   if (!progress.to_copy.empty() || !add_to_note(kOwingRunsNote, owing)) return;
-  const SnapshotCensus noted = SnapshotCensus::noted_in(*view->config);
   if (lack.empty() && seen.taken_away != noted.taken_away) lack = lone_receipt;
   if (lack.empty() && must_be_sure && hides_deleted_runs) {
     lack = is_too_old ? "it must be upgraded before it can hand over the snapshots of deleted runs"
                       : doubt_about_unlisted_partners(leaver.id, unlisted, *view->config);
-    if (lack.empty() && seen.snapshots < noted.snapshots) {
-      lack = "it may have the last copy of a deleted run's snapshot that no other server lists";
-    }
+  }
+  if (lack.empty() && must_be_sure && unlisted.silent.contains(leaver.id) && seen.snapshots < noted.snapshots) {
+    lack =
+        "it may have the last copy of a file of a deleted run's snapshot, which is not whole on the servers that "
+        "answer";
   }
   // It may go in spite of a lack, by force.
   if (hides_deleted_runs && (is_too_old || !lack.empty())) add_to_note(kUnsettledServersNote, {leaver.id});
@@ -430,18 +447,33 @@ void SnapshotHandover::copy_batch(Progress& progress) {
   }
 }
 
-bool SnapshotHandover::add_copies(RunId run, std::span<const ListedFile> files) {
+bool SnapshotHandover::add_copies(RunId run, const SnapshotListing& listing, std::span<const ListedFile> files) {
   if (files.empty()) return false;
   std::erase_if(resting_until_, [&](const auto& entry) { return pool_.watch.now() > entry.second; });
   const ViewPtr view = pool_.watch.view();
   HeirChoice choice(*view);
-  std::map<ServerId, ServerId> heir_of;
+  std::map<ServerId, ServerId> heir_of, nearby_heir_of;
+  std::map<Step, std::set<std::string>> on_one_machine;
+  const auto is_on_one_machine = [&](const ListedFile& file) {
+    const auto [names, is_new] = on_one_machine.try_emplace(step_of_snapshot(file.name()));
+    if (is_new) {
+      for (const ListedFile& each :
+           files_in_one_place(listing.files.at(names->first), machines_of_members(*view->config)))
+        names->second.insert(each.name());
+    }
+    return names->second.contains(file.name());
+  };
   std::map<ServerId, pb::SnapshotTask> batches;
   bool has_more = false;
   for (const ListedFile& file : files) {
-    if (!heir_of.contains(file.server()))
-      heir_of[file.server()] = choice.for_second_copy(file.server(), resting_until_);
-    const ServerId heir = heir_of.at(file.server());
+    const ServerId giver = file.server();
+    if (!heir_of.contains(giver)) {
+      heir_of[giver] = choice.in_another_lab(giver, resting_until_);
+      if (heir_of[giver] == 0) nearby_heir_of[giver] = choice.on_another_machine(giver, resting_until_);
+    }
+    ServerId heir = heir_of[giver];
+    has_refused_files_ |= heir == 0 && !resting_until_.empty();
+    if (heir == 0 && is_on_one_machine(file)) heir = nearby_heir_of[giver];
     if (heir == 0) continue;
     if (is_full(batches[heir])) {
       has_more = true;
@@ -474,7 +506,8 @@ void SnapshotHandover::note_census(const SnapshotCensus& census) {
 }
 
 std::vector<ServerId> SnapshotHandover::order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches) {
-  Heirs heirs;
+  const Heirs before = heirs_in(*pool_.watch.view()->config);
+  Heirs heirs = before;
   net::TreeTargets targets;
   uint64_t most_bytes = 0;
   for (const auto& [heir, batch] : batches) {
@@ -488,13 +521,27 @@ std::vector<ServerId> SnapshotHandover::order_copies(RunId run, const std::map<S
   net::TreeResult result =
       pool_.engine.ask(pb::METHOD_SNAPSHOT, common.SerializeAsString(), targets, time_to_store(most_bytes));
   result.failed.insert(result.failed.end(), result.unasked.begin(), result.unasked.end());
+  if (result.failed.empty() || heirs == before) return std::move(result.failed);
+
+  // A new heir that has taken nothing is none, or the note would grow with each try in a full pool.
+  const SnapshotListing listing = ask_for_files(pool_.engine, pool_.watch.view()->for_run(run), Audience::everyone,
+                                                std::nullopt, ListingPurpose::look);
+  for (const ServerId heir : result.failed) {
+    const auto has_taken = [&](const ListedFile& given) {
+      const auto files = listing.files.find(step_of_snapshot(given.name()));
+      return files != listing.files.end() && std::ranges::any_of(files->second, [&](const ListedFile& file) {
+               return file.server() == heir && file.name() == given.name();
+             });
+    };
+    if (listing.silent.contains(heir) || std::ranges::any_of(batches.at(heir).inherit(), has_taken)) continue;
+    std::erase_if(heirs, [&](const auto& pair) { return pair.second == heir && !before.contains(pair); });
+  }
+  note_heirs(heirs);
   return std::move(result.failed);
 }
 
-void SnapshotHandover::note_heirs(const Heirs& added) {
-  Heirs heirs = heirs_in(*pool_.watch.view()->config);
-  if (std::ranges::includes(heirs, added)) return;
-  heirs.insert(added.begin(), added.end());
+void SnapshotHandover::note_heirs(const Heirs& heirs) {
+  if (heirs == heirs_in(*pool_.watch.view()->config)) return;
   std::string note;
   for (const auto& pair : heirs) note += fmt::format("{} {}\n", pair.first, pair.second);
   commit_note(kHeirsNote, note);

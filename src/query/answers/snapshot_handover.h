@@ -60,8 +60,11 @@ class SnapshotHandover {
   // Has one batch of files copied for each departing server. It blocks, and only one thread may call it.
   void advance();
   // Has a second copy made of these files of that run, as far as one batch for each heir goes. Returns whether it is
-  // worth calling again with the rest. For the same thread.
-  bool add_copies(RunId run, std::span<const ListedFile> files);
+  // worth calling again with the rest. If no other lab takes a file, another machine of its own lab does. For the same
+  // thread.
+  bool add_copies(RunId run, const SnapshotListing& listing, std::span<const ListedFile> files);
+  // Whether the other labs have refused any file since the last call. For the same thread.
+  bool take_refusals() { return std::exchange(has_refused_files_, false); }
   // Those of these servers that have not been silent for long. For the same thread.
   std::set<ServerId> expected_back(std::set<ServerId> silent) const;
   // Commits it, unless the configuration has it already. For the same thread.
@@ -88,7 +91,7 @@ class SnapshotHandover {
   void copy_batch(Progress& progress);
   // Returns the heirs that have failed.
   std::vector<ServerId> order_copies(RunId run, const std::map<ServerId, pb::SnapshotTask>& batches);
-  void note_heirs(const Heirs& added);
+  void note_heirs(const Heirs& heirs);
   // Returns whether the note had all of these IDs already.
   bool add_to_note(const char* key, const std::set<uint64_t>& ids);
   void commit_note(const char* key, const std::string& value);
@@ -99,6 +102,7 @@ class SnapshotHandover {
   Givers givers_;
   std::map<ServerId, Instant> resting_until_;  // Of the heirs that have lately taken no second copies.
   std::map<ServerId, Instant> silent_since_;
+  bool has_refused_files_ = false;
 };
 
 }  // namespace driftwell

@@ -146,7 +146,8 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
     const PoolView now = pool_.watch.view()->for_run(run.id());
     SnapshotListing written = ask_for_files(pool_.engine, now, Audience::working, due);
     if (now.run().id() == 0 || !written.silent.empty() || !whole_files(now, due, written.files[due]).empty()) {
-      if (handover_.add_copies(run.id(), files_in_one_lab(written.files[due], *now.config))) copy_step(run.id(), due);
+      if (handover_.add_copies(run.id(), written, files_in_one_lab(written.files[due], *now.config)))
+        copy_step(run.id(), due);
       spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
       ++census.snapshots;
     } else if (++failures_in_a_row_ < kRounds) {
@@ -175,7 +176,7 @@ void SnapshotLeader::copy_step(RunId run, Step step) {
   for (int round = 0; round < kRounds; ++round) {
     const PoolView view = pool_.watch.view()->for_run(run);
     SnapshotListing listing = ask_for_files(pool_.engine, view, Audience::working, step);
-    if (!handover_.add_copies(run, files_in_one_lab(listing.files[step], *view.config))) return;
+    if (!handover_.add_copies(run, listing, files_in_one_lab(listing.files[step], *view.config))) return;
   }
   next_look_ = {};
 }
@@ -206,7 +207,7 @@ bool SnapshotLeader::look_at_run(const PoolView& view, const SnapshotListing& li
   }
   if (is_listed) mending_[run.id()].steps = std::move(lost);
   last_seen_[view.selected].keep_only_lost(listing, handover_.expected_back(listing.silent), to_copy);
-  return handover_.add_copies(view.selected, to_copy);
+  return handover_.add_copies(view.selected, listing, to_copy);
 }
 
 void SnapshotLeader::look_for_losses(const PoolView& view) {
@@ -230,9 +231,13 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
   next_look_ = std::max(next_look_, ended + std::min<Duration>(kTimeOverLooking * (ended - began), kLongestRest));
   if (has_more_to_copy) next_look_ = ended + kAfterFailure;
   report_losses(view);
+  const bool are_copies_refused = handover_.take_refusals();
+  if (!has_more_to_copy && are_copies_refused != has_refused_copies(*view.config))
+    write_note(kRefusedCopiesNote, are_copies_refused ? "1" : "");
   if (!unlisted.silent.empty() || !unlisted.too_old.empty()) {  // They may have what this look has missed.
     const SnapshotCensus noted = SnapshotCensus::noted_in(*view.config);
     census.snapshots = std::max(census.snapshots, noted.snapshots);
+    census.is_complete = noted.is_complete;
     if (has_lone_receipt) census.taken_away = noted.taken_away;
   }
   handover_.note_census(census);
@@ -377,7 +382,8 @@ void SnapshotLeader::write_step(const StepKey& step, bool is_mending, int& failu
   const uint64_t bytes = std::reduce(type_counts.begin(), type_counts.end()) * kSnapshotBytesPerParticle;
   const Duration patience = failures_in_a_row == 0 ? time_to_store(bytes) : kWritingTime;
   std::set<ServerId> failed;
-  for (int round = 0; round < kRounds; ++round) {
+  std::vector<uint32_t> unwritten;
+  for (int vain_rounds = 0; vain_rounds < kRounds;) {
     pb::SnapshotTask task;
     *task.mutable_version() = reader.map().version();
     task.mutable_type_counts()->Assign(type_counts.begin(), type_counts.end());
@@ -394,17 +400,18 @@ void SnapshotLeader::write_step(const StepKey& step, bool is_mending, int& failu
     if (pool_.watch.now() - began > patience / 2) {
       for (const ServerId server : result.failed) stalled_at_[server] = pool_.watch.now();
     }
-    std::vector<uint32_t> unwritten;
+    if (result.failed.size() + result.unasked.size() == writers.size()) ++vain_rounds;
     for (const ServerId server : result.failed) unwritten.push_back(writers.at(server));
     for (const ServerId server : result.unasked) unwritten.push_back(writers.at(server));
     if (unwritten.empty()) return;
     failed.insert(result.failed.begin(), result.failed.end());
     writers.clear();
     for (const ServerId server : possible_writers(*pool_.watch.view())) {
-      if (writers.size() < unwritten.size() && !failed.contains(server))
-        writers.emplace(server, unwritten[writers.size()]);
+      if (unwritten.empty() || failed.contains(server)) continue;
+      writers.emplace(server, unwritten.back());
+      unwritten.pop_back();
     }
-    if (writers.size() < unwritten.size()) break;
+    if (writers.empty()) break;
   }
   if (++failures_in_a_row == kRounds)
     throw HttpError(507, "its files cannot be written, probably for lack of room; see the servers' logs");

@@ -45,6 +45,11 @@ std::vector<Step> steps_dealt_with(const PoolView& view, const pb::Run& run) {
 
 }  // namespace
 
+bool has_refused_copies(const pb::ClusterConfig& config) {
+  const auto note = config.notes().find(kRefusedCopiesNote);
+  return note != config.notes().end() && !note->second.empty();
+}
+
 bool snapshots_pending(const PoolView& view) {
   return std::ranges::any_of(lineage_of(*view.config, view.run()), [&](const pb::Run* run) {
     const bool is_shared = run == &view.run() || &writer_of(view, next_due(*view.config, *run)) == run;
@@ -71,6 +76,11 @@ std::vector<std::string> snapshot_alerts(const pb::ClusterConfig& config, RunId 
     if (!run || run->submitter().empty() || id == selected) alerts.push_back(std::move(alert));
   }
   for (auto& [run, alert] : alerts_by_run(config, kLostSnapshotsNote)) alerts.push_back(std::move(alert));
+  if (has_refused_copies(config)) {
+    alerts.emplace_back(
+        "Some files of snapshots have no copy in another lab, probably for lack of room. Add a server, or take "
+        "snapshots away.");
+  }
   return alerts;
 }
 

@@ -15,6 +15,9 @@ constexpr const char* kSkippedSnapshotsNote = "snapshot_skipped";
 constexpr const char* kLostSnapshotsNote = "snapshot_lost";
 // Has a line "RUN FIRST LAST" for each stretch of steps whose snapshots were all skipped.
 constexpr const char* kSkippedStepsNote = "snapshot_skipped_steps";
+// Is not empty while some files lie in one lab, because the others have refused their copies.
+constexpr const char* kRefusedCopiesNote = "snapshot_copies_refused";
+bool has_refused_copies(const pb::ClusterConfig& config);
 
 // Whether a committed step is due to be written, or written again: of the selected run or its ancestors, and of any
 // run.

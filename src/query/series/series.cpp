@@ -35,6 +35,11 @@ std::string obstacle_to(const pb::SeriesDefinition& series, const PoolView& view
                      run.state() == pb::Run::PAUSED ? "paused" : "ended", last.value);
 }
 
+bool awaits_only_a_resume(const pb::SeriesDefinition& series, const PoolView& view) {
+  const pb::Run& run = view.run();
+  return run.state() == pb::Run::PAUSED && (!run.has_last_step() || last_step_of(series).value <= run.last_step());
+}
+
 Json describe(const pb::SeriesDefinition& series, const State& state) {
   Json parameters = Json::object();
   for (const auto& parameter : series.parameters()) parameters[parameter.name()] = parameter.value();
@@ -64,6 +69,7 @@ HttpResponse not_whole_yet(const pb::SeriesDefinition& series, const PoolView& v
                                                           series.rows(), why.empty() ? "" : "; ", why));
   response.headers["Driftwell-Rows"] = fmt::format("{}/{}", progress.done, series.rows());
   response.headers["Driftwell-Series"] = obstacle.empty() ? "computing" : "blocked";
+  if (awaits_only_a_resume(series, view)) response.headers["Driftwell-Paused"] = "true";
   return response;
 }
 
