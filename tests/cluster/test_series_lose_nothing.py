@@ -142,7 +142,7 @@ def test_a_series_beyond_a_pause_is_blocked(start_pool):
     run = client.connect(runs.pool.servers[0].url, runs.pool.token, progress=False)
     last = runs.get(None, "status")["step"] + 20
     with ThreadPoolExecutor() as threads:
-        rows = threads.submit(run.series("sums", range(last, last + 1), wait=False).result)
+        rows = threads.submit(run.series("sums", last, last, wait=False).result)
         with pytest.raises(TimeoutError):
             rows.result(timeout=3)
         runs.operate("resume")
