@@ -221,10 +221,9 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 
 - [A browser's exception for a server's certificate lapses (open)](bug-browser-exceptions-lapse.md)
 - [`centres` misses a diffuse satellite near its host's centre](bug-centres-miss-a-diffuse-satellite.md)
-- [`centres` can miss a point mass that has no massive particles near it](bug-centres-miss-a-lone-body.md)
+- [`groups` sometimes lists a patch of a cold disc (open)](bug-groups-list-a-patch-of-a-disc.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
-- [Some saved files cannot show that their step is not sound (open)](bug-doubt-missing-from-some-files.md)
 - [A submitter's own client can upload duplicate IDs](bug-duplicate-ids-across-slices.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
@@ -234,12 +233,10 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
-- [An isolated galaxy from DICE is refused as cosmological (open)](bug-isolated-galaxy-called-cosmological.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
 - [Under an operator's slow clock, `leave` can succeed while its server stays](bug-leave-under-a-slow-clock.md)
-- [A pool has no mark for a time step that loses energy below four times the advised one](bug-lost-energy-has-no-mark.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [Nothing bounds the histories of finished runs](bug-metadata-log-has-no-bound.md)
@@ -264,7 +261,5 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when the leader's lab fails in a pool of 600 (open)](bug-too-many-peers-after-a-labs-failure.md)
-- [A galaxy that cannot bind itself is placed by its compact satellite (open)](bug-unbound-host-loses-to-its-satellite.md)
 - [In a pool of up to three labs, a plain invitation can give one lab half of the votes](bug-votes-in-a-small-pool.md)
-- [yt cannot open a snapshot with gas unless its name ends in `.hdf5` (open)](bug-yt-fails-on-gas-in-h5.md)
 - [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)

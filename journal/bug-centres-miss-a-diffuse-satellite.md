@@ -7,7 +7,10 @@
 
 **The cause.** `centres` goes by positions alone, and lists a peak that is two to three times as dense as its saddle. Such a satellite is only a shoulder on its host's density.
 
-**Why it is open.** No fix was tried. A lower contrast would list the noise of a smooth halo too. The satellite stands out only in velocity, so `centres` would need the search of `groups`, which reads every particle and takes no selection.
+**What was tried.** The true contrast of this satellite is 1.5. We repeated the search outside the program, with no least contrast. With densities over 32 particles its best peak has 1.68, and noise in the host alone has 1.65.
+Over 256 particles the two are 1.02 and 1.01. So at neither scale does any limit part them.
+
+**Why it is open.** The satellite stands out only in velocity, so `centres` would need the search of `groups`. That reads every particle, takes no selection, and [sometimes lists a patch of a disc](bug-groups-list-a-patch-of-a-disc.md).
 
 **What a user can do.** `groups` finds it, and so does `centres` with a selection of the satellite's own particles.
 

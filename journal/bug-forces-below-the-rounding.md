@@ -38,4 +38,4 @@ and at an accuracy of 1e-5 from 169 times to 0.013. `test_tracers_inside_an_even
 That was [a bug of its own](bugs/zero-force-fetches-the-run.md). A force can also be brought as near to zero as one likes, so no finite precision bounds its relative error.
 
 An independent tester also found 2.3 times the limit of 1e-5, with no warning, in a speck 2e-8 of a softening length wide. That had [another cause](bugs/clumps-on-the-position-grid.md), which version 9 removes.
-Runs of versions before 7 do not warn of pulls that cancel, and nor does `--forces` by itself. `tests/known_issues/test_forces_below_the_rounding.py` has a shell of 300,000 equal masses, and is expected to fail.
+Runs of versions before 7 do not warn of pulls that cancel. `--forces` did not warn either, and now says how many of the forces that it writes are in doubt (`test_written_forces_have_a_warning_of_their_own`). `tests/known_issues/test_forces_below_the_rounding.py` has a shell of 300,000 equal masses, and is expected to fail.

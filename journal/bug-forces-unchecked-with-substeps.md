@@ -8,4 +8,9 @@
 
 **The test.** `tests/known_issues/test_force_check_with_substeps.py` is expected to fail.
 
-**What is left.** No fix was tried. With `--substeps`, the servers would have to keep or recompute the state after a step's first leapfrog step. With hole substeps, both checks would have to leave out the particles near a hole, and allow for the split of its force.
+**What is fixed.** With hole substeps, `force-check` showed errors that the forces did not have. It now leaves out the holes and the particles that can come within their reach (`test_force_check_finds_no_false_errors_near_a_hole`).
+
+**What is left.** The rest are refusals, and no fix was built. With `--substeps`, a slice's log has each kick, but a step that is kept whole has none, so the servers would have to keep or recompute the state within a step, and serve it.
+`watch-forces` would have to learn the holes' places without trusting any lab, or a liar could have an honest server named.
+
+**What a user can do.** A branch with `--substeps 1` takes the same leapfrog steps, and `force-check` works on it.

@@ -24,6 +24,13 @@ that of the filled table, and either it is over 1/16 of the latter, or the writt
 so the first sign is not used where other types or an external potential can explain the speeds.
 
 **What no rule can decide** is accepted with a line that says how it was read: a cold start with one mass, a writer that stopped one row short, and one that stopped exactly between two types.
+We looked at these again after release 0.6. Each has the very tables of an input that the manual promises to accept, so any rule that refuses the one refuses the other:
+
+| The writer stopped | The valid input with the same tables |
+|---|---|
+| After the first mass of a cold start | Tracers that fall from rest toward one body |
+| One row short | A system with a massless probe at rest at the origin |
+| Between the velocities of two types | A cold component within a warm one |
 
 **What stays open.** We expected the first test of this bug to pass now, and it did not. It deletes `Masses` before it declares the table again, and HDF5
 gives the new table the old one's bytes. So its unwritten rows were never zeros, but the old masses of 0.25. That file equals, byte for byte, a whole one

@@ -6,6 +6,9 @@
 
 **The likely cause.** A `BoxSize` can only describe a box that begins at the origin. With a `BoxSize` of 0, yt takes the particles' tight bounds as a periodic box.
 
-**What is left to do.** We know of no header that prevents it. The manual now asks for `bounding_box` always. The commands that write such a file do not say so yet.
+**Why no file can prevent it.** In yt 4.1.4, `frontends/gadget/data_structures.py` sets the periodicity to true on all axes, whatever the header has. Its domain is the `bounding_box`, or else from 0 to `BoxSize`,
+or else 1.05 times the least and greatest coordinates (`geometry/particle_geometry_handler.py`). So only false coordinates or false particles could widen a domain about the origin.
+
+**What was done.** `evolve` and `export` print a `bounding_box` in which nothing wraps (`tests/cli/test_yt_under_any_name.py`).
 
 **The test.** `tests/known_issues/test_files_that_are_misjudged.py`.

@@ -2,7 +2,7 @@
 
 // A fragment may have been cut short or edited, so whatever is malformed is left out.
 export function readLink() {
-  const fields = new URLSearchParams(location.hash.slice(1));
+  const fields = new URLSearchParams(location.hash.slice(1).replaceAll('+', '%2B'));  // As in 1e+22.
   const numbers = (name, count) => {
     const values = (fields.get(name) || 'none').split(',').map(Number);
     return values.every(Number.isFinite) && values.length === (count ?? values.length) ? values : undefined;

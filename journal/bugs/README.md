@@ -72,6 +72,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A late append ends its epoch if a poll has brought its configuration first](append-overtaken-by-a-poll.md)
 - [A barred server computed side runs, and their steps had no mark](barred-server-computes-side-runs.md)
 - [A barred server got work again when sound servers left](barred-server-works-again.md)
+- [A branch from an unconfirmed step 0 passed for sound](branch-from-step-0-passed-for-confirmed.md)
 - [The cluster configuration grew with each deleted run](deletions-fill-the-configuration.md)
 - [A dispute was dropped when one of its servers had gone](dispute-ends-with-its-servers.md)
 - [The mark of doubt did not follow a snapshot into a new run](doubt-did-not-follow-a-file.md)
@@ -342,11 +343,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [`centres` missed a point mass that had no massive particles near it](centres-missed-a-lone-body.md)
 - [`centres` listed single particles in place of galaxies](centres-were-single-particles.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
 - [A deleted series came back with a returning server](deleted-series-came-back.md)
 - [Patches of a disc passed for groups](disc-patches-passed-for-groups.md)
 - [Dispersions were wrong for light or very cold particles](dispersions-of-light-particles.md)
+- [Some saved files did not show that their step is not sound](doubt-was-missing-from-some-files.md)
 - [One crash made a series of `field` fail for good](field-refused-after-a-crash.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
 - [A host lost over half of its mass to nobody](host-lost-half-its-mass.md)
@@ -440,6 +443,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`download` waited out its patience for each snapshot on a dead server](python-waited-for-each-snapshot.md)
 - [`query` took a cut header for a whole, empty answer](query-took-a-cut-header.md)
 - [`driftwell query` waited an hour for a hung server](query-waits-for-a-hung-server.md)
+- [Series of pictures, links and the page's chart gave wrong figures](rows-and-links-said-less-than-the-truth.md)
 - [A series of no IDs was about all particles](series-of-no-ids.md)
 - [A slow export lost its step](slow-export-lost-its-step.md)
 - [A `--url` that ended in a slash broke failover and snapshots](url-with-a-slash.md)
@@ -478,6 +482,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A large galaxy's heavy centre was missed](heavy-centre-was-not-sampled.md)
 - [`--hole-substeps` was refused although there was a black hole](hole-substeps-refused-for-one-galaxy.md)
 - [An HDF5 input could read the operator's other files](input-read-other-files.md)
+- [An isolated galaxy from DICE was refused as cosmological](isolated-galaxy-called-cosmological.md)
 - [`leave --dir` could signal an unrelated process](leave-signals-a-stranger.md)
 - [A leftover h inflated a galaxy, whatever the flags said](leftover-h-inflated-a-galaxy.md)
 - [A mass block of floats was read as doubles](mass-block-read-as-doubles.md)
@@ -495,6 +500,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`--particles-per-file` replaced files that were not named](split-output-replaced-other-files.md)
 - [A split snapshot that mixed two runs was accepted](split-snapshot-of-two-runs.md)
 - [A stripped galaxy was put on a wrong orbit](stripped-galaxy-was-misplaced.md)
+- [A galaxy that cannot bind itself was placed by its compact satellite](unbound-host-lost-to-its-satellite.md)
 - [A group of particles that the header did not count was dropped](uncounted-particles-dropped.md)
 - [Units and masses were changed in silence](units-changed-in-silence.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](units-of-other-codes.md)
@@ -503,6 +509,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`verify` passed a record with a false digest](verify-passed-over-a-digest.md)
 - [`verify` refused the true input of an encounter](verify-refused-an-encounters-input.md)
 - [`verify` refused the true input of a branch that changed the grid at step 0](verify-refused-the-true-input.md)
+- [yt could not open a snapshot with gas unless its name ended in `.hdf5`](yt-failed-on-gas-in-h5.md)
 - [yt could not open a file with gas in other units than GADGET's](yt-needs-a-density.md)
 - [`Step.yt` failed on gas unless the masses were among its fields](yt-needs-the-masses.md)
 
@@ -521,6 +528,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Point masses on one point got a wrong potential after a restart with a smaller softening](kept-grid-hid-a-heap.md)
 - [A light body round a heavy one was refused](light-body-was-refused.md)
 - [A long step escaped `--cores`, revocation and deletion](long-step-escapes-the-limit-on-cores.md)
+- [A pool had no mark for a time step that loses energy below four times the advised one](lost-energy-had-no-mark.md)
 - [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
 - [A large heap of coincident point masses got a NaN force](nan-force-in-a-heap.md)
 - [A point mass set velocities or kicks to zero](point-mass-froze-particles.md)

@@ -12,4 +12,4 @@
 
 **The cost.** One more pass over the points of a sphere that holds no peak.
 
-**What failed.** The same test with a point of 0.05 showed that [a lighter body is not listed at all](../bug-centres-miss-a-lone-body.md).
+**What failed.** The same test with a point of 0.05 showed that [a lighter body is not listed at all](centres-missed-a-lone-body.md).

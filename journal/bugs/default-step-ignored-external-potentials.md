@@ -16,6 +16,6 @@
 
 **The cost.** A model that comes near a compact potential takes more steps by default. `--physics-version 10` gives the old step.
 
-**What is left.** [A pool has no mark for a lost energy](../bug-lost-energy-has-no-mark.md).
+**What is left.** [A pool has no mark for a lost energy](lost-energy-had-no-mark.md).
 
 **The tests.** `tests/cli/test_judging_time_steps.py`, and `test_the_benchmark_is_marked_for_its_default_step_alone` in `tests/cluster/test_marks_with_substeps.py`.

@@ -11,3 +11,6 @@
 **The cost.** Each batch costs every server up to about a force pass, so the potentials of millions of particles are slow. We did not measure that on a large pool. `driftwell evolve --steps 0 --forces` on an export gives them all in one pass.
 
 **The test.** `tests/cluster/test_potentials_of_many_particles.py` compares them with direct sums.
+
+**What failed.** An independent tester of this fix (a model) measured 182 s for three million particles on three crowded cores, against 4 s in 0.6. Python hung up on any answer that took over 120 s, and so never got it.
+It now waits for potentials for as long as the server shows signs of life (`test_potentials_are_waited_for` in `tests/python/test_what_is_asked.py`). The cost still grows as the square of the particles, since each batch walks the tree for a whole slice.

@@ -12,6 +12,6 @@
 
 **The cost.** One rough force calculation for each file, on up to about 262,000 particles, and two more passes over the file.
 
-**What failed.** An independent tester of this fix (a model) broke its first form in two ways. It always took the deepest well, so a star cluster with 1% of the mass got its host's orbit. And it allowed for no error of the centre, so a cold disc got a kick of up to 67 km/s from its own rotation. A second tester broke the next form with a host whose sphere of greatest circular speed was only its nuclear cluster, so the host's mass is now all that is bound about it. All three have tests. A host that only an external potential can bind still loses to a compact satellite. Of 150 such discs, whose speed is 200 km/s up to the very centre, one still moves at 7 km/s, and the rest at under 3.
+**What failed.** An independent tester of this fix (a model) broke its first form in two ways. It always took the deepest well, so a star cluster with 1% of the mass got its host's orbit. And it allowed for no error of the centre, so a cold disc got a kick of up to 67 km/s from its own rotation. A second tester broke the next form with a host whose sphere of greatest circular speed was only its nuclear cluster, so the host's mass is now all that is bound about it. All three have tests. A host that only an external potential can bind [lost to a compact satellite](unbound-host-lost-to-its-satellite.md). Of 150 such discs, whose speed is 200 km/s up to the very centre, one still moves at 7 km/s, and the rest at under 3.
 
 **What we rejected.** Taking the velocity of the bound particles. A disc that needs an external halo is not bound, and unbinding it could settle on one side of its rotation.

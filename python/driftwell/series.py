@@ -63,7 +63,7 @@ class Series:
             self._servers.fetch(file, f"series/{self.id}", dict(parameters, format="npz"))
             arrays = _load(file)
         if self.parameters.get("format") == "png":
-            return _pictures(arrays)
+            return _pictures(arrays, self.query, self.parameters)
         answer = _in_last_units(arrays, dimensions_of(self.query, self.parameters))
         if len(answer["steps"]) and self.query == "tracks":
             answer.update(ids=answer.ids[0], coordinates=answer.coordinates[:, 0], velocities=answer.velocities[:, 0])
@@ -83,13 +83,17 @@ def _load(file: IO[bytes]) -> Arrays:
         return dict(archive.items())
 
 
-def _pictures(arrays: Arrays) -> list[Picture]:
+def _pictures(arrays: Arrays, query: str, parameters: dict[str, Any]) -> list[Picture]:
+    colour = dimensions_of(query, parameters).get("density", DIMENSIONS["mass"])
+    arrays = dict(_in_last_units(arrays, dict(vmin=colour, vmax=colour)))
+    # Release 0.6 did not store the share.
+    arrays.setdefault("sample", np.full(len(arrays["steps"]), np.nan if parameters.get("exact") == "false" else 1))
     lengths = arrays.get("png_lengths", [None] * len(arrays["steps"]))
     for name in "centre", "width", "vmin", "vmax":  # The picture of a histogram lacks some.
         arrays.setdefault(name, np.full((len(lengths), 3) if name == "centre" else len(lengths), np.nan))
     return [Picture(arrays["png"][row, :lengths[row]].tobytes(), int(step), tuple(arrays["centre"][row].tolist()),
                     float(arrays["width"][row]), float(arrays["vmin"][row]), float(arrays["vmax"][row]),
-                    time=float(arrays["times"][row]))
+                    float(arrays["sample"][row]), float(arrays["times"][row]))
             for row, step in enumerate(arrays["steps"])]
 
 

@@ -28,6 +28,7 @@ CONNECT_TIMEOUT_S = 3
 # The silence after which another server is asked. It doubles if the first is alive, since then the query is slow.
 FIRST_SILENCE_S = 15
 CATALOGUE_SILENCE_S = 240  # To hang up would throw the work away, so a server that is alive is waited for.
+POTENTIALS_SILENCE_S = 86_400  # Their cost grows as the square of the particles.
 CROWDED_S = 12  # A crowded server may let a new connection wait for 10 s.
 SIGN_OF_LIFE_S = 3
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.1, 3
@@ -236,6 +237,8 @@ class Servers:
         silence_s, pause_s, failures = FIRST_SILENCE_S, FIRST_PAUSE_S, 0
         if path.endswith("/groups") or query.keys() & {"group", "debris", "not_group"}:
             silence_s = CATALOGUE_SILENCE_S
+        if "potential" in query.get("fields", "").split(","):
+            silence_s = POTENTIALS_SILENCE_S
         last_refusal = None  # It may say what the pool waits for, which is worth more than a dead server's silence.
         hung = set()
         while True:
@@ -373,7 +376,10 @@ class Servers:
 
         if silence_s < CATALOGUE_SILENCE_S:
             return send()
-        return self._while_alive(url.partition("/v1/")[0], send, requests.Response.close)
+        response = self._while_alive(url.partition("/v1/")[0], send, requests.Response.close)
+        if open_socket := getattr(response.raw.connection, "sock", None):  # Nobody looks for signs of life from here on.
+            open_socket.settimeout(CATALOGUE_SILENCE_S)
+        return response
 
     def _attempt(self, file, method, url, query, body, silence_s):
         with self._send(method, url, query, body, silence_s) as response:

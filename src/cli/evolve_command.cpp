@@ -1,4 +1,5 @@
 // `driftwell evolve`: the steps of a run in one process, with nothing stored but the snapshots asked for.
+#include <spdlog/spdlog.h>
 #include <tbb/global_control.h>
 #include <tbb/info.h>
 #include <tbb/task_arena.h>
@@ -94,7 +95,9 @@ SnapshotOptions describe_snapshot(const EvolveOptions& options, const InitialCon
           .box_size = initial.box_size,
           .step = Step{step},
           .time = initial.start_time + initial.physics.time_since_start(step),
-          .fields = {.acceleration = options.forces, .potential = options.forces},
+          .fields = {.acceleration = options.forces,
+                     .potential = options.forces,
+                     .smoothing_length = yt_needs_smoothing_lengths(options.out)},
           .particles_per_file = options.particles_per_file,
           .doubt = mark_of_results(initial.doubt)};
 }
@@ -126,17 +129,22 @@ void require_free_series(const EvolveOptions& options, uint64_t last_step) {
   }
 }
 
-void write_snapshot(SerialRun& run, const std::filesystem::path& path, const SnapshotOptions& snapshot) {
-  std::span<const Force> forces;
-  std::vector<Force> with_black_holes;
+// Returns the advice for yt.
+std::string write_snapshot(SerialRun& run, const std::filesystem::path& path, const SnapshotOptions& snapshot) {
+  std::optional<SerialRun> with_holes_in_tree;
   if (snapshot.fields.acceleration && snapshot.physics.has_hole_substeps()) {
-    forces = with_black_holes = compute_forces(snapshot.physics, run.particles());
-  } else if (snapshot.fields.acceleration) {
-    forces = run.compute_forces();
+    with_holes_in_tree.emplace(snapshot.physics.without_hole_substeps(), run.particles());
+  }
+  SerialRun& source = with_holes_in_tree ? *with_holes_in_tree : run;
+  std::span<const Force> forces;
+  if (snapshot.fields.acceleration) {
+    forces = source.compute_forces();
+    warn_of_doubtful_forces(source.doubtful_forces(), snapshot.step.value);
   }
   SnapshotWriter writer(path, snapshot);
-  writer.append(run.particles(), forces);
+  writer.append(source.particles(), forces);
   writer.finish();
+  return writer.advice_for_yt();
 }
 
 // Saves the step before the one that was too coarse, which the same step with time reversed gives exactly. The file is
@@ -199,7 +207,7 @@ void evolve(const EvolveOptions& options) {
       write_snapshot(run, numbered(options.out, step), describe_snapshot(options, initial, step));
     }
   }
-  if (writes) write_snapshot(run, options.out, last_snapshot);
+  if (writes) spdlog::info("{}", write_snapshot(run, options.out, last_snapshot));
 }
 
 }  // namespace

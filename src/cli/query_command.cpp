@@ -168,6 +168,9 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
     if (response.headers["driftwell-series"] == "blocked" || (is_computing && options.no_wait)) {
       throw Error("{}. Its ID is {}", Json::parse(response.body).value("error", ""), id);
     }
+    if (response.status == 200 && options.out.extension() == ".png" && response.content_type != "image/png") {
+      throw InputError("the series {} has no pictures, so --out must end in .json or .npz", id);
+    }
     refusals = is_computing ? 0 : refusals + 1;
     if (!response.headers.contains("retry-after") || refusals == kRefusalsInARow)
       return expect_success(std::move(response));

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "cluster/catalog/runs.h"
+#include "query/records.h"
 
 namespace driftwell {
 namespace {
@@ -32,6 +33,7 @@ RunList::RunList(const Json& list, std::string submitter) : submitter_(std::move
                      .kept_steps = run.at("kept_steps"),
                      .has_share = !run.value("share", Json()).is_null()});
     if (run.value("submitter", Json()).is_string()) runs_.back().submitter = run.at("submitter");
+    for (const char* field : kDoubtFields) runs_.back().doubts += run.value(field, Json()).dump();
   }
 }
 

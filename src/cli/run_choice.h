@@ -26,6 +26,7 @@ struct ListedRun {
   uint64_t kept_steps = 0;
   bool has_share = false;
   std::string submitter;
+  std::string doubts;  // All that speaks against its steps, as a text to compare.
 
   bool is_under_way() const { return stage == "advancing" || stage == "queued" || stage == "blocked"; }
 };

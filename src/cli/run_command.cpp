@@ -296,6 +296,7 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
   const History& history = history_of(started.record.histories, run.id());
   if (started.record.config.runs_size() > 1) spdlog::info("the pool has several runs; this follows {}", run.name());
   StepLog log(step_log_file(folder, run));
+  log.mark(standings_of(started.record.config, run));
   for (const pb::Commit* commit : history.since(Step{0})) log.append(run, *commit);
   const Step first = newest_or_first(run, history);
 

@@ -108,7 +108,12 @@ void print_run(const Json& status) {
     print_line("replay", fmt::format("step {} of {}, with {} steps left, {}", field<uint64_t>(replay, "step"),
                                      text(replay, "run"), field<uint64_t>(replay, "steps_left"), purpose));
   }
-  for (const std::string& alert : field<std::vector<std::string>>(status, "alerts")) print_line("alert", alert);
+  const auto alerts = field<std::vector<std::string>>(status, "alerts");
+  for (const std::string& alert : alerts) print_line("alert", alert);
+  for (const std::string& warning : field<std::vector<std::string>>(run, "accuracy_warnings")) {
+    const auto has_told = [&](const std::string& alert) { return alert.ends_with(warning); };
+    if (std::ranges::none_of(alerts, has_told)) print_line("accuracy", warning);
+  }
 }
 
 void print_servers(const Json& status) {

@@ -5,6 +5,7 @@
 #include "api/step_download.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/scratch_folder.h"
+#include "cli/step_printer.h"
 #include "cluster/catalog/replays.h"
 #include "formats/snapshot_writer.h"
 #include "query/records.h"
@@ -31,13 +32,15 @@ class Export {
 
   void finish() {
     if (forces_) {
-      forces_->finish(
+      const uint64_t doubtful = forces_->finish(
           [&](const Particles& particles, std::span<const Force> forces) { writer_.append(particles, forces); });
+      warn_of_doubtful_forces(doubtful, snapshot_.step.value);
     }
     writer_.finish();
     const std::string where = options_.particles_per_file == 0
                                   ? options_.out
                                   : fmt::format("{} and any further parts", part_of_snapshot(options_.out, 0).string());
+    spdlog::info("{}", writer_.advice_for_yt());
     spdlog::info("wrote step {} ({} particles) to {}", snapshot_.step.value, count_, where);
   }
 
@@ -53,7 +56,9 @@ class Export {
             .box_size = box_size_of(run),
             .step = step,
             .time = time_of(run, step),
-            .fields = {.acceleration = options.forces, .potential = options.forces},
+            .fields = {.acceleration = options.forces,
+                       .potential = options.forces,
+                       .smoothing_length = yt_needs_smoothing_lengths(options.out)},
             .particles_per_file = options.particles_per_file,
             .doubt = snapshot_mark(standing)};
   }

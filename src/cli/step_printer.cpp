@@ -34,6 +34,14 @@ std::string clock_time(double seconds) {
 
 }  // namespace
 
+void warn_of_doubtful_forces(uint64_t doubtful, uint64_t step) {
+  if (doubtful == 0) return;
+  spdlog::warn(
+      "{} of the accelerations written for step {} may miss --accuracy: their pulls cancel beyond what can be "
+      "computed, or a physics version before 9 blurs a tiny clump",
+      doubtful, step);
+}
+
 void StepPrinter::print(const pb::Commit& commit, const pb::Standing& standing) {
   const double wall_s = std::chrono::duration<double>(Clock::now() - options_.started).count();
   recent_wall_s_.push_back(wall_s);
@@ -86,18 +94,14 @@ void StepPrinter::warn_if_coarse(const pb::Commit& commit) {
 
 // A step between the advised one and a coarse one ruins some runs and not others, and the energy tells which.
 void StepPrinter::warn_if_energy_drifts(const pb::Commit& commit) {
-  constexpr double kWorthAWarning = 0.02;
   if (!has_diagnostics(commit) || warned_of_energy_ || warned_at_dt_) return;
-  const double energy = commit.kinetic() + commit.potential();
-  if (!first_printed_energy_) first_printed_energy_ = energy;
+  if (!first_printed_energy_) first_printed_energy_ = energy_of(commit);
   worst_over_advised_ = std::max(worst_over_advised_, dt_over_advised(options_.dt, commit));
-  // The total can be near zero, as on a parabolic orbit.
-  const double scale = std::max(std::abs(*first_printed_energy_), commit.kinetic());
-  const double change = std::abs(energy - *first_printed_energy_);
-  if (worst_over_advised_ <= 1 || change <= kWorthAWarning * scale) return;
+  const double change = change_of_energy(*first_printed_energy_, commit);
+  if (worst_over_advised_ <= 1 || change <= kMostChangeOfEnergy) return;
   warned_of_energy_ = true;
   spdlog::warn("the energy has changed by {:.1f}% at step {}, since --dt {:g} is too long: {:.2g} would suit the run",
-               100 * change / scale, commit.step(), options_.dt, std::abs(options_.dt) / worst_over_advised_);
+               100 * change, commit.step(), options_.dt, std::abs(options_.dt) / worst_over_advised_);
 }
 
 void StepPrinter::draw_progress(const pb::Commit& commit) {

@@ -11,6 +11,9 @@
 
 namespace driftwell {
 
+// For the forces that --forces writes, of which `doubtful` may miss the accuracy.
+void warn_of_doubtful_forces(uint64_t doubtful, uint64_t step);
+
 class StepPrinter {
  public:
   using Clock = std::chrono::steady_clock;

@@ -269,6 +269,8 @@ size_t recoils_in_a_drift(const Physics& physics) {
 
 }  // namespace
 
+double reach_of_substeps(const Physics& physics) { return reach_of(physics); }
+
 Particles black_holes_among(const Particles& particles) {
   Particles holes;
   for (size_t i = 0; i < particles.size(); ++i) {

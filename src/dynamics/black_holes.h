@@ -22,6 +22,9 @@ namespace driftwell {
 constexpr size_t kMaxBlackHoles = 32;
 std::string too_many_black_holes();  // The message.
 
+// In grid steps. Beyond this distance, a hole's whole pull is in a step's one kick.
+double reach_of_substeps(const Physics& physics);
+
 // Stops at one too many.
 Particles black_holes_among(const Particles& particles);
 

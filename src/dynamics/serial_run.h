@@ -20,6 +20,8 @@ class SerialRun {
   void drift();
   // The tree's, at the present positions. Lasts until the next call of anything but `kick_and_drift`.
   std::span<const Force> compute_forces();
+  // How many of those may miss the accuracy.
+  uint64_t doubtful_forces() const { return pass_->doubtful_forces(0).size(); }
   SliceStepper::Finished kick_and_drift();
 
  private:

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 
 namespace driftwell {
@@ -19,8 +20,8 @@ constexpr double kLeastShareInCorners = 0.15;
 // Uniform matter has 1/8 of its mass in any 8 of 64 cells. The centre of a galaxy touches no more than 8.
 constexpr size_t kCellsASide = 4, kHeaviestCells = 8;
 constexpr double kMostShareInHeaviestCells = 2.0 / 3;
-// The mass of a cosmological Tipsy file is Omega0. InputExtent has it within a factor of two.
-constexpr double kLeastTipsyMass = 0.05, kMostTipsyMass = 2;
+// Bounds on Omega0, which is the mass of Tipsy's unit box. InputExtent has a mass within a factor of two.
+constexpr double kLeastOmega = 0.05, kMostOmega = 2;
 constexpr double kHubblePerSecond = 2.27e-18;  // 70 km/s/Mpc.
 constexpr double kTipsyHubble = 2.894;         // The root of 8 pi / 3, since G and the critical density are 1.
 constexpr double kUsualOmegaMatter = 0.3;
@@ -69,7 +70,7 @@ bool wraps_round_box(double side, const InputExtent& extent, std::span<const Sur
 }
 
 // Fits v = -rate x about the centre of mass, and tells whether that rate is near `hubble_rate` and more than noise.
-bool lacks_hubble_flow(double hubble_rate, std::span<const Survey::Specimen> specimens) {
+bool shrinks_at(double hubble_rate, std::span<const Survey::Specimen> specimens) {
   double mass = 0;
   Vector moment{}, momentum{};
   for (const Survey::Specimen& specimen : specimens) {
@@ -91,13 +92,73 @@ bool lacks_hubble_flow(double hubble_rate, std::span<const Survey::Specimen> spe
     variance += term * term;
   }
   const double share = inflow / inertia / hubble_rate;
-  return inflow > kLeastStandardErrors * std::sqrt(variance) && share > kLeastShareOfHubbleRate &&
+  return std::abs(inflow) > kLeastStandardErrors * std::sqrt(variance) && share > kLeastShareOfHubbleRate &&
          share < kMostShareOfHubbleRate;
 }
 
-double hubble_rate(const SnapshotHeader& header, const Units& units) {
-  const double today = header.cosmology.is_tipsy ? kTipsyHubble : kHubblePerSecond * units.time_s();
-  return today * std::sqrt(kUsualOmegaMatter / std::pow(header.time, 3) + 1 - kUsualOmegaMatter);
+// GADGET's velocities are the comoving ones times the root of the scale factor.
+double hubble_rate(const SnapshotHeader& header, double today) {
+  return today * std::sqrt(kUsualOmegaMatter / std::pow(header.time, 3) + 1 - kUsualOmegaMatter) *
+         (header.cosmology.is_tipsy ? 1 : std::sqrt(header.time));
+}
+
+double critical_density(double hubble, double G) { return 3 * hubble * hubble / (8 * std::numbers::pi * G); }
+
+double distance(const Vector& a, const Vector& b) { return std::hypot(a[0] - b[0], a[1] - b[1], a[2] - b[2]); }
+
+// Whether the numbers, taken as physical, are those of a collapsed system in equilibrium. In comoving coordinates and
+// GADGET's velocities, the virial ratio of such a system is not 1, but 1 over the square of the scale factor.
+bool is_in_physical_equilibrium(const SnapshotHeader& header, double hubble, double G,
+                                std::span<const Survey::Specimen> specimens) {
+  constexpr size_t kMostPaired = 8192;
+  constexpr double kLeastRatio = 0.6, kMostRatio = 1.5, kMostShareOfComovingRatio = 0.7, kCollapsedOverCritical = 200;
+  std::vector<Survey::Specimen> drawn(specimens.begin(), specimens.end());
+  std::ranges::sort(drawn, {}, &Survey::Specimen::lot);
+  drawn.resize(std::min(drawn.size(), kMostPaired));
+  double mass = 0, motion = 0, binding = 0;
+  for (size_t i = 0; i < drawn.size(); ++i) {
+    mass += drawn[i].mass;
+    for (size_t k = 0; k < i; ++k) {
+      const double apart = distance(drawn[i].position, drawn[k].position), masses = drawn[i].mass * drawn[k].mass;
+      const double speed = distance(drawn[i].velocity, drawn[k].velocity);
+      motion += masses * speed * speed;
+      if (apart > 0) binding += masses / apart;
+    }
+  }
+  const double total =
+      mass * std::accumulate(header.counts.begin(), header.counts.end(), 0.0) / static_cast<double>(drawn.size());
+  const double radius = mass * mass / binding;
+  const double ratio = motion / (mass * mass) * radius / (G * total);
+  // Half of the mass lies within about 0.4 of that radius.
+  const double density = total / 2 / (4 * std::numbers::pi / 3 * std::pow(0.4 * radius, 3));
+  return ratio > kLeastRatio && ratio < std::min(kMostRatio, kMostShareOfComovingRatio / (header.time * header.time)) &&
+         density > kCollapsedOverCritical * critical_density(hubble, G);
+}
+
+// For a file whose header has lost its cosmology, or never had a place for one.
+std::optional<std::string> sign_in_particles_alone(const SnapshotHeader& header, double hubble, double G,
+                                                   const InputExtent& extent,
+                                                   std::span<const Survey::Specimen> specimens) {
+  const bool may_be_scale_factor = header.cosmology.redshift
+                                       ? std::abs(header.time - 1) < kLeastRedshift
+                                       : header.time > 0 && header.time < 1 + kScaleFactorTolerance;
+  if (!may_be_scale_factor) return std::nullopt;
+  double side = 0, from_origin = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    side = std::max(side, extent.high[axis] - extent.low[axis]);
+    from_origin = std::max({from_origin, extent.low[axis], -extent.high[axis]});
+  }
+  const double rate = hubble_rate(header, hubble),
+               omega = extent.total_mass / std::pow(side, 3) / critical_density(hubble, G);
+  if (omega > kLeastOmega && omega < kMostOmega && fills_cube(side, extent, specimens) &&
+      !shrinks_at(-rate, specimens)) {
+    return "its particles fill a cube at about the critical density, and do not expand";
+  }
+  // An isolated system may shrink at this rate too, but nobody puts it far from the origin.
+  if (from_origin > side && shrinks_at(rate, specimens)) {
+    return "it lies far from the origin, its time may be a scale factor, and its velocities lack the Hubble flow";
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -106,14 +167,14 @@ bool may_be_cut_from_a_box(const SnapshotHeader& header, const InputExtent& exte
   const Cosmology& cosmology = header.cosmology;
   if (header.provenance || cosmology.is_comoving == false) return false;
   if (cosmology.is_tipsy) {
-    return header.time > 0 && header.time < 1 + kScaleFactorTolerance && extent.total_mass < kLeastTipsyMass &&
+    return header.time > 0 && header.time < 1 + kScaleFactorTolerance && extent.total_mass < kLeastOmega &&
            std::ranges::min(extent.low) >= -0.5 && std::ranges::max(extent.high) <= 0.5;
   }
   return std::abs(header.time - 1) < kLeastRedshift && std::abs(cosmology.redshift.value_or(0)) <= kLeastRedshift &&
          (cosmology.omega_matter > 0 || (cosmology.redshift && header.box_size > 0));
 }
 
-std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units,
+std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units, double G,
                                              const InputExtent& extent, std::span<const Survey::Specimen> specimens) {
   const Cosmology& cosmology = header.cosmology;
   if (header.provenance || cosmology.is_comoving == false) return std::nullopt;
@@ -125,7 +186,10 @@ std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const
   const bool has_redshift = std::isfinite(redshift) && 1 + 2 * redshift != 1;
   const double tolerance = std::clamp(has_redshift ? std::abs(redshift) / 2 : 1, kRounding, kScaleFactorTolerance);
   const bool time_is_scale_factor = cosmology.redshift && std::abs(header.time * (1 + redshift) - 1) < tolerance;
+  const double hubble = kHubblePerSecond * units.time_s();
   if (has_redshift && time_is_scale_factor) {
+    // DICE gives an isolated galaxy such a time, and no box.
+    if (header.box_size == 0 && is_in_physical_equilibrium(header, hubble, G, specimens)) return std::nullopt;
     return fmt::format("its time is the scale factor at its redshift of {:g}", redshift);
   }
   if ((cosmology.is_comoving || has_redshift || time_is_scale_factor || cosmology.omega_matter > 0) &&
@@ -133,14 +197,14 @@ std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const
     return fmt::format("its header has a cosmology, and its particles fill its box of {:g}", header.box_size);
   }
   if (cosmology.is_tipsy && header.time > 0 && header.time < 1 + kScaleFactorTolerance &&
-      extent.total_mass > kLeastTipsyMass && extent.total_mass < kMostTipsyMass && fills_cube(1, extent, specimens)) {
+      extent.total_mass > kLeastOmega && extent.total_mass < kMostOmega && fills_cube(1, extent, specimens)) {
     return "its particles fill Tipsy's unit box at about the critical density";
   }
-  if (!may_be_cut_from_a_box(header, extent)) return std::nullopt;
+  if (!may_be_cut_from_a_box(header, extent)) return sign_in_particles_alone(header, hubble, G, extent, specimens);
   if (wraps_round_box(header.box_size, extent, specimens)) {
     return fmt::format("it was cut across the edge of its periodic box of {:g}", header.box_size);
   }
-  if (lacks_hubble_flow(hubble_rate(header, units), specimens)) {
+  if (shrinks_at(hubble_rate(header, cosmology.is_tipsy ? kTipsyHubble : hubble), specimens)) {
     return "its time is a scale factor, and its velocities lack the Hubble flow";
   }
   return std::nullopt;

@@ -15,7 +15,7 @@ namespace driftwell {
 bool may_be_cut_from_a_box(const SnapshotHeader& header, const InputExtent& extent);
 
 // What shows that the snapshot is cosmological, as a clause for a message. Nothing if it is taken to be isolated.
-std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units,
+std::optional<std::string> sign_of_cosmology(const SnapshotHeader& header, const Units& units, double G,
                                              const InputExtent& extent, std::span<const Survey::Specimen> specimens);
 
 }  // namespace driftwell

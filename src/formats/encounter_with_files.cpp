@@ -19,6 +19,27 @@ uint64_t galaxy_of_key(const std::string& key) {
   return std::regex_match(key, kKey) ? std::stoul(key) : 0;
 }
 
+std::string nucleus_key(uint64_t galaxy) { return fmt::format("{}.nucleus", galaxy); }
+
+std::optional<NucleusOf> choice_of_nucleus(const KeyValues& given, uint64_t galaxy, uint32_t version) {
+  for (const auto& [key, value] : given.entries()) {
+    if (key != nucleus_key(galaxy)) continue;
+    if (value != "host" && value != "clump") throw InputError("{} must be host or clump", key);
+    if (version < kFirstVersionThatPlacesByMass) {
+      throw InputError("{} needs physics version {}", key, kFirstVersionThatPlacesByMass);
+    }
+    return value == "host" ? NucleusOf::host : NucleusOf::clump;
+  }
+  return std::nullopt;
+}
+
+bool is_nucleus_of_a_file(const KeyValues& given, const std::string& key) {
+  return std::ranges::any_of(given.entries(), [&](const auto& entry) {
+    const uint64_t galaxy = galaxy_of_key(entry.first);
+    return galaxy > 0 && key == nucleus_key(galaxy);
+  });
+}
+
 // `change` takes each particle's body and ID.
 template <class Change>
 void give_by_type(const Grid& grid, const Particles& particles, const Change& change, const BatchSink& sink) {
@@ -85,8 +106,21 @@ EncounterWithFiles::EncounterWithFiles(const std::string& model_text, const Unit
     if (const uint64_t number = galaxy_of_key(key)) {
       const std::string file = path_in_model_text(value);
       FileGalaxy& galaxy = galaxies_[number] = {.particles = open(file)};
-      const std::optional<MeasuredGalaxy> measured = measure_galaxy(galaxy.particles, version);
+      const std::optional<MeasuredGalaxy> measured =
+          measure_galaxy(galaxy.particles, version, choice_of_nucleus(given, number, version));
       if (!measured) throw InputError("{}: too few of its particles have mass for it to be a galaxy", file);
+      if (measured->guess == MeasuredGalaxy::Guess::undecided) {
+        throw InputError(
+            "{0}: it has a bound clump within unbound matter, which may be the clump's host or its debris; "
+            "give {1}=host or {1}=clump to say whose centre gets the orbit",
+            file, nucleus_key(number));
+      }
+      if (measured->guess == MeasuredGalaxy::Guess::host) {
+        notes_.push_back(
+            fmt::format("{} is placed by the centre of its main mass, and not by the dense clump beside that; "
+                        "if that mass is the clump's debris, give {}=clump",
+                        file, nucleus_key(number)));
+      }
       galaxy.measured = *measured;
       profiles[number] = measured->profile;
       count(galaxy);
@@ -97,7 +131,7 @@ EncounterWithFiles::EncounterWithFiles(const std::string& model_text, const Unit
                         "the order of the file",
                         file, kGalaxyIdShift));
       }
-    } else {
+    } else if (!is_nucleus_of_a_file(given, key)) {
       rest = with_entry(rest, key + "=" + value);
     }
   }

@@ -19,6 +19,8 @@ constexpr size_t kFewestInNucleus = 100;
 constexpr double kClearStandardErrors = 3;
 constexpr double kGrowthOfRows = 1.05;  // Of the mass, in the profile.
 constexpr double kAccuracyOfPotentials = 0.01;
+// A satellite that is heavier than this share of all the mass within its orbit sinks before its debris can mix.
+constexpr double kLeastOwnShareOfHost = 0.05;
 
 Vector mean(Bodies bodies, Vector GalaxyParticle::*member) {
   Vector sum{};
@@ -129,17 +131,20 @@ double mass_of(Bodies bodies) {
   return mass;
 }
 
-// With the potential of a sphere. The bodies are sorted about its centre.
-bool is_bound(Bodies bodies, double G) {
+// The potential energy of a sphere over twice the kinetic one. It is 1 for a system in equilibrium by itself, and less
+// in an external potential. The bodies are sorted about its centre.
+double own_share_of_gravity(Bodies bodies, double G) {
   const Vector drift = mean(bodies, &GalaxyParticle::velocity);
-  double within = 0, energy = 0;
+  double within = 0, kinetic = 0, binding = 0;
   for (const GalaxyParticle& body : bodies) {
-    energy += body.mass * squared_distance(body.velocity, drift) / 2;
-    if (body.radius > 0) energy -= G * within * body.mass / body.radius;
+    kinetic += body.mass * squared_distance(body.velocity, drift) / 2;
+    if (body.radius > 0) binding += G * within * body.mass / body.radius;
     within += body.mass;
   }
-  return energy < 0;
+  return binding > 0 ? binding / (2 * kinetic) : 0;
 }
+
+bool is_bound(Bodies bodies, double G) { return own_share_of_gravity(bodies, G) > 0.5; }
 
 // The mass that is bound about a point, going outward from the main body, which may be just a nuclear cluster.
 double bound_mass_about(const Vector& centre, Bodies bodies, double G) {
@@ -159,13 +164,100 @@ struct Nucleus {
   explicit Nucleus(Bodies sphere) : centre(mean(sphere, &GalaxyParticle::position)), count(sphere.size()) {}
 };
 
+// The first bodies that have this share of the mass.
+Bodies innermost(Bodies bodies, double share) {
+  size_t count = 0;
+  for (double left = share * mass_of(bodies); left > 0 && count < bodies.size(); ++count) left -= bodies[count].mass;
+  return bodies.first(count);
+}
+
+// Whether the third quarter of the mass lies evenly about the centre, as in a spheroid or a disc. Debris that has not
+// mixed lies to one side, or along one line. The bodies are sorted about the centre.
+bool is_settled(const Vector& centre, Bodies bodies) {
+  constexpr double kMostDipole = 0.1, kNoiseOfDipole = 2;
+  constexpr double kMostAlignment = 0.6;  // The mean squared cosine between two bodies: 1/2 in a disc, 1 on a line.
+  const Bodies shell = innermost(bodies, 0.75).subspan(innermost(bodies, 0.5).size());
+  if (shell.empty() || shell.front().radius == 0) return false;
+  const double mass = mass_of(shell);
+  Vector dipole{};
+  std::array<Vector, 3> moments{};
+  double noise = 0, alignment = 0;
+  for (const GalaxyParticle& body : shell) {
+    const double share = body.mass / mass;
+    const auto direction = [&](int axis) { return (body.position[axis] - centre[axis]) / body.radius; };
+    noise += share * share;
+    for (int i = 0; i < 3; ++i) {
+      dipole[i] += share * direction(i);
+      for (int k = 0; k < 3; ++k) moments[i][k] += share * direction(i) * direction(k);
+    }
+  }
+  for (const Vector& row : moments) alignment += squared_distance(row, {});
+  return std::sqrt(squared_distance(dipole, {})) < kMostDipole + kNoiseOfDipole * std::sqrt(noise) &&
+         alignment < kMostAlignment;
+}
+
+// The bodies outside a clump's main body that it cannot hold. They are sorted about it, and it is the first of them.
+std::vector<GalaxyParticle> not_held_by(Bodies clump, Bodies bodies, double G) {
+  const Vector drift = mean(clump, &GalaxyParticle::velocity);
+  double mass = mass_of(clump);
+  std::vector<GalaxyParticle> others;
+  for (const GalaxyParticle& body : bodies.subspan(clump.size())) {
+    if (squared_distance(body.velocity, drift) * body.radius < 2 * G * mass) {
+      mass += body.mass;
+    } else {
+      others.push_back(body);
+    }
+  }
+  return others;
+}
+
+struct Host {
+  Nucleus nucleus;
+  double own_share;
+};
+
+// What is left without a bound clump, if that is settled and heavier, and has the clump off its centre.
+// The bodies are sorted about `well`, and `clump` is the first of them.
+std::optional<Host> host_of(const Vector& well, Bodies clump, Bodies bodies, double G) {
+  constexpr double kShareInCentre = 0.05;
+  if (!is_bound(clump, G)) return std::nullopt;
+  std::vector<GalaxyParticle> others = not_held_by(clump, bodies, G);
+  if (others.size() < kFewestInNucleus) return std::nullopt;
+  const Nucleus nucleus(shrink(others));
+  sort_about(nucleus.centre, others);
+  const bool is_off_centre =
+      std::sqrt(squared_distance(well, nucleus.centre)) > innermost(others, kShareInCentre).back().radius;
+  if (!is_off_centre || mass_of(others) <= mass_of(bodies) / 2 || !is_settled(nucleus.centre, others))
+    return std::nullopt;
+  return Host{nucleus, own_share_of_gravity(others, G)};
+}
+
+struct FoundNucleus {
+  Nucleus nucleus;
+  MeasuredGalaxy::Guess guess = MeasuredGalaxy::Guess::none;
+};
+
 // Shrinking a sphere from all the particles may end in their debris, and the deepest well may be a star cluster's. So
 // the first counts if it lies in a bound system that is no lighter than the second's.
-Nucleus find_nucleus(const Physics& physics, const Particles& sample, Bodies bodies) {
+FoundNucleus find_nucleus(const Physics& physics, const Particles& sample, Bodies bodies,
+                          std::optional<NucleusOf> choice) {
+  using Guess = MeasuredGalaxy::Guess;
   const Nucleus of_all(shrink(bodies));
   const double bound_mass = bound_mass_about(of_all.centre, bodies, physics.G);
-  const Bodies in_well = main_body(deepest_point(physics, sample), bodies);
-  return bound_mass >= mass_of(in_well) ? of_all : Nucleus(shrink(in_well));
+  const bool is_all_settled = is_settled(of_all.centre, bodies);
+  const Vector well = deepest_point(physics, sample);
+  const Bodies in_well = main_body(well, bodies);
+  if (choice == NucleusOf::clump) return {Nucleus(shrink(in_well))};
+  const std::optional<Host> host = host_of(well, in_well, bodies, physics.G);
+  const bool both_agree = std::sqrt(squared_distance(well, of_all.centre)) <= in_well.back().radius;
+  if (choice == NucleusOf::host) return {host ? host->nucleus : of_all};
+
+  const bool is_heaviest = bound_mass >= mass_of(in_well);
+  if (is_heaviest && !both_agree) return {of_all};
+  if (host && host->own_share > kLeastOwnShareOfHost) return {host->nucleus, Guess::host};
+  if (host && !both_agree) return {of_all, Guess::undecided};
+  const bool is_well_slight = is_all_settled && !both_agree && !is_bound(in_well, physics.G);
+  return {is_heaviest || is_well_slight ? of_all : Nucleus(shrink(in_well))};
 }
 
 // The mean speed of rotation about the bodies' own centre.
@@ -261,7 +353,8 @@ GalaxyParticle GalaxyParticle::of(const Grid& grid, const Particles& particles, 
   return body;
 }
 
-std::optional<MeasuredGalaxy> measure_galaxy(const InitialConditions& galaxy, uint32_t version) {
+std::optional<MeasuredGalaxy> measure_galaxy(const InitialConditions& galaxy, uint32_t version,
+                                             std::optional<NucleusOf> choice) {
   const bool by_mass = version >= kFirstVersionThatPlacesByMass;
   const Totals totals = add_up(galaxy);
   const Particles sample = by_mass ? draw_by_mass(galaxy, totals) : draw_by_number(galaxy);
@@ -269,9 +362,11 @@ std::optional<MeasuredGalaxy> measure_galaxy(const InitialConditions& galaxy, ui
   std::vector<GalaxyParticle> bodies(sample.size());
   for (size_t i = 0; i < sample.size(); ++i) bodies[i] = GalaxyParticle::of(galaxy.physics.grid, sample, i);
 
-  const Nucleus nucleus = by_mass ? find_nucleus(galaxy.physics, sample, bodies) : Nucleus(shrink(bodies));
+  const auto [nucleus, guess] =
+      by_mass ? find_nucleus(galaxy.physics, sample, bodies, choice) : FoundNucleus{Nucleus(shrink(bodies))};
   sort_about(nucleus.centre, bodies);
-  return MeasuredGalaxy{.nucleus = nucleus.centre,
+  return MeasuredGalaxy{.guess = guess,
+                        .nucleus = nucleus.centre,
                         .velocity = by_mass ? velocity_of_nucleus(bodies, nucleus.count, totals.velocity)
                                             : velocity_of_inner_half(bodies, totals.velocity),
                         .profile = profile_of(bodies, totals.mass)};

@@ -137,6 +137,8 @@ class SnapshotWriter::Files {
 
   std::string name() const { return path_ ? path_->string() : "a snapshot in memory"; }
 
+  double reach() const { return std::max({-std::ranges::min(low_), std::ranges::max(high_), 0.0}); }
+
   void append(const Particles& particles, std::span<const Force> forces) {
     DW_CHECK(forces.size() == particles.size() || !(options_.fields.acceleration || options_.fields.potential));
     if (options_.fields.residuals) digest_ += tally(particles).state;
@@ -271,6 +273,12 @@ void SnapshotWriter::append(const Particles& particles, std::span<const Force> f
 
 Bytes SnapshotWriter::finish() try { return files_->finish(); } catch (const DataError& error) {
   throw DiskError("cannot write {}: {}", files_->name(), error.what());
+}
+
+// In a box this wide, no image of a particle is as near to another as any true particle is.
+std::string SnapshotWriter::advice_for_yt() const {
+  return fmt::format("yt takes space to be periodic, so give yt.load bounding_box=[[-{0:.2g}, {0:.2g}]] * 3",
+                     files_->reach() > 0 ? 3 * files_->reach() : 1);
 }
 
 }  // namespace driftwell

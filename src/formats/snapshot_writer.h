@@ -23,6 +23,7 @@ struct SnapshotFields {
   bool potential = false;
   // Whatever float64 cannot hold, so that a run from this snapshot has the same bits. Needs the first four.
   bool residuals = true;
+  bool smoothing_length = false;  // Of gas. It is the reach of its softening.
 };
 
 // For a snapshot whose files have separate writers: what each header says of them all.
@@ -48,6 +49,9 @@ struct SnapshotOptions {
   std::string doubt;    // Why the step is not sound, or nothing.
 };
 
+// yt computes the smoothing lengths that a file lacks, but fails to store them unless its name ends in ".hdf5".
+inline bool yt_needs_smoothing_lengths(const std::filesystem::path& path) { return path.extension() != ".hdf5"; }
+
 // For "name.hdf5" and 2, this is "name.2.hdf5".
 std::filesystem::path part_of_snapshot(std::filesystem::path path, uint64_t number);
 // Throws InputError if that part would replace a file that was not named. The first part is what `path` names, and the
@@ -69,6 +73,9 @@ class SnapshotWriter {
 
   // Syncs the files and gives them their names. Returns the file's bytes if it was built in memory.
   Bytes finish();
+
+  // A sentence for the user. No header can tell yt that space is open: see box_size.h.
+  std::string advice_for_yt() const;
 
  private:
   class Files;

@@ -8,6 +8,7 @@
 #include "dynamics/leapfrog.h"
 #include "dynamics/motion.h"
 #include "formats/provenance.h"
+#include "gravity/rules.h"
 
 namespace driftwell {
 namespace {
@@ -24,6 +25,7 @@ TypeWriter::TypeWriter(const hdf5::Handle& file, int type, const SnapshotOptions
     : options_(options),
       potential_unit_(options.fields.potential ? force_units(options.physics).potential : 0),
       needs_density_(type == 0 && options.units != Units{}),
+      needs_smoothing_length_(type == 0 && options.fields.smoothing_length),
       group_(hdf5::create_group(file, fmt::format("PartType{}", type))) {}
 
 void TypeWriter::add(const Particles& particles, std::span<const Force> forces, size_t index) {
@@ -77,6 +79,9 @@ void TypeWriter::flush(bool last) {
   // yt opens a file with AREPO's mark only if its gas has a density. Ours are point masses, with no volume.
   std::vector<double> densities(needs_density_ ? masses_.size() : 0, std::numeric_limits<double>::infinity());
   write("Density", 1, densities, last);
+  std::vector<double> lengths(needs_smoothing_length_ ? buffered_ : 0,
+                              fmm::kSplineReach * options_.physics.softening[0]);
+  write("SmoothingLength", 1, lengths, last);
   write("Masses", 1, masses_, last);
   write("ParticleIDs", 1, ids_, last);
   write("Acceleration", 3, accelerations_, last);

@@ -30,6 +30,7 @@ class TypeWriter {
   const SnapshotOptions& options_;
   double potential_unit_;
   bool needs_density_;
+  bool needs_smoothing_length_;
   hdf5::Handle group_;
   std::map<std::string, hdf5::Table> tables_;
   size_t written_ = 0;

@@ -24,7 +24,9 @@ namespace {
 
 pb::AccuracyMarks own_marks(const pb::Run& run, const History& history, Step since) {
   pb::AccuracyMarks marks = run.accuracy_marks();
-  for (const pb::Commit* commit : history.since(since)) add_marks(marks, run.physics().dt(), *commit);
+  const pb::Commit* first = history.find(Step{run.first_step() + 1});
+  const std::optional<double> first_energy = first ? std::optional(energy_of(*first)) : std::nullopt;
+  for (const pb::Commit* commit : history.since(since)) add_marks(marks, run, first_energy, *commit);
   return marks;
 }
 
@@ -83,6 +85,12 @@ std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, cons
     last_shared = std::min(last_shared, (*ancestor)->first_step());
   }
   std::vector<std::string> warnings = describe_marks(marks);
+  if (marks.has_first_step_with_lost_energy()) {
+    warnings.push_back(
+        fmt::format("By step {} the energy had changed by over {:g}%, and later steps inherit the error. "
+                    "Give a shorter --dt, and none above `advised_dt`.",
+                    marks.first_step_with_lost_energy(), 100 * kMostChangeOfEnergy));
+  }
   const auto has_benchmarks_step = [](const pb::Run* source) {
     return is_benchmarks_step(source->model(), source->physics().dt());
   };

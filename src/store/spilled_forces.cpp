@@ -37,6 +37,8 @@ class OutOfCorePass {
     }
   }
 
+  uint64_t doubtful() const { return doubtful_; }
+
  private:
   static constexpr ServerId kTop = 0;  // In place of a sender: all summaries are known.
   struct Message {
@@ -89,7 +91,9 @@ class OutOfCorePass {
     const std::vector<Message>& news = player.turns.emplace_back(std::exchange(player.inbox, {}));
     for (ForcePass::CellMessage& message : advance(self, *pass, news)) post(self, message.to, std::move(message.bytes));
     if (pass->stage() == ForcePass::Stage::awaiting_top) summaries_[self] = pass->summaries();
-    if (pass->finished() && !std::exchange(player.finished, true)) sink(particles, pass->forces(0));
+    if (!pass->finished() || std::exchange(player.finished, true)) return;
+    doubtful_ += pass->doubtful_forces(0).size();
+    sink(particles, pass->forces(0));
   }
 
   const Physics& physics_;
@@ -98,6 +102,7 @@ class OutOfCorePass {
   std::vector<Player> players_;
   std::map<ServerId, Bytes> summaries_;
   std::vector<RangeForecast> forecasts_;
+  uint64_t doubtful_ = 0;
   bool top_is_posted_ = false;
   std::shared_ptr<const Decomposition> decomposition_;
 };
@@ -118,12 +123,14 @@ void SpilledForces::add(const Particles& chunk) {
   chunks_.push_back(unsorted_->put({pack(chunk)}).front());
 }
 
-void SpilledForces::finish(const Sink& sink) {
+uint64_t SpilledForces::finish(const Sink& sink) {
   std::sort(sample_.begin(), sample_.end());
   RangeSorter sorted(scratch_, cut_at_quantiles(sample_, batches_));
   for (const SpillFile::Place& chunk : chunks_) sorted.add(unpack(unsorted_->get(chunk)));
   unsorted_.reset();
-  OutOfCorePass(physics_, scratch_, sorted).play(sink);
+  OutOfCorePass pass(physics_, scratch_, sorted);
+  pass.play(sink);
+  return pass.doubtful();
 }
 
 }  // namespace driftwell

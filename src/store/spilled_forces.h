@@ -19,8 +19,8 @@ class SpilledForces {
   SpilledForces(const Physics& physics, Disk& scratch, uint64_t count, size_t batch);
 
   void add(const Particles& chunk);
-  // Gives every particle once, in another order.
-  void finish(const Sink& sink);
+  // Gives every particle once, in another order. Returns how many of the forces may miss the accuracy.
+  uint64_t finish(const Sink& sink);
 
  private:
   Physics physics_;

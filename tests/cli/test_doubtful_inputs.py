@@ -106,6 +106,46 @@ def test_a_halo_cut_from_tipsys_unit_box(rng, refused, tmp_path):
     assert "lack the Hubble flow" in refused(write_tipsy(tmp_path / "in", snapshot, time=1), *PHYSICS)
 
 
+def test_a_halo_that_was_cut_out_with_no_cosmology_in_its_header(evolve, refused, tmp_path):
+    cut = evolve("plummer:n=20000,mass=100,radius=60", 0).snapshot()
+    peculiar = cut.velocity - 0.1 * cut.position
+
+    def written(place, velocity):
+        return write_hdf5(tmp_path / "in", Snapshot.of(cut.position + place, velocity, cut.mass), time=1.0)
+
+    assert "lack the Hubble flow" in refused(written(25_000, peculiar), *PHYSICS)
+    evolve(written(25_000, cut.velocity), 0, *PHYSICS)
+
+
+@pytest.mark.parametrize("side", [5000, 50_000])
+def test_a_tipsy_box_in_kiloparsecs(side, rng, evolve, refused, tmp_path):
+    position, mass = rng.uniform(-side / 2, side / 2, (2000, 3)), 8.3e-9 * side**3 / 2000
+
+    def written(velocity, mass):
+        return write_tipsy(tmp_path / "in", Snapshot.of(position, velocity, mass), time=0.02)
+
+    assert "critical density" in refused(written(0, mass), *PHYSICS)
+    evolve(written(0, 1000 * mass), 0, *PHYSICS)
+    evolve(written(14 * position, mass), 0, *PHYSICS)  # With its Hubble flow.
+
+
+@pytest.mark.parametrize("redshift", [0.5, 3, 9])
+def test_a_galaxy_with_a_redshift_and_no_box_is_judged_by_its_equilibrium(redshift, evolve, refused, tmp_path):
+    physical, a = evolve("plummer:n=3000,mass=50,radius=15", 0).snapshot(), 1 / (1 + redshift)
+
+    def written(length, speed):
+        path = write_gadget(tmp_path / "in", Snapshot.of(physical.position * length, physical.velocity * speed,
+                                                         physical.mass), time=a)
+        contents = bytearray(path.read_bytes())
+        struct.pack_into("<d", contents, 4 + 80, redshift)  # As DICE writes it, beside a BoxSize of 0.
+        path.write_bytes(contents)
+        return path
+
+    evolve(written(1, 1), 0, *PHYSICS)
+    assert "cosmological" in refused(written(1 / a, a ** -0.5), *PHYSICS)
+    assert "cosmological" in refused(written(49, 1 / 7), *PHYSICS)  # It is no denser than the universe.
+
+
 def test_tipsys_unit_box(rng, evolve, refused, tmp_path):
     cube = Snapshot.of(rng.uniform(-0.5, 0.5, (1000, 3)), 0, 0.3 / 1000)
     assert "cosmological" in refused(write_tipsy(tmp_path / "in", cube, time=0.02), *PHYSICS)

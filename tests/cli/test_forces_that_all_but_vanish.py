@@ -78,3 +78,14 @@ def test_a_run_warns_if_and_only_if_it_misses_the_accuracy(command, version, spr
     snapshot = read_hdf5(tmp_path / "out.hdf5")
     error = np.median(direct.errors(snapshot, workload, np.flatnonzero(snapshot.type == 2)[:100])[0])
     assert (error <= 1e-5, "may miss --accuracy" not in done.stderr) == (is_accurate, is_accurate)
+
+
+@pytest.mark.parametrize("version, is_accurate", [(7, False), (10, True)])
+def test_written_forces_have_a_warning_of_their_own(version, is_accurate, tmp_path):
+    workload = workloads.tracers_in_an_even_shell(np.random.default_rng(5), 2000)
+    flags = ("--ic", write_hdf5(tmp_path / "in.hdf5", workload.snapshot), *workload.flags(), "--accuracy", 1e-5,
+             "--physics-version", version, "--steps", 0, "--threads", 1)
+    driftwell("run", *flags, "--dir", tmp_path / "run")
+    for command in ("evolve", *flags), ("export", "--from", tmp_path / "run"):
+        said = driftwell(*command, "--forces", "--out", tmp_path / "out.hdf5").stderr
+        assert ("may miss --accuracy" not in said) == is_accurate

@@ -132,6 +132,43 @@ def test_nor_does_it_if_the_host_has_a_nuclear_cluster(rng, evolve, tmp_path):
     assert np.linalg.norm(np.median(placed.position, axis=0)) < 1 and np.linalg.norm(placed.velocity.mean(axis=0)) < 10
 
 
+def test_a_host_that_needs_an_external_halo_is_not_placed_by_its_satellite(evolve, tmp_path):
+    host, satellite = (evolve(f"plummer:{keys}", 0).snapshot()
+                       for keys in ("n=8000,mass=1,radius=3", "n=1000,mass=0.04,radius=0.05"))
+    host.velocity *= 3
+    satellite.position += [15, 0, 0]
+    placed = evolve(alone(write_hdf5(tmp_path / "pair.hdf5", host + satellite)), 0, "--softening", 0.01, "--dt", 1e-7)
+    assert np.linalg.norm(np.median(placed.snapshot().position[:len(host)], axis=0)) < 1
+    assert "1.nucleus=clump" in placed.stderr
+
+
+@pytest.mark.parametrize("mass, distance", [(0.05, 6), (0.1, 20), (0.3, 7), (0.3, 60)])
+def test_nor_is_a_disc_that_needs_one(mass, distance, rng, evolve, tmp_path):
+    count = 8000
+    r, angle = rng.gamma(2, 3, count), rng.uniform(0, 2 * np.pi, count)
+    velocity = np.c_[-np.sin(angle), np.cos(angle), 0 * r] * (200 * r / np.hypot(r, 1))[:, None]
+    disc = Snapshot.of(np.c_[r * np.cos(angle), r * np.sin(angle), rng.normal(0, 0.3, count)], velocity, 2 / count)
+    satellite = sphere(rng, 1000, mass, 0.05)
+    satellite.position += [distance, 0, 0]
+    satellite.velocity += [0, 0, 200]
+    path = write_hdf5(tmp_path / "pair.hdf5", disc + satellite)
+    placed = evolve(alone(path), 0, "--softening", 0.01, "--dt", 1e-7).snapshot()[:count]
+    assert np.linalg.norm(np.median(placed.position, axis=0)) < 1 and np.linalg.norm(placed.velocity.mean(axis=0)) < 10
+
+
+def test_a_key_decides_between_a_very_light_host_and_mixed_debris(rng, evolve, refused, tmp_path):
+    cloud, clump = sphere(rng, 5000, 0.3, 20), sphere(rng, 500, 0.02, 0.3)
+    cloud.velocity *= 10
+    clump.position += [40, 0, 0]
+    path = write_hdf5(tmp_path / "pair.hdf5", cloud + clump)
+    assert "1.nucleus=host or 1.nucleus=clump" in refused(alone(path), *STEP)
+    assert "host or clump" in refused(f"{alone(path)},1.nucleus=both", *STEP)
+    for choice, part, error in ("host", slice(5000), 5), ("clump", slice(5000, None), 0.2):
+        (tmp_path / "one.toml").write_text(f"[[galaxy]]\nfile = 'pair.hdf5'\nnucleus = '{choice}'\n")
+        placed = evolve(tmp_path / "one.toml", 0, *STEP).snapshot()
+        assert np.linalg.norm(np.median(placed.position[part], axis=0)) < error
+
+
 @pytest.mark.parametrize("disc_mass", [1, 0])
 def test_a_heavy_centre_is_found_among_many_light_particles(disc_mass, rng, evolve, tmp_path):
     count = 600_000

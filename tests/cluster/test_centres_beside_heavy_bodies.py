@@ -5,7 +5,7 @@ import pytest
 
 import driftwell as client
 from support.snapshots import Snapshot, write_hdf5
-from support.workloads import Workload, on_spheres
+from support.workloads import Workload, blob, on_spheres
 
 G, SOFTENING = Workload.G, 0.02
 
@@ -93,3 +93,22 @@ def test_fine_stars_give_the_velocity_of_their_coarse_halo(run_of, seed):
     run = run_of(plummer(rng, 5000, 10, 10) + plummer(rng, 10_000, 0.02, 2, held_by=0.3, type=2))
     assert np.linalg.norm(run.bound().velocity) < 4
     assert np.linalg.norm(run.groups().velocities[0]) < 4
+
+
+@pytest.mark.parametrize("count, places", [(8000, [40]), (8000, [40, 44]), (100_000, [-300, 12, 40])])
+def test_centres_lists_light_bodies_outside_a_galaxy(run_of, count, places):
+    world = sum((point(0.05, x, 0) for x in places), blob(np.random.default_rng(2), count, 1, 1))
+    centres = run_of(world).centres(count=16).centres
+    in_galaxy = np.linalg.norm(centres, axis=1) < 0.3
+    assert in_galaxy.sum() == 1
+    np.testing.assert_allclose(sorted(centres[~in_galaxy].tolist()), [(x, 0, 0) for x in places], atol=0.01)
+
+
+@pytest.mark.parametrize("mass", [0.1, 1])
+def test_centres_lists_both_of_two_points_with_discs(run_of, mass):
+    rng = np.random.default_rng(1)
+    found = run_of(tracers(rng, 1, 1, 5) + point(1, 0, 0) + tracers(rng, mass, 1, 4, 30, 40)
+                   + point(mass, 30, 40)).centres(count=16)
+    order = np.argsort(found.centres[:, 0])
+    np.testing.assert_allclose(found.centres[order], [(0, 0, 0), (30, 0, 0)], atol=0.01)
+    np.testing.assert_allclose(found.velocities[order], [(0, 0, 0), (0, 40, 0)], atol=0.01)

@@ -1,7 +1,10 @@
 """A pool marks a run for what happens in any of its substeps, and for the benchmark's time step."""
 
+import json
+
 import numpy as np
 
+import driftwell as client
 from support.program import json_lines
 from support.snapshots import Snapshot, write_hdf5
 from support.workloads import PLUNGE, Workload
@@ -37,3 +40,22 @@ def test_the_benchmark_is_marked_for_its_default_step_alone(start_pool, driftwel
         pool = start_pool("--ic", "merger:n=500", *flags, "--steps", 2, name=name)
         assert pool.wait() == 0
         assert ("default time step of the benchmark" in driftwell("record", "--from", pool.dir).stderr) == (not flags)
+
+
+def test_a_lost_energy_is_marked_at_three_times_the_advised_step(start_pool, driftwell):
+    dt = 3 * lines_of_evolve(driftwell, "--ic", "plummer:n=100", "--steps", 1)[1]["time"]
+    pool = start_pool("--ic", "plummer:n=100", "--dt", dt, "--substeps", 100, "--steps", 10)
+    assert pool.wait() == 0 and abs(pool.lines[-1]["energy"] / pool.lines[1]["energy"] - 1) > 0.05
+    warnings = json.loads(driftwell("record", "--from", pool.dir).stdout).get("accuracy_warnings", [])
+    assert len(warnings) == 1 and "the energy had changed" in warnings[0]
+    assert warnings[0] in driftwell("status", "--from", pool.dir).stdout
+    fine = start_pool("--ic", "plummer:n=100", "--dt", dt / 6, "--substeps", 100, "--steps", 3, name="fine")
+    assert fine.wait() == 0 and "accuracy_warnings" not in json.loads(driftwell("record", "--from", fine.dir).stdout)
+
+
+def test_force_check_finds_no_false_errors_near_a_hole(start_pool):
+    pool = start_pool("--ic", "galaxy:n=5000,softening=0.03,black_hole_mass=0.5", "--hole-substeps", 6, "--steps", 2,
+                      "--keep-every", 1, "--stay")
+    pool.wait_for_step(2)
+    found = client.connect(pool.servers[0].url, pool.token, progress=False).at(1).force_check(count=5000)
+    assert found.max_error < 0.02 and len(found.ids) > 4500

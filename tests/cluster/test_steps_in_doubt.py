@@ -9,6 +9,7 @@ import warnings
 import h5py
 import numpy as np
 import pytest
+from PIL import Image
 
 import driftwell as package
 from support.hostile import HONEST, HOSTILE, pool_with_hostile_lab
@@ -46,6 +47,12 @@ def mark_in(file):
         return snapshot["Driftwell"].attrs.get("Doubt", b"").decode().partition(":")[0]
 
 
+def mark_in_png(png):
+    picture = Image.open(io.BytesIO(png))
+    picture.load()
+    return picture.info.get("Warning", "").partition(":")[0]
+
+
 def ask(labs, path):
     return wait_until(lambda: (answer := labs.request("a", path)).status == 200 and answer, path)
 
@@ -67,6 +74,12 @@ def test_every_answer_export_and_snapshot_of_a_step_in_doubt_is_marked(tmp_path)
             assert get_json(labs, f"/v1/runs/{run}/history?from={step}")["commits"][0].get("standing", "") == mark
             assert ("in_doubt" in np.load(io.BytesIO(ask(labs, f"{root}/particles?format=npz").body))) == bool(mark)
             assert mark_in(io.BytesIO(ask(labs, f"{root}/particles").body)) == mark
+            for _ in "computed", "cached":
+                assert mark_in_png(ask(labs, f"{root}/projection?format=png").body) == mark
+            for query, rows in ("projection?pixels=32&", 32), ("particles?", get_json(labs, root)["n"]):
+                npy = ask(labs, f"{root}/{query}format=npy").body
+                assert len(np.load(io.BytesIO(npy))) == rows
+                assert npy[10:].partition(b"\n")[0].partition(b"# ")[2].partition(b":")[0].decode() == mark
 
             where = "--from", labs.pool, "--run", run, "--step", step
             exported = driftwell("export", *where, "--out", tmp_path / "out.hdf5", "--particles-per-file", 5000)
@@ -84,6 +97,8 @@ def test_every_answer_export_and_snapshot_of_a_step_in_doubt_is_marked(tmp_path)
         assert {file["standing"] for file in files} == {"in_doubt"}
         with pytest.warns(package.DoubtWarning):
             assert {mark_in(path) for path in run.download(files, tmp_path / "snapshots")} == {"in_doubt"}
+            pictures = run.series("picture", 10, late, every=late - 10, pixels=32)
+        assert [mark_in_png(picture.png) for picture in pictures] == ["", "in_doubt"]
         assert "in_doubt" in json.loads(driftwell("record", "--from", labs.pool, "--run", "after").stdout)
 
 

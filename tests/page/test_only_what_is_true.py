@@ -167,3 +167,22 @@ def test_without_its_server_and_without_a_majority(start_pool, page):
     wait_until(lambda: page.text("#moment") == "no new picture", "the old picture to go")
     Select(page.find("#runs")).select_by_index(1)
     wait_until(lambda: not page.text("#title"), "the other run's title to go")
+
+
+def test_a_link_may_have_numbers_with_exponents(page, pool):
+    visit(page, pool, "centre=1e+1,0,0&width=2.5e+1")
+    url = link(page)
+    assert float(fields_of(url)["width"]) == 25 and list(centre_in(url)) == [10, 0, 0]
+
+
+def test_on_a_phone_no_control_covers_the_picture_and_the_menu_is_whole(pool):
+    with Page(390, 720) as page:
+        page.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                                    dict(width=390, height=720, deviceScaleFactor=1, mobile=True))
+        visit(page, pool)
+        wait_until(lambda: page.text("#energy-now"), "the chart")
+        [top], [sky], [footer], [menu] = (page.each(part, "e.getBoundingClientRect().toJSON()")
+                                          for part in ("#top", "#sky", "footer", "#quantity"))
+        assert top["bottom"] <= sky["top"] and sky["bottom"] <= footer["top"] and sky["height"] > 280
+        [whole] = page.each("#quantity", "(e.style.flex = 'none', e.getBoundingClientRect().width)")
+        assert menu["width"] == whole

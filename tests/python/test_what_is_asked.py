@@ -63,6 +63,21 @@ def test_a_query_about_groups_leaves_a_hung_server_and_waits_for_a_slow_one(monk
     assert file.read() == b'"answer"' and len(asked) == 1 and time.monotonic() - began < 30
 
 
+def test_potentials_are_waited_for(monkeypatch):
+    for name, seconds in dict(FIRST_SILENCE_S=0.2, CATALOGUE_SILENCE_S=3).items():
+        monkeypatch.setattr(servers, name, seconds)
+
+    def slow(target):
+        time.sleep(4 if "particles" in target else 0)
+        return json_answer("answer")
+
+    with stand_in(slow) as url:
+        file = io.BytesIO()
+        servers.Servers([url], "token", None, 0.5, False).fetch(file, "/v1/steps/1/particles",
+                                                                {"fields": ["ids", "potential"]})
+    assert file.read() == b'"answer"'
+
+
 def test_a_worker_that_ends_within_a_progress_bar_blocks_nobody():
     pool = servers.Servers(["http://127.0.0.1:1"], "token", None, 1, False)
 

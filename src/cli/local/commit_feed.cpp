@@ -7,6 +7,7 @@
 #include "api/client.h"
 #include "cli/admin/remote_pool.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/standing.h"
 #include "platform/proto_json.h"
 
 namespace driftwell {
@@ -95,6 +96,8 @@ bool CommitFeed::absorb(size_t server, const pb::HistoryPage& page) {
     }
     next_ = Step{commit.step() + 1};
   }
+  if (is_newer(page.run_standings(), pending_.run_standings()))
+    *pending_.mutable_run_standings() = page.run_standings();
   if (next_ > before) last_commit_ = last_answer_;
   if (next_ > before || last_answer_ - last_commit_ > kQuiet) {
     std::stable_partition(order_.begin(), order_.end(), [&](size_t other) { return other == server; });

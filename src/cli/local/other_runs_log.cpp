@@ -50,7 +50,9 @@ bool OtherRunsLog::catch_up(const HttpClient& client) try {
   const RunList runs(Json::parse(answer.body));
   for (const ListedRun& run : runs.all()) {
     if (run.id == followed_) continue;
-    if (!next_.contains(run.id)) meet(fetch_history(client, run_id_text(run.id), Step{UINT64_MAX}, 0).run());
+    if (!logs_.contains(run.id) || logs_.at(run.id).doubts != run.doubts) {
+      review(fetch_history(client, run_id_text(run.id), Step{UINT64_MAX}, 0), run.doubts);
+    }
     if (run.step) log_up_to(client, run.id, {*run.step});
   }
   return true;
@@ -59,18 +61,29 @@ bool OtherRunsLog::catch_up(const HttpClient& client) try {
   return false;
 }
 
-void OtherRunsLog::meet(const pb::Run& run) {
+void OtherRunsLog::review(const pb::HistoryPage& page, const std::string& doubts) {
+  const pb::Run& run = page.run();
   if (run.number() > last_noted_run(folder_)) write_secret(folder_.last_run_file(), fmt::format("{}\n", run.number()));
   const std::optional<Step> logged = last_logged_step(step_log_file(folder_, run));
-  next_[run.id()] = logged ? *logged + 1 : Step{run.first_step()};
+  Progress& progress = logs_[run.id()];
+  progress.next = logged ? *logged + 1 : Step{run.first_step()};
+  if (logged) write(page);
+  progress.doubts = doubts;
+}
+
+void OtherRunsLog::write(const pb::HistoryPage& page) {
+  std::optional<pb::RunStandings>& standings = logs_.at(page.run().id()).standings;
+  StepLog log(step_log_file(folder_, page.run()), standings);
+  log.mark(page.run_standings());
+  standings = log.standings();
+  for (const pb::Commit& commit : page.commits()) log.append(page.run(), commit);
 }
 
 void OtherRunsLog::log_up_to(const HttpClient& client, RunId run, Step newest) {
-  for (Step& next = next_.at(run); next <= newest;) {
+  for (Step& next = logs_.at(run).next; next <= newest;) {
     const pb::HistoryPage page = fetch_history(client, run_id_text(run), next, 0);
     if (page.commits().empty()) return;
-    StepLog log(step_log_file(folder_, page.run()));
-    for (const pb::Commit& commit : page.commits()) log.append(page.run(), commit);
+    write(page);
     next = Step{page.commits().rbegin()->step() + 1};
   }
 }

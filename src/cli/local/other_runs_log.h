@@ -9,6 +9,7 @@
 
 #include "cli/local/step_log.h"
 #include "platform/http/http_client.h"
+#include "proto/query.pb.h"
 #include "proto/trust.pb.h"
 
 namespace driftwell {
@@ -20,16 +21,23 @@ class OtherRunsLog {
   ~OtherRunsLog();
 
  private:
+  struct Progress {
+    Step next;                                  // The first step that the log lacks.
+    std::string doubts;                         // As the list of runs last gave them.
+    std::optional<pb::RunStandings> standings;  // Those that its lines have.
+  };
+
   void follow();
   // Returns whether that server gave all that was asked.
   bool catch_up(const HttpClient& client);
-  void meet(const pb::Run& run);
+  void review(const pb::HistoryPage& page, const std::string& doubts);
+  void write(const pb::HistoryPage& page);
   void log_up_to(const HttpClient& client, RunId run, Step newest);
 
   const RunFolder folder_;
   const RunId followed_;
   std::vector<HttpClient> clients_;
-  std::map<RunId, Step> next_;  // The first step that each run's log lacks.
+  std::map<RunId, Progress> logs_;
 
   std::mutex mutex_;
   std::condition_variable stop_;

@@ -53,6 +53,7 @@ void RunWatch::report_exits() {
 }
 
 void RunWatch::report_commits(const pb::HistoryPage& page) {
+  log_.mark(page.run_standings());
   for (const pb::Commit& commit : page.commits()) {
     if (newest_ && Step{commit.step()} != *newest_ + 1) {
       printer_.clear_progress();

@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/standing.h"
+#include "formats/destination.h"
 #include "query/records.h"
 
 namespace driftwell {
@@ -33,6 +37,44 @@ LastLine find_last_line(const std::filesystem::path& file) {
   return last;
 }
 
+pb::Standing standing_at(const pb::RunStandings& standings, Step step) {
+  pb::Standing standing;
+  for (const pb::RunStandings::Change& change : standings.changes()) {
+    if (change.step() <= step.value) standing.set_kind(change.kind());
+  }
+  return standing;
+}
+
+bool have_same_changes(const pb::RunStandings& a, const pb::RunStandings& b) {
+  return std::equal(a.changes().begin(), a.changes().end(), b.changes().begin(), b.changes().end(),
+                    [](const auto& x, const auto& y) { return x.step() == y.step() && x.kind() == y.kind(); });
+}
+
+std::string with_standing(const std::string& line, const pb::RunStandings& standings) {
+  if (standings.changes().empty() && line.find("\"standing\"") == std::string::npos) return line;
+  const std::optional<Step> step = step_in(line);
+  if (!step) return line;
+  Json json = Json::parse(line);
+  json.erase("standing");
+  return marked(std::move(json), standing_at(standings, *step)).dump();
+}
+
+bool has_standings(const std::filesystem::path& file, const pb::RunStandings& standings) {
+  std::ifstream in(file);
+  for (std::string line; std::getline(in, line);) {
+    if (with_standing(line, standings) != line) return false;
+  }
+  return true;
+}
+
+void rewrite(const std::filesystem::path& file, const pb::RunStandings& standings) {
+  write_output(file, [&](std::ostream& out) {
+    std::ifstream in(file);
+    for (std::string line; std::getline(in, line) && !in.eof();) out << with_standing(line, standings) << '\n';
+    if (!in.eof()) throw DiskError("it cannot be read");
+  });
+}
+
 }  // namespace
 
 std::filesystem::path step_log_file(const RunFolder& folder, const pb::Run& run) {
@@ -55,7 +97,8 @@ void forget_logged_steps(const std::filesystem::path& file, Step end) {
   std::filesystem::resize_file(file, kept_bytes);
 }
 
-StepLog::StepLog(const std::filesystem::path& file) {
+StepLog::StepLog(const std::filesystem::path& file, std::optional<pb::RunStandings> standings)
+    : file_(file), standings_(std::move(standings)) {
   const LastLine last = find_last_line(file);
   last_ = last.step;
   if (std::filesystem::exists(file)) std::filesystem::resize_file(file, last.end);
@@ -69,8 +112,20 @@ void StepLog::append(const pb::Run& run, const pb::Commit& commit) {
   last_ = step;
   Json line = commit_json(run, commit);
   line.erase("costs");  // They would be most of a file that grows for weeks.
+  if (standings_) line = marked(std::move(line), standing_at(*standings_, step));
   out_ << line.dump() << '\n' << std::flush;
   if (!out_) spdlog::warn("steps.jsonl cannot be written, and ends before step {}", commit.step());
+}
+
+void StepLog::mark(const pb::RunStandings& standings) try {
+  if (standings_ && !is_newer(standings, *standings_)) return;
+  const bool is_known = standings_ && have_same_changes(standings, *standings_);
+  standings_ = standings;
+  if (is_known || has_standings(file_, standings)) return;
+  rewrite(file_, standings);
+  if (out_) out_ = std::ofstream(file_, std::ios::app);
+} catch (const Error& error) {
+  spdlog::warn("the lines of {} do not show the present standing of their steps: {}", file_.string(), error.what());
 }
 
 }  // namespace driftwell

@@ -24,13 +24,20 @@ void forget_logged_steps(const std::filesystem::path& file, Step end);
 
 class StepLog {
  public:
-  // Goes on after the file's last whole line.
-  explicit StepLog(const std::filesystem::path& file);
+  // Goes on after the file's last whole line. `standings` are those that its lines have, if that is known.
+  explicit StepLog(const std::filesystem::path& file, std::optional<pb::RunStandings> standings = {});
+
+  const std::optional<pb::RunStandings>& standings() const { return standings_; }
 
   // Ignores a step that is there already. A failure to write is reported once, and does not stop the run.
   void append(const pb::Run& run, const pb::Commit& commit);
+  // Gives all lines, old and new, these standings, unless it has had newer ones. If that changes a line, the file is
+  // replaced. The first call reads the whole file.
+  void mark(const pb::RunStandings& standings);
 
  private:
+  std::filesystem::path file_;
+  std::optional<pb::RunStandings> standings_;
   std::optional<Step> last_;
   std::ofstream out_;
 };

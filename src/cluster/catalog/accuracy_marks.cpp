@@ -1,5 +1,6 @@
 #include "cluster/catalog/accuracy_marks.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/errors.h"
@@ -28,16 +29,29 @@ double dt_over_advised(double dt, const pb::Commit& commit) {
 // The accuracy is promised up to the 99.9th percentile, so only a few far escapers do not count.
 bool has_inexact_forces(const pb::Commit& commit) { return commit.coarse_kicks() > commit.tally().count() / 1000; }
 
-bool add_marks(pb::AccuracyMarks& marks, double dt, const pb::Commit& commit) {
+// The total can be near zero, as on a parabolic orbit.
+double change_of_energy(double first_energy, const pb::Commit& commit) {
+  const double scale = std::max(std::abs(first_energy), commit.kinetic());
+  return scale > 0 ? std::abs(energy_of(commit) - first_energy) / scale : 0;
+}
+
+bool add_marks(pb::AccuracyMarks& marks, const pb::Run& run, std::optional<double> first_energy,
+               const pb::Commit& commit) {
+  const double dt = run.physics().dt();
   const bool is_coarse = is_too_coarse(dt, commit);
   const bool is_first = is_coarse && (!marks.has_first_coarse() || commit.step() < marks.first_coarse().step());
   const bool is_worst = is_coarse && dt_over_advised(dt, commit) > kWorthNoting * marks.coarsest().over_advised();
   const bool is_first_inexact =
       has_inexact_forces(commit) && (!marks.has_first_inexact_step() || commit.step() < marks.first_inexact_step());
+  const bool is_first_loss =
+      first_energy && commit.step() > run.first_step() &&
+      change_of_energy(*first_energy, commit) > kMostChangeOfEnergy &&
+      (!marks.has_first_step_with_lost_energy() || commit.step() < marks.first_step_with_lost_energy());
   if (is_first) *marks.mutable_first_coarse() = coarse_step(dt, commit);
   if (is_worst) *marks.mutable_coarsest() = coarse_step(dt, commit);
   if (is_first_inexact) marks.set_first_inexact_step(commit.step());
-  return is_first || is_worst || is_first_inexact;
+  if (is_first_loss) marks.set_first_step_with_lost_energy(commit.step());
+  return is_first || is_worst || is_first_inexact || is_first_loss;
 }
 
 void inherit_marks(pb::AccuracyMarks& marks, const pb::AccuracyMarks& of_ancestor, uint64_t step) {
@@ -48,6 +62,9 @@ void inherit_marks(pb::AccuracyMarks& marks, const pb::AccuracyMarks& of_ancesto
   }
   if (of_ancestor.has_first_inexact_step() && of_ancestor.first_inexact_step() <= step) {
     marks.set_first_inexact_step(of_ancestor.first_inexact_step());
+  }
+  if (of_ancestor.has_first_step_with_lost_energy() && of_ancestor.first_step_with_lost_energy() <= step) {
+    marks.set_first_step_with_lost_energy(of_ancestor.first_step_with_lost_energy());
   }
 }
 

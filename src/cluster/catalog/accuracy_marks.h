@@ -1,7 +1,9 @@
 // The lasting marks of a run whose steps were less accurate than it asked for: because its time step was too coarse for
-// its accelerations, or because its forces could not be resolved. Later steps follow from those, so no mark is ever
-// cleared. All of this is pure.
+// its accelerations, because its forces could not be resolved, or as its energy shows. Later steps follow from those,
+// so no mark is ever cleared. All of this is pure.
 #pragma once
+
+#include <optional>
 
 #include "proto/pool.pb.h"
 
@@ -18,8 +20,16 @@ inline bool is_too_coarse(double dt, const pb::Commit& commit) {
 // Whether so many kicks of this step were coarse that its forces may miss their accuracy.
 bool has_inexact_forces(const pb::Commit& commit);
 
+// A run has lost its energy once that has changed by over this share.
+constexpr double kMostChangeOfEnergy = 0.02;
+inline double energy_of(const pb::Commit& commit) { return commit.kinetic() + commit.potential(); }
+// As a share of the first energy, or of the commit's kinetic energy if that is greater.
+double change_of_energy(double first_energy, const pb::Commit& commit);
+
 // Adds what the commit shows, and returns whether that has changed the marks. The commits may come in any order.
-bool add_marks(pb::AccuracyMarks& marks, double dt, const pb::Commit& commit);
+// `first_energy` is that of the first step that the run has computed itself, if that is known.
+bool add_marks(pb::AccuracyMarks& marks, const pb::Run& run, std::optional<double> first_energy,
+               const pb::Commit& commit);
 // Adds what an ancestor's marks say about its steps up to this one.
 void inherit_marks(pb::AccuracyMarks& marks, const pb::AccuracyMarks& of_ancestor, uint64_t step);
 

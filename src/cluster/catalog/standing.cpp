@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <set>
+#include <utility>
 
 #include "cluster/catalog/former_members.h"
 #include "cluster/catalog/holds.h"
@@ -26,13 +28,21 @@ std::optional<uint64_t> first_wrong_step(const pb::Run& run) {
   return run.findings().step_0_is_wrong() ? 0 : run.findings().first_wrong();
 }
 
+// A branch from step 0 shares none of the steps that a revocation notes, but it shares the step that they began from.
+StepSpan unconfirmed_steps(const pb::ClusterConfig& config, const pb::Run& run, const pb::Run& root) {
+  const auto noted = [&](const pb::Run& of) {
+    return with_step_0(of, root, {of.findings().confirmed_until() + 1, last_unconfirmed_step(config, of)});
+  };
+  const StepSpan own = noted(run);
+  return own.last > 0 || run.findings().step_0_is_confirmed() ? own : up_to(noted(root), 0);
+}
+
 Doubts noted_doubts(const pb::ClusterConfig& config, const pb::Run& run) {
   const pb::Run& root = root_of(config, run);
-  return {
-      .unconfirmed = with_step_0(run, root, {run.findings().confirmed_until() + 1, last_unconfirmed_step(config, run)}),
-      .in_doubt = with_step_0(run, root, span_of(run.doubt())),
-      .false_energies = span_of(run.findings().false_energies()),
-      .first_wrong = first_wrong_step(run)};
+  return {.unconfirmed = unconfirmed_steps(config, run, root),
+          .in_doubt = with_step_0(run, root, span_of(run.doubt())),
+          .false_energies = span_of(run.findings().false_energies()),
+          .first_wrong = first_wrong_step(run)};
 }
 
 template <class... Args>
@@ -105,6 +115,28 @@ pb::Standing standing_of(const Doubts& doubts, Step first, Step last) {
   const bool is_input_worse =
       doubts.of_input.kind() > own.kind() || (own.kind() == pb::Standing::FALSE_ENERGIES && !is_sound(doubts.of_input));
   return is_input_worse ? doubts.of_input : own;
+}
+
+pb::RunStandings standings_of(const pb::ClusterConfig& config, const pb::Run& run) {
+  const Doubts doubts = doubts_of(config, run);
+  pb::RunStandings standings;
+  standings.set_epoch(config.epoch());
+  standings.set_revision(config.revision());
+  const std::set<uint64_t> edges{0,
+                                 doubts.unconfirmed.first,
+                                 doubts.in_doubt.first,
+                                 doubts.false_energies.first,
+                                 doubts.false_energies.last + 1,
+                                 doubts.first_wrong.value_or(0)};
+  pb::Standing::Kind last = pb::Standing::SOUND;
+  for (const uint64_t step : edges) {
+    const pb::Standing::Kind kind = standing_of(doubts, {step}, {step}).kind();
+    if (kind == std::exchange(last, kind)) continue;
+    pb::RunStandings::Change& change = *standings.add_changes();
+    change.set_step(step);
+    change.set_kind(kind);
+  }
+  return standings;
 }
 
 std::string standing_name(const pb::Standing& standing) {

@@ -40,6 +40,10 @@ pb::Standing standing_of(const Doubts& doubts, Step first, Step last);
 inline pb::Standing standing_of(const pb::ClusterConfig& config, const pb::Run& run, Step step) {
   return standing_of(doubts_of(config, run), step, step);
 }
+pb::RunStandings standings_of(const pb::ClusterConfig& config, const pb::Run& run);
+inline bool is_newer(const pb::RunStandings& a, const pb::RunStandings& b) {
+  return std::pair(a.epoch(), a.revision()) > std::pair(b.epoch(), b.revision());
+}
 
 inline bool is_sound(const pb::Standing& standing) { return standing.kind() == pb::Standing::SOUND; }
 // The word that users see, such as "in_doubt".

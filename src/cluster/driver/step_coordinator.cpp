@@ -239,7 +239,10 @@ void StepCoordinator::check_stored() {
 void StepCoordinator::judge_accuracy(const pb::Commit& commit) {
   const pb::Run& run = this->run();
   if (run.has_replay()) return;
-  if (pb::AccuracyMarks marks = run.accuracy_marks(); add_marks(marks, physics_.dt, commit)) {
+  const Step first{run.first_step() + 1};
+  if (const pb::Commit* known = Step{commit.step()} == first ? &commit : history().find(first))
+    first_energy_ = energy_of(*known);
+  if (pb::AccuracyMarks marks = run.accuracy_marks(); add_marks(marks, run, first_energy_, commit)) {
     *find_run(parts_.replicator.amend(), run.id())->mutable_accuracy_marks() = std::move(marks);
   }
   if (!must_pause_for_dt(run, commit)) return;

@@ -165,6 +165,17 @@ TEST_F(RecheckTest, ABranchIsCheckedThroughItsParentsThinnedCommits) {
   EXPECT_EQ(standing(1), "unconfirmed");
 }
 
+TEST_F(RecheckTest, ABranchFromAnUnconfirmedStep0IsUnconfirmed) {
+  compute(kMain, 0, 10);
+  run().set_model("plummer:n=10");
+  note_unconfirmed_steps(config, {{kMain, 10}});
+  compute(2, 0, 5);
+  EXPECT_EQ(standing(0, 2), "unconfirmed");
+  EXPECT_EQ(standing(5, 2), "unconfirmed");
+  recheck(2);
+  EXPECT_EQ(standing(5, 2), "sound");
+}
+
 TEST_F(RecheckTest, StepsThatCouldNotBeComparedStayInDoubt) {
   spoiled_from = 55;
   compute(kMain, 0, 100);

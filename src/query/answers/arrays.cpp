@@ -10,6 +10,8 @@ namespace driftwell {
 namespace {
 
 constexpr size_t kJsonPieceBytes = 128 << 10;
+constexpr ByteView kNpyMagic("\x93NUMPY\x01\x00", 8);
+constexpr size_t kNpyAlignment = 64;
 
 std::string numpy_type(Element element) {
   return element == Element::float64 ? "'<f8'" : element == Element::uint64 ? "'<u8'" : "'|u1'";
@@ -21,13 +23,11 @@ std::string numpy_shape(const std::vector<uint64_t>& shape) {
 
 // Version 1.0 of the format, as numpy.lib.format describes it.
 Bytes npy_header(const std::string& type, const std::vector<uint64_t>& shape) {
-  constexpr ByteView kMagic("\x93NUMPY\x01\x00", 8);
-  constexpr size_t kAlignment = 64;
   std::string text = fmt::format("{{'descr': {}, 'fortran_order': False, 'shape': {}}}", type, numpy_shape(shape));
-  text.append(kAlignment - 1 - (kMagic.size() + sizeof(uint16_t) + text.size()) % kAlignment, ' ') += '\n';
+  text.append(kNpyAlignment - 1 - (kNpyMagic.size() + sizeof(uint16_t) + text.size()) % kNpyAlignment, ' ') += '\n';
   ByteWriter length;
   length.put(static_cast<uint16_t>(text.size()));
-  return Bytes(kMagic) + length.take() + text;
+  return Bytes(kNpyMagic) + length.take() + text;
 }
 
 void write_npy(const Array& array, const BodySink& sink) {
@@ -196,6 +196,21 @@ Bytes npy_record_header(const std::vector<Array>& fields, uint64_t rows) {
                                 numpy_shape({field.shape.begin() + 1, field.shape.end()})));
   }
   return npy_header(fmt::format("[{}]", fmt::join(types, ", ")), {rows});
+}
+
+Bytes npy_comment(const std::string& line) {
+  Bytes comment = "# " + line;
+  return comment.append(kNpyAlignment - comment.size() % kNpyAlignment, ' ');
+}
+
+Bytes with_npy_comment(ByteView npy, ByteView comment) {
+  ByteReader in(npy);
+  in.take(kNpyMagic.size());
+  const ByteView header = in.take(in.get<uint16_t>());
+  ByteWriter length;
+  length.put(static_cast<uint16_t>(header.size() + comment.size()));
+  const size_t newline = kNpyMagic.size() + sizeof(uint16_t) + header.size() - 1;
+  return Bytes(npy).insert(newline, comment).replace(kNpyMagic.size(), sizeof(uint16_t), length.take());
 }
 
 HttpResponse collect_body(HttpResponse response, uint64_t expected_bytes) {

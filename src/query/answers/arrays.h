@@ -73,6 +73,11 @@ std::vector<T> values_of(const std::vector<Array>& arrays, const std::string& na
 // The start of a .npy file of `rows` records, with a field for each array. Their shapes start with `rows`.
 Bytes npy_record_header(const std::vector<Array>& fields, uint64_t rows);
 
+// The header of a .npy file is a Python expression, so it may end in a comment. This one keeps the data aligned.
+Bytes npy_comment(const std::string& line);
+// The file need not be whole, but its header must be.
+Bytes with_npy_comment(ByteView npy, ByteView comment);
+
 // Runs the stream, to make an answer that can be kept. If its length is not known, `expected_bytes` saves copying.
 HttpResponse collect_body(HttpResponse response, uint64_t expected_bytes = 0);
 

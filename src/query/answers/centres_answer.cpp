@@ -29,6 +29,7 @@ constexpr size_t kFewestInSphere = 200;
 constexpr size_t kFewestToClose = 50;         // A sphere may shrink to this count, if a larger one slides off its peak.
 constexpr double kMinRadiusInSoftenings = 2;  // The softened force erases smaller peaks.
 constexpr double kLeewayOfABody = 0.125;      // In least radii, so a quarter of a softening.
+constexpr size_t kNeighboursOfABody = 16;  // A body is alone if it outweighs so many of the nearest sampled particles.
 // A sphere is recentred until it moves by less than this share of its radius.
 constexpr double kStill = 1e-3;
 constexpr int kMaxMoves = 100;
@@ -104,6 +105,23 @@ void limit_weights(std::span<Point> points, double common_mass) {
       if (point.own_mass <= common_mass) point.mass = std::min(point.mass, kGreatestShare * total);
     }
   }
+}
+
+// The particles that stand for themselves, and those with mass that sample a system.
+struct BodiesAndRest {
+  std::vector<Point> bodies;
+  std::vector<Point> rest;
+};
+
+BodiesAndRest split_off_bodies(std::vector<Point> points) {
+  constexpr size_t kMostPrimaries = 3;
+  double common_mass = heaviest_common_mass(points, {});
+  const size_t tracers = std::erase_if(points, [](const Point& point) { return point.own_mass == 0; });
+  std::ranges::stable_sort(points, std::greater(), &Point::own_mass);
+  const bool all_are_bodies = points.size() <= std::clamp(tracers, kMostPrimaries, kNeighboursOfABody);
+  if (common_mass == 0 && !all_are_bodies) common_mass = points[points.size() / 2].own_mass;
+  const auto end = std::ranges::find_if(points, [&](const Point& point) { return point.own_mass <= common_mass; });
+  return {{points.begin(), end}, {end, points.end()}};
 }
 
 struct Sphere {
@@ -372,20 +390,58 @@ std::vector<DensityPeak> peaks_to_measure(const PeakSurvey& survey, size_t most)
   return peaks;
 }
 
+// A density is measured over dozens of particles, however far they are. So a lone body need not show as a peak, and
+// several may show as one between them. Each gets a sphere that reaches halfway to the nearest mass.
+void add_lone_bodies(const BodiesAndRest& points, double least_radius, std::vector<Sphere>& spheres) {
+  const auto holds = [](const Sphere& sphere, const Vector& place) {
+    return squared_distance(place, sphere.centre) < sphere.radius * sphere.radius;
+  };
+  std::vector<Sphere> lone;
+  std::vector<std::pair<double, double>> masses_by_distance;
+  for (const Point& body : points.bodies) {
+    masses_by_distance.clear();
+    for (const Point& point : points.rest)
+      masses_by_distance.emplace_back(squared_distance(point.position, body.position), point.mass);
+    const auto nearest = std::span(masses_by_distance).first(std::min(kNeighboursOfABody, points.rest.size()));
+    std::ranges::partial_sort(masses_by_distance, masses_by_distance.begin() + std::ssize(nearest));
+    double around = 0, room = nearest.empty() ? INFINITY : nearest.front().first;
+    for (const auto& neighbour : nearest) around += neighbour.second;
+    if (body.own_mass <= around) continue;
+    const Sphere least{body.position, least_radius};
+    for (const Point& other : points.bodies) {
+      if (!holds(least, other.position)) room = std::min(room, squared_distance(other.position, body.position));
+    }
+    lone.push_back({recentre(least, points.bodies).centre,
+                    std::isinf(room) ? least_radius : std::max(least_radius, std::sqrt(room) / 2)});
+  }
+  std::erase_if(spheres, [&](const Sphere& sphere) {
+    return std::ranges::count_if(lone, [&](const Sphere& body) { return holds(sphere, body.centre); }) > 1 &&
+           std::cmp_less(
+               std::ranges::count_if(points.rest, [&](const Point& point) { return holds(sphere, point.position); }),
+               kFewestToClose);
+  });
+  for (const Sphere& body : lone) {
+    if (std::ranges::none_of(spheres, [&](const Sphere& sphere) { return holds(sphere, body.centre); }))
+      spheres.push_back(body);
+  }
+}
+
 std::vector<Sphere> find_nuclei(StepReader& reader, const PeakSurvey& survey, std::span<const DensityPeak> peaks) {
   const Grid& grid = reader.physics().grid;
   pb::Selection common = survey.selection;
   common.set_types(survey.common_types);
-  SphereSettler settler(reader, std::move(common),
-                        {.share = survey.share,
-                         .points = points_of(grid, survey.sample, survey.selection, survey.share, survey.common_types)},
-                        points_of(grid, survey.rare, survey.selection, 1), kMinRadiusInSoftenings * survey.softening);
+  std::vector<Point> points = points_of(grid, survey.sample, survey.selection, survey.share, survey.common_types);
+  const std::vector<Point> rare = points_of(grid, survey.rare, survey.selection, 1);
+  SphereSettler settler(reader, std::move(common), {.share = survey.share, .points = points}, rare,
+                        kMinRadiusInSoftenings * survey.softening);
   std::vector<Sphere> spheres;
   for (const DensityPeak& peak : peaks) {
     spheres.push_back({peak.centre, std::max(kStartInRadii * peak.radius, settler.least_radius())});
   }
   settler.draw_about(spheres);
   for (size_t i = 0; i < peaks.size(); ++i) spheres[i] = find_nucleus(settler, peaks[i], spheres[i]);
+  points.insert(points.end(), rare.begin(), rare.end());
+  reader.compute(points.size(), [&] { add_lone_bodies(split_off_bodies(points), settler.least_radius(), spheres); });
   return spheres;
 }
 

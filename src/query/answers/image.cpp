@@ -128,4 +128,21 @@ HttpResponse picture_response(std::span<const double> values, size_t width, std:
           .headers = {{"Driftwell-Range", fmt::format("{},{}", range.low, range.high)}}};
 }
 
+Bytes png_text_chunk(const std::string& keyword, const std::string& text) {
+  const auto big_endian = [](size_t value) {
+    Bytes bytes(sizeof(uint32_t), '\0');
+    png_save_uint_32(reinterpret_cast<png_bytep>(bytes.data()), static_cast<png_uint_32>(value));
+    return bytes;
+  };
+  const Bytes data = keyword + '\0' + text, checked = "tEXt" + data;
+  return big_endian(data.size()) + checked +
+         big_endian(crc32_z(0, reinterpret_cast<const Bytef*>(checked.data()), checked.size()));
+}
+
+Bytes with_png_chunk(ByteView png, ByteView chunk) {
+  constexpr size_t kSignatureAndHeader = 33;
+  if (png.size() < kSignatureAndHeader) throw DataError("a picture is cut short");
+  return Bytes(png).insert(kSignatureAndHeader, chunk);
+}
+
 }  // namespace driftwell

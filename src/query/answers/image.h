@@ -13,4 +13,8 @@ namespace driftwell {
 HttpResponse picture_response(std::span<const double> values, size_t width, std::optional<double> low,
                               std::optional<double> high, bool grey = false);
 
+Bytes png_text_chunk(const std::string& keyword, const std::string& text);
+// Puts the chunk after the header. The file need not be whole.
+Bytes with_png_chunk(ByteView png, ByteView chunk);
+
 }  // namespace driftwell

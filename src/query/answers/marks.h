@@ -6,11 +6,11 @@
 
 namespace driftwell {
 
-inline void mark(HttpResponse& response, const pb::Standing& standing) {
-  if (is_sound(standing)) return;
-  response.headers["Driftwell-Standing"] = standing_name(standing);
-  response.headers["Driftwell-Warning"] = standing.why();
-}
+// Sets the headers. A PNG or a .npy has no field for the standing, so it gets a text that its readers pass over.
+// The first piece of a stream must hold the whole header of such a file.
+void mark(HttpResponse& response, const pb::Standing& standing);
+// For a picture that travels within an answer.
+Bytes marked_png(ByteView png, const pb::Standing& standing);
 
 // For snapshot files, which travel on to people and programs that see no warning.
 inline void require_exportable(const pb::Standing& standing, bool allows_wrong) {

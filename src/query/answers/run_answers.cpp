@@ -179,8 +179,17 @@ Json per_day(const pb::Run& run, const History& history) {
 // Spreads `most` over them all, and keeps both ends.
 std::vector<const pb::Commit*> thin_out(const std::vector<const pb::Commit*>& commits, size_t most) {
   if (commits.size() <= most) return commits;
+  // A branch may have other physics, so its changes are measured from its own first energies.
+  std::set<size_t> places;
+  for (size_t i = 1; i + 1 < commits.size(); ++i) {
+    if (commits[i]->run() != commits[i - 1]->run()) places.insert({i - 1, i, i + 1});
+  }
+  if (2 * places.size() > most) places.clear();
+  const size_t spread = most - places.size();
+  for (size_t i = 0; i < spread; ++i) places.insert(i * (commits.size() - 1) / (spread - 1));
   std::vector<const pb::Commit*> some;
-  for (size_t i = 0; i < most; ++i) some.push_back(commits[i * (commits.size() - 1) / (most - 1)]);
+  some.reserve(places.size());
+  for (const size_t place : places) some.push_back(commits[place]);
   return some;
 }
 
@@ -344,6 +353,7 @@ HttpResponse answer_history(const PoolAccess& pool, const HttpRequest& request,
     pb::Standing standing = standing_of(doubts, {commit->step()}, {commit->step()});
     if (!is_sound(standing)) (*page.mutable_standings())[commit->step()] = std::move(standing);
   }
+  *page.mutable_run_standings() = standings_of(*view.config, run);
   page.set_waiting(why_waiting(view));
   page.set_pool_has_work(pool_has_work(view));
   page.set_snapshots_pending(snapshots_pending(view));

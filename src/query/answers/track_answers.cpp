@@ -3,8 +3,10 @@
 #include <cmath>
 
 #include "cluster/catalog/replays.h"
+#include "dynamics/black_holes.h"
 #include "dynamics/external_field.h"
 #include "dynamics/motion.h"
+#include "dynamics/neighbours.h"
 #include "query/answers/answers.h"
 #include "query/answers/run_answers.h"
 #include "query/answers/samples.h"
@@ -117,6 +119,28 @@ StepReader successor_of(const StepReader& reader) try {
 } catch (const HttpError& error) {
   throw HttpError(error.status, "the forces of step {} are read from the next one, but {}", reader.step().value,
                   error.what());
+}
+
+// Leaves out the black holes, and all that can come within the reach of their substeps before the next step. The change
+// of such a velocity is the sum of many kicks at different places.
+Particles with_one_kick(const Physics& physics, const Particles& particles, const Particles& holes) {
+  const Grid& grid = physics.grid;
+  const auto way_of = [&](const Particles& of, size_t i) {
+    return std::abs(physics.dt) * std::hypot(grid.velocity(of.velocity[0][i]), grid.velocity(of.velocity[1][i]),
+                                             grid.velocity(of.velocity[2][i]));
+  };
+  const double reach = reach_of_substeps(physics) * grid.position_unit;
+  Particles far;
+  for (size_t i = 0; i < particles.size(); ++i) {
+    bool is_far = true;
+    for (size_t hole = 0; hole < holes.size(); ++hole) {
+      const double distance =
+          std::sqrt(squared_distance(position_of(grid, particles, i), position_of(grid, holes, hole)));
+      is_far = is_far && distance > reach + way_of(particles, i) + way_of(holes, hole);
+    }
+    if (is_far) far.push_back(particles.get(i));
+  }
+  return far;
 }
 
 std::vector<Array> compare_forces(const Physics& physics, const Particles& before, const Particles& after,
@@ -274,9 +298,16 @@ Answerer ask_force_check(Parameters& parameters) {
     const auto urgency = reader.asker().holds_key ? pb::QueryTask::UNMETERED : pb::QueryTask::BULK;
     reader.set_urgency(urgency);
     next.set_urgency(urgency);
-    const Particles before =
-        draw_sample(reader, selection, count.value_or(selection.ids().empty() ? 1000 : kMaxProbes));
+    Particles before = draw_sample(reader, selection, count.value_or(selection.ids().empty() ? 1000 : kMaxProbes));
     if (before.empty()) throw HttpError(400, "no particle is selected");
+    if (reader.physics().has_hole_substeps()) {
+      pb::Selection holes;
+      holes.set_types(1U << kBlackHoleType);
+      before = with_one_kick(reader.physics(), before, reader.pick_all(holes));
+      if (before.empty())
+        throw HttpError(
+            400, "these particles take the black holes' substeps, so no single force can be read from their steps");
+    }
     const Particles after = next.pick_all(by_ids(before));
     if (after.id != before.id) throw VersionChanged();
     return table_response(

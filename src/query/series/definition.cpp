@@ -268,6 +268,11 @@ Bytes compute_row(const pb::SeriesDefinition& series, StepReader& reader, Room& 
                                                                     : unpack_arrays(share(std::move(response.body)));
   if (!is_sound(reader.standing())) arrays.pop_back();
   if (followed) followed.describe(arrays);
+  // This comes last, since the rows that release 0.6 has stored lack it.
+  if (request.parameters["format"] == "png" && request.parameters.contains("exact")) {
+    const auto share = response.headers.find("Driftwell-Sample");
+    arrays.push_back(make_scalar("sample", share == response.headers.end() ? 1 : std::stod(share->second)));
+  }
   return pack_arrays(arrays);
 }
 

@@ -5,13 +5,27 @@
 #include <cmath>
 #include <numeric>
 
+#include "query/answers/step_reader.h"
 #include "query/series/params.h"
 
 namespace driftwell {
 namespace {
 
-std::vector<Array> marked_row(RowFile& file, uint32_t row, const pb::Standing& standing) {
-  std::vector<Array> arrays = unpack_arrays(share(file.read(row)));
+// A client may save a picture by itself, so that carries its own mark.
+std::vector<Array> unpack_row(const SharedBytes& packed, const pb::Standing& standing) {
+  std::vector<Array> arrays = unpack_arrays(packed);
+  if (is_sound(standing) || arrays.at(0).name != "png") return arrays;
+  Array& picture = arrays.front();
+  Bytes png;
+  picture.emit([&](ByteView bytes) { png += bytes; });
+  png = marked_png(png, standing);
+  picture.shape = {png.size()};
+  picture.emit = [kept = share(std::move(png))](const BodySink& sink) { sink(*kept); };
+  return arrays;
+}
+
+std::vector<Array> marked_row(const SharedBytes& packed, const pb::Standing& standing) {
+  std::vector<Array> arrays = unpack_row(packed, standing);
   if (!is_sound(standing)) arrays.push_back(make_scalar(standing_name(standing), uint64_t{1}));
   return arrays;
 }
@@ -34,18 +48,19 @@ struct Contents {
   uint64_t largest_row_bytes = 0;
 };
 
-Contents read_contents(const pb::SeriesDefinition& series, RowFile& file) {
+Contents read_contents(const pb::SeriesDefinition& series, RowFile& file, const Doubts& doubts) {
   Contents contents;
   const Bytes held = file.held();
   for (uint32_t row = 0; row < series.rows(); ++row) {
     if (!has_row(held, row)) continue;
+    const Step step = step_of_row(series, row);
     const SharedBytes packed = share(file.read(row));
-    const std::vector<Array> arrays = unpack_arrays(packed);
+    const std::vector<Array> arrays = unpack_row(packed, standing_of(doubts, step, step));
     contents.largest_row_bytes = std::max<uint64_t>(contents.largest_row_bytes, packed->size());
     contents.rows.push_back(row);
-    contents.steps.push_back(step_of_row(series, row).value);
+    contents.steps.push_back(step.value);
     contents.times.push_back(values_of<double>(arrays, "time").at(0));
-    contents.columns.resize(arrays.size());
+    contents.columns.resize(std::max(contents.columns.size(), arrays.size()));
     for (size_t index = 0; index < arrays.size(); ++index) {
       const Array& array = arrays[index];
       Contents::Column& column = contents.columns[index];
@@ -68,7 +83,8 @@ HttpResponse as_json(const std::shared_ptr<const Contents>& contents, const std:
     for (size_t index = 0; index < contents->rows.size(); ++index) {
       const Step step{contents->steps[index]};
       if (index > 0) text += ',';
-      stream_arrays(marked_row(*file, contents->rows[index], standing_of(doubts, step, step)), "json").stream(write);
+      stream_arrays(marked_row(share(file->read(contents->rows[index])), standing_of(doubts, step, step)), "json")
+          .stream(write);
     }
     sink(text + "]}\n");
   };
@@ -77,17 +93,21 @@ HttpResponse as_json(const std::shared_ptr<const Contents>& contents, const std:
 
 // The column of all rows, with a new first axis. A shorter one is filled up with NaN, or with 0 if it has whole
 // numbers.
-Array stacked(const std::shared_ptr<const Contents>& contents, const std::shared_ptr<RowFile>& file, size_t index) {
+Array stacked(const std::shared_ptr<const Contents>& contents, const std::shared_ptr<RowFile>& file,
+              const Doubts& doubts, size_t index) {
   Array all = contents->columns[index].longest;
-  all.emit = [contents, file, index, row_bytes = bytes_in(all)](const BodySink& sink) {
+  all.emit = [contents, file, doubts, index, row_bytes = bytes_in(all)](const BodySink& sink) {
     constexpr size_t kPieceBytes = 128 << 10;
     const std::vector<double> undefined{NAN};
     Bytes piece;
-    for (const uint32_t row : contents->rows) {
-      const Array array = unpack_arrays(share(file->read(row))).at(index);
+    for (size_t i = 0; i < contents->rows.size(); ++i) {
+      const Step step{contents->steps[i]};
+      const std::vector<Array> arrays =
+          unpack_row(share(file->read(contents->rows[i])), standing_of(doubts, step, step));
       const size_t end = piece.size() + row_bytes;
-      array.emit([&](ByteView bytes) { piece += bytes; });
-      while (array.element == Element::float64 && piece.size() < end) piece += bytes_of(undefined);
+      if (index < arrays.size()) arrays[index].emit([&](ByteView bytes) { piece += bytes; });
+      while (contents->columns[index].longest.element == Element::float64 && piece.size() < end)
+        piece += bytes_of(undefined);
       piece.resize(end);
       if (end >= kPieceBytes) sink(std::exchange(piece, {}));
     }
@@ -105,7 +125,7 @@ HttpResponse as_npz(const std::shared_ptr<const Contents>& contents, const std::
     const Contents::Column& column = contents->columns[index];
     const std::string& name = column.longest.name;
     if (name == "step" || name == "time" || name == "steps" || name == "times") continue;
-    bytes += bytes_in(arrays.emplace_back(stacked(contents, file, index)));
+    bytes += bytes_in(arrays.emplace_back(stacked(contents, file, doubts, index)));
     if (std::ranges::min(column.lengths) != std::ranges::max(column.lengths)) {
       arrays.push_back(make_array(name + "_lengths", column.lengths));
     }
@@ -126,9 +146,9 @@ HttpResponse as_npz(const std::shared_ptr<const Contents>& contents, const std::
 
 HttpResponse series_response(const PoolView& view, const pb::SeriesDefinition& series,
                              const std::shared_ptr<RowFile>& file, const std::string& format, bool may_be_partial) {
-  const auto contents = std::make_shared<const Contents>(read_contents(series, *file));
-  if (!may_be_partial && contents->rows.size() < series.rows()) throw DiskError("a row has just been found damaged");
   const Doubts doubts = doubts_of(*view.config, view.run());
+  const auto contents = std::make_shared<const Contents>(read_contents(series, *file, doubts));
+  if (!may_be_partial && contents->rows.size() < series.rows()) throw DiskError("a row has just been found damaged");
   HttpResponse response = format == "json" ? as_json(contents, file, doubts) : as_npz(contents, file, doubts);
   response.held_bytes +=
       2 * contents->largest_row_bytes + contents->rows.size() * (contents->columns.size() + 3) * sizeof(uint64_t);
@@ -140,11 +160,16 @@ HttpResponse series_response(const PoolView& view, const pb::SeriesDefinition& s
 HttpResponse row_response(const PoolView& view, const pb::SeriesDefinition& series, RowFile& file, uint32_t row,
                           const std::optional<std::string>& format) {
   const pb::Standing standing = standing_of(*view.config, view.run(), step_of_row(series, row));
-  const std::vector<Array> arrays = marked_row(file, row, standing);
-  HttpResponse response = stream_arrays(arrays, format.value_or("json"));
-  if (!format && arrays.at(0).name == "png") {
-    response.content_type = "image/png";
-    response.stream = arrays.front().emit;
+  const SharedBytes packed = share(file.read(row));
+  const std::vector<Array> stored = unpack_arrays(packed);
+  const Array& first = stored.at(0);
+  HttpResponse response =
+      !format && first.name == "png"
+          ? HttpResponse{.content_type = "image/png", .stream = first.emit, .held_bytes = packed->size()}
+          : stream_arrays(marked_row(packed, standing), format.value_or("json"));
+  response.headers[kStepHeader] = std::to_string(step_of_row(series, row).value);
+  for (const double sample : values_of<double>(stored, "sample")) {
+    if (sample < 1) response.headers["Driftwell-Sample"] = fmt::format("{}", sample);
   }
   mark(response, standing);
   return response;
