@@ -17,3 +17,4 @@
 **The cost.** One more shrinking sphere for each file, and a key. The mixed debris of a very heavy satellite in a fixed potential passes for a host, as in release 0.6, and needs `nucleus=clump`.
 
 **What failed.** We hoped that the shape alone would decide. We evolved a dwarf on four orbits for 5 Gyr. On three its debris stayed lopsided, with a dipole of 0.18 or more. On a nearly radial one the dipole fell to 0.04, as in a true galaxy.
+At first a rotating host still took its satellite's momentum, which was within the noise allowed for rotation. A host's velocity is now measured without the clump.

@@ -1,5 +1,4 @@
 // `driftwell evolve`: the steps of a run in one process, with nothing stored but the snapshots asked for.
-#include <spdlog/spdlog.h>
 #include <tbb/global_control.h>
 #include <tbb/info.h>
 #include <tbb/task_arena.h>
@@ -129,8 +128,7 @@ void require_free_series(const EvolveOptions& options, uint64_t last_step) {
   }
 }
 
-// Returns the advice for yt.
-std::string write_snapshot(SerialRun& run, const std::filesystem::path& path, const SnapshotOptions& snapshot) {
+void write_snapshot(SerialRun& run, const std::filesystem::path& path, const SnapshotOptions& snapshot) {
   std::optional<SerialRun> with_holes_in_tree;
   if (snapshot.fields.acceleration && snapshot.physics.has_hole_substeps()) {
     with_holes_in_tree.emplace(snapshot.physics.without_hole_substeps(), run.particles());
@@ -144,7 +142,7 @@ std::string write_snapshot(SerialRun& run, const std::filesystem::path& path, co
   SnapshotWriter writer(path, snapshot);
   writer.append(source.particles(), forces);
   writer.finish();
-  return writer.advice_for_yt();
+  writer.advise_users_of_yt();
 }
 
 // Saves the step before the one that was too coarse, which the same step with time reversed gives exactly. The file is
@@ -207,7 +205,7 @@ void evolve(const EvolveOptions& options) {
       write_snapshot(run, numbered(options.out, step), describe_snapshot(options, initial, step));
     }
   }
-  if (writes) spdlog::info("{}", write_snapshot(run, options.out, last_snapshot));
+  if (writes) write_snapshot(run, options.out, last_snapshot);
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ class Export {
     const std::string where = options_.particles_per_file == 0
                                   ? options_.out
                                   : fmt::format("{} and any further parts", part_of_snapshot(options_.out, 0).string());
-    spdlog::info("{}", writer_.advice_for_yt());
+    writer_.advise_users_of_yt();
     spdlog::info("wrote step {} ({} particles) to {}", snapshot_.step.value, count_, where);
   }
 

@@ -26,4 +26,17 @@ double box_size_of_snapshot(const Vector& low, const Vector& high, double box_si
   return farthest < box_size_of_run ? box_size_of_run : 2 * farthest;
 }
 
+bool yt_needs_a_box(const Vector& low, const Vector& high, double box_size, const Vector& mean,
+                    const Vector& mean_square) {
+  constexpr double kMarginOfYt = 1.05;
+  for (int axis = 0; axis < 3; ++axis) {
+    const double left = box_size > 0 ? 0 : kMarginOfYt * low[axis],
+                 right = box_size > 0 ? box_size : kMarginOfYt * high[axis];
+    const double middle = (left + right) / 2, quarter = (right - left) / 4;
+    const double about_middle = mean_square[axis] - 2 * middle * mean[axis] + middle * middle;
+    if (low[axis] < left || high[axis] > right || about_middle > quarter * quarter) return true;
+  }
+  return false;
+}
+
 }  // namespace driftwell

@@ -19,4 +19,9 @@ double box_size_of_input(const InputExtent& extent, double stated = 0,
 // The BoxSize of a snapshot whose particles have these bounds.
 double box_size_of_snapshot(const Vector& low, const Vector& high, double box_size_of_run);
 
+// Whether yt's domain leaves out particles, or has their bulk so near its faces that ordinary selections wrap round.
+// `mean` and `mean_square` are those of the coordinates.
+bool yt_needs_a_box(const Vector& low, const Vector& high, double box_size, const Vector& mean,
+                    const Vector& mean_square);
+
 }  // namespace driftwell

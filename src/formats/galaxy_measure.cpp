@@ -211,55 +211,6 @@ std::vector<GalaxyParticle> not_held_by(Bodies clump, Bodies bodies, double G) {
   return others;
 }
 
-struct Host {
-  Nucleus nucleus;
-  double own_share;
-};
-
-// What is left without a bound clump, if that is settled and heavier, and has the clump off its centre.
-// The bodies are sorted about `well`, and `clump` is the first of them.
-std::optional<Host> host_of(const Vector& well, Bodies clump, Bodies bodies, double G) {
-  constexpr double kShareInCentre = 0.05;
-  if (!is_bound(clump, G)) return std::nullopt;
-  std::vector<GalaxyParticle> others = not_held_by(clump, bodies, G);
-  if (others.size() < kFewestInNucleus) return std::nullopt;
-  const Nucleus nucleus(shrink(others));
-  sort_about(nucleus.centre, others);
-  const bool is_off_centre =
-      std::sqrt(squared_distance(well, nucleus.centre)) > innermost(others, kShareInCentre).back().radius;
-  if (!is_off_centre || mass_of(others) <= mass_of(bodies) / 2 || !is_settled(nucleus.centre, others))
-    return std::nullopt;
-  return Host{nucleus, own_share_of_gravity(others, G)};
-}
-
-struct FoundNucleus {
-  Nucleus nucleus;
-  MeasuredGalaxy::Guess guess = MeasuredGalaxy::Guess::none;
-};
-
-// Shrinking a sphere from all the particles may end in their debris, and the deepest well may be a star cluster's. So
-// the first counts if it lies in a bound system that is no lighter than the second's.
-FoundNucleus find_nucleus(const Physics& physics, const Particles& sample, Bodies bodies,
-                          std::optional<NucleusOf> choice) {
-  using Guess = MeasuredGalaxy::Guess;
-  const Nucleus of_all(shrink(bodies));
-  const double bound_mass = bound_mass_about(of_all.centre, bodies, physics.G);
-  const bool is_all_settled = is_settled(of_all.centre, bodies);
-  const Vector well = deepest_point(physics, sample);
-  const Bodies in_well = main_body(well, bodies);
-  if (choice == NucleusOf::clump) return {Nucleus(shrink(in_well))};
-  const std::optional<Host> host = host_of(well, in_well, bodies, physics.G);
-  const bool both_agree = std::sqrt(squared_distance(well, of_all.centre)) <= in_well.back().radius;
-  if (choice == NucleusOf::host) return {host ? host->nucleus : of_all};
-
-  const bool is_heaviest = bound_mass >= mass_of(in_well);
-  if (is_heaviest && !both_agree) return {of_all};
-  if (host && host->own_share > kLeastOwnShareOfHost) return {host->nucleus, Guess::host};
-  if (host && !both_agree) return {of_all, Guess::undecided};
-  const bool is_well_slight = is_all_settled && !both_agree && !is_bound(in_well, physics.G);
-  return {is_heaviest || is_well_slight ? of_all : Nucleus(shrink(in_well))};
-}
-
 // The mean speed of rotation about the bodies' own centre.
 double rotation_of(Bodies bodies, const Vector& drift) {
   const Vector centre = mean(bodies, &GalaxyParticle::position);
@@ -322,6 +273,58 @@ Vector velocity_of_nucleus(Bodies bodies, size_t in_nucleus, const Vector& of_al
   return is_ruled_out(of_all) ? spheres.back().velocity.value : of_all;
 }
 
+struct Host {
+  Nucleus nucleus;
+  Vector velocity;
+  double own_share;
+};
+
+// What is left without a bound clump, if that is settled and heavier, and has the clump off its centre.
+// The bodies are sorted about `well`, and `clump` is the first of them.
+std::optional<Host> host_of(const Vector& well, Bodies clump, Bodies bodies, double G) {
+  constexpr double kShareInCentre = 0.05;
+  if (!is_bound(clump, G)) return std::nullopt;
+  std::vector<GalaxyParticle> others = not_held_by(clump, bodies, G);
+  if (others.size() < kFewestInNucleus) return std::nullopt;
+  const Nucleus nucleus(shrink(others));
+  sort_about(nucleus.centre, others);
+  const bool is_off_centre =
+      std::sqrt(squared_distance(well, nucleus.centre)) > innermost(others, kShareInCentre).back().radius;
+  if (!is_off_centre || mass_of(others) <= mass_of(bodies) / 2 || !is_settled(nucleus.centre, others))
+    return std::nullopt;
+  return Host{nucleus, velocity_of_nucleus(others, nucleus.count, mean(others, &GalaxyParticle::velocity)),
+              own_share_of_gravity(others, G)};
+}
+
+struct FoundNucleus {
+  Nucleus nucleus;
+  std::optional<Vector> velocity;  // If it was measured without a satellite.
+  MeasuredGalaxy::Guess guess = MeasuredGalaxy::Guess::none;
+};
+
+// Shrinking a sphere from all the particles may end in their debris, and the deepest well may be a star cluster's. So
+// the first counts if it lies in a bound system that is no lighter than the second's.
+FoundNucleus find_nucleus(const Physics& physics, const Particles& sample, Bodies bodies,
+                          std::optional<NucleusOf> choice) {
+  using Guess = MeasuredGalaxy::Guess;
+  const Nucleus of_all(shrink(bodies));
+  const double bound_mass = bound_mass_about(of_all.centre, bodies, physics.G);
+  const bool is_all_settled = is_settled(of_all.centre, bodies);
+  const Vector well = deepest_point(physics, sample);
+  const Bodies in_well = main_body(well, bodies);
+  if (choice == NucleusOf::clump) return {Nucleus(shrink(in_well))};
+  const std::optional<Host> host = host_of(well, in_well, bodies, physics.G);
+  const bool both_agree = std::sqrt(squared_distance(well, of_all.centre)) <= in_well.back().radius;
+  const bool is_heaviest = bound_mass >= mass_of(in_well);
+  if (choice == NucleusOf::host || (is_heaviest && !both_agree)) {
+    return host ? FoundNucleus{host->nucleus, host->velocity} : FoundNucleus{of_all};
+  }
+  if (host && host->own_share > kLeastOwnShareOfHost) return {host->nucleus, host->velocity, Guess::host};
+  if (host && !both_agree) return {of_all, {}, Guess::undecided};
+  const bool is_well_slight = is_all_settled && !both_agree && !is_bound(in_well, physics.G);
+  return {is_heaviest || is_well_slight ? of_all : Nucleus(shrink(in_well))};
+}
+
 // The rule of the versions before kFirstVersionThatPlacesByMass.
 Vector velocity_of_inner_half(Bodies bodies, const Vector& of_all) {
   const Bodies inner = bodies.first((bodies.size() + 1) / 2);
@@ -362,13 +365,14 @@ std::optional<MeasuredGalaxy> measure_galaxy(const InitialConditions& galaxy, ui
   std::vector<GalaxyParticle> bodies(sample.size());
   for (size_t i = 0; i < sample.size(); ++i) bodies[i] = GalaxyParticle::of(galaxy.physics.grid, sample, i);
 
-  const auto [nucleus, guess] =
+  const auto [nucleus, velocity, guess] =
       by_mass ? find_nucleus(galaxy.physics, sample, bodies, choice) : FoundNucleus{Nucleus(shrink(bodies))};
   sort_about(nucleus.centre, bodies);
   return MeasuredGalaxy{.guess = guess,
                         .nucleus = nucleus.centre,
-                        .velocity = by_mass ? velocity_of_nucleus(bodies, nucleus.count, totals.velocity)
-                                            : velocity_of_inner_half(bodies, totals.velocity),
+                        .velocity = velocity  ? *velocity
+                                    : by_mass ? velocity_of_nucleus(bodies, nucleus.count, totals.velocity)
+                                              : velocity_of_inner_half(bodies, totals.velocity),
                         .profile = profile_of(bodies, totals.mass)};
 }
 

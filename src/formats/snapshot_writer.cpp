@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -137,7 +138,14 @@ class SnapshotWriter::Files {
 
   std::string name() const { return path_ ? path_->string() : "a snapshot in memory"; }
 
-  double reach() const { return std::max({-std::ranges::min(low_), std::ranges::max(high_), 0.0}); }
+  // In the advised box, no image of a particle is as near to another as any true particle is.
+  void advise_users_of_yt() const {
+    const double count = std::accumulate(totals_.begin(), totals_.end(), 0.0);
+    const auto mean = [&](const Vector& sum) { return Vector{sum[0] / count, sum[1] / count, sum[2] / count}; };
+    if (count == 0 || !yt_needs_a_box(low_, high_, header(0).box_size, mean(sum_), mean(sum_of_squares_))) return;
+    spdlog::info("yt would guess a wrong box for this file, so give yt.load bounding_box=[[-{0:.2g}, {0:.2g}]] * 3",
+                 3 * std::max(-std::ranges::min(low_), std::ranges::max(high_)));
+  }
 
   void append(const Particles& particles, std::span<const Force> forces) {
     DW_CHECK(forces.size() == particles.size() || !(options_.fields.acceleration || options_.fields.potential));
@@ -161,6 +169,11 @@ class SnapshotWriter::Files {
       ++counts_.back()[type];
       ++totals_[type];
       ++in_file_;
+      for (int axis = 0; axis < 3; ++axis) {
+        const double x = options_.physics.grid.position(axis, particles.position[axis][i]);
+        sum_[axis] += x;
+        sum_of_squares_[axis] += x * x;
+      }
     }
   }
 
@@ -246,6 +259,7 @@ class SnapshotWriter::Files {
   std::vector<TypeCounts> counts_;  // Of each file.
   TypeCounts totals_{};
   Digest digest_;
+  Vector sum_{}, sum_of_squares_{};                                                   // Of the coordinates.
   Vector low_{INFINITY, INFINITY, INFINITY}, high_{-INFINITY, -INFINITY, -INFINITY};  // Of the whole snapshot.
 
   // The file being written.
@@ -275,10 +289,6 @@ Bytes SnapshotWriter::finish() try { return files_->finish(); } catch (const Dat
   throw DiskError("cannot write {}: {}", files_->name(), error.what());
 }
 
-// In a box this wide, no image of a particle is as near to another as any true particle is.
-std::string SnapshotWriter::advice_for_yt() const {
-  return fmt::format("yt takes space to be periodic, so give yt.load bounding_box=[[-{0:.2g}, {0:.2g}]] * 3",
-                     files_->reach() > 0 ? 3 * files_->reach() : 1);
-}
+void SnapshotWriter::advise_users_of_yt() const { files_->advise_users_of_yt(); }
 
 }  // namespace driftwell

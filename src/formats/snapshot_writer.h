@@ -74,8 +74,8 @@ class SnapshotWriter {
   // Syncs the files and gives them their names. Returns the file's bytes if it was built in memory.
   Bytes finish();
 
-  // A sentence for the user. No header can tell yt that space is open: see box_size.h.
-  std::string advice_for_yt() const;
+  // Prints a box for yt, if it needs one. No header can tell it that space is open: see box_size.h.
+  void advise_users_of_yt() const;
 
  private:
   class Files;

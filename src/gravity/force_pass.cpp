@@ -1,5 +1,6 @@
 #include "gravity/force_pass.h"
 
+#include <algorithm>
 #include <random>
 
 #include "gravity/pass.h"
@@ -13,6 +14,22 @@ constexpr ServerId kOnlyServer = 1;
 
 constexpr uint32_t kFirstVersionThatWalksAgain = 7;
 constexpr uint32_t kFirstVersionThatSumsDirectly = 8;
+
+struct LonePass {
+  LonePass(const Physics& physics, const Particles& particles)
+      : rules(physics.without_hole_substeps()),
+        pass(rules,
+             {kOnlyServer,
+              std::make_shared<const Decomposition>(Decomposition{Cuts({Key{}}), {kOnlyServer}}),
+              {{0, &particles}}},
+             {RangeForecast()}, workspace) {
+    limit_simd_from_environment();
+  }
+
+  const fmm::Rules rules;
+  fmm::Workspace workspace;
+  fmm::Pass pass;
+};
 
 uint64_t checksum_of_forces(const Physics& physics, const Particles& particles) {
   const std::vector<Force> forces = compute_forces(physics, particles);
@@ -61,13 +78,23 @@ ForceUnits force_units(const Physics& physics) {
 }
 
 std::vector<Force> compute_forces(const Physics& physics, const Particles& particles) {
-  limit_simd_from_environment();
-  const auto decomposition = std::make_shared<const Decomposition>(Decomposition{Cuts({Key{}}), {kOnlyServer}});
-  const fmm::Rules rules(physics.without_hole_substeps());
-  fmm::Workspace workspace;
-  fmm::Pass pass(rules, {kOnlyServer, decomposition, {{0, &particles}}}, {RangeForecast()}, workspace);
-  finish_alone(pass, particles.size());
-  return {pass.forces(0).begin(), pass.forces(0).end()};
+  LonePass alone(physics, particles);
+  finish_alone(alone.pass, particles.size());
+  return {alone.pass.forces(0).begin(), alone.pass.forces(0).end()};
+}
+
+std::vector<Force> compute_forces(const Physics& physics, const Particles& particles,
+                                  std::span<const uint32_t> chosen) {
+  std::vector<Key> keys(chosen.size());
+  std::ranges::transform(chosen, keys.begin(),
+                         [&](uint32_t i) { return key_of(particles.get(i).position, particles.id[i]); });
+  std::ranges::sort(keys);
+  LonePass alone(physics, particles);
+  alone.pass.walk_only_for(std::move(keys));
+  finish_alone(alone.pass, particles.size());
+  std::vector<Force> forces(chosen.size());
+  std::ranges::transform(chosen, forces.begin(), [all = alone.pass.forces(0)](uint32_t i) { return all[i]; });
+  return forces;
 }
 
 void finish_alone(ForcePass& pass, uint64_t count) {

@@ -18,6 +18,20 @@ SimulatedPassOptions shuffled(uint64_t seed) {
   return {.group_size = 1 + seed % 5, .jitter_s = 1, .timed = false, .seed = seed};
 }
 
+TEST(ChosenForces, HaveTheBitsOfAWholePass) {
+  const Particles particles = menagerie(60'000, 3);
+  const std::vector<Force> all = compute_forces(menagerie_physics(), particles);
+  for (const uint32_t stride : {1U, 997U, 14'983U}) {
+    std::vector<uint32_t> chosen;
+    std::vector<Force> expected;
+    for (uint32_t i = stride - 1; i < particles.size(); i += stride) {
+      chosen.push_back(i);
+      expected.push_back(all[i]);
+    }
+    EXPECT_TRUE(same_bits(compute_forces(menagerie_physics(), particles, chosen), expected)) << stride;
+  }
+}
+
 TEST(ForcePass, GivesTheSameBitsForAnyCuts) {
   struct Case {
     size_t particles, ranges, servers;

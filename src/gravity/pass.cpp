@@ -211,6 +211,7 @@ ForcePass::Output Pass::plant_top_tree() {
   static_assert(sizeof(Force) == sizeof(Staged));
   forces_ = workspace_.sort.staged.hold<Force>(domain_.size());
   work_queue_.emplace(rules_, *top_, std::move(own_branch_nodes), forces_, workspace_);
+  if (wanted_) work_queue_->set_aside(buckets_without(*wanted_));
   delegations_.emplace(domain_, *buckets_, *top_, *work_queue_);
   if (workspace_.hooks != nullptr) workspace_.hooks->on_top_tree(*top_);
   stage_ = Stage::walking;
@@ -218,6 +219,17 @@ ForcePass::Output Pass::plant_top_tree() {
   Output output{.more = true};
   remote_->send_requests(output.cell_messages);
   return output;
+}
+
+std::vector<uint32_t> Pass::buckets_without(std::span<const Key> keys) const {
+  const std::span<const uint32_t> own = work_queue_->own_branch_nodes();
+  std::vector<uint32_t> buckets;
+  for (uint32_t bucket = 0; bucket < own.size(); ++bucket) {
+    const Prefix& name = top_->branch_node(own[bucket]).name;
+    const auto next = std::ranges::lower_bound(keys, name.first);
+    if (next == keys.end() || name.last() < *next) buckets.push_back(bucket);
+  }
+  return buckets;
 }
 
 ForcePass::Output Pass::walk() {

@@ -19,6 +19,9 @@ class Pass : public ForcePass {
   // A hedged walk.
   Pass(const Rules& rules, Domain domain, Brief brief, Workspace& workspace);
 
+  // Before the first `advance`: only the buckets with these keys, which rise, are to get their forces.
+  void walk_only_for(std::vector<Key> keys) { wanted_ = std::move(keys); }
+
   bool build_early() override;
   void admit(std::span<const Latecomers> latecomers) override;
   void receive_cell_message(ServerId from, Bytes bytes) override;
@@ -52,6 +55,7 @@ class Pass : public ForcePass {
   Output walk();
   Output serve();
   void finish();
+  std::vector<uint32_t> buckets_without(std::span<const Key> keys) const;
   std::vector<Summary> own_summaries() const;
   size_t turn(size_t particles) const;
 
@@ -63,6 +67,7 @@ class Pass : public ForcePass {
 
   Stage stage_ = Stage::sorting;
   std::optional<Brief> brief_;  // Of a hedged walk.
+  std::optional<std::vector<Key>> wanted_;
   std::vector<Bytes> foreign_summaries_;
   uint64_t count_ = 0;  // Of all servers' particles.
   std::vector<RemoteCells::Received> borders_;

@@ -1,8 +1,9 @@
 #include "query/holder/fields.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cmath>
-#include <unordered_map>
 
 #include "dynamics/motion.h"
 #include "gravity/direct.h"
@@ -47,7 +48,7 @@ Sums reproducible_sums(const Physics& physics, const Particles& slice, const Par
 // A target that is in the slice stands for itself, so that it does not feel its own mass. The others join as tracers.
 Sums tree_potential_sums(const Physics& physics, Particles slice, const Particles& targets) {
   constexpr size_t kAbsent = SIZE_MAX;
-  std::unordered_map<uint64_t, size_t> places;
+  absl::flat_hash_map<uint64_t, size_t> places;
   for (const uint64_t id : targets.id) places[id] = kAbsent;
   for (size_t i = 0; i < slice.size(); ++i) {
     if (const auto target = places.find(slice.id[i]); target != places.end()) target->second = i;
@@ -59,10 +60,11 @@ Sums tree_potential_sums(const Physics& physics, Particles slice, const Particle
     slice.push_back(targets.get(i));
     slice.mass.back() = 0;
   }
-  const std::vector<Force> forces = compute_forces(physics, slice);
+  std::vector<uint32_t> chosen(targets.size());
+  std::ranges::transform(targets.id, chosen.begin(), [&](uint64_t id) { return static_cast<uint32_t>(places[id]); });
   Sums sums;
-  for (const uint64_t id : targets.id) {
-    const double potential = forces[places[id]].potential;
+  for (const Force& force : compute_forces(physics, slice, chosen)) {
+    const double potential = force.potential;
     sums.moments.push_back(ReproducibleSum::of({&potential, 1}));
   }
   return sums;
