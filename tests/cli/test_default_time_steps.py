@@ -35,7 +35,8 @@ def test_evolve_pauses_and_saves_the_last_sound_step(driftwell, evolve, tmp_path
     assert done.returncode == 1 and not out.exists() and max(ratios[:-1]) <= 4 < ratios[-1]
     saved, finer, same = re.search(r"go on with --ic (\S+) --dt (\S+), or with --dt (\S+) to", done.stderr).groups()
     assert evolve(saved, 1, "--dt", same).digests == [line["digest"] for line in lines[-2:]]
-    assert not evolve(saved, 1, "--dt", finer).stderr
+    only_line, = evolve(saved, 1, "--dt", finer).stderr.splitlines()
+    assert "bounding_box" in only_line  # The system does not surround the origin.
 
 
 def test_a_snapshot_remembers_who_chose_its_time_step(driftwell, evolve):
