@@ -85,7 +85,9 @@ std::vector<std::string> accuracy_warnings(const pb::ClusterConfig& config, cons
     last_shared = std::min(last_shared, (*ancestor)->first_step());
   }
   std::vector<std::string> warnings = describe_marks(marks);
-  if (marks.has_first_step_with_lost_energy()) {
+  const bool is_explained =
+      marks.has_first_coarse() && marks.first_coarse().step() <= marks.first_step_with_lost_energy();
+  if (marks.has_first_step_with_lost_energy() && !is_explained) {
     warnings.push_back(
         fmt::format("By step {} the energy had changed by over {:g}%, and later steps inherit the error. "
                     "Give a shorter --dt, and none above `advised_dt`.",
