@@ -11,6 +11,7 @@ from PIL import Image
 from support.pool import Pool
 from support.program import driftwell, wait_until
 from support.queries import arrays, as_snapshot, assert_same, fetch, within
+from support.signing import signed_request
 from support.snapshots import read_hdf5
 
 IC = "merger:n=3e4,seed=11"
@@ -254,7 +255,11 @@ def test_openapi_lists_the_type_and_the_headers_of_each_answer(pool):
     for path, methods in paths.items():
         if "get" in methods and path.startswith("/v1/") and "{name}" not in path:
             route = path.removeprefix("/v1/").format(step=2, run="run-1", id=series)
-            answer = fetch(pool, route, **needed.get(path.split("/")[-1], {}))
+            if route == "admin/trust-order":  # No token will do.
+                answer = signed_request(pool.dir, pool.servers[0].url + path)
+                assert answer.status == 200
+            else:
+                answer = fetch(pool, route, **needed.get(path.split("/")[-1], {}))
             described = methods["get"]["responses"]["200"]
             assert answer.headers["Content-Type"] in described["content"], path
             assert {name for name in answer.headers if name.startswith("Driftwell-")} <= {*described.get("headers", ())}
