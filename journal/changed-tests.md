@@ -545,3 +545,17 @@ Another reviewer (a model) read these two.
 |---|---|---|
 | 2a69e85a | Each expected failure names its assertion | Stricter. But `test_many_lost_steps` still takes any failure of its campaign for the known bug |
 | 17b0935c | The planted bug `journal-not-synced` follows its code | A little easier to catch, since it also dropped the last sync of a rewrite. 24f2e184 follows the reviewer's advice and keeps that sync. It was checked to fit the source, but not run |
+
+### Later changes
+
+An independent reviewer (a model), who wrote none of these, read them and ran none.
+
+| Commit | What the test came to accept | Verdict |
+|---|---|---|
+| 3aa478f6 | An order for slices that share an ID may be accepted, where the expected failure had demanded a refusal | As strict about P1. The new tests use the same slices and others, and demand that the run fails for that reason with no commit, also after a `resume` |
+| f9655396 | Three tests invite a lab with `--servers 3` | As strict. That lab still has its majority, and no fault or assertion changed |
+| 0ccecc2a | In a pool of three labs, one lab's second server waits for another's | As strict. The old assertion was the bug, and the pool must still grow. It should have been a commit of its own |
+| f7586859, 0ccecc2a | Three expected failures became ordinary tests | Stricter. The `leave` under a slow clock may no longer fail |
+| 7d62d730 | The balancer's model is dearer again, and the test of fast thinning has its numbers from before fbe27052 | As strict or stricter. The rest of the commit adds tests |
+| f0f3c8f1 | A record of `side_by_side.py` needs no evidence about replacements and plain pins | Justified, though looser. That campaign makes neither, and any breach in its record still counts. It was not declared, and should have been a commit of its own |
+| f0f3c8f1 | The bound on gaps leaves out those around which a status shows a replay | Stricter. Such campaigns had no gap checked at all. The commit's other rules are new or tighter |
