@@ -32,14 +32,16 @@ test:
 	tools/build-previous.sh $(JOBS)
 	@tools/test.sh build $(JOBS) format+names+python unit system+tidy issues
 
-# The unit tests under the address and the thread sanitizer, and the simulator under the first.
+# The unit tests and a pool with faults under the address and the thread sanitizer, and the simulator under the first.
+# The pool needs root.
 sanitize: sanitize-address sanitize-thread
 
 sanitize-address sanitize-thread: sanitize-%:
-	@tools/install-packages.sh build test
+	@tools/install-packages.sh build test sanitize
+	$(if $(filter thread,$*),tools/build-thread-libraries.sh $(JOBS))
 	cmake --preset $* --log-level=WARNING
 	cmake --build build/$* --parallel $(JOBS)
-	@tools/test.sh build/$* $(JOBS) $(if $(filter thread,$*),races,unit)
+	@tools/test.sh build/$* $(JOBS) $(if $(filter thread,$*),races,unit) pool
 
 # dist/driftwell/, and a tarball and a .deb of it that need no library of the system, and the Python wheel.
 dist: all

@@ -75,6 +75,23 @@ stage_races() {
       bash -c 'cores=($CORES); taskset -c "${cores[SLOT % ${#cores[@]}]}" "$0" --gtest_brief=1'
 }
 
+# A pool with every kind of client, through faults, for a build with a sanitizer. Any process's report fails it.
+stage_pool() {
+  if [ "$(id -u)" != 0 ]; then
+    echo "A pool with faults needs root, so none was run."
+    return
+  fi
+  local reports=$scratch/reports status=0
+  mkdir "$reports"
+  DRIFTWELL=$PWD/$build/bin/driftwell ASAN_OPTIONS=log_path=$reports/address UBSAN_OPTIONS=log_path=$reports/undefined \
+    LSAN_OPTIONS=suppressions=$PWD/tools/leaks.supp:print_suppressions=0 \
+    TSAN_OPTIONS=suppressions=$PWD/tools/races.supp:log_path=$reports/thread \
+    tests/faults/full_campaign.py --unchecked --extra --patient --series --groups one --servers 4 --threads 2 \
+    --particles 5200 kill_leader pause_worker cut_off_leader terminate return_on_empty_disk rot_slices black_out ||
+    status=1
+  ! grep -rh '' "$reports" && [ $status = 0 ]
+}
+
 run_pytest() {
   # Most of these tests run a pool of several servers.
   DRIFTWELL=$PWD/$build/bin/driftwell /usr/bin/python3 -m pytest --numprocesses $(((jobs + 2) / 3)) "$@"

@@ -93,6 +93,7 @@ def main():
     parser.add_argument("--particles", type=int, default=20000)
     parser.add_argument("--servers", type=int, default=7, help="some faults need at least 7")
     parser.add_argument("--labs", type=int, default=3)
+    parser.add_argument("--threads", type=int, default=1, help="for each server's steps")
     parser.add_argument("--balance", default="scrambled", help="the balancer's mode")
     parser.add_argument("--copies", type=int, default=2)
     parser.add_argument("--audit-share", help="by default, the run's own")
@@ -112,7 +113,7 @@ def main():
         ic = out / "ic.hdf5"
 
     faults = [fault for name in options.faults for fault in SETS.get(name) or [FAULTS[name]]]
-    flags = ["--balance", options.balance, "--copies", options.copies]
+    flags = ["--balance", options.balance, "--copies", options.copies, "--threads", options.threads]
     flags += ["--audit-share", options.audit_share] if options.audit_share else []
     with staged_run(out, ic, options.seed, *flags, physics=physics, servers=options.servers,
                     labs=options.labs) as stage:

@@ -150,6 +150,7 @@ def main():
     parser.add_argument("--memory", metavar="SIZE", help="every server's --memory")
     parser.add_argument("--disk", metavar="SIZE", help="every server's --disk")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="a new folder for the record, which is otherwise deleted")
+    parser.add_argument("--unchecked", action="store_true", help="look only for crashes and stalls, as in a slow build")
     parser.add_argument("program", choices=["one", "several"])
     parser.add_argument("arguments", nargs=argparse.REMAINDER)
     options = parser.parse_args()
@@ -161,7 +162,7 @@ def main():
         ran = subprocess.run([*campaign.UNSHARE, sys.executable, *sys.argv],
                              env={**os.environ, "CAMPAIGN_RECORD": str(record)})
         print("The campaign's exit status:", ran.returncode, flush=True)
-        checked = subprocess.run([sys.executable, HERE / "full_check.py", record]).returncode
+        checked = 0 if options.unchecked else subprocess.run([sys.executable, HERE / "full_check.py", record]).returncode
         return checked or (2 if ran.returncode else 0)
     finally:
         if temporary:

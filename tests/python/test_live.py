@@ -227,14 +227,21 @@ def test_forked_workers_get_their_own_answers(run):
             answer = run.at(step).sums(sphere=(0, 0, 0, radius))
             assert (answer.step, answer.count) == (step, count)
 
+    def work_as_a_child(step):
+        assert run._servers._session() is not inherited[0]  # Sharing it would mix up answers only by chance.
+        work(step)
+
     def start_workers():
         run.sums()  # Each thread has a connection of its own, and the children must inherit an open one.
+        inherited.append(run._servers._session())
         for worker in workers:
             worker.start()
 
     expected = {step: {radius: run.at(step).sums(sphere=(0, 0, 0, radius)).count for radius in range(10, 200, 10)}
                 for step in range(0, STEPS + 1, 2)}
-    workers = [multiprocessing.get_context("fork").Process(target=work, args=[step], daemon=True) for step in expected]
+    inherited = []
+    workers = [multiprocessing.get_context("fork").Process(target=work_as_a_child, args=[step], daemon=True)
+               for step in expected]
     # In Python 3.11.2, a child fails at its exit if it was forked by a thread that `threading` did not start, and
     # pytest-xdist may run this test on such a thread.
     starter = threading.Thread(target=start_workers)
