@@ -11,6 +11,7 @@ import argparse
 import contextlib
 import json
 import os
+import signal
 import sys
 from pathlib import Path
 
@@ -67,10 +68,11 @@ def staged_run(out, ic, seed, *flags, physics=(), servers=7, labs=3, queries_per
         stage = Stage(pool, out, seed)
         stage.note("run", ic=ic, physics=physics)
         try:
-            with stage.clients(*load):
+            with stage.clients(*load) as clients:
                 stage.expect_health()
                 yield stage
                 stage.expect_shown_steps(main_run)
+                clients.send_signal(signal.SIGUSR1)
                 stage.expect_every_kind_of_answer()
                 stage.note("last outage")
                 stage.black_out()

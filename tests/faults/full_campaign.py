@@ -103,12 +103,12 @@ class FullStage(Stage):
                   labs={machine.name: machine.lab for machine in self.machines})
         if self._options.disk:
             threading.Thread(target=self._watch_folders, daemon=True).start()
-        with super().clients(*flags):
+        with super().clients(*flags) as clients:
             try:
                 if any(vars(self._options)[name] for name in ("extra", "crowd", "patient", "groups", "series")):
                     self.expect_health()
                     self._start_further_clients()
-                yield
+                yield clients
             finally:
                 if self._further_clients:
                     self._further_clients.kill()

@@ -58,6 +58,7 @@ class Recorder:
     def __init__(self, options):
         self.options = options
         self.stopping = threading.Event()
+        self.rousings = 0
         self.named = collections.deque(maxlen=2000)  # (when, run, step)
         self._listed_at = {}  # By run.
         self._ever_kept = collections.defaultdict(set)  # By run.
@@ -192,7 +193,7 @@ class Researcher:
 
     def run(self):
         pause_s = 0
-        while not self.recorder.stopping.wait(pause_s):
+        while self.rest(pause_s):
             kind = self.random.choices(list(QUESTION_SHARES), QUESTION_SHARES.values())[0]
             self.topic = self.recorder.choose_run(self.random)
             path, keep = getattr(self, kind)()
@@ -204,6 +205,14 @@ class Researcher:
                 length += self.recorder.ask(self.name, second, kind, path, keep, self.topic)[1]
             share_s = max(self.random.expovariate(self.options.rate), length / self.options.bytes_per_s)
             pause_s = share_s * self.options.clients
+
+    def rest(self, pause_s):
+        """Returns whether to go on. A large file earns a pause of minutes, which SIGUSR1 cuts short."""
+        end, rousings = now() + pause_s, self.recorder.rousings
+        while not self.recorder.stopping.wait(min(end - now(), 1)):
+            if now() >= end or self.recorder.rousings > rousings:
+                return True
+        return False
 
     def about_a_step(self, question):
         recent, choice = self.recorder.recent_steps(self.topic), self.random.random()
@@ -299,6 +308,7 @@ def main():
 
     recorder = Recorder(options)
     signal.signal(signal.SIGTERM, lambda *_: recorder.stopping.set())
+    signal.signal(signal.SIGUSR1, lambda *_: setattr(recorder, "rousings", recorder.rousings + 1))
     threads = [threading.Thread(target=watch_status, args=(recorder, url)) for url in options.urls]
     threads += [threading.Thread(target=Researcher(recorder, number).run) for number in range(options.clients)]
     if options.main_run:

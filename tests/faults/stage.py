@@ -70,7 +70,7 @@ class Stage:
         environment = {**os.environ, "DRIFTWELL_TOKEN": self.pool.token}
         with subprocess.Popen(list(map(str, command)), env=environment) as clients:
             try:
-                yield
+                yield clients
             finally:
                 clients.terminate()
         assert clients.returncode == 0, "the clients failed"
