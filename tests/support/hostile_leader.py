@@ -62,6 +62,10 @@ class HostileLeader:
             link.targets_incarnation()
 
     def commit(self, commits=(), history_end=None):
+        if commits and commits[0].step == self.end and not self._appends:
+            # Or a server that the last leader's newest commits did not reach would see a gap, which proves a forgery.
+            least_end = min(answers.commits[-1].step + 1 if answers.commits else 0 for answers in self.answers.values())
+            commits = [*(commit for commit in self.commits if commit.step >= least_end), *commits]
         self._appends += 1
         self.config.epoch, self.config.revision = self.epoch, self._appends
         self.send({"append": {"number": self._appends, "config": self.config, "commits": commits,
