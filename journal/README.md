@@ -181,6 +181,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
 - [Modelling the consensus](modelling-the-consensus.md): why two planted bugs escaped, what Spin found, and how its searches were made to fit.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
+- [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
 
 ## Measurements
