@@ -10,7 +10,8 @@ namespace {
 
 class Lender {
  public:
-  explicit Lender(const Actors& actors) : world_(actors.world), referee_(actors.referee) {}
+  Lender(World& world, Referee& referee) : world_(world), referee_(referee) {}
+  explicit Lender(const Actors& actors) : Lender(actors.world, actors.referee) {}
 
   void await(const char* what, const std::function<bool()>& is_done, Duration limit = 150s) {
     require(world_.timeline.run(limit, is_done), "the pool does not {}", what);
@@ -158,6 +159,22 @@ void receive_guests_in_a_storm(const Actors& actors) {
     timeline.run(timeline.chance.between(0s, 2s));
     lender.take_back(guests);
   }
+}
+
+void let_guests_visit(World& world, Referee& referee) {
+  Chance& chance = world.timeline.chance;
+  Lender lender(world, referee);
+  const std::vector<Host*> guests = lender.lend(chance.between(size_t{1}, size_t{3}));
+  lender.await_enrolment(guests);
+  // A server chooses its seeds when it has started, and only once a minute after that.
+  for (Host& host : world.hosts) {
+    if (host.wanted && chance.happens(0.3)) host.restart();
+  }
+  lender.advance(chance.between(size_t{1}, size_t{8}));
+  lender.take_back(guests);
+  if (chance.happens(0.3)) return;
+  const auto is_listed = [&](const Host* guest) { return find_member(referee.config(), guest->id) != nullptr; };
+  lender.await("drop its absent guests", [&] { return std::ranges::none_of(guests, is_listed); });
 }
 
 void outnumber_the_members(const Actors& actors) {

@@ -19,5 +19,8 @@ void outnumber_the_members(const Actors& actors);
 // Each member in turn stops or crashes, and is back after some seconds. No kept step may be copied. Then one stays
 // away, and its copies must be replaced although the others go on restarting.
 void restart_in_turn(const Actors& actors);
+// A few guests join a pool whose run advances, and some members restart. The guests then go without a word. This may
+// return before the pool has dropped them, or just as the first server learns of that.
+void let_guests_visit(World& world, Referee& referee);
 
 }  // namespace driftwell::sim

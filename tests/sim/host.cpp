@@ -6,6 +6,8 @@
 namespace driftwell::sim {
 namespace {
 
+constexpr size_t kMaxSeeds = 16;
+
 // The rule of platform/trust/command_authorizer.h. The attacker does not try to forge an operator's signature.
 CommandVerdict authorize(const pb::Command& command, ServerId sender, const pb::ClusterConfig&) {
   const bool is_own_drain = command.has_drain() && server_id(command.drain()) == sender;
@@ -33,13 +35,22 @@ World::World(uint64_t seed, const Options& options)
 
 World::~World() = default;
 
+std::vector<Host*> World::responsive_hosts() {
+  std::vector<Host*> found;
+  for (Host& host : hosts) {
+    if (host.responsive()) found.push_back(&host);
+  }
+  return found;
+}
+
 Host::Process::Process(World& world, Host& host)
     : runtime(
           world.timeline, world.scenario.job_time, [&host] { host.check_fuse(); }, world.scenario.steady_clocks,
           host.core.get()),
       port(world.fabric, host.id, runtime),
       net(runtime, port, host.overlay_options()),
-      store(host.disk, world.scenario.store) {
+      store(host.disk, world.scenario.store),
+      member_notes(host.awaited_seeds()) {
   QueryEngineOptions options = world.query_options;
   options.copy_slice = [this](auto&&... arguments) { node->copy_slice(arguments...); };
   if (!world.serves_requests) {
@@ -68,6 +79,7 @@ Host::Process::~Process() {
 
 Host::Host(World& world, const pb::Server& description) : server(description), id(server_id(name())), world_(world) {
   world_.fabric.place(id, server.lab(), server.address());
+  notes.seeds = invited_seeds();
 }
 
 net::OverlayOptions Host::overlay_options() {
@@ -79,24 +91,52 @@ net::OverlayOptions Host::overlay_options() {
           .on_event = [this](const char* event) { world_.timeline.count(name(), event); }};
 }
 
-NodeOptions Host::config() {
-  constexpr size_t kMaxSeeds = 16;
-  Timeline& timeline = world_.timeline;
-  NodeOptions config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
+std::vector<pb::Server> Host::invited_seeds() const {
+  const std::vector<pb::Server>& servers = world_.scenario.servers;
+  return {servers.begin(), servers.begin() + std::min(world_.scenario.members, kMaxSeeds)};
+}
+
+std::vector<pb::Server> Host::awaited_seeds() const {
+  std::vector<pb::Server> awaited = invited_seeds();
+  std::erase_if(awaited, [&](const pb::Server& seed) {
+    return std::ranges::count(notes.seeds, seed.name(), &pb::Server::name) == 0;
+  });
+  return awaited;
+}
+
+std::vector<pb::Server> Host::seeds() const {
+  std::vector<pb::Server> seeds;
+  if (world_.scenario.saved_seeds) {
+    seeds = notes.seeds;
+    std::erase_if(seeds, [&](const pb::Server& seed) { return seed.name() == name(); });
+    return seeds;
+  }
   for (size_t i = 0; i < world_.scenario.pioneers; ++i) {
     const pb::Server& pioneer = world_.scenario.servers[i];
-    if (pioneer.lab() == server.lab() && pioneer.name() != name()) config.seeds.push_back(pioneer);
+    if (pioneer.lab() == server.lab() && pioneer.name() != name()) seeds.push_back(pioneer);
   }
   // Its invitation names the first members, and it remembers the later ones.
-  for (size_t i = 0; i < world_.scenario.servers.size() && config.seeds.size() < kMaxSeeds; ++i) {
+  for (size_t i = 0; i < world_.scenario.servers.size() && seeds.size() < kMaxSeeds; ++i) {
     const pb::Server& other = world_.scenario.servers[i];
     const bool is_known = i < world_.scenario.members || std::ranges::count(notes.seen_members, other.name()) > 0;
-    if (is_known && other.name() != name()) config.seeds.push_back(other);
+    if (is_known && other.name() != name()) seeds.push_back(other);
   }
+  return seeds;
+}
+
+void Host::save_seeds(const PoolView& view) {
+  if (auto chosen = process_->member_notes.update(view, now()).seeds) notes.seeds = std::move(*chosen);
+}
+
+NodeOptions Host::config() {
+  Timeline& timeline = world_.timeline;
+  NodeOptions config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
+  config.seeds = seeds();
   config.has_just_founded =
       world_.scenario.founding == Scenario::Founding::one_by_one && this == &world_.hosts.front() && starts_ == 1;
   config.on_view = [this](const std::shared_ptr<const PoolView>& view) {
     if (view->caught_up) note_membership(*view->config);
+    if (world_.scenario.saved_seeds) save_seeds(*view);
     world_.on_view(*this, *view);
     process_->service ? process_->service->update(view) : process_->queries->update(view);
   };
@@ -108,6 +148,11 @@ NodeOptions Host::config() {
   if (world_.scenario.hostile) {
     config.authorize = authorize;
     config.is_signed = std::mem_fn(&pb::Command::has_signed_request);
+  }
+  if (world_.scenario.retries) {
+    config.authorize = [&timeline](const pb::Command& command, ServerId, const pb::ClusterConfig& committed) {
+      return verdict_on_attempt(command, committed, timeline);
+    };
   }
   if (world_.scenario.job.run.id() / 2 % 3 == 0) config.commits_in_a_piece = 8;  // Simulated histories are short.
   config.reach_margin = world_.scenario.reach_margin;

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 
+#include "cluster/catalog/member_notes.h"
 #include "env/lockstep_threads.h"
 #include "env/memory_disk.h"
 #include "query/engine/engine.h"
@@ -25,6 +26,8 @@ Bytes sign_as_server(const pb::Server& server, ByteView text);
 struct World {
   World(uint64_t seed, const Options& options);
   ~World();
+
+  std::vector<Host*> responsive_hosts();
 
   Timeline timeline;
   const Scenario scenario;
@@ -81,10 +84,11 @@ class Host {
   void set_disk_health(MemoryDisk::Health health);
 
   // What a server keeps with its credentials, apart from its disk: the last cluster configuration in which it saw the
-  // members change.
+  // members change, and its seeds.
   struct Notes {
     ConfigVersion seen_config;
     std::vector<std::string> seen_members;
+    std::vector<pb::Server> seeds;  // They are used only if the scenario has `saved_seeds`.
   };
 
   const pb::Server server;
@@ -104,6 +108,7 @@ class Host {
     Fabric::Port port;
     net::Endpoint net;
     Store store;
+    MemberNotes member_notes;
     LockstepThreads threads{runtime};
     std::optional<QueryEngine> queries;
     std::optional<QueryService> service;
@@ -113,6 +118,10 @@ class Host {
 
   net::OverlayOptions overlay_options();
   NodeOptions config();
+  std::vector<pb::Server> invited_seeds() const;
+  std::vector<pb::Server> awaited_seeds() const;
+  std::vector<pb::Server> seeds() const;
+  void save_seeds(const PoolView& view);
   void note_membership(const pb::ClusterConfig& config);
   void check_fuse();
 

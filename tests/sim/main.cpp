@@ -37,6 +37,11 @@ int main(int argc, char** argv) {
   app.add_option("--staged", options.staged, "Set up this rare situation in place of the storm")
       ->check(CLI::IsMember(names_of_situations()))
       ->excludes("--calm", "--drill", "--garbled", "--hostile");
+  const auto add_to_storms = [&](const char* name, bool& is_on, const char* help) {
+    app.add_flag(name, is_on, help)->excludes("--calm", "--drill", "--garbled", "--hostile", "--staged");
+  };
+  add_to_storms("--saved-seeds", options.saved_seeds, "Servers save their seeds as real ones do, and guests visit");
+  add_to_storms("--retries", options.retries, "The operator misses replies, and repeats its orders");
   CLI11_PARSE(app, argc, argv);
   options.log |= options.trace;
   options.calm |= options.drill;

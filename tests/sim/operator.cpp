@@ -12,6 +12,7 @@ Operator::Operator(World& world, Referee& referee)
     retire_removed();
     if (host.wanted) host.start();
   };
+  if (world.scenario.retries) retries_.emplace(world, referee);
 }
 
 void Operator::found_pool() {
@@ -75,10 +76,7 @@ std::vector<SliceRecord> Operator::slices_of(const Job& job) {
 }
 
 void Operator::ask_and_listen(const pb::Command& command, OnReply on_reply) {
-  std::vector<Host*> reachable;
-  for (Host& host : world_.hosts) {
-    if (host.responsive()) reachable.push_back(&host);
-  }
+  const std::vector<Host*> reachable = world_.responsive_hosts();
   if (reachable.empty()) return;
   // A submitter signs what concerns only its own runs.
   const RunRecord* named = runs_.find(command.run());
@@ -88,11 +86,12 @@ void Operator::ask_and_listen(const pb::Command& command, OnReply on_reply) {
   if (is_its_own) world_.timeline.count("operator", "(submitter) gives an order");
   const pb::Command sent = is_its_own ? signed_by_submitter(command, submitter, world_.timeline)
                                       : signed_by_operator(command, world_.timeline);
-  chance_.among(reachable)->command(sent, [this, on_reply = std::move(on_reply)](const pb::Reply& reply) {
+  const auto listen = [this, on_reply = std::move(on_reply)](const pb::Reply& reply) {
     world_.timeline.count("operator", "(sim) command " + pb::Reply::Outcome_Name(reply.outcome()));
     if (!reply.message().empty()) world_.timeline.trace("operator: is told that {}", reply.message());
     on_reply(reply);
-  });
+  };
+  retries_ ? retries_->give(sent, listen) : chance_.among(reachable)->command(sent, listen);
 }
 
 void Operator::ask(const pb::Command& command, Task on_done) {
@@ -103,6 +102,7 @@ void Operator::ask(const pb::Command& command, Task on_done) {
 
 void Operator::meddle() {
   Host& host = world_.hosts[chance_.below(world_.hosts.size())];
+  if (retries_ && chance_.happens(0.5)) retries_->overwrite_note();
   pb::Command command;
   switch (chance_.below(16)) {
     case 0:
@@ -460,8 +460,8 @@ void Operator::retire_removed() {
 
 std::string Operator::outstanding() {
   is_meddling_ = false;
-  std::string what;
-  vouch_for_a_young_pool();
+  std::string what = retries_ ? retries_->outstanding() : "";
+  if (may_vouch_) vouch_for_a_young_pool();
   retire_removed();
   for (Host* host : removed_) {
     if (!host->wanted && referee_.is_member(*host)) {

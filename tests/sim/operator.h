@@ -4,6 +4,7 @@
 #pragma once
 
 #include "tests/sim/referee.h"
+#include "tests/sim/retries.h"
 
 namespace driftwell::sim {
 
@@ -17,6 +18,8 @@ class Operator {
   void meddle();
   // Gives `trust-disks` to the servers that ask for it, if no disk is damaged. Every promise must hold after that.
   void vouch_for_sound_disks();
+  // From now on the pool must do without `trust-disks`.
+  void stop_vouching() { may_vouch_ = false; }
   // What the pool has yet to do of all that was asked of it, in words, or nothing. Asks again where it has not.
   std::string outstanding();
   // Asks for whatever it takes to have this run advance and the others paused. With no run, all are paused.
@@ -70,6 +73,7 @@ class Operator {
   Chance& chance_;
   Referee& referee_;
   Runs& runs_;
+  std::optional<Retries> retries_;
   std::vector<Host*> removed_;
   std::set<RunId> unanswered_;  // Submissions that are neither confirmed nor refused yet.
   std::map<RunId, std::vector<SliceRecord>> to_upload_;
@@ -77,6 +81,7 @@ class Operator {
   size_t later_jobs_ = 0;
   size_t branches_ = 0;
   bool is_meddling_ = true;  // Until the pool is first asked to have done everything.
+  bool may_vouch_ = true;
   uint64_t pins_ = 0;
   std::vector<std::string> pin_owners_;
   uint64_t notes_left_ = 0;

@@ -46,7 +46,8 @@ Job choose_job(Chance& chance, const Options& options) {
 
 }  // namespace
 
-Scenario::Scenario(Chance& chance, const Options& options) {
+Scenario::Scenario(Chance& chance, const Options& options)
+    : saved_seeds(options.saved_seeds), retries(options.retries) {
   choose_servers(chance, options);
   job = choose_job(chance, options);
   if (!options.calm) choose_hardships(chance);

@@ -12,16 +12,18 @@ namespace driftwell::sim {
 struct Options {
   std::optional<size_t> servers;
   std::optional<size_t> particles;
-  std::string only;      // Only the drill's faults, or the attacks, that have this in their names.
-  std::string staged;    // The situation of staging.h that takes the place of the storm, if any.
-  bool calm = false;     // No faults, and the product's own settings: for counting peers and messages.
-  bool drill = false;    // Also calm, but for one fault after another: for timing the recoveries.
-  bool day = false;      // Also calm, but set up for the working day (day/day.h).
-  bool garbled = false;  // Packets are altered, so no promise holds but that no server crashes.
-  bool hostile = false;  // The last member attacks the pool, and is then revoked.
-  bool report = false;   // Print a drill's figures.
-  bool log = false;      // Print faults, events and the servers' logs,
-  bool trace = false;    // and the packets too.
+  std::string only;          // Only the drill's faults, or the attacks, that have this in their names.
+  std::string staged;        // The situation of staging.h that takes the place of the storm, if any.
+  bool calm = false;         // No faults, and the product's own settings: for counting peers and messages.
+  bool drill = false;        // Also calm, but for one fault after another: for timing the recoveries.
+  bool day = false;          // Also calm, but set up for the working day (day/day.h).
+  bool garbled = false;      // Packets are altered, so no promise holds but that no server crashes.
+  bool hostile = false;      // The last member attacks the pool, and is then revoked.
+  bool saved_seeds = false;  // Servers choose and save their seeds as real ones do, and guests come and go.
+  bool retries = false;      // The operator misses replies, and makes several attempts at each order.
+  bool report = false;       // Print a drill's figures.
+  bool log = false;          // Print faults, events and the servers' logs,
+  bool trace = false;        // and the packets too.
 };
 
 // A run, and what it starts from.
@@ -72,6 +74,8 @@ struct Scenario {
   bool slow_repair = false;  // After each order to remove a server, copies crawl until its recent steps have expired.
   bool hostile = false;      // The last member is, so servers check who may give commands.
   bool reckless = false;     // Disks are damaged beyond what the promises cover.
+  bool saved_seeds = false;  // These are as in the Options.
+  bool retries = false;
 
  private:
   void choose_servers(Chance& chance, const Options& options);

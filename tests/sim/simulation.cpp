@@ -5,6 +5,7 @@
 #include "tests/sim/copy_referee.h"
 #include "tests/sim/drill.h"
 #include "tests/sim/faults.h"
+#include "tests/sim/guest_situations.h"
 #include "tests/sim/operator.h"
 #include "tests/sim/replayer.h"
 #include "tests/sim/researchers.h"
@@ -93,17 +94,44 @@ class Simulation {
     copy_referee_.end();
     if (loses_old_steps_) lose_old_steps(*run);
     if (timeline().chance.happens(0.1)) suffer_full_disks(*run);
-    if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
-    require_progress(*run, 4, "after its repair");
+    if (referee_.all_repaired() && !timeline().chance.happens(0.5)) lose_a_minority(*run);
+    restart_all_members(*run);
+  }
+
+  void lose_a_minority(const RunRecord& run) {
+    require_progress(run, 4, "after its repair");
     const Duration ordinary_step = referee_.longest_gap(referee_.shown() - 3);
     const uint64_t before = referee_.shown();
-    if (faults_.amputate(*run).empty()) return;
-    require_progress(*run, 7, "without a minority");
+    lost_ = faults_.amputate(run);
+    if (lost_.empty()) return;
+    require_progress(run, 7, "without a minority");
     // A figure, not a promise: a pool that has just been through a storm is more patient than usual.
     const double delay = seconds(referee_.longest_gap(before) - 2 * ordinary_step);
     timeline().count("referee", delay < 2   ? "(gap) two steps and under 2 s"
                                 : delay < 5 ? "(gap) two steps and 2 to 5 s"
                                             : "(gap) two steps and over 5 s");
+  }
+
+  // A pool whose members are all back goes on by itself.
+  void restart_all_members(const RunRecord& run) {
+    world_.fabric.mend_all();
+    for (Host& host : world_.hosts) {
+      if (!lost_.contains(host.id)) continue;
+      host.wanted = true;
+      host.start();
+    }
+    if (world_.scenario.saved_seeds) {
+      require_progress(run, 1, "before its guests come");
+      let_guests_visit(world_, referee_);
+    }
+    timeline().count("fault", "(fault) all members restart in the end");
+    operator_.stop_vouching();
+    referee_.note_fault();
+    for (Host* host : members()) {
+      timeline().chance.happens(0.5) ? host->cut_power() : host->crash();
+      timeline().after(timeline().chance.skewed(0s, 5s), [host] { host->start(); });
+    }
+    require_progress(run, 2, "after all members restarted");
   }
 
   // A revocation has the leader restore the holds, which must do no harm when nobody has tampered with them. But it
@@ -287,6 +315,7 @@ class Simulation {
   Faults faults_;
   Operator operator_;
   bool loses_old_steps_;
+  HostSet lost_;  // They come back only for the last restart.
   std::optional<Researchers> researchers_;
   std::optional<Replayer> replayer_;
   std::optional<Clients> clients_;

@@ -1,11 +1,17 @@
 #include "tests/sim/stand_in_signatures.h"
 
 #include <charconv>
+#include <sstream>
 
 #include "store/wire.h"
 
 namespace driftwell::sim {
 namespace {
+
+constexpr char kBeforeAttempt = '/';
+constexpr int64_t kSignatureLastsS = 300;
+
+int64_t second_of(const Timeline& timeline) { return (timeline.now() - Instant{}) / 1s; }
 
 int64_t time_of(const Timeline& timeline) { return (timeline.now() - Instant{}) / std::chrono::microseconds(1); }
 
@@ -62,6 +68,29 @@ pb::Command signed_by_submitter(pb::Command command, const std::string& name, co
   return command;
 }
 
+pb::Command as_attempt(pb::Command signed_command, uint64_t order, uint64_t nonce, const Timeline& timeline) {
+  *signed_command.mutable_signed_request()->mutable_authorization() +=
+      fmt::format("{}{} {} {}", kBeforeAttempt, order, nonce, second_of(timeline) + kSignatureLastsS);
+  return signed_command;
+}
+
+OrderAttempt attempt_in(const pb::Command::SignedRequest& request) {
+  OrderAttempt attempt;
+  const std::string& header = request.authorization();
+  if (const size_t place = header.find(kBeforeAttempt); place != std::string::npos)
+    std::istringstream(header.substr(place + 1)) >> attempt.order >> attempt.nonce >> attempt.expires;
+  return attempt;
+}
+
+CommandVerdict verdict_on_attempt(const pb::Command& command, const pb::ClusterConfig& config,
+                                  const Timeline& timeline) {
+  const OrderAttempt attempt = attempt_in(command.signed_request());
+  CommandVerdict verdict;
+  if (attempt.order != 0) verdict = admit_attempt(attempt, config, second_of(timeline) - kSignatureLastsS);
+  verdict.signer_record = command.signed_request().signer_record();
+  return verdict;
+}
+
 pb::Enrolment signed_by_lab(const pb::Server& server, const Timeline& timeline) {
   return enrolment_of(server, time_of(timeline));
 }
@@ -76,7 +105,7 @@ pb::Command::Note revocation_of(const std::string& lab, const Timeline& timeline
 }
 
 Order StandInSignatures::read_order(const pb::Command::SignedRequest& request) {
-  const std::string& header = request.authorization();
+  const std::string header = request.authorization().substr(0, request.authorization().find(kBeforeAttempt));
   int64_t time = 0;
   std::from_chars(header.data(), header.data() + header.size(), time);
   if (header != seal(time, request.body() + request.signer_record()))

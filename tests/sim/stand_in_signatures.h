@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/consensus/signatures.h"
+#include "cluster/driver/order_outcomes.h"
 #include "tests/sim/timeline.h"
 
 namespace driftwell::sim {
@@ -14,6 +15,13 @@ pb::Command signed_by_operator(pb::Command command, const Timeline& timeline);
 // The record that gives the submitter its key, and a command as that submitter would send it.
 pb::Command::Note key_of_submitter(const std::string& name);
 pb::Command signed_by_submitter(pb::Command command, const std::string& name, const Timeline& timeline);
+// All attempts at an order have the date of the first, and the rest of the signature tells them apart.
+pb::Command as_attempt(pb::Command signed_command, uint64_t order, uint64_t nonce, const Timeline& timeline);
+// Its order is 0 unless `as_attempt` has made it.
+OrderAttempt attempt_in(const pb::Command::SignedRequest& request);
+// For NodeOptions::authorize.
+CommandVerdict verdict_on_attempt(const pb::Command& command, const pb::ClusterConfig& config,
+                                  const Timeline& timeline);
 pb::Enrolment signed_by_lab(const pb::Server& server, const Timeline& timeline);
 pb::Command::Note revocation_of(const std::string& lab, const Timeline& timeline);
 

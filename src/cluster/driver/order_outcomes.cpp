@@ -27,6 +27,26 @@ void drop_old_messages(pb::ClusterConfig& config) {
 
 }  // namespace
 
+// An honest server repeats a signature too, when it sends a command again to a new leader. Its client then signs anew.
+// If the order's outcome is on record, the leader answers with that.
+CommandVerdict admit_attempt(const OrderAttempt& attempt, const pb::ClusterConfig& config, int64_t forget_before) {
+  const bool is_known = std::ranges::count(config.order_outcomes(), attempt.order, &pb::OrderOutcome::order) > 0;
+  if (config.used_signatures().contains(attempt.nonce) && (attempt.order == 0 || !is_known)) {
+    return {.outcome = pb::Reply::UNAVAILABLE, .why = "the signature has been used before"};
+  }
+  const auto remember = [attempt, forget_before](pb::ClusterConfig& draft) {
+    auto& used = *draft.mutable_used_signatures();
+    for (auto entry = used.begin(); entry != used.end();) {
+      entry = entry->second < forget_before ? used.erase(entry) : std::next(entry);
+    }
+    used[attempt.nonce] = attempt.expires;
+    auto& outcomes = *draft.mutable_order_outcomes();
+    const auto is_past = [&](const pb::OrderOutcome& outcome) { return outcome.expires() < forget_before; };
+    outcomes.erase(std::remove_if(outcomes.begin(), outcomes.end(), is_past), outcomes.end());
+  };
+  return {.amend = remember, .order = attempt.order, .expires = attempt.expires};
+}
+
 std::optional<pb::Reply> outcome_of(const pb::ClusterConfig& config, uint64_t order) {
   const auto found = std::ranges::find(config.order_outcomes(), order, &pb::OrderOutcome::order);
   if (order == 0 || found == config.order_outcomes().end() || found->departing() != 0) return std::nullopt;

@@ -8,9 +8,19 @@
 #include <optional>
 
 #include "base/ids.h"
+#include "cluster/consensus/options.h"
 #include "proto/pool.pb.h"
 
 namespace driftwell {
+
+struct OrderAttempt {
+  uint64_t order = 0;   // See CommandVerdict.
+  uint64_t nonce = 0;   // Of its signature.
+  int64_t expires = 0;  // In seconds since 1970.
+};
+// The verdict on an attempt whose signature is valid. Its amendment notes the signature as used, and forgets the
+// signatures and outcomes that expired before `forget_before`.
+CommandVerdict admit_attempt(const OrderAttempt& attempt, const pb::ClusterConfig& config, int64_t forget_before);
 
 // Nothing if the order is new, or is a departure that is still under way. The order 0 is always new.
 std::optional<pb::Reply> outcome_of(const pb::ClusterConfig& config, uint64_t order);

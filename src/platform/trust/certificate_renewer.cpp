@@ -16,21 +16,23 @@ using namespace std::chrono_literals;
 constexpr Duration kRenewEvery = 6h;
 constexpr int kMinRenewalsInALifetime = 4;
 constexpr Duration kReadDateEvery = 500ms;
-constexpr Duration kSeedsEvery = 1min;
-constexpr size_t kSeeds = 8;
 
-// From as many labs as possible. A guest goes without a removal, and would then look like a forgotten member.
-std::vector<Seed> choose_seeds(const pb::ClusterConfig& config, const std::string& self) {
-  std::multimap<size_t, const pb::Server*> by_rank_in_lab;
-  std::map<std::string, size_t> seen;
-  for (const pb::MemberEntry& member : config.members()) {
-    if (has_vote(member) && member.server().name() != self)
-      by_rank_in_lab.emplace(seen[member.server().lab()]++, &member.server());
+// Any other seed was noted as a member, so it is not still to come. Releases up to 0.6 noted guests too.
+std::vector<pb::Server> awaited_seeds(const pb::Invitation& saved, const std::optional<pb::Invitation>& given) {
+  std::vector<pb::Server> awaited;
+  for (const Seed& seed : saved.seeds()) {
+    if (given && std::ranges::count(given->seeds(), seed.name(), &Seed::name) == 0) continue;
+    awaited.emplace_back().set_name(seed.name());
+    awaited.back().set_address(seed.address());
   }
+  return awaited;
+}
+
+std::vector<Seed> as_seeds(const std::vector<pb::Server>& servers) {
   std::vector<Seed> seeds;
-  for (auto entry = by_rank_in_lab.begin(); entry != by_rank_in_lab.end() && seeds.size() < kSeeds; ++entry) {
-    seeds.emplace_back().set_name(entry->second->name());
-    seeds.back().set_address(entry->second->address());
+  for (const pb::Server& server : servers) {
+    seeds.emplace_back().set_name(server.name());
+    seeds.back().set_address(server.address());
   }
   return seeds;
 }
@@ -39,15 +41,7 @@ std::vector<Seed> choose_seeds(const pb::ClusterConfig& config, const std::strin
 
 CertificateRenewer::CertificateRenewer(Clock& clock, Credentials& credentials,
                                        const std::optional<pb::Invitation>& given)
-    : clock_(clock),
-      credentials_(credentials),
-      awaited_seeds_(credentials.invitation().seeds().begin(), credentials.invitation().seeds().end()),
-      next_seeds_(clock.now()) {
-  // Any other seed was noted as a member, so it is not still to come. Releases up to 0.6 noted guests too.
-  const auto was_noted = [&](const Seed& seed) {
-    return given && std::ranges::count(given->seeds(), seed.name(), &Seed::name) == 0;
-  };
-  std::erase_if(awaited_seeds_, was_noted);
+    : clock_(clock), credentials_(credentials), member_notes_(awaited_seeds(credentials.invitation(), given)) {
   schedule_renewal();
 }
 
@@ -69,16 +63,10 @@ void CertificateRenewer::update(const PoolView& view) {
   if (std::exchange(access_version_, access_version) != access_version) {
     in_background(File::access, [this] { credentials_.save_access(); });
   }
-  std::erase_if(awaited_seeds_, [&](const Seed& seed) { return is_listed_or_removed(*view.config, seed.name()); });
-  if (!view.caught_up) return;
-  if (std::exchange(config_, view.config) != view.config) note_membership(*config_);
-  if (clock_.now() >= next_seeds_) {
-    std::vector<Seed> seeds = choose_seeds(*view.config, credentials_.identity().name);
-    if (!seeds.empty()) {
-      next_seeds_ = clock_.now() + kSeedsEvery;
-      seeds.insert(seeds.end(), awaited_seeds_.begin(), awaited_seeds_.end());
-      in_background(File::seeds, [this, seeds] { credentials_.remember_seeds(seeds); });
-    }
+  const MemberNotes::Changes changes = member_notes_.update(view, clock_.now());
+  if (changes.has_new_members) note_membership(*view.config);
+  if (changes.seeds) {
+    in_background(File::seeds, [this, seeds = as_seeds(*changes.seeds)] { credentials_.remember_seeds(seeds); });
   }
 }
 
@@ -89,13 +77,6 @@ CertificateRenewer::Seen CertificateRenewer::seen_config() const {
 }
 
 void CertificateRenewer::note_membership(const pb::ClusterConfig& config) {
-  std::vector<std::string> members;
-  for (const pb::MemberEntry& member : config.members()) members.push_back(member.server().name());
-  if (members == members_) return;
-  // A revoked majority goes without a removal. As seeds, they would make this membership look old after a restart.
-  const auto has_vanished = [&](const std::string& name) { return !is_listed_or_removed(config, name); };
-  if (std::ranges::any_of(members_, has_vanished)) next_seeds_ = clock_.now();
-  members_ = std::move(members);
   in_background(File::membership,
                 [this, note = fmt::format("{} {} {}\n", config.epoch(), config.revision(), config.founding())] {
                   write_secret(credentials_.config_version_file(), note);

@@ -6,7 +6,7 @@
 #include <atomic>
 #include <map>
 
-#include "cluster/catalog/view.h"
+#include "cluster/catalog/member_notes.h"
 #include "platform/event_loop.h"
 #include "platform/trust/credentials.h"
 
@@ -37,12 +37,8 @@ class CertificateRenewer {
 
   Clock& clock_;
   Credentials& credentials_;
-  std::shared_ptr<const pb::ClusterConfig> config_;
-  uint64_t access_version_ = 0;       // As last saved.
-  std::vector<std::string> members_;  // As of the configuration version last noted.
-  // The seeds that it has not seen enrolled. They stay seeds, since they tell a restored machine that others may exist.
-  std::vector<Seed> awaited_seeds_;
-  Instant next_seeds_;
+  MemberNotes member_notes_;
+  uint64_t access_version_ = 0;  // As last saved.
   WallTime renewed_ = credentials_.identity().expires - credentials_.lifetime();
   std::map<File, Task> unsaved_;  // Only `thread_` uses it.
   std::atomic<bool> must_try_again_ = false;

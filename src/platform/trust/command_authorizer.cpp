@@ -7,6 +7,7 @@
 #include "cluster/catalog/submitters.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
+#include "cluster/driver/order_outcomes.h"
 #include "platform/proto_json.h"
 #include "platform/trust/signed_request.h"
 
@@ -96,26 +97,10 @@ VerifiedRequest check_signature(const AccessList& access, pb::Command command, s
   return request;
 }
 
-// An honest server meets this too, when it sends a command again to a new leader. Its client then signs anew.
-// If the order's outcome is on record, the leader answers with that.
 CommandVerdict use_once(const VerifiedRequest& request, const pb::ClusterConfig& config, WallTime now) {
-  const bool is_known = std::ranges::count(config.order_outcomes(), request.order, &pb::OrderOutcome::order) > 0;
-  if (config.used_signatures().contains(request.nonce) && (request.order == 0 || !is_known)) {
-    return {.outcome = pb::Reply::UNAVAILABLE, .why = "the signature has been used before"};
-  }
-  const auto remember = [request, now](pb::ClusterConfig& draft) {
-    // A later leader's clock may be behind this one's.
-    const std::time_t forget_before = system_clock::to_time_t(now - kSignatureLifetime);
-    auto& used = *draft.mutable_used_signatures();
-    for (auto entry = used.begin(); entry != used.end();) {
-      entry = entry->second < forget_before ? used.erase(entry) : std::next(entry);
-    }
-    used[request.nonce] = system_clock::to_time_t(request.expires);
-    auto& outcomes = *draft.mutable_order_outcomes();
-    const auto is_past = [&](const pb::OrderOutcome& outcome) { return outcome.expires() < forget_before; };
-    outcomes.erase(std::remove_if(outcomes.begin(), outcomes.end(), is_past), outcomes.end());
-  };
-  return {.amend = remember, .order = request.order, .expires = system_clock::to_time_t(request.expires)};
+  // A later leader's clock may be behind this one's.
+  return admit_attempt({request.order, request.nonce, system_clock::to_time_t(request.expires)}, config,
+                       system_clock::to_time_t(now - kSignatureLifetime));
 }
 
 }  // namespace
