@@ -31,6 +31,8 @@ class BackgroundCalls {
     });
   }
 
+  void join() { calls_.clear(); }
+
  private:
   struct Call {
     std::atomic<bool> is_over = false;

@@ -57,7 +57,7 @@ struct QueryService::Parts {
         commands(clock, watch, std::move(send_command), config.seed),
         engine(net, executor, store, engine_options(config)),
         client(net, engine, watch),
-        digests(watch, client, net.tree, config.digests_folder),
+        digests(watch, client, net.tree, config.digests_folder, config.seed),
         snapshots(pool, net.tree, config.snapshot_folder, config.scratch_folder, config.disk_quota),
         room(threads, config.scratch_folder, config.disk_quota, config.memory_bytes / kMemoryParts * kAssemblyParts),
         answers(net.rpc, watch, client, answer_bytes(config) - answer_bytes(config) / kAnswersPerTrackPieces),

@@ -4,6 +4,7 @@
 // route.
 #pragma once
 
+#include <ctime>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -38,6 +39,8 @@ struct QueryConfig {
   SliceCopier copy_slice;  // As Node::copy_slice. If it is unset, every slice is rebuilt from the store.
   // The alerts that the operator has signed, for the status. Called on any thread.
   std::function<std::vector<std::string>()> signed_alerts = [] { return std::vector<std::string>(); };
+  // The seconds since 1970. Called on any thread.
+  std::function<int64_t()> date = [] { return std::time(nullptr); };
   // Takes the name of a token. Called on any thread.
   std::function<bool(const std::string&)> is_revoked_token = [](const std::string&) { return false; };
 };

@@ -60,7 +60,8 @@ void Faults::strike() {
 }
 
 size_t Faults::back_up() {
-  for (const Host& host : world_.hosts) backups_[host.id].push_back({host.disk.durable(), host.notes});
+  for (const Host& host : world_.hosts)
+    backups_[host.id].push_back({host.disk.durable(), contents_of(host.folder), host.notes});
   return backups_.begin()->second.size() - 1;
 }
 
@@ -68,6 +69,7 @@ void Faults::restore(Host& host, size_t backup, bool whole_machine) {
   host.cut_power();
   world_.timeline.trace("{}: gets backup {} as its {}", host.name(), backup, whole_machine ? "machine" : "disk");
   host.disk = backups_.at(host.id)[backup].disk;
+  put_back(host.folder, backups_.at(host.id)[backup].files);
   if (!whole_machine) return;
   host.notes = backups_.at(host.id)[backup].notes;
   world_.timeline.count("fault", "(fault) a whole machine restored");
@@ -131,9 +133,7 @@ bool Faults::empty_disks_if_covered(const Group& group) {
 void Faults::give_empty_disks(const Group& group) {
   referee_.note_damage(ids_of(group), false);
   for (Host* host : group) {
-    host->cut_power();
-    world_.timeline.trace("{}: gets an empty disk", host->name());
-    host->disk = MemoryDisk();
+    host->empty_disk();
     host->start();
   }
 }
@@ -427,9 +427,7 @@ bool Faults::replace_disks(const Group& group, bool with_old) {
     if (with_old) {
       restore(*host, backup, whole_machines);
     } else {
-      host->cut_power();
-      world_.timeline.trace("{}: gets an empty disk", host->name());
-      host->disk = MemoryDisk();
+      host->empty_disk();
     }
     restart_later(*host);
   }

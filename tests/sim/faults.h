@@ -41,6 +41,7 @@ class Faults {
 
   struct Backup {
     MemoryDisk disk;
+    FolderContents files;
     Host::Notes notes;
   };
 

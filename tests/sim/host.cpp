@@ -1,5 +1,6 @@
 #include "tests/sim/host.h"
 
+#include "cluster/consensus/caps.h"
 #include "proto/cluster.pb.h"
 #include "tests/sim/wrong_hedged_walks.h"
 
@@ -7,6 +8,18 @@ namespace driftwell::sim {
 namespace {
 
 constexpr size_t kMaxSeeds = 16;
+// A server copies new commits to its digests once a second, so the recent ones must outlast a few seconds.
+constexpr Caps kSmallCaps{.commits_in_a_chunk = 4,
+                          .recent_commits = 32,
+                          .older_commits = 4,
+                          .commits_between_thinnings = 4,
+                          .cold_starts = 2,
+                          .bytes_of_outcome_messages = 64,
+                          .pending_commands = 4,
+                          .read_barriers = 2,
+                          .alerts_about_waiting_runs = 1,
+                          .snapshots_pinned_ahead = 1,
+                          .deletions_of_series = 2};
 
 // The rule of platform/trust/command_authorizer.h. The attacker does not try to forge an operator's signature.
 CommandVerdict authorize(const pb::Command& command, ServerId sender, const pb::ClusterConfig&) {
@@ -22,6 +35,8 @@ Bytes sign_as_server(const pb::Server& server, ByteView text) {
 
 World::World(uint64_t seed, const Options& options)
     : timeline(seed, options.log), scenario(timeline.chance, options), fabric(timeline, scenario.between_labs) {
+  caps = options.small_caps ? kSmallCaps : Caps();
+  if (scenario.files) folders.emplace();
   // Half of the runs count as large, so that `latest` lags, and in half of them the caches hold nothing.
   if (seed / 4 % 2 == 0) query_options.small_run_particles_per_server = 0;
   if (seed / 8 % 2 == 0) query_options.memory_bytes = 0;
@@ -57,14 +72,22 @@ Host::Process::Process(World& world, Host& host)
     queries.emplace(net, runtime, store, options);
     return;
   }
-  // Files outside the store are not simulated, so they cannot be written. Only large answers and long runs need them.
+  // Only large answers and long runs need files outside the store.
   const std::filesystem::path nowhere = "/dev/null/nowhere";
-  const QueryConfig config{.memory_bytes = world.query_options.memory_bytes,
-                           .scratch_folder = nowhere,
-                           .digests_folder = nowhere,
-                           .seed = world.timeline.chance.bits(),
-                           .small_run_particles_per_server = world.query_options.small_run_particles_per_server,
-                           .copy_slice = options.copy_slice};
+  QueryConfig config{.memory_bytes = world.query_options.memory_bytes,
+                     .scratch_folder = nowhere,
+                     .digests_folder = nowhere,
+                     .seed = world.timeline.chance.bits(),
+                     .small_run_particles_per_server = world.query_options.small_run_particles_per_server,
+                     .copy_slice = options.copy_slice};
+  if (world.scenario.files) {
+    config.scratch_folder = host.folder / "scratch";
+    config.snapshot_folder = host.folder / kSnapshotFolder;
+    config.digests_folder = host.folder / kDigestFolder;
+    config.series_folder = host.folder / kSeriesFolder;
+    config.date = [&world] { return (world.timeline.now() - Instant{}) / 1s; };
+    std::filesystem::create_directories(host.folder);
+  }
   const auto send_command = [this, &world](pb::Command command, std::function<void(pb::Reply)> done) {
     world.on_query_command(command);
     node->command(std::move(command), std::move(done));
@@ -77,7 +100,11 @@ Host::Process::~Process() {
   runtime.halt();
 }
 
-Host::Host(World& world, const pb::Server& description) : server(description), id(server_id(name())), world_(world) {
+Host::Host(World& world, const pb::Server& description)
+    : server(description),
+      id(server_id(name())),
+      folder(world.folders ? world.folders->path() / name() : ""),
+      world_(world) {
   world_.fabric.place(id, server.lab(), server.address());
   notes.seeds = invited_seeds();
 }
@@ -159,6 +186,10 @@ NodeOptions Host::config() {
   config.particle_weight = world_.scenario.particle_weight;
   if (world_.on_plan) config.on_plan = std::bind_front(world_.on_plan, std::ref(*this));
   config.lacks_digests = [this] { return world_.are_digests_being_fetched; };
+  if (world_.scenario.files) {
+    config.lacks_digests = [this] { return process_->service->lacks_digests(); };
+    config.handover = [this](const Leaver& leaver) { return process_->service->handover(leaver); };
+  }
   config.seen_config = notes.seen_config;
   config.on_event = [this, &timeline](const char* event) {
     timeline.count(name(), event);
@@ -229,6 +260,13 @@ void Host::cut_power() {
   disk.power_cut(world_.timeline.chance.bits());
 }
 
+void Host::empty_disk() {
+  cut_power();
+  world_.timeline.trace("{}: gets an empty disk", name());
+  disk = MemoryDisk();
+  put_back(folder, {});
+}
+
 void Host::cut_power_after(uint64_t operations) {
   if (!up()) return;
   disk.fail_after(operations);
@@ -277,6 +315,11 @@ void Host::request(HttpRequest request, std::function<void(const HttpResponse&)>
   process.threads.start([&process, route, request = std::move(request), done = std::move(done)] {
     HttpResponse response = respond(*route, request);
     if (response.shared_body) response.body = *response.shared_body;
+    try {
+      if (response.stream) std::exchange(response.stream, {})([&](ByteView piece) { response.body += piece; });
+    } catch (const std::exception& error) {
+      response = error_response(503, error.what());  // A real client sees its connection break.
+    }
     request.cancellation->finish();
     process.runtime.after({}, [done, response = std::move(response)] { done(response); });
   });

@@ -10,12 +10,17 @@
 #include "env/memory_disk.h"
 #include "query/engine/engine.h"
 #include "query/service.h"
+#include "tests/sim/folders.h"
 #include "tests/sim/scenario.h"
 #include "tests/sim/stand_in_signatures.h"
 
 namespace driftwell::sim {
 
 constexpr uint64_t kPoolId = 0x51e;
+// Within a host's folder.
+constexpr const char* kSnapshotFolder = "snapshots";
+constexpr const char* kDigestFolder = "digests";
+constexpr const char* kSeriesFolder = "series";
 
 class Host;
 
@@ -33,6 +38,7 @@ struct World {
   const Scenario scenario;
   Fabric fabric;
   StandInSignatures signatures;
+  std::optional<TemporaryFolder> folders;  // If the scenario has files.
   std::deque<Host> hosts;
   QueryEngineOptions query_options;
   bool serves_requests = false;            // Whether the hosts run the whole QueryService. Set it before any starts.
@@ -72,6 +78,8 @@ class Host {
   void crash();
   void restart();
   void cut_power();
+  // Cuts the power too.
+  void empty_disk();
   // Cuts the power in the middle of some job, once the disk has done this many more operations.
   void cut_power_after(uint64_t operations);
   void pause();
@@ -94,6 +102,7 @@ class Host {
   const pb::Server server;
   const ServerId id;
   MemoryDisk disk;
+  const std::filesystem::path folder;  // The rest of its disk. It is empty unless the scenario has files.
   Notes notes;
   std::unique_ptr<Core> core;  // May be null. Set it before the host starts.
   bool wanted = false;         // Its owner starts it again whenever it stops.

@@ -42,6 +42,8 @@ int main(int argc, char** argv) {
   };
   add_to_storms("--saved-seeds", options.saved_seeds, "Servers save their seeds as real ones do, and guests visit");
   add_to_storms("--retries", options.retries, "The operator misses replies, and repeats its orders");
+  add_to_storms("--files", options.files, "The servers keep snapshots, digests and series");
+  add_to_storms("--small-caps", options.small_caps, "Lower the limits on counts, so that a storm reaches them");
   CLI11_PARSE(app, argc, argv);
   options.log |= options.trace;
   options.calm |= options.drill;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/consensus/caps.h"
 #include "store/wire.h"
 #include "tests/sim/wrong_hedged_walks.h"
 
@@ -34,6 +35,14 @@ bool has_majority(const pb::ClusterConfig& config, const HostSet& servers) {
 // The leader begins replays of its own. One that has just ended can be told only by its name.
 bool is_leaders_replay(const pb::Run& run) {
   return run.hidden() && run.name().find(" (replay of step ") != std::string::npos;
+}
+
+void check_bounds(const pb::ClusterConfig& config) {
+  require(config.cold_starts_size() <= caps.cold_starts, "the configuration lists {} cold starts",
+          config.cold_starts_size());
+  size_t bytes = 0;
+  for (const pb::OrderOutcome& outcome : config.order_outcomes()) bytes += outcome.message().size();
+  require(bytes <= caps.bytes_of_outcome_messages, "the configuration has {} bytes of replies", bytes);
 }
 
 }  // namespace
@@ -103,6 +112,7 @@ void Referee::observe(Host& host, const PoolView& view) {
     return;
   }
 
+  if (is_newest) check_bounds(*view.config);
   Seen& seen = seen_.at(host.id);
   Ends ends;
   std::map<RunId, uint64_t> earlier_ends;

@@ -32,6 +32,7 @@ class Referee {
   // No disk may be damaged while the result lives, so that the operator's word on the disks stays true.
   std::shared_ptr<void> forbid_damage();
   bool all_repaired() const { return damaged_.empty(); }
+  bool was_ever_damaged() const { return ever_damaged_; }
   // False once more was damaged than the promises cover. No server may show a wrong step even then.
   bool promises_apply() const { return promises_apply_; }
 

@@ -1,6 +1,7 @@
 #include "tests/sim/scenario.h"
 
 #include "balance/balancer.h"
+#include "cluster/catalog/snapshot_schedule.h"
 #include "dynamics/model.h"
 #include "store/wire.h"
 #include "tests/sim/staging.h"
@@ -41,13 +42,14 @@ Job choose_job(Chance& chance, const Options& options) {
   constexpr uint64_t kBytesOfTwoCopies = 70;
   if (chance.happens(0.3)) run.set_keep_bytes(chance.between(2, 9) * kBytesOfTwoCopies * (count + 1));
   run.set_audit_share(chance.among({0.0, 0.0, 0.5}));
+  if (options.files) (*run.mutable_labels())[kSnapshotEveryLabel] = chance.among({"7", "15", "30"});
   return job;
 }
 
 }  // namespace
 
 Scenario::Scenario(Chance& chance, const Options& options)
-    : saved_seeds(options.saved_seeds), retries(options.retries) {
+    : saved_seeds(options.saved_seeds), retries(options.retries), files(options.files) {
   choose_servers(chance, options);
   job = choose_job(chance, options);
   if (!options.calm) choose_hardships(chance);

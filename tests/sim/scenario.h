@@ -21,6 +21,8 @@ struct Options {
   bool hostile = false;      // The last member attacks the pool, and is then revoked.
   bool saved_seeds = false;  // Servers choose and save their seeds as real ones do, and guests come and go.
   bool retries = false;      // The operator misses replies, and makes several attempts at each order.
+  bool files = false;        // The servers keep snapshots, digests and series.
+  bool small_caps = false;   // The limits of cluster/consensus/caps.h are so low that a storm reaches them.
   bool report = false;       // Print a drill's figures.
   bool log = false;          // Print faults, events and the servers' logs,
   bool trace = false;        // and the packets too.
@@ -76,6 +78,7 @@ struct Scenario {
   bool reckless = false;     // Disks are damaged beyond what the promises cover.
   bool saved_seeds = false;  // These are as in the Options.
   bool retries = false;
+  bool files = false;
 
  private:
   void choose_servers(Chance& chance, const Options& options);

@@ -5,10 +5,12 @@
 #include "tests/sim/copy_referee.h"
 #include "tests/sim/drill.h"
 #include "tests/sim/faults.h"
+#include "tests/sim/file_referee.h"
 #include "tests/sim/guest_situations.h"
 #include "tests/sim/operator.h"
 #include "tests/sim/replayer.h"
 #include "tests/sim/researchers.h"
+#include "tests/sim/series_clients.h"
 #include "tests/sim/staging.h"
 #include "tests/sim/wiretap.h"
 
@@ -19,6 +21,8 @@ namespace {
 constexpr Duration kTimeToRecover = 150s;
 constexpr Duration kTimeBesideRecomputing = 40s;
 constexpr uint64_t kSeedsPerQueriedSeed = 4;
+
+bool is_running(const pb::Run& run) { return !run.hidden() && run.state() == pb::Run::RUNNING; }
 
 class Simulation {
  public:
@@ -34,6 +38,11 @@ class Simulation {
       clients_.emplace(world_, referee_, seed);
       researchers_.emplace(world_, referee_, seed);
       world_.serves_requests = serves_requests_in(options.staged);
+      return;
+    }
+    if (options.files) {
+      clients_.emplace(world_, referee_, seed);
+      series_.emplace(world_, referee_, seed);
       return;
     }
     if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, referee_, seed);
@@ -73,6 +82,7 @@ class Simulation {
       storm();
     }
     faults_.heal();
+    if (series_) series_->stop();
     if (!referee_.promises_apply()) {
       timeline().count("referee", "(sim) more damage than the promises cover");
       timeline().run(10s);
@@ -94,6 +104,7 @@ class Simulation {
     copy_referee_.end();
     if (loses_old_steps_) lose_old_steps(*run);
     if (timeline().chance.happens(0.1)) suffer_full_disks(*run);
+    if (series_) require_files(*series_);
     if (referee_.all_repaired() && !timeline().chance.happens(0.5)) lose_a_minority(*run);
     restart_all_members(*run);
   }
@@ -153,6 +164,7 @@ class Simulation {
     if (researchers_) researchers_->start();
     if (replayer_) replayer_->start();
     if (clients_) clients_->start();
+    if (series_) series_->start();
     const Scenario& scenario = world_.scenario;
     Chance& chance = timeline().chance;
     world_.fabric.weather = scenario.weather;
@@ -249,6 +261,30 @@ class Simulation {
     });
   }
 
+  // With all runs paused, the files must become whole. A removal must then leave them so at the moment when it ends.
+  void require_files(SeriesClients& series) {
+    const auto lacking = [&] {
+      return lack_of_snapshots(world_, referee_) + lack_of_digests(world_, referee_) + series.lack_of_rows();
+    };
+    const auto is_at_rest = [&] { return std::ranges::none_of(referee_.config().runs(), is_running); };
+    await("pause its runs", 2s, [&, shown = uint64_t{0}]() mutable {
+      operator_.focus_on(nullptr);
+      return std::exchange(shown, referee_.shown()) == referee_.shown() && is_at_rest() ? "" : "one goes on";
+    });
+    await("complete its files", 1s, [&] {
+      const std::string unread = series.outstanding();
+      return unread.empty() ? lacking() : unread;
+    });
+    const uint64_t shown = referee_.shown();
+    Host& leaver = *timeline().chance.among(members());
+    operator_.remove(leaver);
+    await("remove a server", 200ms, [&] { return operator_.outstanding(); });
+    if (!leaver.removed || referee_.shown() != shown) return;
+    timeline().count("referee", "(referee) checks the files after a removal");
+    const std::string lack = lacking();
+    require(lack.empty(), "a removal has ended too early: {}", lack);
+  }
+
   // Storms seldom destroy both copies of an old step, as they must leave every run able to go on.
   void lose_old_steps(const RunRecord& run) {
     constexpr int kTries = 4;
@@ -276,7 +312,6 @@ class Simulation {
     await("obey commands with full disks", 1s, [&] {
       operator_.leave_note();
       operator_.focus_on(nullptr);
-      const auto is_running = [](const pb::Run& each) { return !each.hidden() && each.state() == pb::Run::RUNNING; };
       const bool is_paused = std::ranges::none_of(referee_.config().runs(), is_running);
       return is_paused && operator_.confirmed_notes() > notes ? "" : "they are not carried out";
     });
@@ -319,6 +354,7 @@ class Simulation {
   std::optional<Researchers> researchers_;
   std::optional<Replayer> replayer_;
   std::optional<Clients> clients_;
+  std::optional<SeriesClients> series_;
 };
 
 }  // namespace

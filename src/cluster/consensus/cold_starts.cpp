@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
+#include "cluster/consensus/caps.h"
 #include "cluster/consensus/config.h"
 
 namespace driftwell {
 namespace {
-
-constexpr int kMaxColdStarts = 64;
 
 // The first cold start that the server has not heard of, if it knew more than those who made it. Otherwise the end.
 auto start_that_missed(const pb::ClusterConfig& config, const pb::NodeStatus& status) {
@@ -22,7 +21,7 @@ auto start_that_missed(const pb::ClusterConfig& config, const pb::NodeStatus& st
 
 bool has_cold_start_of_its_own(const pb::ClusterConfig& config, const pb::NodeStatus& status) {
   const auto& starts = config.cold_starts();
-  const uint64_t oldest_listed = starts.size() >= kMaxColdStarts ? starts[0].epoch() : 1;
+  const uint64_t oldest_listed = starts.size() >= caps.cold_starts ? starts[0].epoch() : 1;
   return status.last_cold_start() >= oldest_listed &&
          std::ranges::find(starts, status.last_cold_start(), &pb::ColdStart::epoch) == starts.end();
 }
@@ -32,7 +31,7 @@ bool has_cold_start_of_its_own(const pb::ClusterConfig& config, const pb::NodeSt
 void add_cold_start(pb::ClusterConfig& config, const pb::ColdStart& start) {
   auto& starts = *config.mutable_cold_starts();
   *starts.Add() = start;
-  if (starts.size() > kMaxColdStarts) starts.DeleteSubrange(0, starts.size() - kMaxColdStarts);
+  if (starts.size() > caps.cold_starts) starts.DeleteSubrange(0, starts.size() - caps.cold_starts);
 }
 
 uint64_t last_cold_start(const pb::ClusterConfig& config) {

@@ -4,13 +4,11 @@
 #include <bit>
 
 #include "base/errors.h"
+#include "cluster/consensus/caps.h"
 
 namespace driftwell {
 namespace {
 
-constexpr size_t kChunkCommits = 64;
-constexpr uint64_t kRecentSteps = 4096;   // Far more than a client that follows the run can fall behind.
-constexpr uint64_t kOlderSamples = 1024;  // Enough for a plot of the whole run.
 constexpr uint64_t kMaxStepNumber = uint64_t{1}
                                     << 48;  // No run gets that far, and sums of such numbers cannot overflow.
 constexpr uint64_t kStepsWithCosts = 512;
@@ -93,7 +91,7 @@ void History::add(pb::Commit commit, Step fixed_end) {
 
 void History::push(std::shared_ptr<const pb::Commit> commit) {
   Chunk last;
-  if (!empty() && chunks_.back()->size() < kChunkCommits) {
+  if (!empty() && chunks_.back()->size() < caps.commits_in_a_chunk) {
     last = *chunks_.back();
     chunks_.pop_back();
   }
@@ -106,8 +104,8 @@ void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool kee
   if (empty()) return;
   const uint64_t first = chunks_.front()->front()->step();
   const uint64_t last = end().value;
-  const uint64_t whole_from = last - std::min(last, kRecentSteps);
-  const uint64_t stride = std::bit_ceil(whole_from / kOlderSamples + 1);
+  const uint64_t whole_from = last - std::min(last, caps.recent_commits);
+  const uint64_t stride = std::bit_ceil(whole_from / caps.older_commits + 1);
   std::vector<std::shared_ptr<const Chunk>> thinned;
   std::shared_ptr<Chunk> open;
   for (const auto& chunk : chunks_) {
@@ -120,7 +118,7 @@ void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool kee
         bare->clear_costs();
         commit = std::move(bare);
       }
-      if (!open || open->size() == kChunkCommits) thinned.push_back(open = std::make_shared<Chunk>());
+      if (!open || open->size() == caps.commits_in_a_chunk) thinned.push_back(open = std::make_shared<Chunk>());
       open->push_back(std::move(commit));
     }
   }
@@ -131,9 +129,9 @@ void History::thin(const std::function<bool(uint64_t step)>& is_needed, bool kee
 bool has_impossible_gap(const std::vector<Step>& committed) {
   if (committed.empty()) return false;
   const uint64_t newest = committed.back().value;
-  const uint64_t longest_stride = 2 * std::bit_ceil(newest / kOlderSamples + 1);
+  const uint64_t longest_stride = 2 * std::bit_ceil(newest / caps.older_commits + 1);
   const auto is_too_wide = [&](Step before, Step after) {
-    return after.value - before.value > (newest - after.value < kRecentSteps / 2 ? 1 : longest_stride);
+    return after.value - before.value > (newest - after.value < caps.recent_commits / 2 ? 1 : longest_stride);
   };
   return std::ranges::adjacent_find(committed, is_too_wide) != committed.end();
 }

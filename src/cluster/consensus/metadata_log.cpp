@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/consensus/caps.h"
 #include "cluster/consensus/cold_starts.h"
 #include "cluster/consensus/disputes.h"
 #include "cluster/consensus/quorum.h"
@@ -14,7 +15,6 @@ namespace {
 
 constexpr const char* kJournalName = "witness";
 constexpr uint64_t kRewriteAfterBytes = 8 << 20;
-constexpr uint64_t kThinEverySteps = 512;
 // A protocol buffer ends at 2 GiB, which the histories of a few thousand long runs exceed.
 constexpr uint64_t kCommitBytesInARecord = 4 << 20;
 // The scrub reads this much, or one record, at a time. So a round takes about a minute, and four more for each GB.
@@ -279,7 +279,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   changed_ = true;
 
   commits_since_thinning_ += news.commits_size();
-  if (commits_since_thinning_ > kThinEverySteps) {
+  if (commits_since_thinning_ > caps.commits_between_thinnings) {
     rules_.thin(state_.histories, *state_.config, state_.floor);
     commits_since_thinning_ = 0;
   }

@@ -1,16 +1,17 @@
 #include "cluster/consensus/read_barriers.h"
 
+#include "cluster/consensus/caps.h"
+
 namespace driftwell {
 namespace {
 
-constexpr size_t kMaxReadBarriers = 4096;  // An honest server waits for one at a time.
 // Each costs every server a small write, so clients that ask for missing steps must not be able to cause many.
 constexpr std::chrono::milliseconds kReadBarrierEvery(250);
 
 }  // namespace
 
 bool ReadBarriers::add(uint64_t id, const net::Responder& responder) {
-  if (waiting_.size() >= kMaxReadBarriers) {
+  if (waiting_.size() >= caps.read_barriers) {
     responder.refuse("it is busy");
     return false;
   }

@@ -2,26 +2,25 @@
 
 #include <algorithm>
 
+#include "cluster/consensus/caps.h"
 #include "cluster/consensus/replies.h"
 
 namespace driftwell {
 namespace {
-
-// Every change of the configuration carries the outcomes, and orders can come by the thousand. So only the newest keep
-// their words.
-constexpr size_t kMaxMessageBytes = 16 << 10;
 
 void set_reply(pb::OrderOutcome& outcome, const pb::Reply& reply) {
   outcome.set_is_refused(reply.outcome() != pb::Reply::DONE);
   outcome.set_message(reply.message());
 }
 
+// Every change of the configuration carries the outcomes, and orders can come by the thousand. So only the newest keep
+// their words.
 void drop_old_messages(pb::ClusterConfig& config) {
   size_t bytes = 0;
   auto& outcomes = *config.mutable_order_outcomes();
   for (auto outcome = outcomes.rbegin(); outcome != outcomes.rend(); ++outcome) {
     bytes += outcome->message().size();
-    if (bytes > kMaxMessageBytes) outcome->clear_message();
+    if (bytes > caps.bytes_of_outcome_messages) outcome->clear_message();
   }
 }
 

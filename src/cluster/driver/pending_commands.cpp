@@ -2,20 +2,16 @@
 
 #include <algorithm>
 
+#include "cluster/consensus/caps.h"
 #include "cluster/repair/departures.h"
 
 namespace driftwell {
-namespace {
-
-constexpr size_t kMaxRequests = 256;
-
-}  // namespace
 
 bool PendingCommands::has_place_for(const pb::Command& command, size_t members) const {
   const auto is_alike = [&](const auto& entry) {
     return is_departure(entry.second.command()) == is_departure(command);
   };
-  const size_t places = kMaxRequests + (is_departure(command) ? members : 0);
+  const size_t places = caps.pending_commands + (is_departure(command) ? members : 0);
   return std::cmp_less(std::ranges::count_if(requests_, is_alike), places);
 }
 

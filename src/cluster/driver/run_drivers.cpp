@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "cluster/catalog/capacity.h"
+#include "cluster/consensus/caps.h"
 
 namespace driftwell {
 namespace {
 
 // Thousands of runs may wait, and the configuration has room for few alerts.
-constexpr size_t kMaxWaitingAlerts = 16;
 
 }  // namespace
 
@@ -67,10 +67,10 @@ void RunDrivers::review() {
     }
     if (run.hidden()) continue;  // A replay needs no help: it borrows memory, or begins again from another step.
     size_t& count = run.submitter().empty() ? waiting : waiting_of_submitters;
-    if (!why.empty() && ++count > kMaxWaitingAlerts) why.clear();
+    if (!why.empty() && ++count > caps.alerts_about_waiting_runs) why.clear();
     replicator.set_alert(waiting_alert(id), why.empty() ? why : fmt::format("Run {} waits: {}", run.name(), why), id);
   }
-  const size_t unnamed = waiting - std::min(waiting, kMaxWaitingAlerts);
+  const size_t unnamed = waiting - std::min(waiting, caps.alerts_about_waiting_runs);
   replicator.set_alert(waiting_alert(0), unnamed == 0 ? "" : fmt::format("{} more runs with a share wait.", unnamed));
 }
 

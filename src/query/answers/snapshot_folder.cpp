@@ -106,8 +106,7 @@ void SnapshotFolder::scrub_file(RunId run, const fs::path& path) try {
 }
 
 void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responder& responder) {
-  tasks_.remove_if([](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
-  const auto work = [this, task = parse<pb::SnapshotTask>(*request.question + request.task), responder] {
+  const auto work = [this, task = parse<pb::SnapshotTask>(*request.question + request.task)] {
     try {
       if (task.list() && task.tidies()) remove_replaced_files(task.version().run(), {task.version().step()});
       pb::SnapshotFiles files;
@@ -125,13 +124,13 @@ void SnapshotFolder::take_task(const net::TreeTask& request, const net::Responde
           write_file(task);
         }
       });
-      responder.respond(share(files.SerializeAsString()));
+      return files.SerializeAsString();
     } catch (const std::exception& error) {
       spdlog::info("cannot do its part for a snapshot of step {}: {}", task.version().step(), error.what());
-      responder.refuse(error.what());
+      throw;
     }
   };
-  tasks_.push_back(std::async(std::launch::async, work));
+  tasks_.answer(responder, work);
 }
 
 pb::SnapshotFiles SnapshotFolder::list_files(const pb::SnapshotTask& task) {

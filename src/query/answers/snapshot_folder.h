@@ -3,12 +3,11 @@
 #pragma once
 
 #include <filesystem>
-#include <future>
-#include <list>
 #include <mutex>
 #include "env/disk_quota.h"
 #include "query/answers/snapshot_sets.h"
 #include "query/answers/step_reader.h"
+#include "query/background.h"
 
 namespace driftwell {
 
@@ -24,7 +23,7 @@ class SnapshotFolder {
   SnapshotFolder(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder,
                  std::filesystem::path scratch_folder, DiskQuota* quota);
   // Only once the watch has stopped.
-  void join() { tasks_.clear(); }
+  void join() { tasks_.join(); }
 
   // Cheap.
   void notice(const PoolView& view);
@@ -60,7 +59,7 @@ class SnapshotFolder {
   std::mutex publishing_mutex_;  // Keeps a file and its receipt together.
   mutable std::mutex finished_mutex_;
   std::map<RunId, Step> finished_end_;  // Each run's snapshots before this step have been seen to be dealt with.
-  std::list<std::future<void>> tasks_;  // Each blocks on a thread of its own. Used on the loop.
+  BackgroundCalls tasks_{pool_.watch.threads(), SIZE_MAX};
 };
 
 }  // namespace driftwell

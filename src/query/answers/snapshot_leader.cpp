@@ -7,6 +7,7 @@
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/replays.h"
+#include "cluster/consensus/caps.h"
 #include "query/answers/answers.h"
 #include "query/answers/snapshot_listing.h"
 #include "query/answers/snapshot_notes.h"
@@ -28,7 +29,6 @@ constexpr Duration kMendingPoll = 500ms;
 constexpr Duration kAfterVainMending = 10min;
 constexpr auto kAfterFailure = 2s;
 constexpr int kRounds = 4;
-constexpr uint64_t kMaxPinnedAhead = 16;
 
 // The runs take turns, so that one with a long backlog, or with a step that cannot be read, holds up no other.
 const pb::Run& next_pending_run(const PoolView& view, RunId last) {
@@ -121,7 +121,7 @@ void SnapshotLeader::pin_due_steps(const PoolView& view) {
     if (!is_pending(view, run)) continue;
     const PoolView of_run = view.for_run(run.id());
     Step step = next_due(*view.config, run);
-    for (uint64_t i = 0; i <= kMaxPinnedAhead && step < end_of_snapshots(view, run); ++i) {
+    for (uint64_t i = 0; i <= caps.snapshots_pinned_ahead && step < end_of_snapshots(view, run); ++i) {
       try {
         const bool is_safe = of_run.available_for(step, pool_.watch.now()) > kWritingTime / 2;
         if (!is_safe && of_run.is_held(step)) pool_.commands.pin_briefly({run.id(), step}, kWritingTime, kSnapshotUser);
@@ -326,7 +326,7 @@ std::optional<std::string> SnapshotLeader::ask_to_restore(const PoolView& view, 
   replay.mutable_pin()->set_seconds(std::chrono::seconds(kWritingTime).count());
   replay.set_is_unreadable(true);
   Step step = due;
-  for (uint64_t i = 1; i <= kMaxPinnedAhead; ++i) {
+  for (uint64_t i = 1; i <= caps.snapshots_pinned_ahead; ++i) {
     step = first_due_from(run, step.value + 1);
     if (step >= end_of_snapshots(view, run) || !is_held_but_unreadable(pool_, run.id(), step, never)) break;
     replay.add_also_unreadable(step.value);

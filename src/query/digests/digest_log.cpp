@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "cluster/consensus/caps.h"
 #include "cluster/consensus/quorum.h"
 #include "env/own_files.h"
 #include "store/wire.h"
@@ -23,7 +24,6 @@ constexpr int kRestOverSearching = 20;
 // A departure lacks digests if the servers that stay have fetched none of the missing ones for this long.
 constexpr Duration kLongestStandstill = 90s;
 constexpr size_t kServersAskedFirst = 3;
-constexpr uint64_t kCommitsSurelyKept = 2048;
 
 // Stands for a digest on which the servers disagree. It is not believed, so that one member cannot falsify the record.
 constexpr Digest kDisputed{UINT64_MAX, UINT64_MAX};
@@ -82,15 +82,6 @@ net::TreeTargets others(const PoolView& view, Audience audience) {
   return targets;
 }
 
-net::TreeTargets a_few_of(const net::TreeTargets& targets) {
-  net::TreeTargets chosen;
-  std::ranges::sample(targets, std::inserter(chosen, chosen.end()), kServersAskedFirst,
-                      std::mt19937(std::random_device()()));
-  return chosen;
-}
-
-net::TreeTargets a_few_others(const PoolView& view) { return a_few_of(others(view, Audience::working)); }
-
 // The step after the last one whose digest is unknown, or 0 if all are known.
 Step end_of_gaps(Step first, const Digests& digests) {
   const auto last = std::find(digests.rbegin(), digests.rend(), std::nullopt);
@@ -100,7 +91,7 @@ Step end_of_gaps(Step first, const Digests& digests) {
 // The pool itself keeps the commits from this step on.
 Step end_of_thinned(const PoolView& view, RunId run) {
   const Step end = history_of(view.histories, run).end();
-  return end - std::min(end.value, kCommitsSurelyKept);
+  return end - std::min(end.value, caps.recent_commits / 2);
 }
 
 }  // namespace
@@ -118,17 +109,20 @@ Digests stored_digests(const std::vector<fs::path>& folders, const History& hist
   return digests;
 }
 
-DigestLog::DigestLog(const ViewWatch& watch, EngineClient& engine, net::TreeReduce& tree, fs::path folder)
+DigestLog::DigestLog(const ViewWatch& watch, EngineClient& engine, net::TreeReduce& tree, fs::path folder,
+                     uint64_t seed)
     : watch_(watch),
       engine_(engine),
       folder_(std::move(folder)),
+      next_seed_(seed),
+      answering_(watch.threads(), SIZE_MAX),
       thread_(watch.threads().start([this] { keep_up(); })) {
   tree.serve(pb::METHOD_DIGESTS, {std::bind_front(&DigestLog::answer, this), merge_answers});
 }
 
 void DigestLog::join() {
   thread_ = nullptr;
-  answering_.clear();
+  answering_.join();
 }
 
 void DigestLog::keep_up() {
@@ -209,7 +203,7 @@ void DigestLog::fill_gaps(const PoolView& view, const pb::Run& run, Progress& pr
 void DigestLog::fetch_missing(const PoolView& view, RunId run, Step first, Digests& digests, Progress& progress) {
   if (end_of_gaps(first, digests) > progress.given_up_end) set_fetched_end(run, std::min(fetched_end(run), first));
   fill_in(digests, stored_digests({}, history_of(view.histories, run), run, first, digests.size()));
-  if (!is_complete(digests)) ask(a_few_others(view), run, first, digests);
+  if (!is_complete(digests)) ask(a_few_of(others(view, Audience::working)), run, first, digests);
   if (end_of_gaps(first, digests) <= progress.given_up_end) return;
   const net::TreeTargets working = others(view, Audience::working);
   const size_t answered = ask(working, run, first, digests);
@@ -329,7 +323,7 @@ Digests DigestLog::find(RunId run, Step first, size_t count) {
   const ViewPtr view = watch_.trusted_view();
   Digests digests = stored_digests(is_distrusted_ ? std::vector<fs::path>() : std::vector{folder_},
                                    history_of(view->histories, run), run, first, count);
-  if (!is_complete(digests)) ask(a_few_others(*view), run, first, digests);
+  if (!is_complete(digests)) ask(a_few_of(others(*view, Audience::working)), run, first, digests);
   if (is_complete(digests)) return digests;
   const net::TreeTargets everyone = targets_of(*view, Audience::everyone);
   const size_t answered = ask(everyone, run, first, digests);
@@ -337,6 +331,12 @@ Digests DigestLog::find(RunId run, Step first, size_t count) {
     throw HttpError(503, "this server lacks some digests, and cannot reach enough of the others");
   }
   return digests;
+}
+
+net::TreeTargets DigestLog::a_few_of(const net::TreeTargets& targets) {
+  net::TreeTargets chosen;
+  std::ranges::sample(targets, std::inserter(chosen, chosen.end()), kServersAskedFirst, std::mt19937_64(next_seed_++));
+  return chosen;
 }
 
 // Returns how many servers answered.
@@ -357,11 +357,10 @@ size_t DigestLog::ask(const net::TreeTargets& targets, RunId run, Step first, Di
 void DigestLog::answer(const net::TreeTask& request, const net::Responder& responder) {
   auto range = parse<pb::DigestRange>(*request.question);
   if (range.count() > kMaxDigestsAtOnce || range.first() > INT64_MAX / 32) throw DataError("a bad range of digests");
-  answering_.remove_if([](const std::future<void>& task) { return task.wait_for(0s) == std::future_status::ready; });
-  answering_.push_back(std::async(std::launch::async, [this, range, responder]() mutable {
+  answering_.answer(responder, [this, range]() mutable {
     encode(DigestFile(folder_, range.run()).read({range.first()}, range.count()), range);
-    responder.respond(share(range.SerializeAsString()));
-  }));
+    return range.SerializeAsString();
+  });
 }
 
 }  // namespace driftwell

@@ -4,12 +4,11 @@
 #pragma once
 
 #include <atomic>
-#include <future>
-#include <list>
 #include <mutex>
 
 #include "cluster/consensus/handover.h"
 #include "query/answers/engine_client.h"
+#include "query/background.h"
 #include "query/digests/digest_file.h"
 
 namespace driftwell {
@@ -24,7 +23,8 @@ Digests stored_digests(const std::vector<std::filesystem::path>& folders, const 
 class DigestLog {
  public:
   // Serves METHOD_DIGESTS, and starts a thread that runs until the watch stops.
-  DigestLog(const ViewWatch& watch, EngineClient& engine, net::TreeReduce& tree, std::filesystem::path folder);
+  DigestLog(const ViewWatch& watch, EngineClient& engine, net::TreeReduce& tree, std::filesystem::path folder,
+            uint64_t seed);
   // Only once the watch has stopped.
   void join();
 
@@ -68,14 +68,16 @@ class DigestLog {
   Step fetched_end(RunId run) const;
   void set_fetched_end(RunId run, Step end);
   void remove_deleted_runs(const PoolView& view);
+  net::TreeTargets a_few_of(const net::TreeTargets& targets);
   size_t ask(const net::TreeTargets& targets, RunId run, Step first, Digests& digests);
   void answer(const net::TreeTask& request, const net::Responder& responder);
 
   const ViewWatch& watch_;
   EngineClient& engine_;
   const std::filesystem::path folder_;
-  std::list<std::future<void>> answering_;  // Each reads the disk on a thread of its own. Used on the loop.
-  std::map<RunId, Progress> progress_;      // Used by `thread_` alone.
+  std::atomic<uint64_t> next_seed_;
+  BackgroundCalls answering_;
+  std::map<RunId, Progress> progress_;  // Used by `thread_` alone.
   std::atomic<bool> is_distrusted_ = false;
   mutable std::mutex mutex_;
   std::map<RunId, Step> fetched_ends_;  // Before this step, the file has had all that the others could give.

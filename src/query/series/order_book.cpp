@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "cluster/consensus/caps.h"
 #include "cluster/consensus/quorum.h"
 #include "env/own_files.h"
 #include "query/series/params.h"
@@ -38,11 +39,13 @@ Bytes to_file(const SeriesOrder& order) {
 }  // namespace
 
 OrderBook::OrderBook(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder,
-                     std::function<uint64_t()> room)
+                     std::function<uint64_t()> room, std::function<int64_t()> date, uint64_t seed)
     : pool_(pool),
       folder_(std::move(folder)),
       room_(std::move(room)),
+      date_(std::move(date)),
       changed_(pool.watch.threads().make_condition()),
+      random_(seed),
       calls_(pool.watch.threads(), kMaxCalls),
       admissions_(pool.watch.threads(), kMaxCalls) {
   load();
@@ -95,8 +98,7 @@ OrderBook::Deletions OrderBook::deletions() const {
 // The date makes it later than most states that this server has not seen.
 uint64_t OrderBook::next_serial(const State& state) const {
   const std::lock_guard lock(mutex_);
-  return std::max<uint64_t>(std::max({state.serial(), deletions_->until_serial(), closed_until_}) + 1,
-                            std::time(nullptr));
+  return std::max<uint64_t>(std::max({state.serial(), deletions_->until_serial(), closed_until_}) + 1, date_());
 }
 
 SeriesOrder OrderBook::find(SeriesId id) const {
@@ -227,7 +229,8 @@ void OrderBook::keep_up() {
 
 // Memory has every order, so a file is simply written again.
 void OrderBook::scrub() {
-  constexpr uint64_t kAtOnce = (2 * kOfThePool.stored + kMaxDeletions) / (kScrubRound / kCompareOrdersEvery) + 1;
+  constexpr uint64_t kAtOnce =
+      (2 * kOfThePool.stored + Caps().deletions_of_series) / (kScrubRound / kCompareOrdersEvery) + 1;
   const auto mend = [](const std::filesystem::path& path, const Bytes& contents) {
     try {
       if (read_sealed(path) == contents) return;
@@ -254,11 +257,11 @@ void OrderBook::sum_up_deletions() {
   for (const auto& [id, order] : all()) {
     if (!order.definition) serials.push_back(order.state.serial());
   }
-  if (serials.size() <= kMaxDeletions) return;
+  if (serials.size() <= caps.deletions_of_series) return;
   std::ranges::sort(serials, std::greater());
   pb::SeriesOrders question;
   question.set_summary(summary());
-  question.set_closes_until(std::max(serials[kMaxDeletions / 2], deletions()->until_serial() + 1));
+  question.set_closes_until(std::max(serials[caps.deletions_of_series / 2], deletions()->until_serial() + 1));
   const pb::SeriesOrders answers = ask_majority(question);
   take_deletions(answers);
   std::map<SeriesId, State> latest;

@@ -19,8 +19,8 @@ namespace driftwell {
 class OrderBook {
  public:
   // Serves METHOD_SERIES_ORDERS. `room` says how many bytes of rows this server can keep.
-  OrderBook(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder,
-            std::function<uint64_t()> room);
+  OrderBook(const PoolAccess& pool, net::TreeReduce& tree, std::filesystem::path folder, std::function<uint64_t()> room,
+            std::function<int64_t()> date, uint64_t seed);
 
   // These give what this server knows.
   SeriesOrder find(SeriesId id) const;
@@ -75,6 +75,7 @@ class OrderBook {
   const PoolAccess& pool_;
   const std::filesystem::path folder_;
   const std::function<uint64_t()> room_;
+  const std::function<int64_t()> date_;
   std::mutex writing_;        // Held while the folder changes. It is taken before the next.
   mutable std::mutex mutex_;  // Guards the next five.
   std::map<SeriesId, SeriesOrder> orders_;
@@ -86,7 +87,7 @@ class OrderBook {
   std::atomic<bool> has_compared_ = false;
   Instant compare_at_{};
   SeriesId scrubbed_ = 0;
-  std::mt19937 random_{std::random_device()()};
+  std::mt19937_64 random_;
   SeriesAdmission admission_;
   BackgroundCalls calls_;
   BackgroundCalls admissions_;  // These make calls themselves, so they must not take the others' threads.

@@ -24,8 +24,6 @@ constexpr Quota kOfAToken{.open = 16, .stored = 1000, .definition_bytes = 8 << 2
 constexpr Quota kOfThePool{.open = 256, .stored = 10'000, .definition_bytes = 64 << 20, .row_bytes = UINT64_MAX};
 constexpr uint64_t kRoomForOtherTokens = 4;  // One token leaves this part of a server's room to the others.
 constexpr size_t kKeepers = 2;
-// Beyond so many deletions, the older half is summed up in a pb::SeriesDeletions.
-constexpr size_t kMaxDeletions = 2048;
 
 constexpr Duration kCallTimeout = 20s;
 constexpr Duration kPollTimeout = 5s;

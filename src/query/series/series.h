@@ -9,8 +9,9 @@ namespace driftwell {
 class Series {
  public:
   Series(const PoolAccess& pool, Room& room, net::Endpoint& net, const QueryConfig& config)
-      : orders_(pool, net.tree, config.series_folder,
-                [&room, folder = config.series_folder] { return room_for_rows(room, folder); }),
+      : orders_(
+            pool, net.tree, config.series_folder,
+            [&room, folder = config.series_folder] { return room_for_rows(room, folder); }, config.date, config.seed),
         keeper_(pool, room, orders_, net.rpc, config.series_folder, config.is_revoked_token),
         handover_(pool, orders_, keeper_),
         watch_(pool.watch) {}
