@@ -46,6 +46,7 @@ int main(int argc, char** argv) {
   add_to_storms("--small-caps", options.small_caps, "Lower the limits on counts, so that a storm reaches them");
   CLI11_PARSE(app, argc, argv);
   options.log |= options.trace;
+  options.files |= options.small_caps;  // Only those have the digests of commits that were thinned out.
   options.calm |= options.drill;
   options.report = seed.has_value();
   if (options.drill) {

@@ -1,6 +1,7 @@
 #include "tests/sim/series_clients.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "query/json.h"
 
@@ -8,6 +9,18 @@ namespace driftwell::sim {
 namespace {
 
 constexpr size_t kMaxSeries = 10;  // Each may need a replay, and the run's progress has a time limit.
+
+// A commit has that of the middle of its step.
+double kinetic_energy(const RunRecord& run, uint64_t step) {
+  const Particles particles = Reference::particles_after(run.job.physics, run.job.initial, step - run.first());
+  double energy = 0;
+  for (size_t i = 0; i < particles.size(); ++i) {
+    const Particle particle = particles.get(i);
+    for (const int64_t speed : particle.velocity)
+      energy += particle.mass * std::pow(run.job.physics.grid.velocity(speed), 2) / 2;
+  }
+  return energy;
+}
 
 }  // namespace
 
@@ -78,18 +91,18 @@ void SeriesClients::erase(Series& series) {
       });
 }
 
-// The kinetic energy tells the steps apart. The reference has none for a run's first step.
-void SeriesClients::check_rows(const Host& host, const Series& series, const HttpResponse& response) {
+// The kinetic energy tells the steps apart.
+void SeriesClients::check_rows(const Host& host, Series& series, const HttpResponse& response) {
   const Json rows = Json::parse(response.body).at("rows");
   require(rows.size() == series.rows, "{} gives {} of a series' {} rows", host.name(), rows.size(), series.rows);
-  uint64_t step = series.from;
-  for (const Json& row : rows) {
-    const Reference::Result right = series.run->expected(step);
-    const double error = std::abs(row.at("kinetic_energy").get<double>() - right.conserved.kinetic);
-    require(row.at("step") == step && row.at("count") == right.tally.count &&
-                (step == series.run->first() || error <= 1e-6 * right.conserved.kinetic),
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const Json& row = rows[index];
+    const uint64_t step = series.from + index * series.every;
+    if (index == series.energies.size()) series.energies.push_back(kinetic_energy(*series.run, step));
+    const double error = std::abs(row.at("kinetic_energy").get<double>() - series.energies[index]);
+    require(row.at("step") == step && row.at("count") == series.run->job.initial.size() &&
+                error <= 1e-9 * series.energies[index],
             "{} gives a wrong row for step {} of {}: {}", host.name(), step, series.run->name(), row.dump());
-    step += series.every;
   }
 }
 

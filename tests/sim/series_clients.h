@@ -32,7 +32,8 @@ class SeriesClients {
     Stage stage = Stage::ordered;
     std::string id;
     std::string order;
-    bool is_settled = false;  // An answer since the storm has shown it whole, or gone.
+    std::vector<double> energies;  // Of its rows, once they have been needed.
+    bool is_settled = false;       // An answer since the storm has shown it whole, or gone.
   };
   using OnResponse = std::function<void(const Host&, const HttpResponse&)>;
 
@@ -42,7 +43,7 @@ class SeriesClients {
   void erase(Series& series);
   void read_record(RunRecord& run);
   bool is_owed(const Series& series) const;
-  static void check_rows(const Host& host, const Series& series, const HttpResponse& response);
+  static void check_rows(const Host& host, Series& series, const HttpResponse& response);
   void ask(const char* method, const RunRecord& run, const std::string& path, StringMap parameters, OnResponse done);
 
   World& world_;
