@@ -188,6 +188,7 @@ NodeOptions Host::config() {
   config.lacks_digests = [this] { return world_.are_digests_being_fetched; };
   if (world_.scenario.files) {
     config.lacks_digests = [this] { return process_->service->lacks_digests(); };
+    config.end_of_digests = [this](RunId run) { return process_->service->end_of_digests(run); };
     config.handover = [this](const Leaver& leaver) { return process_->service->handover(leaver); };
   }
   config.seen_config = notes.seen_config;
