@@ -57,7 +57,7 @@ class Lender {
     });
   }
 
-  // As after SIGTERM (app/server.cpp). A server that has missed its dismissal stops once it hears no leader.
+  // As after SIGTERM (app/server.cpp). Only its dismissal ends a server here.
   void ask_to_leave(const std::vector<Host*>& hosts) {
     // Only a guest is promised a time this short. A leader is drained twice, and its steps may take seconds.
     constexpr uint64_t kStepsOfAHandover = 20;
@@ -66,7 +66,6 @@ class Lender {
       require(seconds < 18 || (seconds < 120 && referee_.shown() < last_step),
               "a server that asks to leave is not dismissed in time");
       for (Host* host : hosts) {
-        if (host->up() && host->now() - host->view()->last_heard > 2500ms) host->crash();
         pb::Command command;
         command.set_drain(host->name());
         host->command(command, [](const pb::Reply&) {});
@@ -128,9 +127,11 @@ void let_guests_come_and_go(const Actors& actors, size_t count) {
     lender.await_enrolment(guests);
     for (int steps = 0; steps < 10 && !lender.has_work(guests); ++steps) lender.advance(1);
     working_waves += lender.has_work(guests) ? 1 : 0;
-    lender.advance(timeline.chance.between(size_t{1}, size_t{2}));
-    lender.check_newest_step();
-    if (wave % 3 == 1) lender.ask_to_leave(guests);
+    for (int steps = 0; steps < 3; ++steps) {
+      lender.advance(1);
+      lender.check_newest_step();
+    }
+    if (timeline.chance.happens(0.5)) lender.ask_to_leave(guests);
     lender.take_back(guests);
     lender.advance(1);
     lender.wipe_old_disks();

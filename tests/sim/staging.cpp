@@ -92,6 +92,29 @@ class Stage : Actors {
     advance(run_, 20);
   }
 
+  // The two disks that are left have room for only some of the lost copies. Repair must not fill them.
+  void lose_server_among_crowded_disks() {
+    constexpr double kAtFirst = 0.7, kFull = 0.85;
+    advance(run_, 30);
+    await("pause", [&] {
+      admin.focus_on(nullptr);
+      return find_run(referee.config(), run_.id())->state() == pb::Run::PAUSED;
+    });
+    world.timeline.run(30s);
+    for (Host& host : world.hosts) {
+      Disk::Space space = {host.disk.space().used, host.disk.space().used};
+      while (static_cast<double>(space.used) > kAtFirst * static_cast<double>(space.usable()))
+        space.capacity += Disk::kBlockBytes;
+      host.disk.set_capacity(space.capacity);
+    }
+    referee.storage().note_full_disks();
+    followers(1).front()->crash();
+    const auto is_full = [](const Host& host) {
+      return static_cast<double>(host.disk.space().used) > kFull * static_cast<double>(host.disk.space().usable());
+    };
+    require(!world.timeline.run(60s, [&] { return std::ranges::any_of(world.hosts, is_full); }), "repair fills a disk");
+  }
+
   // The stores give up an older checkpoint while their disks are short. A later revocation promises it for a week.
   void revoke_after_a_checkpoint_was_given_up() {
     constexpr double kShortButNotFull = 0.7;
@@ -151,6 +174,23 @@ class Stage : Actors {
     await("go on without its leader", [&] { return run_.end() >= end; });
     clients.ask_about(leader, run_, end - 1);
     leader.resume();
+    world.timeline.run(10s);
+  }
+
+  // The same with no append under way, so that only the barrier's own append can tell the leader of its successor.
+  void wake_leader_replaced_at_rest() {
+    advance(run_, 5);
+    await("pause", [&] {
+      admin.focus_on(nullptr);
+      return find_run(referee.config(), run_.id())->state() == pb::Run::PAUSED;
+    });
+    world.timeline.run(world.timeline.chance.between(10s, 20s));
+    Host& replaced = leader();
+    replaced.pause();
+    faults.isolate(replaced);
+    advance(run_, 2 * kStepsInFlight);
+    clients.ask_about(replaced, run_, run_.end() - 1);
+    replaced.resume();
     world.timeline.run(10s);
   }
 
@@ -429,11 +469,12 @@ class Stage : Actors {
     const auto has_doubts = [&] { return referee.config().retention().shortfall().unchecked_steps() > 0; };
     await("check every step", [&] { return !has_doubts(); });
     const uint64_t checked_in = referee.config().epoch();
+    bool has_lost_its_work = false;
     for (int turn = 0; turn < 10 && referee.is_member(leaver); ++turn) {
       admin.focus_on(turn % 2 == 0 ? &run_ : &other);
       const bool has_forgotten = world.timeline.run(1s, has_doubts);
-      // Steps are rightly checked again when the server loses its work. That happens within an epoch.
-      if (has_forgotten && referee.config().epoch() == checked_in) {
+      // Steps are rightly checked again when the server loses its work. That happens once, and within an epoch.
+      if (has_forgotten && referee.config().epoch() == checked_in && !std::exchange(has_lost_its_work, true)) {
         await("check every step again", [&] { return !has_doubts(); });
         continue;
       }
@@ -1748,6 +1789,12 @@ const std::map<std::string, Situation>& situations() {
           scenario.particle_weight = 5000;  // Slow steps would let the checkpoint age out of the floor.
           scenario.job_time = 20ms;
         }}},
+      {"loss-among-crowded-disks",
+       {&Stage::lose_server_among_crowded_disks,
+        [](Scenario& scenario) {
+          scenario.servers.resize(scenario.members);
+          scenario.job.run.set_keep_every(1);
+        }}},
       {"room-again", {&Stage::crowd_disks_for_a_while}},
       {"deleted-ancestors", {&Stage::delete_ancestors}},
       {"replay-in-absence", {&Stage::replay_step_in_absence}},
@@ -1755,6 +1802,7 @@ const std::map<std::string, Situation>& situations() {
       {"latest-across-a-cut", {.play = &Stage::ask_latest_across_a_cut, .serves_requests = false}},
       {"revoked-during-a-replay",
        {&Stage::revoke_during_replay, [](Scenario& scenario) { scenario.job.run.clear_keep_every(); }}},
+      {"replaced-leader-at-rest", {&Stage::wake_leader_replaced_at_rest}},
       {"replaced-leader", {&Stage::wake_replaced_leader}}};
   return kSituations;
 }

@@ -18,6 +18,14 @@ constexpr Duration kTimeToLearnOfRoom = 10s;
 constexpr size_t kCopiesOfACheckpoint = 3;
 constexpr uint64_t kMostBytesOfAParticle = 41;  // In a base, with its last kick.
 
+std::set<std::string> revocations_in(const pb::ClusterConfig& config) {
+  std::set<std::string> records;
+  for (const auto& [key, value] : config.notes()) {
+    if (key.starts_with("revoked/")) records.insert(value);
+  }
+  return records;
+}
+
 size_t copies_asked_for(const RunRecord& run) { return std::max(run.job.run.copies(), 2U); }
 
 }  // namespace
@@ -67,6 +75,7 @@ void StorageReferee::sample_promise(const Host& host, const PoolView& view) {
 }
 
 void StorageReferee::check_config(const PoolView& view) {
+  const bool has_new_revocation = revocations_in(*view.config) != revocations_in(*config_);
   config_ = view.config;
   const Instant now = world_.timeline.now();
   if (disks_ == Disks::freed && now > freed_at_ + kTimeToLearnOfRoom &&
@@ -87,6 +96,9 @@ void StorageReferee::check_config(const PoolView& view) {
   for (const auto& entry : pins_) check_held(entry.second, "pin");
   for (const RunRecord& run : runs_) {
     if (run.has_started() && run.job.run.keep_every() > 0) check_kept_list(run);
+  }
+  for (const auto& [run, step] : has_new_revocation ? thinned_out_ : Steps()) {
+    if (std::ranges::binary_search(last_listed_[run], step)) kept_again_.emplace(run, step);
   }
   for (const pb::Alert& alert : config_->alerts()) {
     if (checked_alerts_.insert(alert.text()).second) check_loss_alert(alert);
@@ -247,9 +259,12 @@ bool StorageReferee::is_excused(const Owed& owed) {
 // A revocation lists thinned steps as kept again. They must be back in the end, and no alert may call them lost.
 bool StorageReferee::is_yet_to_come_back(const Owed& owed, size_t copies) {
   if (owed.why != std::string_view("kept")) return false;
-  if (copies >= 2) thinned_out_.erase({owed.run->id(), owed.step});
-  return world_.timeline.counts().contains("(operator) revokes a lab") &&
-         thinned_out_.contains({owed.run->id(), owed.step});
+  const std::pair step(owed.run->id(), owed.step);
+  if (copies >= 2) {
+    thinned_out_.erase(step);
+    kept_again_.erase(step);
+  }
+  return kept_again_.contains(step);
 }
 
 void StorageReferee::check_confirmed_pins(Autopsy& disks) {

@@ -57,6 +57,7 @@ class StorageReferee {
   std::vector<uint64_t> listed_kept_steps(const RunRecord& run) const;
 
  private:
+  using Steps = std::set<std::pair<RunId, uint64_t>>;
   enum class Disks { roomy, full, freed };  // `freed`: they have room again, but the pool may not know it yet.
   struct Promise {
     RunId run;
@@ -96,7 +97,8 @@ class StorageReferee {
   std::map<std::string, Promise> pins_;  // By owner. Each pin has one of its own.
   std::vector<Promise> promises_;
   std::map<RunId, std::vector<uint64_t>> last_listed_;  // The kept steps of each run, before it was replaced.
-  std::set<std::pair<RunId, uint64_t>> thinned_out_;    // Until one is listed again, and has two copies.
+  Steps thinned_out_;                                   // Until one is listed again, and has two copies.
+  Steps kept_again_;                                    // Those of them that were listed again with a revocation.
   std::map<RunId, uint64_t> end_at_removal_;            // No removed server had a copy of this or a later step.
   std::set<std::string> checked_alerts_;
   std::vector<Damage> damages_;

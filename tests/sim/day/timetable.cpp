@@ -46,7 +46,7 @@ void Timetable::shown(Step end) {
 }
 
 double Timetable::longest_gap_s() const {
-  Instant last = commits_.empty() ? Instant{} : commits_.front();
+  Instant last = epochs_.empty() ? Instant{} : epochs_.begin()->second.opened;
   Duration longest{};
   for (const Instant commit : commits_) longest = std::max(longest, commit - std::exchange(last, commit));
   return seconds(std::max(longest, timeline_.now() - last));

@@ -25,7 +25,7 @@ class Timetable {
   Step end() const { return {commits_.size()}; }
   // A fault begins or ends. It excuses one epoch that opens soon.
   void fault() { excuses_.push_back(timeline_.now()); }
-  // The time since the last commit counts too, and that before the first does not.
+  // From the first plan on, and with the time since the last commit.
   double longest_gap_s() const;
 
   // Prints the figures of the time since `from`, and returns how many of its epochs no fault caused.
