@@ -216,11 +216,32 @@ BUGS = {
         ("cluster/consensus/read_barriers.cpp", "replicator.when_committed(answer);", "answer();"),
         ("cluster/consensus/read_barriers.cpp", " || replicator.is_appending()", ""),
     ],
+    "barrier-without-its-append": [
+        ("cluster/consensus/read_barriers.cpp", "replicator.when_committed(answer);", "answer();"),
+    ],
+    "slices-dropped-under-a-replay": [("cluster/repair/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [
         ("query/answers/commands.cpp", "  const Duration left = std::max(available_for(step), owed);", "  const Duration left = 1h;"),
     ],
     "cached-answer-of-another-step": [("query/service.cpp", "  key.put(reader.step());", "")],
+    "removal-leaves-snapshots": [("query/service.cpp", "parts_->snapshots.handover(leaver) & ", "")],
+    "removal-leaves-series": [("query/service.cpp", "parts_->series->handover(leaver)", "Handover::safe()")],
+    "digests-not-fetched": [("query/digests/digest_log.cpp", "  fill_in(digests, agreed);", "")],
+    "repeated-order-acts-again": [
+        ("cluster/driver/command_runner.cpp", "outcome_of(lead_.config(), verdict.order)", "outcome_of(lead_.config(), 0)"),
+    ],
+    "side-runs-not-watched": [("cluster/driver/fault_review.cpp", "stint.pace.overdue(now) >= limit", "false")],
+    "repair-reserves-no-room": [("cluster/repair/repair_plan.cpp", "ordered_bytes_[target] += bytes_of(slice);", "")],
+    "cold-starts-without-a-bound": [("cluster/consensus/cold_starts.cpp", "starts.size() > caps.cold_starts", "false")],
+    "guests-saved-as-seeds": [
+        ("cluster/catalog/member_notes.cpp", "has_vote(member) && ", ""),
+        ("cluster/catalog/member_notes.cpp", "std::ranges::any_of(members_, has_vanished)", "false"),
+    ],
+    "series-replays-nothing": [("query/series/frame_walk.cpp", "!replay_ && !others.empty()", "false")],
+    "series-fails-for-a-passing-error": [
+        ("query/series/frame_walk.cpp", "error.status == 400 || error.status == 409 || error.status == 413", "true"),
+    ],
 }
 # Storms meet these too seldom, so the simulator is told to stage them.
 FLAGS = {
@@ -257,6 +278,18 @@ FLAGS = {
     "handover-holds-for-ever": "--staged removal-of-a-draining-leader",
     "inherited-removal-ignored": "--staged leader-dies-as-a-removal-ends",
     "barrier-without-a-majority": "--staged replaced-leader",
+    "barrier-without-its-append": "--staged replaced-leader-at-rest",
+    "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
+    "removal-leaves-snapshots": "--files",
+    "removal-leaves-series": "--files",
+    "digests-not-fetched": "--small-caps",
+    "repeated-order-acts-again": "--retries",
+    "side-runs-not-watched": "--staged hang-under-a-side-run",
+    "repair-reserves-no-room": "--staged loss-among-crowded-disks --servers 3 --particles 1000",
+    "cold-starts-without-a-bound": "--small-caps",
+    "guests-saved-as-seeds": "--saved-seeds",
+    "series-replays-nothing": "--files",
+    "series-fails-for-a-passing-error": "--files",
 }
 
 
