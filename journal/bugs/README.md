@@ -377,6 +377,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A series of groups or of rotation curves ignored its IDs](series-ignored-its-ids.md)
 - [A server listed series before it had caught up](series-listed-before-catching-up.md)
 - [A series never ended once its step `since` had gone](series-lost-its-step-since.md)
+- [A series that had just been replayed never became whole after a revocation](series-hung-after-a-revocation.md)
 - [The series of a replaced run locked their token out](series-of-a-replaced-run-locked-a-token-out.md)
 - [A series of groups that followed one dropped `since`](series-of-groups-dropped-since.md)
 - [A series of pictures of histograms never got a row](series-of-histogram-pictures-hung.md)

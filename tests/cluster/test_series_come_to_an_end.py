@@ -55,6 +55,15 @@ def test_a_pin_expires_though_a_series_has_read_its_step(start_pool):
                "the steps to go", 200)
 
 
+def test_a_series_that_was_just_replayed_is_computed_again_after_a_revocation(start_pool):
+    runs = without_recent_steps(start_pool, "--ic", "plummer:n=200", "--steps", 12)
+    name = order(runs, query="sums", to=5, **{"from": 2})
+    rows = runs.get(None, f"series/{name}")
+    runs.operate("revoke", "lab", "nobody")
+    again = wait_until(lambda: (got := runs.pool.request(f"/v1/series/{name}")).status == 200 and got, "the rows")
+    assert json.loads(again.body) == rows
+
+
 def test_a_series_outlasts_a_replay_that_faulty_servers_spoil(start_pool, tmp_path):
     runs = without_recent_steps(start_pool, "--ic", "plummer:n=2000", "--steps", 6, "--audit-share", 0,
                                 env=rounding_wrongly(tmp_path, SIDE_RUNS))

@@ -178,7 +178,9 @@ std::vector<uint32_t> FrameWalk::committed_rows(const PoolView& view) {
 
 const pb::Run* FrameWalk::stretch_with(const PoolView& view, Step step) const {
   const pb::Run* stretch = find_stretch(*view.config, origin_of(view, step), step);
-  return stretch && !spoiled_stretches_.contains(stretch->id()) ? stretch : nullptr;
+  if (!stretch || spoiled_stretches_.contains(stretch->id())) return nullptr;
+  // One that has finished brings no further frames, and a revocation takes those that it had.
+  return stretch->replay().stage() == pb::Replay::COMPUTING || frame_in(view, *stretch, step) ? stretch : nullptr;
 }
 
 bool FrameWalk::is_readable(const PoolView& view, Step step) const {
