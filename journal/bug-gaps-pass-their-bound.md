@@ -25,6 +25,10 @@ The time in which the others compute is free, since the bound allows for that st
 | 8 s after the submission | 13.6 s | At most 4.0 s |
 | 12 s after it | 10.3 s | 4.4 s |
 
+Those figures rest on an estimate, by which a young run's short logs load up to four times as fast as was measured for usual ones. With `--long-logs`, which charges the measured cost, the earlier hang costs 6.0 s.
+Of that, 1.8 s pass before the epoch ends, and 3.2 s go to loading the slices and repeating the step. As with the crash below, only a takeover within the step would shorten that, so no fix was tried.
+`tests/known_issues/test_early_hang_with_long_logs.py` shows it.
+
 The price is that a sound server which stands still for 2 s in those steps can end an epoch, as it does later. We did not let the leader decide, since a server whose parent is silent may not reach it.
 Dead links between servers that others can still hear are waited for as before, for up to 15 s in those first steps.
 

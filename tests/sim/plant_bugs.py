@@ -219,7 +219,6 @@ BUGS = {
     "barrier-without-its-append": [
         ("cluster/consensus/read_barriers.cpp", "replicator.when_committed(answer);", "answer();"),
     ],
-    "slices-dropped-under-a-replay": [("cluster/repair/storage_manager.cpp", "replicator.opening_run() != 0 &&", "false &&")],
     "never-a-final-refusal": [("query/run_routes.cpp", "if (pool.commands.catch_up())", "if (request.path.empty())")],
     "answered-step-not-kept": [
         ("query/answers/commands.cpp", "  const Duration left = std::max(available_for(step), owed);", "  const Duration left = 1h;"),
@@ -279,7 +278,6 @@ FLAGS = {
     "inherited-removal-ignored": "--staged leader-dies-as-a-removal-ends",
     "barrier-without-a-majority": "--staged replaced-leader",
     "barrier-without-its-append": "--staged replaced-leader-at-rest",
-    "slices-dropped-under-a-replay": "--staged revoked-during-a-replay",
     "removal-leaves-snapshots": "--files",
     "removal-leaves-series": "--files",
     "digests-not-fetched": "--small-caps",

@@ -122,7 +122,7 @@ void Day::take_plan(Host& host, const Version& version, const Plan& plan) {
     host.core->hold(owned);
   }
   const double share_of_a_log = std::min(static_cast<double>(version.step.value) / kChangesInAUsualLog, 1.0);
-  const double cold_load_s = std::lerp(kLoadBaseS, kLoadS, share_of_a_log);
+  const double cold_load_s = options_.long_logs ? kLoadS : std::lerp(kLoadBaseS, kLoadS, share_of_a_log);
   host.core->spend((++duties.plans > kSlicesPerServer ? kHotLoadS : cold_load_s) * taken_over);
 }
 

@@ -19,6 +19,7 @@ struct DayOptions {
   bool slow_from_start = false;  // The servers have their mixed speeds before the run is submitted.
   bool old_scheduler = false;    // See Core.
   bool wander = false;           // Speeds wander as those of virtual machines on shared hosts do.
+  bool long_logs = false;        // Loading a slice costs as much early in a run as was measured later in one.
   bool print_steps = false;
   double pause_at_s = 0;  // From the submission. This one pause of a full-speed server excuses no epoch.
   double pause_s = 0;

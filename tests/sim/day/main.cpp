@@ -49,6 +49,8 @@ int main(int argc, char** argv) {
   app.add_flag("--slow-from-start", options.slow_from_start, "The servers are slow before the run is submitted");
   app.add_flag("--old-scheduler", options.old_scheduler, "Slow servers stand still for as long as before Linux 6.12");
   app.add_flag("--wander", options.wander, "Speeds wander as those of virtual machines on shared hosts do");
+  app.add_flag("--long-logs", options.long_logs,
+               "Charge a young run the measured cost of loading a slice, not an estimate");
   app.add_flag("--steps", options.print_steps, "Print a line for each step");
   app.add_flag("--log", log, "Print the servers' logs");
   app.add_option("--most-false-epochs", most_false_epochs, "Fail if more epochs than this had no fault as their cause");
