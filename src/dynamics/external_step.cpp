@@ -19,7 +19,7 @@ double length(const Vector& v) { return std::sqrt(v[0] * v[0] + v[1] * v[1] + v[
 Vector scaled(const Vector& v, double factor) { return {factor * v[0], factor * v[1], factor * v[2]}; }
 
 // As if the potential were everywhere what it is along the line to the body's start.
-double closest_approach(const Physics& physics, const Body& body) {
+double closest_approach(const Physics& physics, const ExtendedBody& body) {
   const Vector &x = body.centre, &v = body.motion;
   const double start = length(x), speed = length(v);
   const auto potential_at = [&](double share) { return external_force(physics, scaled(x, share)).potential; };
@@ -35,7 +35,7 @@ double closest_approach(const Physics& physics, const Body& body) {
 
 }  // namespace
 
-double external_time_step(const Physics& physics, const Body& body) {
+double external_time_step(const Physics& physics, const ExtendedBody& body) {
   double step = INFINITY;
   if (physics.external.empty()) return step;
   const double outermost = length(body.centre) + body.radius;

@@ -6,7 +6,7 @@
 namespace driftwell {
 
 // One component of a model, at the start.
-struct Body {
+struct ExtendedBody {
   Vector centre{};
   Vector motion{};
   double radius = 0;  // Nearly all of its particles are within this.
@@ -16,6 +16,6 @@ struct Body {
 // The advised step where the body comes nearest to the potentials' centre. Infinite if there are no potentials.
 // A bound body comes back to its pericentre again and again, so that counts. An unbound one may never get there within
 // its run, and is judged where it starts.
-double external_time_step(const Physics& physics, const Body& body);
+double external_time_step(const Physics& physics, const ExtendedBody& body);
 
 }  // namespace driftwell

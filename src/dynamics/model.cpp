@@ -26,7 +26,7 @@ constexpr double kBounceRadiusInSpacings = 0.65;
 // In the bounce the potential energy is many times the total, whose error is 8% at the advised step with n = 20,000.
 constexpr double kCollapseStepOverAdvised = 0.5;
 
-constexpr double kShareInABody = 0.99;  // Of the mass, within Body::radius.
+constexpr double kShareInABody = 0.99;  // Of the mass, within ExtendedBody::radius.
 
 constexpr uint32_t kPhysicsVersionOf0_6 = 10;
 
@@ -222,7 +222,7 @@ double Model::time_step(double softening, ModelDefaults defaults, uint32_t hole_
 
 double Model::external_time_step(const Physics& physics) const {
   double step = INFINITY;
-  for (const Body& body : bodies_) step = std::min(step, driftwell::external_time_step(physics, body));
+  for (const ExtendedBody& body : bodies_) step = std::min(step, driftwell::external_time_step(physics, body));
   return step;
 }
 

@@ -89,7 +89,7 @@ class Model {
   std::array<double, kTypes> softening_of_whole_{};
   double smallest_softening_ = INFINITY;
   decltype(Recipe::time_step) time_step_;
-  std::vector<Body> bodies_;  // With those that are left out.
+  std::vector<ExtendedBody> bodies_;  // With those that are left out.
   std::optional<double> benchmark_step_;
   bool is_benchmark_ = false;
   std::function<void()> check_;
