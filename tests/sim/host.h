@@ -5,16 +5,22 @@
 #include <deque>
 #include <memory>
 
+#include "cluster/catalog/member_notes.h"
 #include "env/lockstep_threads.h"
 #include "env/memory_disk.h"
 #include "query/engine/engine.h"
 #include "query/service.h"
+#include "tests/sim/folders.h"
 #include "tests/sim/scenario.h"
 #include "tests/sim/stand_in_signatures.h"
 
 namespace driftwell::sim {
 
 constexpr uint64_t kPoolId = 0x51e;
+// Within a host's folder.
+constexpr const char* kSnapshotFolder = "snapshots";
+constexpr const char* kDigestFolder = "digests";
+constexpr const char* kSeriesFolder = "series";
 
 class Host;
 
@@ -26,10 +32,13 @@ struct World {
   World(uint64_t seed, const Options& options);
   ~World();
 
+  std::vector<Host*> responsive_hosts();
+
   Timeline timeline;
   const Scenario scenario;
   Fabric fabric;
   StandInSignatures signatures;
+  std::optional<TemporaryFolder> folders;  // If the scenario has files.
   std::deque<Host> hosts;
   QueryEngineOptions query_options;
   bool serves_requests = false;            // Whether the hosts run the whole QueryService. Set it before any starts.
@@ -69,6 +78,8 @@ class Host {
   void crash();
   void restart();
   void cut_power();
+  // Cuts the power too.
+  void empty_disk();
   // Cuts the power in the middle of some job, once the disk has done this many more operations.
   void cut_power_after(uint64_t operations);
   void pause();
@@ -81,15 +92,17 @@ class Host {
   void set_disk_health(MemoryDisk::Health health);
 
   // What a server keeps with its credentials, apart from its disk: the last cluster configuration in which it saw the
-  // members change.
+  // members change, and its seeds.
   struct Notes {
     ConfigVersion seen_config;
     std::vector<std::string> seen_members;
+    std::vector<pb::Server> seeds;  // They are used only if the scenario has `saved_seeds`.
   };
 
   const pb::Server server;
   const ServerId id;
   MemoryDisk disk;
+  const std::filesystem::path folder;  // The rest of its disk. It is empty unless the scenario has files.
   Notes notes;
   std::unique_ptr<Core> core;  // May be null. Set it before the host starts.
   bool wanted = false;         // Its owner starts it again whenever it stops.
@@ -104,6 +117,7 @@ class Host {
     Fabric::Port port;
     net::Endpoint net;
     Store store;
+    MemberNotes member_notes;
     LockstepThreads threads{runtime};
     std::optional<QueryEngine> queries;
     std::optional<QueryService> service;
@@ -113,6 +127,10 @@ class Host {
 
   net::OverlayOptions overlay_options();
   NodeOptions config();
+  std::vector<pb::Server> invited_seeds() const;
+  std::vector<pb::Server> awaited_seeds() const;
+  std::vector<pb::Server> seeds() const;
+  void save_seeds(const PoolView& view);
   void note_membership(const pb::ClusterConfig& config);
   void check_fuse();
 
