@@ -228,12 +228,12 @@ def test_forked_workers_get_their_own_answers(run):
             assert (answer.step, answer.count) == (step, count)
 
     def work_as_a_child(step):
-        assert run._servers._session() is not inherited[0]  # Sharing it would mix up answers only by chance.
+        assert run._servers.pool._session() is not inherited[0]  # Sharing it would mix up answers only by chance.
         work(step)
 
     def start_workers():
         run.sums()  # Each thread has a connection of its own, and the children must inherit an open one.
-        inherited.append(run._servers._session())
+        inherited.append(run._servers.pool._session())
         for worker in workers:
             worker.start()
 
