@@ -80,7 +80,7 @@ void CommandRunner::take(const pb::Request& request, const net::Responder& respo
     // Every append costs every server a sync, so the renewals that come during a step share one.
     const bool waits_for_step = command.pin().can_wait() && lead_.coordinator() && !lead_.coordinator()->quiet();
     const bool waits = is_researchers && (lead_.replicator().is_appending() || waits_for_step);
-    waits ? put_off_.push_back(request) : carry_out(request, false);
+    waits ? put_off_.push_back(request) : carry_out_in_turn(request, false);
   }
   // The order stands in the configuration, so the request is kept only for as long as somebody waits for its answer.
   if (is_departure(request.command()))
@@ -93,7 +93,17 @@ void CommandRunner::resume() {
 
 void CommandRunner::begin_epoch() {
   put_off_.clear();
-  for (const auto& entry : pending_.all()) carry_out(entry.second, false);
+  orders_.clear();
+  for (const auto& entry : pending_.all()) carry_out_in_turn(entry.second, false);
+}
+
+// An order about a run takes time in proportion to the pool's runs, and hundreds can come at once.
+void CommandRunner::carry_out_in_turn(const pb::Request& request, bool has_fresh_disk_reports) {
+  const pb::Command& command = request.command();
+  if (!is_order_about_a_run(command) && !command.has_expect_run()) return carry_out(request, has_fresh_disk_reports);
+  orders_.add([this, request, has_fresh_disk_reports] {
+    if (lead_.is_running()) carry_out(request, has_fresh_disk_reports);  // Otherwise the next epoch does.
+  });
 }
 
 // Forged messages can leave an epoch stuck, or make servers ignore its changes, in ways that none of them notices. So
@@ -137,7 +147,7 @@ void CommandRunner::carry_out(const pb::Request& request, bool has_fresh_disk_re
     return lead_.replicator().when_committed([this, request] {
       if (!lead_.in_epoch()) return;  // The next epoch carries it out.
       workers_.review_disks(lead_.participants());
-      carry_out(request, true);
+      carry_out_in_turn(request, true);
     });
   }
   if (!is_departure(command) || reply.outcome() == pb::Reply::REFUSED) return conclude(request, kept, reply);

@@ -4,6 +4,7 @@
 
 #include "cluster/driver/dismissals.h"
 #include "cluster/driver/leadership.h"
+#include "cluster/driver/paced_tasks.h"
 #include "cluster/driver/worker_choice.h"
 
 namespace driftwell {
@@ -31,6 +32,7 @@ class CommandRunner {
 
  private:
   bool awaits_new_epoch(const pb::Command& command);
+  void carry_out_in_turn(const pb::Request& request, bool has_fresh_disk_reports);
   void carry_out(const pb::Request& request, bool has_fresh_disk_reports);
   void conclude(const pb::Request& request, const CommandVerdict& verdict, pb::Reply reply);
   std::string objection_to_recovery(const pb::Run& run, const pb::Command& command) const;
@@ -52,6 +54,7 @@ class CommandRunner {
   WorkerChoice& workers_;
   std::map<std::pair<std::string, uint64_t>, bool> has_reopened_for_;  // Each revocation, by its key and serial number.
   std::vector<pb::Request> put_off_;
+  PacedTasks orders_{context_.clock};
   Lifetime lifetime_;
 };
 

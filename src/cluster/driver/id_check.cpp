@@ -42,7 +42,7 @@ void IdSource::serve(const pb::ClusterConfig& config, const pb::IdRequest& reque
     }
     std::ranges::sort(list->ids);
   };
-  context_.attempt(Queue::background, job, [this, list, request, responder](const std::exception_ptr& failure) {
+  context_.attempt(Queue::preparing, job, [this, list, request, responder](const std::exception_ptr& failure) {
     if (failure) return responder.refuse("it cannot read its slices");
     lists_.insert_or_assign(request.version().run(), std::move(*list));
     respond(request, responder);
