@@ -311,6 +311,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
 - [A longer history could replace a step that had been shown](longer-history-with-another-digest.md)
 - [A server that lacked many commits never caught up over a slow link](many-commits-in-one-append.md)
+- [Nothing bounded the histories of finished runs](metadata-log-has-no-bound.md)
 - [A returning server waited for commits that were not coming](piece-awaited-in-vain.md)
 - [Moving a pool to new servers lost old digests](removal-took-the-digests.md)
 - [A power cut lost the rows of whole series](series-rows-not-synced.md)

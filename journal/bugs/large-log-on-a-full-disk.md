@@ -13,4 +13,4 @@ histories of resting runs was not tried, since a revocation takes a gap in them 
 **Test.** `KeepsSpareRoomForASecondCopyOfTheJournal` in `src/platform/posix_disk_test.cpp`. The tester's case passed afterwards. Its logs
 had 15 MB at the end of that run, and their size before the restarts was not noted.
 
-**Cost.** A log of over 12 MiB takes its room twice. [Nothing bounds the log itself](../bug-metadata-log-has-no-bound.md).
+**Cost.** A log of over 12 MiB takes its room twice. [The log itself was bounded later](metadata-log-has-no-bound.md).

@@ -11,7 +11,7 @@ from support.stored_steps import pool_of
 
 
 @pytest.mark.timeout(3600)
-@pytest.mark.skipif(not os.environ.get("DRIFTWELL_LONG_TESTS"), reason="it takes minutes, so it needs DRIFTWELL_LONG_TESTS=1")
+@pytest.mark.skipif(not os.environ.get("DRIFTWELL_LONG_TESTS"), reason="it needs DRIFTWELL_LONG_TESTS=1")
 def test_a_flood_of_runs_brings_no_election(tmp_path):
     with pool_of(tmp_path, "abc") as labs, ThreadPoolExecutor(7) as threads:
         labs.operate("submit", "--ic", "plummer:n=100", "--dt", 1e-6)
@@ -19,7 +19,8 @@ def test_a_flood_of_runs_brings_no_election(tmp_path):
 
         def submit(suite):
             return driftwell("submit", "--pool", labs.pool, "--ic", "plummer:n=10", "--dt", 2e-5, "--name", f"s{suite}",
-                             "--vary", "seed=1..571", "--steps", 5, "--share", 0.1, check=False, timeout_s=3000).returncode
+                             "--vary", "seed=1..571", "--steps", 5, "--share", 0.1,
+                             check=False, timeout_s=3000).returncode
 
         statuses = list(threads.map(submit, range(7)))
         with known_issue("thousands-of-runs-overload-the-leader", always=False):
