@@ -11,6 +11,7 @@ import argparse
 import contextlib
 import json
 import os
+import signal
 import sys
 from pathlib import Path
 
@@ -67,10 +68,11 @@ def staged_run(out, ic, seed, *flags, physics=(), servers=7, labs=3, queries_per
         stage = Stage(pool, out, seed)
         stage.note("run", ic=ic, physics=physics)
         try:
-            with stage.clients(*load):
+            with stage.clients(*load) as clients:
                 stage.expect_health()
                 yield stage
                 stage.expect_shown_steps(main_run)
+                clients.send_signal(signal.SIGUSR1)
                 stage.expect_every_kind_of_answer()
                 stage.note("last outage")
                 stage.black_out()
@@ -93,6 +95,7 @@ def main():
     parser.add_argument("--particles", type=int, default=20000)
     parser.add_argument("--servers", type=int, default=7, help="some faults need at least 7")
     parser.add_argument("--labs", type=int, default=3)
+    parser.add_argument("--threads", type=int, default=1, help="for each server's steps")
     parser.add_argument("--balance", default="scrambled", help="the balancer's mode")
     parser.add_argument("--copies", type=int, default=2)
     parser.add_argument("--audit-share", help="by default, the run's own")
@@ -112,7 +115,7 @@ def main():
         ic = out / "ic.hdf5"
 
     faults = [fault for name in options.faults for fault in SETS.get(name) or [FAULTS[name]]]
-    flags = ["--balance", options.balance, "--copies", options.copies]
+    flags = ["--balance", options.balance, "--copies", options.copies, "--threads", options.threads]
     flags += ["--audit-share", options.audit_share] if options.audit_share else []
     with staged_run(out, ic, options.seed, *flags, physics=physics, servers=options.servers,
                     labs=options.labs) as stage:
