@@ -181,6 +181,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
 - [Modelling the consensus](modelling-the-consensus.md): why two planted bugs escaped, what Spin found, and how its searches were made to fit.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
+- [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
 
 ## Measurements
@@ -209,6 +210,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking hedges and runs side by side](checking-hedges-and-side-runs.md): the same check of hot slices, hedging, sorted steps, shares and copies of snapshots.
 - [Checking guests, series and submitters](checking-guests-series-and-submitters.md): the same check of those, of cache files and of the holes' recoil.
 - [Checking release 0.6](checking-release-0-6.md): every run of the last check, with the old cases, the planted bugs, the sanitizers and 72 servers.
+- [Where the documents of release 0.6 disagreed](documents-that-disagreed.md): each contradiction and untrue statement, and whether it is settled.
 - [A newcomer's trial of the manual](a-newcomers-trial.md): what stopped it, and what the design pages left out.
 - [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.
 - [A check of copies failed, although no copy was missing](a-copy-that-was-not-missing.md): what the record proves, and what it cannot show.
@@ -237,7 +239,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
-- [Nothing bounds the histories of finished runs](bug-metadata-log-has-no-bound.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
 - [A needed server that is far behind gets all its commits in one append (open)](bug-needed-server-gets-all-commits-at-once.md)
 - [A new token got a 401 once](bug-new-token-got-a-401.md)

@@ -1,10 +1,25 @@
 #include "tests/sim/host.h"
 
+#include "cluster/consensus/caps.h"
 #include "proto/cluster.pb.h"
 #include "tests/sim/wrong_hedged_walks.h"
 
 namespace driftwell::sim {
 namespace {
+
+constexpr size_t kMaxSeeds = 16;
+// A server copies new commits to its digests once a second, so the recent ones must outlast a few seconds.
+constexpr Caps kSmallCaps{.commits_in_a_chunk = 4,
+                          .recent_commits = 32,
+                          .older_commits = 4,
+                          .commits_between_thinnings = 4,
+                          .cold_starts = 2,
+                          .bytes_of_outcome_messages = 64,
+                          .pending_commands = 4,
+                          .read_barriers = 2,
+                          .alerts_about_waiting_runs = 1,
+                          .snapshots_pinned_ahead = 1,
+                          .deletions_of_series = 2};
 
 // The rule of platform/trust/command_authorizer.h. The attacker does not try to forge an operator's signature.
 CommandVerdict authorize(const pb::Command& command, ServerId sender, const pb::ClusterConfig&) {
@@ -20,6 +35,8 @@ Bytes sign_as_server(const pb::Server& server, ByteView text) {
 
 World::World(uint64_t seed, const Options& options)
     : timeline(seed, options.log), scenario(timeline.chance, options), fabric(timeline, scenario.between_labs) {
+  caps = options.small_caps ? kSmallCaps : Caps();
+  if (scenario.files) folders.emplace();
   // Half of the runs count as large, so that `latest` lags, and in half of them the caches hold nothing.
   if (seed / 4 % 2 == 0) query_options.small_run_particles_per_server = 0;
   if (seed / 8 % 2 == 0) query_options.memory_bytes = 0;
@@ -33,27 +50,44 @@ World::World(uint64_t seed, const Options& options)
 
 World::~World() = default;
 
+std::vector<Host*> World::responsive_hosts() {
+  std::vector<Host*> found;
+  for (Host& host : hosts) {
+    if (host.responsive()) found.push_back(&host);
+  }
+  return found;
+}
+
 Host::Process::Process(World& world, Host& host)
     : runtime(
           world.timeline, world.scenario.job_time, [&host] { host.check_fuse(); }, world.scenario.steady_clocks,
           host.core.get()),
       port(world.fabric, host.id, runtime),
       net(runtime, port, host.overlay_options()),
-      store(host.disk, world.scenario.store) {
+      store(host.disk, world.scenario.store),
+      member_notes(host.awaited_seeds()) {
   QueryEngineOptions options = world.query_options;
   options.copy_slice = [this](auto&&... arguments) { node->copy_slice(arguments...); };
   if (!world.serves_requests) {
     queries.emplace(net, runtime, store, options);
     return;
   }
-  // Files outside the store are not simulated, so they cannot be written. Only large answers and long runs need them.
+  // Only large answers and long runs need files outside the store.
   const std::filesystem::path nowhere = "/dev/null/nowhere";
-  const QueryConfig config{.memory_bytes = world.query_options.memory_bytes,
-                           .scratch_folder = nowhere,
-                           .digests_folder = nowhere,
-                           .seed = world.timeline.chance.bits(),
-                           .small_run_particles_per_server = world.query_options.small_run_particles_per_server,
-                           .copy_slice = options.copy_slice};
+  QueryConfig config{.memory_bytes = world.query_options.memory_bytes,
+                     .scratch_folder = nowhere,
+                     .digests_folder = nowhere,
+                     .seed = world.timeline.chance.bits(),
+                     .small_run_particles_per_server = world.query_options.small_run_particles_per_server,
+                     .copy_slice = options.copy_slice};
+  if (world.scenario.files) {
+    config.scratch_folder = host.folder / "scratch";
+    config.snapshot_folder = host.folder / kSnapshotFolder;
+    config.digests_folder = host.folder / kDigestFolder;
+    config.series_folder = host.folder / kSeriesFolder;
+    config.date = [&world] { return (world.timeline.now() - Instant{}) / 1s; };
+    std::filesystem::create_directories(host.folder);
+  }
   const auto send_command = [this, &world](pb::Command command, std::function<void(pb::Reply)> done) {
     world.on_query_command(command);
     node->command(std::move(command), std::move(done));
@@ -66,8 +100,13 @@ Host::Process::~Process() {
   runtime.halt();
 }
 
-Host::Host(World& world, const pb::Server& description) : server(description), id(server_id(name())), world_(world) {
+Host::Host(World& world, const pb::Server& description)
+    : server(description),
+      id(server_id(name())),
+      folder(world.folders ? world.folders->path() / name() : ""),
+      world_(world) {
   world_.fabric.place(id, server.lab(), server.address());
+  notes.seeds = invited_seeds();
 }
 
 net::OverlayOptions Host::overlay_options() {
@@ -79,24 +118,52 @@ net::OverlayOptions Host::overlay_options() {
           .on_event = [this](const char* event) { world_.timeline.count(name(), event); }};
 }
 
-NodeOptions Host::config() {
-  constexpr size_t kMaxSeeds = 16;
-  Timeline& timeline = world_.timeline;
-  NodeOptions config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
+std::vector<pb::Server> Host::invited_seeds() const {
+  const std::vector<pb::Server>& servers = world_.scenario.servers;
+  return {servers.begin(), servers.begin() + std::min(world_.scenario.members, kMaxSeeds)};
+}
+
+std::vector<pb::Server> Host::awaited_seeds() const {
+  std::vector<pb::Server> awaited = invited_seeds();
+  std::erase_if(awaited, [&](const pb::Server& seed) {
+    return std::ranges::count(notes.seeds, seed.name(), &pb::Server::name) == 0;
+  });
+  return awaited;
+}
+
+std::vector<pb::Server> Host::seeds() const {
+  std::vector<pb::Server> seeds;
+  if (world_.scenario.saved_seeds) {
+    seeds = notes.seeds;
+    std::erase_if(seeds, [&](const pb::Server& seed) { return seed.name() == name(); });
+    return seeds;
+  }
   for (size_t i = 0; i < world_.scenario.pioneers; ++i) {
     const pb::Server& pioneer = world_.scenario.servers[i];
-    if (pioneer.lab() == server.lab() && pioneer.name() != name()) config.seeds.push_back(pioneer);
+    if (pioneer.lab() == server.lab() && pioneer.name() != name()) seeds.push_back(pioneer);
   }
   // Its invitation names the first members, and it remembers the later ones.
-  for (size_t i = 0; i < world_.scenario.servers.size() && config.seeds.size() < kMaxSeeds; ++i) {
+  for (size_t i = 0; i < world_.scenario.servers.size() && seeds.size() < kMaxSeeds; ++i) {
     const pb::Server& other = world_.scenario.servers[i];
     const bool is_known = i < world_.scenario.members || std::ranges::count(notes.seen_members, other.name()) > 0;
-    if (is_known && other.name() != name()) config.seeds.push_back(other);
+    if (is_known && other.name() != name()) seeds.push_back(other);
   }
+  return seeds;
+}
+
+void Host::save_seeds(const PoolView& view) {
+  if (auto chosen = process_->member_notes.update(view, now()).seeds) notes.seeds = std::move(*chosen);
+}
+
+NodeOptions Host::config() {
+  Timeline& timeline = world_.timeline;
+  NodeOptions config{.self = server, .pool = kPoolId, .seed = timeline.chance.bits(), .timing = world_.scenario.timing};
+  config.seeds = seeds();
   config.has_just_founded =
       world_.scenario.founding == Scenario::Founding::one_by_one && this == &world_.hosts.front() && starts_ == 1;
   config.on_view = [this](const std::shared_ptr<const PoolView>& view) {
     if (view->caught_up) note_membership(*view->config);
+    if (world_.scenario.saved_seeds) save_seeds(*view);
     world_.on_view(*this, *view);
     process_->service ? process_->service->update(view) : process_->queries->update(view);
   };
@@ -109,11 +176,21 @@ NodeOptions Host::config() {
     config.authorize = authorize;
     config.is_signed = std::mem_fn(&pb::Command::has_signed_request);
   }
+  if (world_.scenario.retries) {
+    config.authorize = [&timeline](const pb::Command& command, ServerId, const pb::ClusterConfig& committed) {
+      return verdict_on_attempt(command, committed, timeline);
+    };
+  }
   if (world_.scenario.job.run.id() / 2 % 3 == 0) config.commits_in_a_piece = 8;  // Simulated histories are short.
   config.reach_margin = world_.scenario.reach_margin;
   config.particle_weight = world_.scenario.particle_weight;
   if (world_.on_plan) config.on_plan = std::bind_front(world_.on_plan, std::ref(*this));
   config.lacks_digests = [this] { return world_.are_digests_being_fetched; };
+  if (world_.scenario.files) {
+    config.lacks_digests = [this] { return process_->service->lacks_digests(); };
+    config.end_of_digests = [this](RunId run) { return process_->service->end_of_digests(run); };
+    config.handover = [this](const Leaver& leaver) { return process_->service->handover(leaver); };
+  }
   config.seen_config = notes.seen_config;
   config.on_event = [this, &timeline](const char* event) {
     timeline.count(name(), event);
@@ -184,6 +261,13 @@ void Host::cut_power() {
   disk.power_cut(world_.timeline.chance.bits());
 }
 
+void Host::empty_disk() {
+  cut_power();
+  world_.timeline.trace("{}: gets an empty disk", name());
+  disk = MemoryDisk();
+  put_back(folder, {});
+}
+
 void Host::cut_power_after(uint64_t operations) {
   if (!up()) return;
   disk.fail_after(operations);
@@ -232,6 +316,11 @@ void Host::request(HttpRequest request, std::function<void(const HttpResponse&)>
   process.threads.start([&process, route, request = std::move(request), done = std::move(done)] {
     HttpResponse response = respond(*route, request);
     if (response.shared_body) response.body = *response.shared_body;
+    try {
+      if (response.stream) std::exchange(response.stream, {})([&](ByteView piece) { response.body += piece; });
+    } catch (const std::exception& error) {
+      response = error_response(503, error.what());  // A real client sees its connection break.
+    }
     request.cancellation->finish();
     process.runtime.after({}, [done, response = std::move(response)] { done(response); });
   });

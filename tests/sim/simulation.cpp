@@ -5,9 +5,12 @@
 #include "tests/sim/copy_referee.h"
 #include "tests/sim/drill.h"
 #include "tests/sim/faults.h"
+#include "tests/sim/file_referee.h"
+#include "tests/sim/guest_situations.h"
 #include "tests/sim/operator.h"
 #include "tests/sim/replayer.h"
 #include "tests/sim/researchers.h"
+#include "tests/sim/series_clients.h"
 #include "tests/sim/staging.h"
 #include "tests/sim/wiretap.h"
 
@@ -18,6 +21,8 @@ namespace {
 constexpr Duration kTimeToRecover = 150s;
 constexpr Duration kTimeBesideRecomputing = 40s;
 constexpr uint64_t kSeedsPerQueriedSeed = 4;
+
+bool is_running(const pb::Run& run) { return !run.hidden() && run.state() == pb::Run::RUNNING; }
 
 class Simulation {
  public:
@@ -33,6 +38,11 @@ class Simulation {
       clients_.emplace(world_, referee_, seed);
       researchers_.emplace(world_, referee_, seed);
       world_.serves_requests = serves_requests_in(options.staged);
+      return;
+    }
+    if (options.files) {
+      clients_.emplace(world_, referee_, seed);
+      series_.emplace(world_, referee_, seed);
       return;
     }
     if (seed % kSeedsPerQueriedSeed == 0) researchers_.emplace(world_, referee_, seed);
@@ -72,6 +82,7 @@ class Simulation {
       storm();
     }
     faults_.heal();
+    if (series_) series_->stop();
     if (!referee_.promises_apply()) {
       timeline().count("referee", "(sim) more damage than the promises cover");
       timeline().run(10s);
@@ -93,17 +104,45 @@ class Simulation {
     copy_referee_.end();
     if (loses_old_steps_) lose_old_steps(*run);
     if (timeline().chance.happens(0.1)) suffer_full_disks(*run);
-    if (!referee_.all_repaired() || timeline().chance.happens(0.5)) return;
-    require_progress(*run, 4, "after its repair");
+    if (series_) require_files(*series_);
+    if (referee_.all_repaired() && !timeline().chance.happens(0.5)) lose_a_minority(*run);
+    restart_all_members(*run);
+  }
+
+  void lose_a_minority(const RunRecord& run) {
+    require_progress(run, 4, "after its repair");
     const Duration ordinary_step = referee_.longest_gap(referee_.shown() - 3);
     const uint64_t before = referee_.shown();
-    if (faults_.amputate(*run).empty()) return;
-    require_progress(*run, 7, "without a minority");
+    lost_ = faults_.amputate(run);
+    if (lost_.empty()) return;
+    require_progress(run, 7, "without a minority");
     // A figure, not a promise: a pool that has just been through a storm is more patient than usual.
     const double delay = seconds(referee_.longest_gap(before) - 2 * ordinary_step);
     timeline().count("referee", delay < 2   ? "(gap) two steps and under 2 s"
                                 : delay < 5 ? "(gap) two steps and 2 to 5 s"
                                             : "(gap) two steps and over 5 s");
+  }
+
+  // A pool whose members are all back goes on by itself.
+  void restart_all_members(const RunRecord& run) {
+    world_.fabric.mend_all();
+    for (Host& host : world_.hosts) {
+      if (!lost_.contains(host.id)) continue;
+      host.wanted = true;
+      host.start();
+    }
+    if (world_.scenario.saved_seeds) {
+      require_progress(run, 1, "before its guests come");
+      let_guests_visit(world_, referee_);
+    }
+    timeline().count("fault", "(fault) all members restart in the end");
+    operator_.stop_vouching();
+    referee_.note_fault();
+    for (Host* host : members()) {
+      timeline().chance.happens(0.5) ? host->cut_power() : host->crash();
+      timeline().after(timeline().chance.skewed(0s, 5s), [host] { host->start(); });
+    }
+    require_progress(run, 2, "after all members restarted");
   }
 
   // A revocation has the leader restore the holds, which must do no harm when nobody has tampered with them. But it
@@ -125,6 +164,7 @@ class Simulation {
     if (researchers_) researchers_->start();
     if (replayer_) replayer_->start();
     if (clients_) clients_->start();
+    if (series_) series_->start();
     const Scenario& scenario = world_.scenario;
     Chance& chance = timeline().chance;
     world_.fabric.weather = scenario.weather;
@@ -221,6 +261,30 @@ class Simulation {
     });
   }
 
+  // With all runs paused, the files must become whole. A removal must then leave them so at the moment when it ends.
+  void require_files(SeriesClients& series) {
+    const auto lacking = [&] {
+      return lack_of_snapshots(world_, referee_) + lack_of_digests(world_, referee_) + series.lack_of_rows();
+    };
+    const auto is_at_rest = [&] { return std::ranges::none_of(referee_.config().runs(), is_running); };
+    await("pause its runs", 2s, [&, shown = uint64_t{0}]() mutable {
+      operator_.focus_on(nullptr);
+      return std::exchange(shown, referee_.shown()) == referee_.shown() && is_at_rest() ? "" : "one goes on";
+    });
+    await("complete its files", 1s, [&] {
+      const std::string unread = series.outstanding();
+      return unread.empty() ? lacking() : unread;
+    });
+    const uint64_t shown = referee_.shown();
+    Host& leaver = *timeline().chance.among(members());
+    operator_.remove(leaver);
+    await("remove a server", 200ms, [&] { return operator_.outstanding(); });
+    if (!leaver.removed || referee_.shown() != shown) return;
+    timeline().count("referee", "(referee) checks the files after a removal");
+    const std::string lack = lacking();
+    require(lack.empty(), "a removal has ended too early: {}", lack);
+  }
+
   // Storms seldom destroy both copies of an old step, as they must leave every run able to go on.
   void lose_old_steps(const RunRecord& run) {
     constexpr int kTries = 4;
@@ -248,7 +312,6 @@ class Simulation {
     await("obey commands with full disks", 1s, [&] {
       operator_.leave_note();
       operator_.focus_on(nullptr);
-      const auto is_running = [](const pb::Run& each) { return !each.hidden() && each.state() == pb::Run::RUNNING; };
       const bool is_paused = std::ranges::none_of(referee_.config().runs(), is_running);
       return is_paused && operator_.confirmed_notes() > notes ? "" : "they are not carried out";
     });
@@ -287,9 +350,11 @@ class Simulation {
   Faults faults_;
   Operator operator_;
   bool loses_old_steps_;
+  HostSet lost_;  // They come back only for the last restart.
   std::optional<Researchers> researchers_;
   std::optional<Replayer> replayer_;
   std::optional<Clients> clients_;
+  std::optional<SeriesClients> series_;
 };
 
 }  // namespace

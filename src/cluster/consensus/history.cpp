@@ -4,14 +4,12 @@
 #include <bit>
 
 #include "base/errors.h"
+#include "cluster/consensus/caps.h"
 #include "cluster/consensus/disputes.h"
 
 namespace driftwell {
 namespace {
 
-constexpr size_t kChunkCommits = 64;
-constexpr uint64_t kRecentSteps = 4096;   // Far more than a client that follows the run can fall behind.
-constexpr uint64_t kOlderSamples = 1024;  // Enough for a plot of the whole run.
 constexpr uint64_t kMinRecentSteps = 24;  // They tell the pace, and include all that can be in dispute.
 static_assert(kMinRecentSteps >= 2 * kMaxUnshownCommits);
 constexpr uint64_t kMaxStepNumber = uint64_t{1}
@@ -44,14 +42,16 @@ std::vector<Step> missing_steps(const std::vector<Step>& committed, uint64_t rec
 
 }  // namespace
 
-size_t History::size() const { return empty() ? 0 : (chunks_.size() - 1) * kChunkCommits + chunks_.back()->size(); }
+size_t History::size() const {
+  return empty() ? 0 : (chunks_.size() - 1) * caps.commits_in_a_chunk + chunks_.back()->size();
+}
 
 // Steps rise, so the commits that are followed by no gap come last.
 Step History::whole_from() const {
   size_t low = 0;
   for (size_t high = size(); low < high;) {
     const size_t middle = (low + high) / 2;
-    const uint64_t step = (*chunks_[middle / kChunkCommits])[middle % kChunkCommits]->step();
+    const uint64_t step = (*chunks_[middle / caps.commits_in_a_chunk])[middle % caps.commits_in_a_chunk]->step();
     if (end_.value - step == size() - middle) {
       high = middle;
     } else {
@@ -126,7 +126,7 @@ void History::add(pb::Commit commit, Step fixed_end) {
 
 void History::push(std::shared_ptr<const pb::Commit> commit) {
   Chunk last;
-  if (!empty() && chunks_.back()->size() < kChunkCommits) {
+  if (!empty() && chunks_.back()->size() < caps.commits_in_a_chunk) {
     last = *chunks_.back();
     chunks_.pop_back();
   }
@@ -137,8 +137,8 @@ void History::push(std::shared_ptr<const pb::Commit> commit) {
 
 void History::thin(const StepFilter& is_needed, bool keeps_costs) {
   const uint64_t last = end().value;
-  const uint64_t recent = last - std::min(last, kRecentSteps);
-  const uint64_t stride = stride_for(recent, kOlderSamples);
+  const uint64_t recent = last - std::min(last, caps.recent_commits);
+  const uint64_t stride = stride_for(recent, caps.older_commits);
   keep([&](uint64_t step) { return step >= recent || step % stride == 0 || is_needed(step); },
        end() - std::min(last, keeps_costs ? kStepsWithCosts : 0));
 }
@@ -163,7 +163,7 @@ void History::keep(const StepFilter& stays, Step costs_from) {
       if (step > first + 1 && !stays(step)) continue;
       if (commit->has_costs() && step < costs_from.value)
         commit = std::make_shared<pb::Commit>(without_padding(*commit));
-      if (!open || open->size() == kChunkCommits) thinned.push_back(open = std::make_shared<Chunk>());
+      if (!open || open->size() == caps.commits_in_a_chunk) thinned.push_back(open = std::make_shared<Chunk>());
       open->push_back(std::move(commit));
     }
   }
@@ -171,7 +171,7 @@ void History::keep(const StepFilter& stays, Step costs_from) {
 }
 
 std::vector<Step> steps_missing_from(const std::vector<Step>& committed) {
-  return missing_steps(committed, kRecentSteps, kOlderSamples);
+  return missing_steps(committed, caps.recent_commits, caps.older_commits);
 }
 
 bool has_impossible_gap(const std::vector<Step>& committed) {
