@@ -16,7 +16,8 @@ def test_yt_opens_a_snapshot_with_gas_under_any_name(evolve, driftwell, tmp_path
     particles = evolve("plummer:n=2000", 0).snapshot()
     particles.type[:300] = 0
     out = tmp_path / "out.h5"
-    driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", particles), *FLAGS, "--gas-as-collisionless", "--out", out)
+    driftwell("evolve", "--ic", write_hdf5(tmp_path / "in.hdf5", particles), *FLAGS, "--gas-as-collisionless",
+              "--out", out)
     assert len(yt.load(out).all_data()["all", "particle_mass"]) == 2000
 
 
