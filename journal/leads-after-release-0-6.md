@@ -12,10 +12,11 @@ The authors of those fixes and their testers (all models) named these. None has 
 
 **Answers**
 
-- On six seeds of `merger`, evolved discs list 17 small groups that match no satellite, against 12 in 0.6. Nobody checked whether they are bound.
+- On six seeds of `merger`, evolved discs list 17 small groups that match no satellite, against 12 in 0.6. They are probably [patches of the discs](bug-groups-list-a-patch-of-a-disc.md).
 - A coarse particle that is bound to a finely sampled satellite counts whole, which made one tiny dwarf 50% too heavy.
 - In one of a tester's scenes, `groups` counted 276 of 5,003 particles. Nobody checked how many are bound.
-- A branch from a model's step 0 that is made after a revocation may lack the mark `unconfirmed`.
+- By reading, a model that has computed only its step 0 at a revocation does not get the mark `unconfirmed`.
+- The selection of a series is in each step's own units, so on a branch with other units it changes its meaning. A tester saw that once.
 
 **Waits and limits**
 
@@ -29,5 +30,5 @@ The authors of those fixes and their testers (all models) named these. None has 
 **Tests**
 
 - Under load, `test_the_guide_on_a_moving_run` once got "too many separate systems", before the fix for small runs with a short softening. The case "in turn, with no time to check" of `test_harm_ends_with_a_revocation.py` once gave no advice. Neither cause is proven.
-- The simulator does not yet cover retried orders, the limit on a lab's votes, series, digests or snapshots.
+- The simulator does not yet cover the limit on a lab's votes, nor rot, power cuts and full disks under series, digests and snapshots.
 - No tester has tried the fixes for wrong clocks, flipped bits, votes, or a snapshot's last copy.

@@ -10,7 +10,8 @@ namespace {
 
 class Lender {
  public:
-  explicit Lender(const Actors& actors) : world_(actors.world), referee_(actors.referee) {}
+  Lender(World& world, Referee& referee) : world_(world), referee_(referee) {}
+  explicit Lender(const Actors& actors) : Lender(actors.world, actors.referee) {}
 
   void await(const char* what, const std::function<bool()>& is_done, Duration limit = 150s) {
     require(world_.timeline.run(limit, is_done), "the pool does not {}", what);
@@ -56,7 +57,7 @@ class Lender {
     });
   }
 
-  // As after SIGTERM (app/server.cpp). A server that has missed its dismissal stops once it hears no leader.
+  // As after SIGTERM (app/server.cpp). Only its dismissal ends a server here.
   void ask_to_leave(const std::vector<Host*>& hosts) {
     // Only a guest is promised a time this short. A leader is drained twice, and its steps may take seconds.
     constexpr uint64_t kStepsOfAHandover = 20;
@@ -65,7 +66,6 @@ class Lender {
       require(seconds < 18 || (seconds < 120 && referee_.shown() < last_step),
               "a server that asks to leave is not dismissed in time");
       for (Host* host : hosts) {
-        if (host->up() && host->now() - host->view()->last_heard > 2500ms) host->crash();
         pb::Command command;
         command.set_drain(host->name());
         host->command(command, [](const pb::Reply&) {});
@@ -127,9 +127,11 @@ void let_guests_come_and_go(const Actors& actors, size_t count) {
     lender.await_enrolment(guests);
     for (int steps = 0; steps < 10 && !lender.has_work(guests); ++steps) lender.advance(1);
     working_waves += lender.has_work(guests) ? 1 : 0;
-    lender.advance(timeline.chance.between(size_t{1}, size_t{2}));
-    lender.check_newest_step();
-    if (wave % 3 == 1) lender.ask_to_leave(guests);
+    for (int steps = 0; steps < 3; ++steps) {
+      lender.advance(1);
+      lender.check_newest_step();
+    }
+    if (timeline.chance.happens(0.5)) lender.ask_to_leave(guests);
     lender.take_back(guests);
     lender.advance(1);
     lender.wipe_old_disks();
@@ -158,6 +160,22 @@ void receive_guests_in_a_storm(const Actors& actors) {
     timeline.run(timeline.chance.between(0s, 2s));
     lender.take_back(guests);
   }
+}
+
+void let_guests_visit(World& world, Referee& referee) {
+  Chance& chance = world.timeline.chance;
+  Lender lender(world, referee);
+  const std::vector<Host*> guests = lender.lend(chance.between(size_t{1}, size_t{3}));
+  lender.await_enrolment(guests);
+  // A server chooses its seeds when it has started, and only once a minute after that.
+  for (Host& host : world.hosts) {
+    if (host.wanted && chance.happens(0.3)) host.restart();
+  }
+  lender.advance(chance.between(size_t{1}, size_t{8}));
+  lender.take_back(guests);
+  if (chance.happens(0.3)) return;
+  const auto is_listed = [&](const Host* guest) { return find_member(referee.config(), guest->id) != nullptr; };
+  lender.await("drop its absent guests", [&] { return std::ranges::none_of(guests, is_listed); });
 }
 
 void outnumber_the_members(const Actors& actors) {

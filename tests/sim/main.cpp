@@ -37,8 +37,16 @@ int main(int argc, char** argv) {
   app.add_option("--staged", options.staged, "Set up this rare situation in place of the storm")
       ->check(CLI::IsMember(names_of_situations()))
       ->excludes("--calm", "--drill", "--garbled", "--hostile");
+  const auto add_to_storms = [&](const char* name, bool& is_on, const char* help) {
+    app.add_flag(name, is_on, help)->excludes("--calm", "--drill", "--garbled", "--hostile", "--staged");
+  };
+  add_to_storms("--saved-seeds", options.saved_seeds, "Servers save their seeds as real ones do, and guests visit");
+  add_to_storms("--retries", options.retries, "The operator misses replies, and repeats its orders");
+  add_to_storms("--files", options.files, "The servers keep snapshots, digests and series");
+  add_to_storms("--small-caps", options.small_caps, "Lower the limits on counts, so that a storm reaches them");
   CLI11_PARSE(app, argc, argv);
   options.log |= options.trace;
+  options.files |= options.small_caps;  // Only those have the digests of commits that were thinned out.
   options.calm |= options.drill;
   options.report = seed.has_value();
   if (options.drill) {
