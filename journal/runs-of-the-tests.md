@@ -57,3 +57,5 @@ At 235495be, five tests failed, and clang-tidy could not read one file. Two situ
 We ended the run at b7f74f93 once clang-tidy had failed on another file, for the same reason: version 14 cannot read the views and subranges of this standard library.
 At 11d08f5, two checks failed, and both were right. Two new headers each defined a `Body`, which the linker may merge. And the same request for many potentials got other last digits each time, since the order in which servers answered chose the batches.
 The parts are now put in order first (`test_the_same_request_gets_the_same_potentials`).
+At fe0df35, the test of a recheck failed, and we ended the run before it printed why. The test's folder showed a true verdict: the first wrong step was 111. The faulty server had been killed as step 120 committed,
+so the test had most probably rounded 119 down to 110, and found no wrong step up to there. It now lets that server work for ten more steps.
