@@ -146,7 +146,7 @@ def test_a_series_beyond_a_pause_is_blocked(start_pool):
         with pytest.raises(TimeoutError):
             rows.result(timeout=3)
         runs.operate("resume")
-        assert len(rows.result()) == 1
+        assert list(rows.result().steps) == [last]
 
 
 def test_a_repeated_deletion_succeeds_and_spares_a_later_order(start):
