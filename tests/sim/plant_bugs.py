@@ -231,7 +231,7 @@ BUGS = {
         ("cluster/driver/command_runner.cpp", "outcome_of(lead_.config(), verdict.order)", "outcome_of(lead_.config(), 0)"),
     ],
     "side-runs-not-watched": [("cluster/driver/fault_review.cpp", "stint.pace.overdue(now) >= limit", "false")],
-    "repair-reserves-no-room": [("cluster/repair/repair_plan.cpp", "ordered_bytes_[target] += bytes_of(slice);", "")],
+    "repair-reserves-no-room": [("cluster/repair/repair_plan.cpp", "ordered_bytes_[target] += bytes_on_disk(slice);", "")],
     "cold-starts-without-a-bound": [("cluster/consensus/cold_starts.cpp", "starts.size() > caps.cold_starts", "false")],
     "guests-saved-as-seeds": [
         ("cluster/catalog/member_notes.cpp", "has_vote(member) && ", ""),

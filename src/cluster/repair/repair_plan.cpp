@@ -53,6 +53,9 @@ bool could_be_completed(const HeldSlices& slices, const WantedStep& wanted) {
 
 uint64_t bytes_of(const HeldSlice& slice) { return slice.info.tally.count * kPackedBytesPerParticle; }
 
+// With its header, and in whole blocks. That is most of what a small slice takes.
+uint64_t bytes_on_disk(const HeldSlice& slice) { return Disk::kBlockBytes + Disk::padded(bytes_of(slice)); }
+
 class RepairPlanner {
  public:
   RepairPlanner(const Inventory& inventory, bool awaits_returns)
@@ -178,7 +181,7 @@ class RepairPlanner {
       if (entry.leaving || !entry.has_room || spread.machines.contains(entry.machine)) continue;
       if (std::ranges::count(slice.unable, target->first) > 0) continue;
       if (in_another_lab && spread.labs.contains(entry.lab)) continue;
-      if (planned_share(target->first) > most_used || planned_share(target->first, bytes_of(slice)) > kFullShare)
+      if (planned_share(target->first) > most_used || planned_share(target->first, bytes_on_disk(slice)) > kFullShare)
         continue;
       if (!entry.is_slow) return target->first;
       slow = target->first;
@@ -202,7 +205,7 @@ class RepairPlanner {
     pb::RepairOrders::Fetch& fetch = *add_order(urgency, target, slice.info).mutable_fetch();
     *fetch.mutable_tally() = to_wire(slice.info.tally);
     fetch.mutable_sources()->Add(sources.begin(), sources.end());
-    ordered_bytes_[target] += bytes_of(slice);
+    ordered_bytes_[target] += bytes_on_disk(slice);
   }
 
   // Returns whether every holder that stays has checked its copy already.

@@ -165,11 +165,13 @@ TEST_F(RepairPlanTest, ALeavingServerStaysWhileItsSliceIsCopiedToAnotherLab) {
   EXPECT_THAT(plan.still_needed, ElementsAre(testing::Pair(1, RunStep{kRun, {10}})));
 }
 
+constexpr uint64_t kBytesOfASmallCopy = 2 * Disk::kBlockBytes;
+
 TEST_F(RepairPlanTest, TheOrdersTogetherDoNotTakeADiskFarPastCrowded) {
   inventory.erase(3);
   inventory.erase(4);
   inventory[2].used_share = 0.705;
-  inventory[2].usable_bytes = 100 * kPackedBytesPerParticle;
+  inventory[2].usable_bytes = 100 * kBytesOfASmallCopy;
   std::map<RunStep, WantedStep> wanted;
   for (uint64_t step = 1; step <= 30; ++step) {
     store(step, 0, {1});
@@ -183,7 +185,7 @@ TEST_F(RepairPlanTest, TheOrdersTogetherDoNotTakeADiskFarPastCrowded) {
 TEST_F(RepairPlanTest, NoCopyIsOrderedThatWouldFillADisk) {
   store(10, 0, {1});
   inventory[2].used_share = 0.5;
-  inventory[2].usable_bytes = 2 * kPackedBytesPerParticle;
+  inventory[2].usable_bytes = 2 * kBytesOfASmallCopy;
   EXPECT_THAT(plan_repairs({{{kRun, {10}}, {.count = 1}}}, inventory).orders, ElementsAre(testing::Key(3)));
 }
 
