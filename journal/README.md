@@ -201,6 +201,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Independent checks
 
 - [Tests that were changed](changed-tests.md): each change that made a test accept more, and an independent review's verdict on it.
+- [What the simulator faked](what-the-simulator-faked.md): files, retries, saved seeds and small caps, and the checks that are strict again.
 - [The simulator's campaigns](simulator-campaigns.md): the commit and the seeds of each, and why seeds failed.
 - [Repeating the audit](repeating-the-audit.md): an independent review tried every known loss of data and wrong number again, and each test against the old program.
 - [Checking the promises again](checking-the-promises-again.md): every campaign of a second independent check, and what each one broke.

@@ -12,3 +12,12 @@ def test_repair_catches_up_with_a_branch():
     assert done.returncode == 0 or is_behind, done.stdout[-1000:]
     with known_issue("repair-trails-a-run", always=False):
         assert not is_behind
+
+
+def test_repair_fills_no_crowded_disk():
+    flags = "--staged loss-among-crowded-disks --servers 3 --particles 1000 --seeds 1..10 --jobs 1"
+    done = subprocess.run([BINARY.with_name("driftwell_sim"), *flags.split()], capture_output=True, text=True)
+    failures = [line for line in done.stdout.splitlines() if "FAILED" in line]
+    assert "10 seeds" in done.stdout and all(line.endswith("repair fills a disk") for line in failures), failures
+    with known_issue("repair-can-pass-its-limit", always=False):
+        assert not failures
