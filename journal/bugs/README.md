@@ -182,6 +182,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [During a removal, new epochs voided all inventories](epochs-void-inventories.md)
 - [`leave` succeeded, and a server with a fast clock stayed](fast-server-declined-to-leave.md)
 - [`remove --force` was refused for lack of a majority while all servers were up](forced-removal-behind-a-relief.md)
+- [`remove --force` with a mistyped name succeeded in silence](forced-removal-of-a-typo-was-silent.md)
 - [`revoke` and `remove --force` waited for a recomputation](forced-removal-waits.md)
 - [While guests worked, a dead server could not be removed](guests-blocked-a-removal.md)
 - [A second removal during the leader's handover stopped the run](handover-stops-the-run.md)
@@ -213,6 +214,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 ## Replacing and recovering runs
 
 - [A branch got its grandparent's physics](branch-got-its-grandparents-physics.md)
+- [While `delete` waited for a replacement's snapshots, the old run was replaced](delete-let-the-old-run-be-replaced.md)
 - [The program's own advice for keeping a replaced run deleted it](keeping-a-replaced-run-deleted-it.md)
 - [A replacement with a mistake in its flags deleted a recoverable run](mistaken-replacement-deletes-a-run.md)
 - [A replaced run that was brought back showed no doubt](recovered-run-is-not-in-doubt.md)
@@ -296,6 +298,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Removing one server spoiled every scheduled snapshot](snapshots-lost-with-a-server.md)
 - [Rot in a snapshot's file was found only after a day](snapshots-were-not-scrubbed.md)
 - [A receipt without its file ended the repair of a snapshot](stray-receipt-ended-snapshot-repair.md)
+- [A submitter's tiny snapshots took forty times its `--disk`](tiny-snapshots-passed-a-submitters-disk.md)
 - [A write-protected snapshot could not be downloaded](write-protected-snapshot.md)
 
 ## Commits and digests
@@ -373,6 +376,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Samples were far too large in a run that began from a sample](samples-of-a-sample.md)
 - [`bound` lost a living satellite, and `centres` omitted galaxies](satellites-were-missed.md)
 - [Series were accepted without room](series-accepted-without-room.md)
+- [The deletion of a replaced run's series named another run](series-deletion-named-another-run.md)
 - [Deleting a series ended its owner's own replay](series-ended-its-owners-replay.md)
 - [A series of groups or of rotation curves ignored its IDs](series-ignored-its-ids.md)
 - [A server listed series before it had caught up](series-listed-before-catching-up.md)
@@ -455,8 +459,11 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)
 - [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)
+- [`doctor` passed invitations that were revoked or used up](doctor-passed-spent-invitations.md)
 - [A leader's fast clock made a newcomer exit for good](fast-clock-turns-newcomers-away.md)
+- [`leave` succeeded while a founder with a fast clock stayed](fast-founder-declined-to-leave.md)
 - [A valid join drove out every server whose clock was past the invitation's deadline](join-drove-out-fast-clocks.md)
+- [A killed guest rejoined with an expired invitation](killed-guest-rejoined-after-its-invitation.md)
 - [Under an operator's slow clock, `leave` could succeed while its server stayed](leave-under-a-slow-clock.md)
 - [One lab with a plain invitation could stop the pool](one-lab-outvoted-the-pool.md)
 - [An order that was signed with a fast clock could not be undone](order-from-the-future.md)

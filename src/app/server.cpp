@@ -464,6 +464,13 @@ pb::Invitation ServerConfig::invitation_in_force() const {
   return read_invitation(Credentials::invitation_file(credentials_dir));
 }
 
+Identity ServerConfig::invited_identity() const {
+  const pb::Invitation in_force = invitation_in_force();
+  const std::string trial = make_server_chain({in_force.lab_certificate(), in_force.lab_key()}, make_key(), name, {},
+                                              system_clock::now() + certificate_lifetime);
+  return verify_chain(in_force.pool_certificate(), trial);
+}
+
 uint64_t ServerConfig::pool() const try {
   return pool_id(invitation_in_force().pool_certificate());
 } catch (const DataError& error) {
@@ -474,6 +481,11 @@ void serve(const ServerConfig& config) {
   tune_process(config.threads);
   refuse_foreign_folder(config.dir, config.pool());
   check_fitness_as_guest(config);
+  // The pool judges only the invitations of keys that it does not list, and a guest stays listed for a while.
+  if (config.is_guest && Credentials::exist(config.credentials_dir) &&
+      system_clock::now() > config.invited_identity().join_by) {
+    throw InputError("this guest cannot start again, since by this machine's clock {}", kInvitationExpired);
+  }
   // On an old CPU they take seconds, for which a server that had links would be silent.
   run_serially([] { known_answers(); });
   const bool has_just_founded = config.found && found(config);

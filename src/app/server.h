@@ -38,6 +38,8 @@ struct ServerConfig {
 
   // The one that was given, or else the one kept from an earlier start. Throws InputError if there is neither.
   pb::Invitation invitation_in_force() const;
+  // What a certificate from that invitation would prove. Throws DataError if it would not be valid.
+  Identity invited_identity() const;
   uint64_t pool() const;
   // Those for which its certificate should be valid.
   std::vector<std::string> hosts() const;

@@ -13,6 +13,7 @@
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/consensus/quorum.h"
 #include "platform/files.h"
 #include "query/answers/snapshots.h"
 
@@ -88,6 +89,16 @@ void resume(const Options& options) {
   spdlog::info("run {} is resumed", run.name);
 }
 
+// The pool takes a forced removal of any name, since only the servers themselves know which seeds they wait for.
+void send_away_any_name(RemotePool& pool, const pb::Command& order) {
+  if (!order.force()) return send_away(pool, order);
+  const pb::ClusterConfig before = pool.config();
+  send_away(pool, order);
+  if (find_member(before, server_id(order.remove()))) return;
+  spdlog::warn("no member is named {}, so none was removed; if that is a seed, no restart will wait for it any longer",
+               order.remove());
+}
+
 void send_away(const Options& options, bool for_good) {
   if (options.pool.empty() && options.invitation.empty()) throw InputError("give --pool, or a lab's --invitation");
   RemotePool pool = options.invitation.empty() ? RemotePool(options.pool)
@@ -95,7 +106,7 @@ void send_away(const Options& options, bool for_good) {
   pb::Command command;
   for_good ? command.set_remove(options.server) : command.set_drain(options.server);
   command.set_force(options.force);
-  if (!for_good || !pool.folder()) return send_away(pool, command);
+  if (!for_good || !pool.folder()) return send_away_any_name(pool, command);
   const std::vector<AccessEditor::Member> members = AccessEditor(pool).members();
   for (const AccessEditor::Member& member : members)
     pool.also_try({member.url()});  // All seeds may be on their way out.
@@ -108,7 +119,7 @@ void send_away(const Options& options, bool for_good) {
   };
   // An earlier command may have been interrupted.
   if (std::ranges::count(members, options.server, &AccessEditor::Member::name) == 0) replace_as_seed();
-  send_away(pool, command);
+  send_away_any_name(pool, command);
   replace_as_seed();
 }
 

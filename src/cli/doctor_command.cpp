@@ -12,6 +12,8 @@
 #include "platform/machine.h"
 #include "platform/network/dial.h"
 #include "platform/posix_disk.h"
+#include "platform/proto_json.h"
+#include "platform/trust/peer_authorizer.h"
 
 namespace driftwell {
 namespace {
@@ -122,17 +124,38 @@ std::string check_disk(const ServerConfig& config) {
   return found;
 }
 
+bool must_enrol(const ServerConfig& config) { return config.is_guest || !Credentials::exist(config.credentials_dir); }
+
 std::string check_invitation(const ServerConfig& config) {
   const pb::Invitation invitation = config.invitation_in_force();
-  const auto now = std::chrono::system_clock::now();
-  const std::string trial = make_server_chain({invitation.lab_certificate(), invitation.lab_key()}, make_key(),
-                                              config.name, {}, now + config.certificate_lifetime);
-  const Identity identity = verify_chain(invitation.pool_certificate(), trial);
-  if (now > identity.join_by && !Credentials::exist(config.credentials_dir)) throw Error("it has expired");
+  const Identity identity = config.invited_identity();
+  if (std::chrono::system_clock::now() > identity.join_by && must_enrol(config)) throw Error("it has expired");
   if (const std::vector<std::string> reserved = reserved_among(config.hosts(), invitation); !reserved.empty()) {
     throw Concern("{}", describe_reserved_host(reserved.front()));
   }
   return fmt::format("for {} of the lab {}", identity.name, identity.lab);
+}
+
+// Only the pool knows of revocations, and how many servers the lab has.
+std::string check_admission(const ServerConfig& config, const std::vector<Seed>& seeds) {
+  const Identity identity = config.invited_identity();
+  std::string trouble;
+  for (const Seed& seed : seeds) {
+    pb::ClusterConfig known;
+    try {
+      const RemotePool pool(config.invitation_in_force(), PoolFolder::url_of(seed));
+      const HttpClient client = pool.client().with_timeout(kTimeToDialBack);
+      known = from_json<pb::ClusterConfig>(expect_success(client.get(std::string(kConfigPath) + "?current=1")).body);
+    } catch (const Error& error) {
+      trouble = error.what();
+      if (trouble.find("this invitation") == std::string::npos) continue;
+      throw Error("{} says that {}", seed.name(), trouble);
+    }
+    if (!exceeds_quota(identity, known)) return fmt::format("{} accepts the invitation", seed.name());
+    throw Error("the lab {} already has the {} servers that its invitation allows", identity.lab,
+                identity.max_servers_of_lab);
+  }
+  throw Concern("no seed could be asked whether the invitation still holds: {}", trouble);
 }
 
 bool report(const char* subject, const std::function<std::string()>& check) {
@@ -168,6 +191,8 @@ void examine(const ServerConfig& config) {
       return found;
     });
   }
+  if (must_enrol(config) && !answering.empty())
+    fit &= report("admission", [&] { return check_admission(config, answering); });
   if (fit && !answering.empty()) report("way in", [&] { return check_way_in(config, answering); });
   if (!fit) throw CLI::RuntimeError(EXIT_FAILURE);
 }

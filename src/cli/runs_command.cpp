@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
+#include "cluster/catalog/run_list.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/snapshot_schedule.h"
 #include "query/records.h"
@@ -80,19 +81,42 @@ void list_runs(const Options& options) {
   }
 }
 
-// The leader deletes no run that still owes snapshots. So the run is stopped, and gets the time to write them.
-std::string delete_after_its_snapshots(RemotePool& pool, const ListedRun& run) {
+void stop_run(RemotePool& pool, RunId run) {
+  pb::Command stop;
+  stop.set_run(run);
+  stop.set_set_state(pb::Run::STOPPED);
+  pool.command(stop);
+}
+
+// Keeps the runs that these would replace. They are stopped already, but an order to that end says that they are
+// wanted.
+void withdraw_replacements(RemotePool& pool, const std::vector<ListedRun>& unwanted) {
+  const pb::ClusterConfig config = pool.config();
+  for (const ListedRun& listed : unwanted) {
+    const pb::Run* run = find_run(config, listed.id);
+    const pb::Run* old = run ? find_run(config, run->replaces()) : nullptr;
+    if (!old || old->hidden() || is_replacement_withdrawn(config, *run)) continue;
+    try {
+      stop_run(pool, old->id());
+      spdlog::info("run {} will not be replaced", old->name());
+    } catch (const InputError& refusal) {
+      spdlog::warn("the replacement of run {} could not be called off: {}", old->name(), refusal.what());
+    }
+  }
+}
+
+// The leader deletes no run that still owes snapshots. So the run is stopped, and gets the time to write them. None of
+// the `unwanted` runs, of which it is one, may replace another meanwhile.
+std::string delete_after_its_snapshots(RemotePool& pool, const ListedRun& run, const std::vector<ListedRun>& unwanted) {
   for (bool is_first = true;; is_first = false) {
     try {
       return delete_for_good(pool, run.id);
     } catch (const InputError& refusal) {
       if (std::string_view(refusal.what()).find(kSnapshotsAreDue) == std::string_view::npos) throw;
     }
+    if (is_first) withdraw_replacements(pool, unwanted);
     if (is_first && (run.stage == "advancing" || run.stage == "queued")) {
-      pb::Command stop;
-      stop.set_run(run.id);
-      stop.set_set_state(pb::Run::STOPPED);
-      pool.command(stop);
+      stop_run(pool, run.id);
       spdlog::info("run {} is stopped", run.name);
     }
     if (is_first)
@@ -118,7 +142,8 @@ void delete_runs(const Options& options) {
   for (const pb::Run& run : replaced) spdlog::info("{}", delete_for_good(pool, run.id(), run.replaced_by()));
   for (const ListedRun& run : listed) {
     spdlog::info("deleting run {}: {}", run.name, describe_contents(run));
-    spdlog::info("{}", options.force ? delete_for_good(pool, run.id, 0, true) : delete_after_its_snapshots(pool, run));
+    spdlog::info(
+        "{}", options.force ? delete_for_good(pool, run.id, 0, true) : delete_after_its_snapshots(pool, run, listed));
   }
   // The operator may have meant to call the replacement off, and have come a moment late.
   const pb::ClusterConfig config = pool.config_about(0);

@@ -87,6 +87,13 @@ StringMap headers_naming(const pb::Run& run) {
   return {{kRunHeader, run.name()}, {kRunIdHeader, run_id_text(run.id())}};
 }
 
+StringMap run_of_answer(const PoolView& view, const HttpRequest& request) {
+  const auto former = request.captures.find(kFormerRunCapture);
+  if (former == request.captures.end()) return view.run().id() == 0 ? StringMap() : headers_naming(view.run());
+  const pb::Run* run = find_run(*view.config, std::stoull(former->second, nullptr, 16));
+  return run ? headers_naming(*run) : StringMap{{kRunIdHeader, former->second}};
+}
+
 HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler, const HttpRequest& request) {
   ViewPtr view;
   HttpResponse response;
@@ -99,8 +106,8 @@ HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler,
   } catch (const std::exception& error) {
     response = error_response(error);
   }
-  if (!view || view->run().id() == 0) return response;
-  for (const auto& [name, value] : headers_naming(view->run())) response.headers[name] = value;
+  if (!view) return response;
+  for (const auto& [name, value] : run_of_answer(*view, request)) response.headers[name] = value;
   return response;
 }
 

@@ -16,6 +16,10 @@ constexpr const char* kRunIdHeader = "Driftwell-Run-Id";
 // Marks the 503 of a step that is being replayed, which no other server could answer either.
 constexpr const char* kReplayHeader = "Driftwell-Replay";
 
+// A `name_run` may put this capture in the place of "run", with the ID of a run that is no longer listed. The answer
+// then names that run, although its handler is given the default one.
+constexpr const char* kFormerRunCapture = "former_run";
+
 // Its first argument names the request's run.
 using RunHandler = std::function<HttpResponse(const PoolAccess&, const HttpRequest&)>;
 

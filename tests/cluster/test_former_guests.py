@@ -81,6 +81,11 @@ def test_the_operator_can_remove_a_seed_that_is_no_member(labs):
     labs.wait_for_members(*"abc")
 
 
+def test_a_forced_removal_says_when_it_has_removed_no_member(labs):
+    assert "no member is named typo" in labs.operate("remove", "typo", "--force").stderr
+    assert "no member is named" not in labs.operate("remove", "c", "--force").stderr
+
+
 def assert_refused(labs, invitation):
     assert labs.start("renamed", invitation).wait() == 2
     assert "its invitation ended" in labs.log("renamed").read_text()

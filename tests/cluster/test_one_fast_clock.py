@@ -54,6 +54,17 @@ def test_a_server_that_has_just_started_under_a_fast_clock_leaves(labs):
     assert labs.servers["d"].wait() == 0
 
 
+def test_a_founder_with_a_fast_clock_leaves_after_a_restart(labs):
+    labs.clocks.set("a", HOUR)
+    form_one_by_one(labs, "abcd")
+    labs.restart("a")
+    wait_until(lambda: labs.request_succeeds("a", "/v1/runs?current=1"), "a to rejoin")
+    labs.wait_for_members(*"abcd")
+    labs.operate("leave", "a")
+    wait_until(lambda: not labs.servers["a"].alive(), "a to exit", 30)
+    assert labs.servers["a"].wait() == 0
+
+
 @pytest.mark.parametrize("error", [HOUR, -HOUR])
 def test_a_server_with_a_wrong_clock_takes_its_copy_of_a_file(labs, tmp_path, error):
     labs.form("abc")

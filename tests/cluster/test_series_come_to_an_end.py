@@ -85,6 +85,21 @@ def test_the_series_of_a_replaced_run_take_no_place_and_can_be_deleted(start_poo
     assert [runs.ask(run, f"series/{name}", "DELETE").status for run, name in zip((None, old), names)] == [200, 200]
 
 
+def test_deleting_a_replaced_runs_series_names_that_run_and_can_be_repeated(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=200", "--name", "old", "--steps", 1, "--stay"))
+    old = runs.wait_for("old")["id"]
+    for last in 10, 11:
+        order(runs, query="sums", to=last)
+    first, second = (f"series/{each['id']}?order={each['order']}" for each in runs.get(old, "series")["series"])
+    runs.operate("submit", "--ic", "plummer:n=100", "--name", "new", "--steps", 1, "--replace")
+    wait_until(lambda: list(runs.listed()) == ["new"], "the old run to go")
+    for run, route in (old, first), (old, first), (None, second):
+        answer = runs.ask(run, route, "DELETE")
+        assert answer.status == 200
+        assert (answer.headers["Driftwell-Run"], answer.headers["Driftwell-Run-Id"]) == ("old", old)
+    assert runs.ask(old, "series").status == 404
+
+
 def test_orders_that_come_at_once_stay_within_the_limit(start_pool):
     pool = Runs(start_pool("--ic", "plummer:n=200", "--steps", 1, "--stay")).pool
 

@@ -75,6 +75,17 @@ def test_a_dropped_guest_whose_invitation_has_expired_ends_and_says_why(labs):
     assert "its invitation has expired" in labs.log("job").read_text()
 
 
+def test_a_killed_guest_needs_a_new_invitation_once_its_own_has_expired(labs):
+    guest = start_until_its_invitation_has_expired(labs, "job", "--guest")
+    guest.kill()
+    guest.start()
+    wait_until(lambda: not guest.alive(), "the guest to end", 30)
+    assert guest.wait() == 2
+    assert "its invitation has expired" in labs.log("job").read_text()
+    labs.start("job", labs.invite("job"), "--guest")
+    wait_until(lambda: labs.request_succeeds("job", "/v1/runs?current=1"), "the guest to rejoin")
+
+
 def test_a_server_that_restarts_during_its_removal_ends_with_it(labs):
     leaver = labs.start("d", labs.invite("d"))
     labs.wait_for_members(*"abcd")

@@ -213,6 +213,21 @@ def test_a_replacement_that_waits_is_carried_out_before_it_is_itself_replaced(st
     assert steps_on_disk(runs.pool.dir) == set(range(LAST + 1))
 
 
+def test_deleting_a_replacement_keeps_the_old_run_although_the_deletion_waits(start_pool, tmp_path):
+    runs = let_the_snapshots_fall_behind(start_pool, tmp_path)
+    runs.operate("submit", "--ic", "plummer:n=300", "--name", "b", "--steps", 20, "--snapshot-every", 1, "--replace")
+    assert runs.wait_for("b")["replaces"] == runs.listed()["a"]["id"]
+    with ThreadPoolExecutor() as threads:
+        done = threads.submit(runs.operate, "delete", "b")
+        try:
+            wait_until(lambda: runs.listed()["b"]["replaces"] is None, "the replacement to be called off", 30)
+        finally:
+            release_the_snapshots(tmp_path)
+        assert "run a will not be replaced" in done.result().stderr
+    wait_until(lambda: not runs.get("a", "snapshots")["pending"], "the old run's snapshots")
+    assert set(runs.listed()) == {"a"}
+
+
 def test_a_forced_deletion_gives_due_snapshots_up(start_pool, tmp_path):
     runs = let_the_snapshots_fall_behind(start_pool, tmp_path)
     assert "waits" not in runs.operate("delete", "a", "--force").stderr

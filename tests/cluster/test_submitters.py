@@ -177,6 +177,17 @@ def test_the_snapshots_of_a_deleted_run_still_count(runs):
     assert "take 0.6 MB" in ada.refusal(*order, "--name", "second")
 
 
+@pytest.mark.parametrize("model, steps", [("plummer:n=10", 4), ("galaxy:n=300", 4), ("plummer:n=10", 0)])
+def test_the_snapshots_of_a_small_run_count_for_all_that_their_files_take(runs, model, steps):
+    ada = Submitter(runs, "ada")
+    ada("submit", "--ic", model, "--name", "small", "--steps", steps, "--snapshot-every", 1)
+    runs.wait_for("small")
+    wait_until(lambda: not runs.get("small", "snapshots")["pending"], "the snapshots")
+    sizes = {path.name: path.stat().st_size for path in runs.pool.dir.glob("snapshots/*/snapshot_*.hdf5")}
+    assert len(sizes) > steps
+    assert ada.usage()["disk_bytes"] >= 2 * sum(sizes.values())
+
+
 def test_the_steps_that_only_a_submitters_branch_keeps_count(runs):
     ada = Submitter(runs, "ada", "--disk", "1MB")
     runs.operate("submit", "--ic", "plummer:n=1000", "--name", "parent", "--steps", 20, "--keep-every", 1)

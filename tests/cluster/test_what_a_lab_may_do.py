@@ -35,3 +35,20 @@ def test_doctor_has_a_seed_dial_back(tmp_path):
         flags = labs.flags("b", labs.invite("b"))
         assert "a reaches this machine" in driftwell("doctor", *flags).stdout
         assert "a cannot reach this machine" in driftwell("doctor", *flags, "--bind", labs.host("elsewhere")).stdout
+
+
+def test_doctor_fails_an_invitation_that_is_used_up_or_revoked(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        invitation = labs.invite("d", "--servers", 1)
+
+        def examine(name):
+            return driftwell("doctor", *labs.flags(name, invitation), check=False)
+        assert examine("d").returncode == 0
+        labs.start("d", invitation)
+        labs.wait_for_members(*"abcd")
+        assert examine("d").returncode == 0
+        used_up = examine("e")
+        assert used_up.returncode == 1 and "already has the 1 servers" in used_up.stdout
+        labs.operate("revoke", "lab", "d")
+        revoked = examine("e")
+        assert revoked.returncode == 1 and "a revocation has ended this invitation" in revoked.stdout

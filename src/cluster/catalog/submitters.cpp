@@ -9,6 +9,7 @@
 #include "cluster/catalog/holds.h"
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/snapshot_schedule.h"
+#include "cluster/catalog/useful_servers.h"
 
 namespace driftwell {
 namespace {
@@ -20,6 +21,15 @@ constexpr std::string_view kTokenNote = "token/";
 // With a submitter's name, it has the bytes of the snapshots of those runs that are no longer listed.
 constexpr const char* kSnapshotsLeftNote = "snapshots_left/";
 constexpr double kStoredBytes = 41, kSnapshotBytes = 64;
+// HDF5 takes 10.4 kB for a file with one type of particle, and about 3 kB for each of the five others.
+constexpr double kBytesOfAnySnapshotFile = 32e3;
+
+// Each of the run's servers that has particles writes a file.
+double bytes_of_a_snapshot(const pb::Run& run, uint64_t particles) {
+  const uint64_t files = std::clamp<uint64_t>(particles, 1, useful_servers(particles));
+  return (static_cast<double>(particles) * kSnapshotBytes + static_cast<double>(files) * kBytesOfAnySnapshotFile) *
+         copies_of(run);
+}
 
 // The first step, the newest with its log, and those that are kept or written as snapshots. It follows from what was
 // signed, so a run that has been accepted is never stopped by the limit.
@@ -29,8 +39,9 @@ double disk_bytes_of(const pb::Run& run, uint64_t particles) {
   const double steps = run.has_last_step() ? static_cast<double>(run.last_step() - run.first_step()) : HUGE_VAL;
   const auto every = [&](uint64_t period) { return period == 0 ? 0 : std::ceil(steps / static_cast<double>(period)); };
   const double for_kept_steps = run.keep_bytes() > 0 ? static_cast<double>(run.keep_bytes()) : HUGE_VAL;
-  return std::max(copies, 1.0) *
-             (kStepsOfAnyRun * kStoredBytes + every(shortest_snapshot_period(run)) * kSnapshotBytes) +
+  const auto period = static_cast<double>(shortest_snapshot_period(run));
+  const double snapshots = period == 0 ? 0 : std::floor(steps / period) + 1;  // The first step may have one too.
+  return std::max(copies, 1.0) * kStepsOfAnyRun * kStoredBytes + snapshots * bytes_of_a_snapshot(run, particles) +
          std::min(every(run.keep_every()) * std::max(copies, 1.0) * kStoredBytes, for_kept_steps);
 }
 
@@ -41,8 +52,7 @@ double bytes_of_written_snapshots(const pb::ClusterConfig& config, const Histori
     const Step first = first_due_from(run, steps.first.value), last = std::min(steps.end, end);
     if (first < last) snapshots += (last.value - first.value - 1) / steps.period + 1;
   }
-  return static_cast<double>(snapshots) * static_cast<double>(particles_of(config, histories, run)) * copies_of(run) *
-         kSnapshotBytes;
+  return static_cast<double>(snapshots) * bytes_of_a_snapshot(run, particles_of(config, histories, run));
 }
 
 double bytes_left_by(const pb::ClusterConfig& config, const std::string& submitter) {

@@ -7,11 +7,6 @@
 
 namespace driftwell {
 
-size_t useful_servers(uint64_t particles) {
-  constexpr uint64_t kParticlesWorthAServer = 20'000;
-  return std::max<size_t>(kMinServersOfARun, particles / kParticlesWorthAServer);
-}
-
 size_t part_of_servers(const pb::ClusterConfig& config, const pb::Run& run, size_t able, size_t present) {
   if (!is_one_of_many(run)) return able;
   const auto is_beside_it = [&](const pb::Run& other) {

@@ -5,13 +5,10 @@
 
 #include "balance/balancer.h"
 #include "cluster/catalog/runs.h"
+#include "cluster/catalog/useful_servers.h"
 
 namespace driftwell {
 
-constexpr size_t kMinServersOfARun = 4;
-
-// With more servers than this, a further one adds more waiting than it takes work away.
-size_t useful_servers(uint64_t particles);
 // The runs of suites and submitters divide the `able` servers between them, since splitting a run costs CPU time. One
 // that is under way keeps its `present` number until that is wrong by a factor of two.
 size_t part_of_servers(const pb::ClusterConfig& config, const pb::Run& run, size_t able, size_t present);

@@ -11,8 +11,8 @@ namespace {
 
 constexpr size_t kMaxProven = 1 << 16;
 
-// Counts the lab's members that enrolled before this server. That also holds a member to its lab's number, in case a
-// leader has enrolled it without seeing its certificate.
+}  // namespace
+
 bool exceeds_quota(const Identity& peer, const pb::ClusterConfig& config) {
   if (peer.max_servers_of_lab == kAnyNumberOfServers) return false;
   uint32_t earlier = 0;
@@ -22,8 +22,6 @@ bool exceeds_quota(const Identity& peer, const pb::ClusterConfig& config) {
   }
   return earlier >= peer.max_servers_of_lab;
 }
-
-}  // namespace
 
 // A reference outlasts a removal and a change of key. So for a name that the configuration knows, it must be the newer.
 bool PeerAuthorizer::is_referred(const Identity& peer, bool current) const {

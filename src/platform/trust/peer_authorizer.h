@@ -19,6 +19,10 @@ constexpr std::string_view kUnknownForNow =
 // Ends any other refusal by a server that has no leader. The operator may have let the caller back in since.
 constexpr std::string_view kMayBeOutOfDate = ", as far as is known without a leader";
 
+// Counts the lab's members that enrolled before this server. That also holds a member to its lab's number, in case a
+// leader has enrolled it without seeing its certificate.
+bool exceeds_quota(const Identity& peer, const pb::ClusterConfig& config);
+
 class PeerAuthorizer {
  public:
   // `seeds` are the names of the servers that this one asks for the leader.

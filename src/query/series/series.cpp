@@ -1,7 +1,9 @@
 #include "query/series/series.h"
 
+#include <algorithm>
 #include <charconv>
 
+#include "query/run_routes.h"
 #include "query/series/params.h"
 #include "query/series/tables.h"
 
@@ -102,12 +104,19 @@ HttpRequest Series::naming_its_run(HttpRequest request) {
   if (names_run && !is_deletion) return request;
   SeriesOrder order = orders_.find(id_in(request));
   if (!order.definition) order = orders_.look_up(id_in(request));
-  if (!order.definition) return request;
-  const std::string run = run_id_text(order.definition->run());
-  if (names_run && request.captures["run"] != run) return request;
+  if (!names_run && !order.definition) return request;
+  const std::string run = names_run ? request.captures["run"] : run_id_text(order.definition->run());
   request.captures["run"] = run;
-  // No route finds a replaced run, and yet its series take their owner's room.
-  if (is_deletion && is_dormant(*watch_.view()->config, *order.definition)) request.captures.erase("run");
+  // No route finds a replaced run, and yet its series take their owner's room. A repeated deletion finds no series.
+  const ViewPtr view = watch_.view();
+  const auto is_it_hidden = [&](const pb::Run& each) { return each.hidden() && run_id_text(each.id()) == run; };
+  const bool is_former =
+      order.definition ? run == run_id_text(order.definition->run()) && is_dormant(*view->config, *order.definition)
+                       : std::ranges::any_of(view->config->runs(), is_it_hidden);
+  if (is_deletion && is_former) {
+    request.captures.erase("run");
+    request.captures[kFormerRunCapture] = run;
+  }
   return request;
 }
 
