@@ -165,16 +165,16 @@ def test_servers_that_missed_many_runs_and_deletions_catch_up(runs, reference):
 
 
 def test_the_snapshots_of_a_deleted_run_still_count(runs):
-    ada = Submitter(runs, "ada", "--disk", "1MB")
+    ada = Submitter(runs, "ada", "--disk", "3MB")
     order = "submit", "--ic", "plummer:n=1000", "--steps", 4, "--snapshot-every", 1
     ada(*order, "--name", "first")
     runs.wait_for("first")
     wait_until(lambda: not runs.get("first", "snapshots")["pending"], "the snapshots")
     ada("delete", "first")
-    assert "take 0.6 MB" in ada.refusal(*order, "--name", "second")
+    assert "take 1.9 MB" in ada.refusal(*order, "--name", "second")
     ada("submit", "--ic", "plummer:n=10", "--name", "tiny", "--steps", 1)
     runs.wait_for("tiny")  # The deleted run has then been taken off the list.
-    assert "take 0.6 MB" in ada.refusal(*order, "--name", "second")
+    assert "take 1.9 MB" in ada.refusal(*order, "--name", "second")
 
 
 @pytest.mark.parametrize("model, steps", [("plummer:n=10", 4), ("galaxy:n=300", 4), ("plummer:n=10", 0)])
