@@ -181,6 +181,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
 - [Modelling the consensus](modelling-the-consensus.md): why two planted bugs escaped, what Spin found, and how its searches were made to fit.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
+- [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
 
 ## Measurements
@@ -240,7 +241,6 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A pool has no mark for a time step that loses energy below four times the advised one](bug-lost-energy-has-no-mark.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
-- [Nothing bounds the histories of finished runs](bug-metadata-log-has-no-bound.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
 - [A needed server that is far behind gets all its commits in one append (open)](bug-needed-server-gets-all-commits-at-once.md)
 - [A new token got a 401 once](bug-new-token-got-a-401.md)

@@ -314,6 +314,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Spoiled commits could stay in a returning server's history](long-tail-not-compared.md)
 - [A longer history could replace a step that had been shown](longer-history-with-another-digest.md)
 - [A server that lacked many commits never caught up over a slow link](many-commits-in-one-append.md)
+- [Nothing bounded the histories of finished runs](metadata-log-has-no-bound.md)
 - [A returning server waited for commits that were not coming](piece-awaited-in-vain.md)
 - [Moving a pool to new servers lost old digests](removal-took-the-digests.md)
 - [A power cut lost the rows of whole series](series-rows-not-synced.md)
@@ -381,6 +382,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A series of groups or of rotation curves ignored its IDs](series-ignored-its-ids.md)
 - [A server listed series before it had caught up](series-listed-before-catching-up.md)
 - [A series never ended once its step `since` had gone](series-lost-its-step-since.md)
+- [A series that had just been replayed never became whole after a revocation](series-hung-after-a-revocation.md)
 - [The series of a replaced run locked their token out](series-of-a-replaced-run-locked-a-token-out.md)
 - [A series of groups that followed one dropped `since`](series-of-groups-dropped-since.md)
 - [A series of pictures of histograms never got a row](series-of-histogram-pictures-hung.md)
