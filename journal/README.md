@@ -210,6 +210,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking hedges and runs side by side](checking-hedges-and-side-runs.md): the same check of hot slices, hedging, sorted steps, shares and copies of snapshots.
 - [Checking guests, series and submitters](checking-guests-series-and-submitters.md): the same check of those, of cache files and of the holes' recoil.
 - [Checking release 0.6](checking-release-0-6.md): every run of the last check, with the old cases, the planted bugs, the sanitizers and 72 servers.
+- [Where the documents of release 0.6 disagreed](documents-that-disagreed.md): each contradiction and untrue statement, and whether it is settled.
 - [A newcomer's trial of the manual](a-newcomers-trial.md): what stopped it, and what the design pages left out.
 - [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.
 - [A check of copies failed, although no copy was missing](a-copy-that-was-not-missing.md): what the record proves, and what it cannot show.
@@ -222,10 +223,9 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 
 - [A browser's exception for a server's certificate lapses (open)](bug-browser-exceptions-lapse.md)
 - [`centres` misses a diffuse satellite near its host's centre](bug-centres-miss-a-diffuse-satellite.md)
-- [`centres` can miss a point mass that has no massive particles near it](bug-centres-miss-a-lone-body.md)
+- [`groups` sometimes lists a patch of a cold disc (open)](bug-groups-list-a-patch-of-a-disc.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
-- [Some saved files cannot show that their step is not sound (open)](bug-doubt-missing-from-some-files.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
@@ -234,11 +234,9 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
-- [An isolated galaxy from DICE is refused as cosmological (open)](bug-isolated-galaxy-called-cosmological.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
-- [A pool has no mark for a time step that loses energy below four times the advised one](bug-lost-energy-has-no-mark.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
@@ -261,6 +259,4 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when the leader's lab fails in a pool of 600 (open)](bug-too-many-peers-after-a-labs-failure.md)
-- [A galaxy that cannot bind itself is placed by its compact satellite (open)](bug-unbound-host-loses-to-its-satellite.md)
-- [yt cannot open a snapshot with gas unless its name ends in `.hdf5` (open)](bug-yt-fails-on-gas-in-h5.md)
 - [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)
