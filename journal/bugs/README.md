@@ -463,6 +463,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A slow export lost its step](slow-export-lost-its-step.md)
 - [A side run's status had the main run's figures for the servers](status-has-another-runs-figures.md)
 - [A `--url` that ended in a slash broke failover and snapshots](url-with-a-slash.md)
+- [`submit(vary=…)` dropped the unit of a table's column](varied-column-lost-its-unit.md)
 - [The velocity map counted particles outside the picture](velocity-map-counted-what-was-not-seen.md)
 - [A waiting `query` turned to another run](waiting-query-turned-to-another-run.md)
 - [A plain `wget` joined two steps into one file](wget-joined-two-steps.md)

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from .errors import BadRequest, DriftwellError, NotAllowed, warn_of_doubt
-from .quantities import in_run_units, in_units_of_input
+from .quantities import in_run_units, in_units_of_input, refuse_units
 from .run import connect, known_run
 from .servers import decoded, parse_address
 
@@ -122,6 +122,8 @@ def _units_of_input(ic: Any, plain_settings: dict[str, Any], vary: Any) -> Any:
 def _variations(vary):
     if not isinstance(vary, Mapping):
         return vary
+    for values in vary.values():
+        refuse_units(values)
     return [f"{key}={values if isinstance(values, str) or not np.iterable(values) else ','.join(map(str, values))}"
             for key, values in vary.items()]
 

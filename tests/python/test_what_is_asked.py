@@ -178,6 +178,15 @@ def test_the_runs_of_a_half_submitted_suite_need_no_server(tmp_path, monkeypatch
     assert [(run.id, run.name) for run in failure.value.runs] == [("00aa", "a")]
 
 
+def test_a_varied_column_does_not_lose_its_unit(start_pool, binary, monkeypatch):
+    monkeypatch.setenv("DRIFTWELL", str(binary))
+    masses = pytest.importorskip("astropy.table").Column([1e10, 2e10], unit="solMass")
+    pool = start_pool("--ic", "plummer:n=100", "--steps", 1, "--stay")
+    pool.wait_for_step(1)
+    with pytest.raises(driftwell.BadRequest, match="solMass"):
+        driftwell.submit(ic="plummer:n=100", pool=pool.dir, steps=0, vary={"mass": masses})
+
+
 def test_varied_units_and_masked_values_are_refused(start_pool, binary, monkeypatch):
     monkeypatch.setenv("DRIFTWELL", str(binary))
     pool = start_pool("--ic", "plummer:n=100", "--steps", 1, "--stay")
