@@ -57,6 +57,9 @@ endif()
 add_executable(driftwell src/cli/main.cpp)
 target_compile_definitions(driftwell_cli PUBLIC DRIFTWELL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(driftwell PRIVATE driftwell_cli)
+if(CMAKE_CXX_FLAGS_RELEASE MATCHES sanitize=thread)
+  target_sources(driftwell PRIVATE tests/support/shared_exceptions.cpp)
+endif()
 
 # The same program with faults that the environment switches on, for tests and benchmarks. It is never packaged.
 add_library(pass_faults OBJECT tests/support/pass_faults.cpp)

@@ -39,6 +39,12 @@ All runs used the program of 11d08f55, on a crowded machine.
 
 `make sanitize` now builds protobuf and oneTBB with the thread sanitizer, and runs a pool with every kind of client through seven faults.
 
+One such pool reached its end under the thread sanitizer, with six reports of one kind. Requests that wait for the same memo catch one exception, which the last of them frees. Its references are counted inside libstdc++, where the sanitizer cannot see them, so this is no race.
+We first suppressed the three functions that read it. A reviewer (a model) objected that this would hide real races there. So `tests/support/shared_exceptions.cpp` now tells the sanitizer just that order.
+In a small program, that ends the false report, and a planted race on the exception is still reported. No pool has run with it yet.
+
+For lack of cores, the upper layers of these builds were compiled by clang without optimisation. `make sanitize` itself has not been run from end to end since this change.
+
 ## Tests that had failed now and then
 
 | Test | Repeats on crowded cores | Cause |
