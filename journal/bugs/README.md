@@ -72,6 +72,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A late append ends its epoch if a poll has brought its configuration first](append-overtaken-by-a-poll.md)
 - [A barred server computed side runs, and their steps had no mark](barred-server-computes-side-runs.md)
 - [A barred server got work again when sound servers left](barred-server-works-again.md)
+- [A branch from an unconfirmed step 0 passed for sound](branch-from-step-0-passed-for-confirmed.md)
 - [The cluster configuration grew with each deleted run](deletions-fill-the-configuration.md)
 - [A dispute was dropped when one of its servers had gone](dispute-ends-with-its-servers.md)
 - [The mark of doubt did not follow a snapshot into a new run](doubt-did-not-follow-a-file.md)
@@ -182,6 +183,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [During a removal, new epochs voided all inventories](epochs-void-inventories.md)
 - [`leave` succeeded, and a server with a fast clock stayed](fast-server-declined-to-leave.md)
 - [`remove --force` was refused for lack of a majority while all servers were up](forced-removal-behind-a-relief.md)
+- [`remove --force` with a mistyped name succeeded in silence](forced-removal-of-a-typo-was-silent.md)
 - [`revoke` and `remove --force` waited for a recomputation](forced-removal-waits.md)
 - [While guests worked, a dead server could not be removed](guests-blocked-a-removal.md)
 - [A second removal during the leader's handover stopped the run](handover-stops-the-run.md)
@@ -198,6 +200,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A removal gave up second copies while only one machine was present](removal-with-one-machine-present.md)
 - [A removal began again when the leader was removed with it](removals-begin-again.md) (replaced: [departures are committed](../committed-departures.md))
 - [A slow removal made the leader refuse all commands](removals-crowd-out-commands.md)
+- [`remove` guessed which snapshots a dead server had](remove-guessed-what-a-dead-server-had.md)
 - [The removal of a leader begins again if its successor gives it a copy](removed-leader-gets-a-copy.md)
 - [A removed server came back by itself](removed-server-returns.md)
 - [A repeated `leave --dir` skipped the handover, and reported a success](repeated-leave-skipped-the-handover.md)
@@ -209,10 +212,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Two removals at once left a pool on one machine](two-removals-excuse-each-other.md)
 - [Removing two silent servers could take a step that had just been shown](two-removals-took-a-recent-step.md)
 - [Uploads went to a server that was being removed](uploads-hold-up-a-removal.md)
+- [After a revocation, the keepers of a replaced run's series could not leave](voided-rows-held-up-departures.md)
 
 ## Replacing and recovering runs
 
 - [A branch got its grandparent's physics](branch-got-its-grandparents-physics.md)
+- [While `delete` waited for a replacement's snapshots, the old run was replaced](delete-let-the-old-run-be-replaced.md)
 - [The program's own advice for keeping a replaced run deleted it](keeping-a-replaced-run-deleted-it.md)
 - [A replacement with a mistake in its flags deleted a recoverable run](mistaken-replacement-deletes-a-run.md)
 - [A replaced run that was brought back showed no doubt](recovered-run-is-not-in-doubt.md)
@@ -260,6 +265,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Scheduled snapshots
 
+- [While a server was away, lost copies of other servers' snapshots were not made again](absent-server-held-up-others-copies.md)
+- [A snapshot's file got a final 404 while its holders were away](absent-snapshot-got-a-404.md)
 - [A branch did not notice that it had lost a snapshot](branch-inherits-the-start-of-a-period.md)
 - [A changed schedule was applied to the past in three more places](changed-schedules-and-the-past.md)
 - [Snapshots in labs behind firewalls could not be fetched](closed-labs-kept-their-snapshots.md)
@@ -293,9 +300,12 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A snapshot that lost all of its files was not written again](snapshot-lost-whole.md)
 - [A snapshot that needed a replay was skipped or held up for no good reason](snapshot-replays-were-refused.md)
 - [A snapshot was skipped, and a replay failed, while their only source was being restored](snapshot-skipped-during-a-restoration.md)
+- [Snapshots kept a single copy in silence when other labs were full](snapshots-kept-one-copy-in-silence.md)
 - [Removing one server spoiled every scheduled snapshot](snapshots-lost-with-a-server.md)
+- [Snapshots were skipped although some servers had room](snapshots-skipped-with-room-left.md)
 - [Rot in a snapshot's file was found only after a day](snapshots-were-not-scrubbed.md)
 - [A receipt without its file ended the repair of a snapshot](stray-receipt-ended-snapshot-repair.md)
+- [A submitter's tiny snapshots took forty times its `--disk`](tiny-snapshots-passed-a-submitters-disk.md)
 - [A write-protected snapshot could not be downloaded](write-protected-snapshot.md)
 
 ## Commits and digests
@@ -345,11 +355,13 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A branch got its parent's answer](branch-got-its-parents-answer.md)
 - [A valid cutout got a final 413 while others were downloading](busy-server-calls-a-cutout-too-large.md)
 - [A server without `--memory` ran out of memory](caches-exceed-a-small-machine.md)
+- [`centres` missed a point mass that had no massive particles near it](centres-missed-a-lone-body.md)
 - [`centres` listed single particles in place of galaxies](centres-were-single-particles.md)
 - [A keeper that was dead or departing counted as a copy of a series](dead-keeper-counted-as-a-copy.md)
 - [A deleted series came back with a returning server](deleted-series-came-back.md)
 - [Patches of a disc passed for groups](disc-patches-passed-for-groups.md)
 - [Dispersions were wrong for light or very cold particles](dispersions-of-light-particles.md)
+- [Some saved files did not show that their step is not sound](doubt-was-missing-from-some-files.md)
 - [One crash made a series of `field` fail for good](field-refused-after-a-crash.md)
 - [One histogram took a server beyond its `--memory`, and more in a larger pool](histogram-overflows-memory.md)
 - [A host lost over half of its mass to nobody](host-lost-half-its-mass.md)
@@ -363,6 +375,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [One failed replay failed a series](one-failed-replay-failed-a-series.md)
 - [Orders that came at once passed the limit on series](orders-at-once-passed-the-limit.md)
 - [Particles on the edge of a bin went into the wrong one](particles-on-the-edge-of-a-bin.md)
+- [A series that waited for a paused run said that it was computing](paused-series-said-computing.md)
 - [Potentials were 0 if one type had a tiny softening](potentials-with-a-tiny-softening.md)
 - [`record` wrote the record of a deleted run](record-of-a-deleted-run.md)
 - [Records took memory that nothing counted](records-took-any-memory.md)
@@ -374,6 +387,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Samples were far too large in a run that began from a sample](samples-of-a-sample.md)
 - [`bound` lost a living satellite, and `centres` omitted galaxies](satellites-were-missed.md)
 - [Series were accepted without room](series-accepted-without-room.md)
+- [The deletion of a replaced run's series named another run](series-deletion-named-another-run.md)
 - [Deleting a series ended its owner's own replay](series-ended-its-owners-replay.md)
 - [A series of groups or of rotation curves ignored its IDs](series-ignored-its-ids.md)
 - [A server listed series before it had caught up](series-listed-before-catching-up.md)
@@ -444,6 +458,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`download` waited out its patience for each snapshot on a dead server](python-waited-for-each-snapshot.md)
 - [`query` took a cut header for a whole, empty answer](query-took-a-cut-header.md)
 - [`driftwell query` waited an hour for a hung server](query-waits-for-a-hung-server.md)
+- [Series of pictures, links and the page's chart gave wrong figures](rows-and-links-said-less-than-the-truth.md)
 - [A series of no IDs was about all particles](series-of-no-ids.md)
 - [A slow export lost its step](slow-export-lost-its-step.md)
 - [A side run's status had the main run's figures for the servers](status-has-another-runs-figures.md)
@@ -457,8 +472,11 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [An append did not bring its tokens](append-brought-no-tokens.md)
 - [A change of limits revived a revoked token](changed-limits-revived-a-token.md)
 - [A server with a wrong clock refuses a valid command that names its URL](command-to-a-wrong-clock.md)
+- [`doctor` passed invitations that were revoked or used up](doctor-passed-spent-invitations.md)
 - [A leader's fast clock made a newcomer exit for good](fast-clock-turns-newcomers-away.md)
+- [`leave` succeeded while a founder with a fast clock stayed](fast-founder-declined-to-leave.md)
 - [A valid join drove out every server whose clock was past the invitation's deadline](join-drove-out-fast-clocks.md)
+- [A killed guest rejoined with an expired invitation](killed-guest-rejoined-after-its-invitation.md)
 - [Under an operator's slow clock, `leave` could succeed while its server stayed](leave-under-a-slow-clock.md)
 - [One lab with a plain invitation could stop the pool](one-lab-outvoted-the-pool.md)
 - [An order that was signed with a fast clock could not be undone](order-from-the-future.md)
@@ -484,6 +502,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A large galaxy's heavy centre was missed](heavy-centre-was-not-sampled.md)
 - [`--hole-substeps` was refused although there was a black hole](hole-substeps-refused-for-one-galaxy.md)
 - [An HDF5 input could read the operator's other files](input-read-other-files.md)
+- [An isolated galaxy from DICE was refused as cosmological](isolated-galaxy-called-cosmological.md)
 - [`leave --dir` could signal an unrelated process](leave-signals-a-stranger.md)
 - [A leftover h inflated a galaxy, whatever the flags said](leftover-h-inflated-a-galaxy.md)
 - [A mass block of floats was read as doubles](mass-block-read-as-doubles.md)
@@ -501,6 +520,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`--particles-per-file` replaced files that were not named](split-output-replaced-other-files.md)
 - [A split snapshot that mixed two runs was accepted](split-snapshot-of-two-runs.md)
 - [A stripped galaxy was put on a wrong orbit](stripped-galaxy-was-misplaced.md)
+- [A galaxy that cannot bind itself was placed by its compact satellite](unbound-host-lost-to-its-satellite.md)
 - [A group of particles that the header did not count was dropped](uncounted-particles-dropped.md)
 - [Units and masses were changed in silence](units-changed-in-silence.md)
 - [The units in SWIFT's and GIZMO's headers were ignored](units-of-other-codes.md)
@@ -509,6 +529,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [`verify` passed a record with a false digest](verify-passed-over-a-digest.md)
 - [`verify` refused the true input of an encounter](verify-refused-an-encounters-input.md)
 - [`verify` refused the true input of a branch that changed the grid at step 0](verify-refused-the-true-input.md)
+- [yt could not open a snapshot with gas unless its name ended in `.hdf5`](yt-failed-on-gas-in-h5.md)
 - [yt could not open a file with gas in other units than GADGET's](yt-needs-a-density.md)
 - [`Step.yt` failed on gas unless the masses were among its fields](yt-needs-the-masses.md)
 
@@ -527,6 +548,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [Point masses on one point got a wrong potential after a restart with a smaller softening](kept-grid-hid-a-heap.md)
 - [A light body round a heavy one was refused](light-body-was-refused.md)
 - [A long step escaped `--cores`, revocation and deletion](long-step-escapes-the-limit-on-cores.md)
+- [A pool had no mark for a time step that loses energy below four times the advised one](lost-energy-had-no-mark.md)
 - [Potentials of over 200,000 particles ignored the run's accuracy](many-potentials-ignored-the-accuracy.md)
 - [A large heap of coincident point masses got a NaN force](nan-force-in-a-heap.md)
 - [A point mass set velocities or kicks to zero](point-mass-froze-particles.md)

@@ -1,7 +1,9 @@
 #include "query/series/series.h"
 
+#include <algorithm>
 #include <charconv>
 
+#include "query/run_routes.h"
 #include "query/series/params.h"
 #include "query/series/tables.h"
 
@@ -30,10 +32,14 @@ std::string obstacle_to(const pb::SeriesDefinition& series, const PoolView& view
     return fmt::format("the run ends at step {}, so the series waits until it is extended to step {}", run.last_step(),
                        last.value);
   }
-  const bool has_ended = run.state() == pb::Run::STOPPED || run.state() == pb::Run::FAILED;
-  return has_ended
-             ? fmt::format("the run has ended before step {}, so the series waits until it is resumed", last.value)
-             : "";
+  if (run.state() == pb::Run::RUNNING) return "";
+  return fmt::format("the run has {} before step {}, so the series waits until it is resumed",
+                     run.state() == pb::Run::PAUSED ? "paused" : "ended", last.value);
+}
+
+bool awaits_only_a_resume(const pb::SeriesDefinition& series, const PoolView& view) {
+  const pb::Run& run = view.run();
+  return run.state() == pb::Run::PAUSED && (!run.has_last_step() || last_step_of(series).value <= run.last_step());
 }
 
 Json describe(const pb::SeriesDefinition& series, const State& state) {
@@ -65,6 +71,7 @@ HttpResponse not_whole_yet(const pb::SeriesDefinition& series, const PoolView& v
                                                           series.rows(), why.empty() ? "" : "; ", why));
   response.headers["Driftwell-Rows"] = fmt::format("{}/{}", progress.done, series.rows());
   response.headers["Driftwell-Series"] = obstacle.empty() ? "computing" : "blocked";
+  if (awaits_only_a_resume(series, view)) response.headers["Driftwell-Paused"] = "true";
   return response;
 }
 
@@ -102,12 +109,19 @@ HttpRequest Series::naming_its_run(HttpRequest request) {
   if (names_run && !is_deletion) return request;
   SeriesOrder order = orders_.find(id_in(request));
   if (!order.definition) order = orders_.look_up(id_in(request));
-  if (!order.definition) return request;
-  const std::string run = run_id_text(order.definition->run());
-  if (names_run && request.captures["run"] != run) return request;
+  if (!names_run && !order.definition) return request;
+  const std::string run = names_run ? request.captures["run"] : run_id_text(order.definition->run());
   request.captures["run"] = run;
-  // No route finds a replaced run, and yet its series take their owner's room.
-  if (is_deletion && is_dormant(*watch_.view()->config, *order.definition)) request.captures.erase("run");
+  // No route finds a replaced run, and yet its series take their owner's room. A repeated deletion finds no series.
+  const ViewPtr view = watch_.view();
+  const auto is_it_hidden = [&](const pb::Run& each) { return each.hidden() && run_id_text(each.id()) == run; };
+  const bool is_former =
+      order.definition ? run == run_id_text(order.definition->run()) && is_dormant(*view->config, *order.definition)
+                       : std::ranges::any_of(view->config->runs(), is_it_hidden);
+  if (is_deletion && is_former) {
+    request.captures.erase("run");
+    request.captures[kFormerRunCapture] = run;
+  }
   return request;
 }
 
