@@ -154,7 +154,7 @@ def room_for_kept_steps(labs, *flags):
 
 
 def test_as_many_steps_are_kept_on_unequal_disks_as_submit_has_said(tmp_path):
-    with unequal_pool(tmp_path, "abc", "de") as labs:
+    with unequal_pool(tmp_path, "abc", "def") as labs:
         assert room_for_kept_steps(labs, "--steps", 396) >= 100
         wait_for_step(labs, 396)
         assert scheduled_steps(labs) == list(range(0, 397, 4))
@@ -166,9 +166,10 @@ def test_submit_counts_on_no_more_room_than_a_disk_that_the_run_needs_has(tmp_pa
 
 
 def test_a_server_that_leaves_beside_full_disks_neither_stops_the_run_nor_costs_a_kept_step(tmp_path):
-    with unequal_pool(tmp_path, "abc", "de") as labs:
+    with unequal_pool(tmp_path, "abc", "def") as labs:
         room_for_kept_steps(labs, "--steps", 1200)
         wait_until(lambda: full_servers(labs) == set("abc"), "the small disks to fill")
+        labs.operate("remove", "f")
         os.kill(labs.servers["e"].pid, signal.SIGTERM)
         step = min(status_of(labs)["step"] + 60, 1200)
         wait_until(lambda: status_of(labs)["step"] >= step, "the run to go on", 100)
@@ -233,9 +234,10 @@ def test_a_forced_removal_goes_before_the_relief_of_another_server(tmp_path):
 
 
 def test_servers_that_leave_take_the_steps_before_full_ones(tmp_path):
-    with unequal_pool(tmp_path, "abc", "de") as labs:
+    with unequal_pool(tmp_path, "abc", "def") as labs:
         room_for_kept_steps(labs)
         wait_until(lambda: (status_of(labs)["step"] or 0) > 350, "the small disks to fill")
+        labs.operate("remove", "f")
         for name in "de":
             os.kill(labs.servers[name].pid, signal.SIGTERM)
         time.sleep(15)

@@ -27,6 +27,13 @@ class DiskPlannerTest : public testing::Test {
     planner_.take(disk);
   }
 
+  // It is small, and not one that another program has filled. The planner forgets a guest that goes.
+  void report_other_disk(ServerId server, uint64_t used_mb, uint64_t usable_mb) {
+    planner_.set_guests({server});
+    planner_.set_guests({});
+    report(server, used_mb, usable_mb);
+  }
+
   bool is_tight() {
     planner_.review(machines_, kServers, Instant(1h));
     return planner_.outlook().tight;
@@ -115,7 +122,7 @@ TEST_F(DiskPlannerTest, TheRunDoesNotWaitForFullServersWhileTheOthersHaveAmpleRo
 }
 
 TEST_F(DiskPlannerTest, TheRoomOnLargeDisksCountsOnlyIfTheRunCanDoWithoutTheSmallOnes) {
-  for (ServerId server = 1; server <= 4; ++server) report(server, 45, 50);
+  for (ServerId server = 1; server <= 4; ++server) report_other_disk(server, 45, 50);
   const auto needs = [](size_t servers) {
     return [servers](const std::set<ServerId>& without) { return kServers - without.size() >= servers; };
   };
