@@ -251,13 +251,11 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](bug-owed-steps-come-late.md)
 - [One token or member could fill the servers' memory of pins](bug-pin-memory-fills-up.md)
 - [On nearly full disks, a reader can make the run wait for room (open)](bug-readers-make-the-run-wait.md)
-- [Repair can stay a few kept steps behind a run for good (open)](bug-repair-trails-a-run.md)
 - [A replay stops the live run if both do not fit in memory (open)](bug-replay-stops-a-large-run.md)
 - [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [`run --json` once fell silent while its pool went on (cause not proven)](bug-run-fell-silent-once.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
-- [Kept steps fill small disks for good (open)](bug-small-disks-stay-full.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A side run's status has the main run's figures for the servers (open)](bug-status-has-another-runs-figures.md)

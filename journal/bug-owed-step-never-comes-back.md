@@ -37,9 +37,18 @@ and `TheReplayOfAnOwedStepGivesWayToARunThatGoesOnWaitingForRoom`.
 **What it cost.** While such a replay lasts, the run often waits for room for a second, and for up to 5 s if a server has to refuse a write. On disks of 25 MB and a crowded machine, with 97% of the largest run, the first step that was asked for
 came back in 10 to 14 s after one server of five, four or three was lost. A second one, asked for at once, came back in 12 s on four servers, and was still being recomputed after a minute on three and on two.
 
-**What is still open.** If two of five servers are lost, the rest hold about three and a half steps of such a run. Its first step, its newest and that one's shortest log take 2.2 of them, and the metadata half of one, so no further step fits.
-The answer is then a 503 that says so, until the run is paused or servers are added. A trial that ignored this got two steps back in 11 and 15 s, but overfilled the disks and all but stopped the run.
-`tests/known_issues/test_no_room_to_recompute.py` shows it, and is expected to fail.
+## After the loss of several servers
+
+If two of five servers were lost, the rest held about three and a half steps of such a run. Its first step, its newest and that one's shortest log took 2.2 of them, and the metadata half of one, so no further step fitted.
+The answer was then a 503, until the run was paused. A trial that ignored this got two steps back in 11 and 15 s, but overfilled the disks and all but stopped the run.
+
+**The fix.** `submit` now demands that the least room to recompute is still there after the loss of the largest machine. If faults take more, the replay begins as soon as one step fits, and the runs wait while it works. An alert says so.
+
+**The tests.** `test_shown_steps_come_back_beside_the_largest_run_after_a_third_of_the_servers_are_lost`, `ARunNeedsRoomToRecomputeAStepAfterTheLossOfAMachine` and `TheRunMakesWayForAnOwedStepOnlyIfFaultsHaveTakenTheRoomForIt`.
+
+**What it cost.** The largest run of over 96 steps is about a quarter smaller on three equal machines, 15% on four and 10% on five. From ten on nothing changes. Beyond one lost machine, [readers can stall the run](bug-readers-make-the-run-wait.md).
+
+**What is still open.** If so many servers are lost that not even one more step fits, no fix is possible: the step has nowhere to lie. The 503 says so. `tests/known_issues/test_no_room_to_recompute.py` shows it.
 
 ## A run that is no longer accepted
 

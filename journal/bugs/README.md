@@ -58,6 +58,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [On large disks, rot counted as a copy for many hours](scrub-too-slow-for-large-disks.md)
 - [A step that a status showed could be gone within seconds](shown-step-is-gone.md)
 - [A small disk cost steps their second lab, and the status did not say so](small-disk-lost-the-second-lab.md)
+- [Repair can stay a few kept steps behind a run for good](repair-trails-a-run.md)
+- [Kept steps fill small disks for good](small-disks-stay-full.md)
 - [A thread that spun before its epoch's first commit stopped the run for two minutes](spin-before-the-first-commit.md)
 - [A run that had just been paused or replaced could lose a kept step](stopped-run-thinned.md)
 - [A revocation ended confirmed pins in a pool that had very many](too-many-pins.md)

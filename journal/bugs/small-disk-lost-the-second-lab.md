@@ -12,4 +12,4 @@
 
 **The cost.** A pool in which one lab has over half of the disk space keeps fewer steps, and takes smaller runs.
 
-**What is left.** If another program fills all disks of the second lab, the run goes on in the first, as if that lab were down. [Small disks can also still fill](../bug-small-disks-stay-full.md) in a pool of many labs.
+**What is left.** If another program fills all disks of the second lab, the run goes on in the first, as if that lab were down. [Small disks could also fill](small-disks-stay-full.md) in a pool of many labs.

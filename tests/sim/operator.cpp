@@ -185,7 +185,8 @@ void Operator::branch() {
 }
 
 // With half the time step, so that the steps of the branch and of its parent cannot pass for each other.
-RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double share, const std::string& submitter) {
+RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double share, const std::string& submitter,
+                                int least_copies) {
   Job job = parent.job;
   job.run.set_share(share);
   job.initial = Reference::particles_after(job.physics, job.initial, step - parent.first());
@@ -195,7 +196,7 @@ RunRecord& Operator::add_branch(const RunRecord& parent, uint64_t step, double s
   job.run.set_name(fmt::format("branch-{}", ++branches_));
   job.run.set_parent(parent.id());
   job.run.set_first_step(step);
-  job.run.set_copies(chance_.among({0, 0, 3}));
+  job.run.set_copies(std::max(chance_.among({0, 0, 3}), least_copies));
   job.run.clear_model();
   job.run.clear_initial();
   job.run.clear_last_step();

@@ -31,7 +31,8 @@ class Operator {
   // What `meddle` chooses at random, a staged situation asks for by name.
   void pin(const RunRecord& run, uint64_t step, std::chrono::seconds length);
   // Only records the branch, so that the caller can set what it replaces before it is submitted.
-  RunRecord& add_branch(const RunRecord& parent, uint64_t step, double share = 0, const std::string& submitter = "");
+  RunRecord& add_branch(const RunRecord& parent, uint64_t step, double share = 0, const std::string& submitter = "",
+                        int least_copies = 0);
   void submit(RunRecord& run);
   void delete_unless_last(RunRecord& run);
   void set_state(RunId run, pb::Run::State state);

@@ -804,6 +804,21 @@ class Stage : Actors {
     for (const Queue queue : {Queue::store, Queue::metadata}) host.set_hang(queue, Runtime::Hang::none);
   }
 
+  // A small side run gets only some of the servers. They must still have a lab for each copy.
+  void keep_three_copies_of_a_side_run() {
+    advance(run_, 3);
+    admin.focus_on(nullptr);
+    for (int runs = 0; runs < 3; ++runs) {
+      RunRecord& side = admin.add_branch(run_, 0, 0.2, "", 3);
+      admin.submit(side);
+      advance_all({&side}, 20);
+      std::set<std::string> labs;
+      for (const ServerId id : Autopsy(world).holders_of_a_slice(side.id(), {side.end() - 1}))
+        labs.insert(find_member(referee.config(), id)->server().lab());
+      require(labs.size() == 3, "the three copies of a slice lie in {} labs", labs.size());
+    }
+  }
+
   void spin_for_good() {
     require_promised_gap([](Host& host) { host.set_hang(Queue::compute, Runtime::Hang::spinning); }, 2s);
   }
@@ -1628,6 +1643,12 @@ void put_majority_on_one_machine(Scenario& scenario) {
   }
 }
 
+void give_one_lab_a_single_server(Scenario& scenario) {
+  set_up_labs(scenario, 11, 0);
+  for (size_t i = 1; i < scenario.servers.size(); ++i) scenario.servers[i].set_lab(i % 2 == 0 ? "lab1" : "lab2");
+  scenario.job.run.set_balance_mode(static_cast<uint32_t>(BalanceMode::fixed));
+}
+
 void make_short_steps(Scenario& scenario) {
   set_up_labs(scenario, 4, 1);
   keep_only_recent_steps(scenario);
@@ -1681,6 +1702,7 @@ const std::map<std::string, Situation>& situations() {
       {"recheck-after-an-audit", {&Stage::recheck_after_an_audit}},
       {"abandoned-dispute", {&Stage::abandon_a_dispute}},
       {"hang-under-a-side-run", {&Stage::hang_under_a_side_run, keep_true_time}},
+      {"side-run-with-three-copies", {&Stage::keep_three_copies_of_a_side_run, give_one_lab_a_single_server}},
       {"disturbed-dispute", {&Stage::disturb_a_dispute}},
       {"removal-after-a-return", {&Stage::repeat_removal_after_a_return}},
       {"holders-left-out", {&Stage::leave_out_holders}},

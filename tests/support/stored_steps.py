@@ -117,3 +117,14 @@ def return_on_empty_disks(servers):
     for server in servers:
         shutil.rmtree(server.dir / "store")
         server.start()
+
+
+def submit_largest_run_and_lose(labs, lost):
+    refused = labs.operate("submit", "--ic", "merger:n=900000", "--steps", 1900, check=False)
+    needed, room = map(int, re.search(r"at least (\d+) MB of disk space, and the pool has (\d+) MB", refused.stderr).groups())
+    labs.operate("submit", "--ic", f"merger:n={9000 * 97 * room // needed}", "--accuracy", 0.01, "--steps", 1900)
+    for name in lost:
+        labs.advance(3)
+        labs.servers.pop(name).kill()
+        labs.operate("remove", name, "--force")
+    labs.advance(3)

@@ -11,7 +11,7 @@ namespace {
 // A replay's messages and writes cost the run time too. With these shares it loses less than two thirds of its pace to
 // lost steps, and less than a fifth to other replays (journal/runs-side-by-side.md).
 constexpr double kShareOfLostSteps = 0.5, kShareOfRequests = 0.1, kShareOfRechecks = 0.04;
-constexpr double kPartOfTheOldest = 0.2;
+constexpr double kPartOfTheLessUrgent = 0.2;
 constexpr double kIdleShare = 0.2;  // Of a step, in which a server waits for others.
 
 double share_for(ReplayPurpose purpose) {
@@ -82,9 +82,10 @@ bool can_work(const pb::ClusterConfig& config, const Histories& histories, const
 }
 
 // The most urgent replay of each purpose advances, and so does the oldest, which newer ones could otherwise hold back
-// for ever.
+// for ever. A restoring replay that is overtaken goes on: it has to be finished anyway, each read of another lost step
+// changes the order, and a new start costs several steps.
 std::vector<ClaimOnCores> choose_replays(const pb::ClusterConfig& config, const Histories& histories,
-                                         const std::set<RunId>& blocked) {
+                                         const std::set<RunId>& blocked, size_t spare_places) {
   std::map<ReplayPurpose, std::vector<const pb::Run*>> waiting;
   for (const pb::Run* replay : queue_of_replays(config, histories)) {
     if (!blocked.contains(replay->id())) waiting[purpose_of(*replay)].push_back(replay);
@@ -94,8 +95,16 @@ std::vector<ClaimOnCores> choose_replays(const pb::ClusterConfig& config, const 
     const double share = share_for(purpose);
     const pb::Run* oldest =
         std::ranges::min(queue, {}, [](const pb::Run* run) { return run->replay().stage_began_ms(); });
-    if (oldest != queue.front()) claims.push_back({queue.front(), share * (1 - kPartOfTheOldest)});
-    claims.push_back({oldest, oldest == queue.front() ? share : share * kPartOfTheOldest});
+    std::vector<const pb::Run*> going_on;
+    for (const pb::Run* run : queue) {
+      const bool is_overtaken = is_restoring(*run) && !run->has_suspended_at() && run != queue.front() && run != oldest;
+      if (is_overtaken && going_on.size() < spare_places) going_on.push_back(run);
+    }
+    const int parties = (oldest == queue.front() ? 0 : 1) + (going_on.empty() ? 0 : 1);
+    const double part = share * kPartOfTheLessUrgent / std::max(parties, 1);
+    claims.push_back({queue.front(), share - parties * part});
+    if (oldest != queue.front()) claims.push_back({oldest, part});
+    for (const pb::Run* run : going_on) claims.push_back({run, part / static_cast<double>(going_on.size()), true});
   }
   return claims;
 }

@@ -20,10 +20,12 @@ bool can_work(const pb::ClusterConfig& config, const Histories& histories, const
 struct ClaimOnCores {
   const pb::Run* run;
   double share;
+  bool only_goes_on = false;  // It is neither urgent nor old, so it gets only memory that nothing else wants.
 };
-// The replays that should advance now, in the order of their purposes. The `blocked` take no place.
+// The replays that should advance now, in the order of their purposes. The `blocked` take no place. Up to
+// `spare_places` more restoring replays go on if they are under way.
 std::vector<ClaimOnCores> choose_replays(const pb::ClusterConfig& config, const Histories& histories,
-                                         const std::set<RunId>& blocked);
+                                         const std::set<RunId>& blocked, size_t spare_places);
 
 // The share of the cores that the replays with this one's purpose have between them while a run advances. They also get
 // the time in which the run waits.

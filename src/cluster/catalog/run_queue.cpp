@@ -99,16 +99,18 @@ SideChoice choose_side_runs(const pb::ClusterConfig& config, const Histories& hi
       choice.crowded_out[run->id()] = fmt::format("{} runs have a share of the pool, which is the most", shared);
     }
   }
-  std::ranges::copy(choose_replays(config, histories, blocked), std::back_inserter(claims));
+  std::ranges::copy(choose_replays(config, histories, blocked, kSideQueues - kMaxAdvancingReplays - shared),
+                    std::back_inserter(claims));
   // Memory goes to lost steps, to the operator's runs, to the other replays, and then to submitters' runs.
   std::ranges::stable_sort(claims, {}, [&](const ClaimOnCores& claim) {
+    if (claim.only_goes_on) return 4;
     if (!claim.run->has_replay()) return claim.run->submitter().empty() ? 1 : 3;
     return replays_go_first || purpose_of(*claim.run) == ReplayPurpose::lost_step ? 0 : 2;
   });
 
   bool has_room_for_a_replay = false;
   uint64_t particles = active_particles;
-  for (const auto& [run, share] : claims) {
+  for (const auto& [run, share, only_goes_on] : claims) {
     const uint64_t with_it = particles + particles_of(config, histories, *run);
     choice.has_replay |= run->has_replay() && lack_of_memory(with_it - particles).empty();
     if (const std::string lack = lack_of_memory(with_it); !lack.empty()) {

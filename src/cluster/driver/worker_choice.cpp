@@ -17,14 +17,14 @@ namespace {
 
 constexpr uint64_t kStepsToMakeWay = 12;
 
-// The first servers, as far as that leaves them on as many machines as can be, and in two labs.
-std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t count) {
+// The first servers, as far as that leaves them on as many machines as can be, and in a lab for each copy.
+std::set<ServerId> spread_out(const std::vector<ServerTraits>& servers, size_t count, size_t copies) {
   std::map<std::string, size_t> on_machine;
   std::set<std::string> labs;
   std::map<std::tuple<bool, size_t, bool, size_t>, ServerId> ranked;
   for (size_t i = 0; i < servers.size(); ++i)
     ranked[{servers[i].is_guest, on_machine[servers[i].machine]++,
-            servers[i].is_guest || labs.size() >= 2 || !labs.insert(servers[i].lab).second, i}] = servers[i].id;
+            servers[i].is_guest || labs.size() >= copies || !labs.insert(servers[i].lab).second, i}] = servers[i].id;
   std::set<ServerId> best;
   for (auto next = ranked.begin(); best.size() < count; ++next) best.insert(next->second);
   return best;
@@ -245,7 +245,7 @@ void WorkerChoice::spare_servers(WorkerSet& worker_set, const pb::Run& run) cons
     machines.insert(server.machine);
     labs.insert(server.lab);
   }
-  if (machines.size() < worker_set.copies || labs.size() < std::min<size_t>(all_labs.size(), 2)) return;
+  if (machines.size() < worker_set.copies || labs.size() < std::min<size_t>(all_labs.size(), worker_set.copies)) return;
   const uint64_t beside = is_side_run(run) ? particles_of(lead_.config(), metadata_.histories(), run) : 0;
   if (run.id() == 0 || !lack_of_memory(lead_.epoch()->recovery_point.particles + beside, rest, {}).empty()) return;
   for (ServerTraits& server : worker_set.servers) server.draining |= spared.contains(server.id);
@@ -297,7 +297,7 @@ bool WorkerChoice::may_take_part(ServerId server) const {
 
 // They stay the `present` ones, or else are those where the fewest side runs work. The leader has enough to do.
 std::set<ServerId> WorkerChoice::pick(std::vector<ServerTraits> able, size_t count, const std::set<ServerId>& present,
-                                      RunId run) const {
+                                      RunId run, size_t copies) const {
   constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
   std::map<ServerId, size_t> load{{context_.self, 1}};
   for (const auto& entry : lead_.epoch()->stints) {
@@ -307,7 +307,7 @@ std::set<ServerId> WorkerChoice::pick(std::vector<ServerTraits> able, size_t cou
   std::ranges::sort(able, {}, [&](const ServerTraits& server) {
     return std::tuple(!present.contains(server.id), load[server.id], (server.id ^ run) * kGoldenRatio);
   });
-  return spread_out(able, std::min(count, able.size()));
+  return spread_out(able, std::min(count, able.size()), copies);
 }
 
 bool WorkerChoice::fits_on(const std::set<ServerId>& servers, const pb::Run& run, size_t times) const {
@@ -326,7 +326,7 @@ void WorkerChoice::reserve(const pb::Run& run, std::vector<ServerTraits>& able) 
   if (!claim.is_worth_moving && !reservations_.contains(id)) return;
   const std::set<ServerId>& present =
       reservations_.contains(id) ? reservations_.at(id).servers : lead_.epoch()->stints.at(run.id()).workers;
-  const std::set<ServerId> servers = pick(able, claim.servers, present, id);
+  const std::set<ServerId> servers = pick(able, claim.servers, present, id, copies_of(run));
   const uint64_t of_active_run = lead_.epoch()->recovery_point.particles;
   const bool fits = fits_on(servers, run, id == 0 ? places_for_shared_runs(lead_.config()) : 2);
   if ((!fits && id != 0) ||
@@ -355,10 +355,10 @@ std::set<ServerId> WorkerChoice::wanted_servers(const pb::Run& run, const Worker
   const std::set<ServerId> owners = std::exchange(stint.owners, {});
   for (const size_t count :
        {std::min(part_of_servers(lead_.config(), run, able.size(), owners.size()), useful), useful}) {
-    std::set<ServerId> few = pick(able, std::max<size_t>(all.copies, count), stint.workers, run.id());
+    std::set<ServerId> few = pick(able, std::max<size_t>(all.copies, count), stint.workers, run.id(), all.copies);
     if (few.size() >= all_able || !fits_on(few, run, 2)) continue;
     std::erase_if(able, [&](const ServerTraits& server) { return !few.contains(server.id); });
-    stint.owners = pick(able, count, owners, run.id());
+    stint.owners = pick(able, count, owners, run.id(), all.copies);
     return few;
   }
   return everyone;

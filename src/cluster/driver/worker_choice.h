@@ -51,8 +51,8 @@ class WorkerChoice {
 
   std::set<ServerId> wanted_servers(const pb::Run& run, const WorkerSet& all);
   void reserve(const pb::Run& run, std::vector<ServerTraits>& able);
-  std::set<ServerId> pick(std::vector<ServerTraits> able, size_t count, const std::set<ServerId>& present,
-                          RunId run) const;
+  std::set<ServerId> pick(std::vector<ServerTraits> able, size_t count, const std::set<ServerId>& present, RunId run,
+                          size_t copies) const;
   // Whether these servers could hold that many times the run's particles.
   bool fits_on(const std::set<ServerId>& servers, const pb::Run& run, size_t times) const;
   void spare_servers(WorkerSet& worker_set, const pb::Run& run) const;

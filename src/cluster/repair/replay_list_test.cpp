@@ -241,6 +241,18 @@ TEST_F(ReplayListTest, AnOwedStepComesBackIfTheDisksReportRoomForIt) {
   EXPECT_TRUE(is_back());
 }
 
+TEST_F(ReplayListTest, TheRunMakesWayForAnOwedStepOnlyIfFaultsHaveTakenTheRoomForIt) {
+  pass_seconds(100);
+  disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.75, .tight = true};
+  pass_seconds(100);
+  const uint64_t owed = histories[kSecond].newest().step() - 5;
+  const auto makes_way = [&] { return PoolRoom(config.retention(), inputs()).must_runs_make_way(kSecond); };
+  EXPECT_FALSE(makes_way());
+  disks = {.usable_bytes = 3 * bytes_of_a_step(0, 2), .used_share = 0.5, .tight = true};
+  EXPECT_EQ(ask_for_owed(owed).outcome(), pb::Reply::DONE);
+  EXPECT_TRUE(makes_way());
+}
+
 TEST_F(ReplayListTest, TheReplayOfAnOwedStepGivesWayToARunThatGoesOnWaitingForRoom) {
   disks = {.usable_bytes = 12 * bytes_of_a_step(0, 2), .used_share = 0.5, .tight = true};
   pass_seconds(100);
@@ -610,6 +622,18 @@ TEST_F(ReplayListTest, ShortRestorationsCannotHoldBackALongOne) {
     pass_seconds(1);
   }
   EXPECT_EQ(find_run(config, long_one)->replay().stage(), pb::Replay::FINISHED);
+}
+
+TEST_F(ReplayListTest, ARestorationThatIsOvertakenGoesOn) {
+  std::vector<RunId> replays;
+  for (const uint64_t step : {5000, 9800, 9900}) {
+    const auto route = route_to_lost_steps(inputs(), config.runs(0), {Step{step}}, Sources::lasting);
+    replays.push_back(begin_restoring(config, inputs(), *route, kFirst).id());
+    pass_seconds(5);
+  }
+  for (const RunId id : replays) EXPECT_FALSE(find_run(config, id)->has_suspended_at());
+  EXPECT_GT(find_run(config, replays[2])->share(), 2 * find_run(config, replays[1])->share());
+  EXPECT_NEAR(share_of_the_active_run(), 0.5, 1e-9);
 }
 
 TEST_F(ReplayListTest, TheRestorationForWhichARunWaitsGoesFirst) {

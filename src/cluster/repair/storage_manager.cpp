@@ -12,6 +12,7 @@
 #include "cluster/repair/repair_goals.h"
 #include "cluster/repair/replay_review.h"
 #include "cluster/retention/retention_policy.h"
+#include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
 
 namespace driftwell {
@@ -27,6 +28,22 @@ bool stores_any_from(const auto& newest_stored, const std::map<RunId, Step>& fir
     const auto newest = newest_stored.find(first.first);
     return newest != newest_stored.end() && Step{newest->second} >= first.second;
   });
+}
+
+bool is_room_lent_to_a_replay(const RetentionInputs& inputs) {
+  return std::ranges::any_of(inputs.config.runs(), [&](const pb::Run& run) {
+    return !run.replay().owed_to().empty() && !run.has_suspended_at() && inputs.of(run).start &&
+           PoolRoom(inputs.config.retention(), inputs).must_runs_make_way(run.replay().run());
+  });
+}
+
+uint64_t reachable_bytes(const StorageManager::Parts& parts, const pb::Run& run, uint64_t particles) {
+  const auto can_spare = [&](const std::set<ServerId>& without) {
+    return can_do_without(parts.participants, without, run, particles);
+  };
+  const double needed = (1 + kMinStepsOfRoomToAdvance) * static_cast<double>(bytes_of_a_step(particles, 2));
+  return std::min(parts.disks.reachable_bytes(ids_of(parts.participants), can_spare),
+                  parts.disks.bytes_to_outlast_a_loss(needed));
 }
 
 }  // namespace
@@ -63,13 +80,7 @@ RetentionInputs StorageManager::inputs() const {
                            : stored                        ? stored->step
                                                            : start_,
           .unreadable = unreadable_,
-          .reachable_bytes =
-              [this](const pb::Run& new_run, uint64_t particles) {
-                return parts_.disks.reachable_bytes(
-                    ids_of(parts_.participants), [&](const std::set<ServerId>& without) {
-                      return can_do_without(parts_.participants, without, new_run, particles);
-                    });
-              },
+          .reachable_bytes = std::bind_front(&reachable_bytes, parts_),
           .sides = std::move(sides)};
 }
 
@@ -124,6 +135,7 @@ void StorageManager::tick(bool stepping) {
     replicator.set_retention(std::move(retention));
   }
   review_holds();
+  runs_make_way_ = is_room_lent_to_a_replay(inputs());
   report_disks();
 
   // Disks are reported with acknowledgements, so a pool that waits for room sends appends with no news.
@@ -515,6 +527,9 @@ void StorageManager::report_disks() {
                        list_some(names_of_members(replicator.config(), is_full)), consequence);
   }
   replicator.set_alert("full disks", text);
+  replicator.set_alert("room lent", runs_make_way_ ? "A step that a reader was promised is being recomputed, and the "
+                                                     "run waits for room meanwhile; add servers or raise --disk"
+                                                   : "");
 }
 
 }  // namespace driftwell

@@ -143,7 +143,7 @@ uint64_t DiskPlanner::reachable_bytes(const std::set<ServerId>& servers, const C
   std::vector<std::pair<uint64_t, ServerId>> sizes;
   for (const ServerId server : servers) {
     const pb::DiskReport* report = report_of(server);
-    if (report && !guests_.contains(server)) sizes.emplace_back(report->usable_bytes(), server);
+    if (report && !guests_.contains(server)) sizes.emplace_back(most_usable_bytes_.at(server), server);
   }
   if (sizes.empty()) return outlook_.usable_bytes;
   std::ranges::sort(sizes);
@@ -154,16 +154,85 @@ uint64_t DiskPlanner::reachable_bytes(const std::set<ServerId>& servers, const C
     }
     return can_do_without(full);
   };
-  const uint64_t level = std::partition_point(sizes.begin(), sizes.end() - 1, may_fill_up)->first;
+  return bytes_up_to(std::partition_point(sizes.begin(), sizes.end() - 1, may_fill_up)->first);
+}
+
+// The machines and labs without which the pool would still have a majority.
+std::vector<std::set<ServerId>> DiskPlanner::bearable_losses() const {
+  std::vector<std::set<ServerId>> losses;
+  for (const auto* place_of : {&machines_, &labs_}) {
+    std::map<std::string_view, std::set<ServerId>> places;
+    for (const auto& [server, place] : *place_of) places[place].insert(server);
+    for (auto& entry : places) {
+      if (2 * entry.second.size() < labs_.size()) losses.push_back(std::move(entry.second));
+    }
+  }
+  return losses;
+}
+
+bool DiskPlanner::is_tight(ServerId server) const {
+  return used_share(server) > kTightShare || lacks_headroom(report_of(server));
+}
+
+// Whether recent steps are about to fill disks that the run needs, or would need after a loss.
+bool DiskPlanner::is_a_needed_disk_tight(const CanDoWithout& can_do_without) const {
+  std::set<ServerId> tight;
+  for (const auto& entry : machines_) {
+    if (is_tight(entry.first) && !has_shrunk(entry.first) && !full_.contains(entry.first)) tight.insert(entry.first);
+  }
+  if (tight.empty()) return false;
+  const auto leaves_two_machines = [&](const std::set<ServerId>& lost) {
+    std::set<std::string_view> left;
+    for (auto at = machines_.begin(); at != machines_.end() && left.size() < 2; ++at) {
+      if (!lost.contains(at->first) && !tight.contains(at->first)) left.insert(at->second);
+    }
+    return left.size() == 2;
+  };
+  return (can_do_without && !can_do_without(tight)) || !std::ranges::all_of(bearable_losses(), leaves_two_machines);
+}
+
+// A disk that is full already is no reserve, so no kept step is given up for its sake.
+uint64_t DiskPlanner::bytes_to_outlast_a_loss(double needed_bytes) const {
+  std::vector<std::pair<uint64_t, ServerId>> sizes;
+  for (const auto& entry : machines_) {
+    if (report_of(entry.first) && !full_.contains(entry.first))
+      sizes.emplace_back(most_usable_bytes_.at(entry.first), entry.first);
+  }
+  std::ranges::sort(sizes, std::greater());
+  uint64_t level = UINT64_MAX;
+  for (const std::set<ServerId>& lost : bearable_losses()) {
+    const std::string* first_machine = nullptr;
+    uint64_t second_size = 0;
+    double for_second_copies = 0;
+    for (const auto& [size, server] : sizes) {
+      if (lost.contains(server)) continue;
+      if (!first_machine) first_machine = &machines_.at(server);
+      if (machines_.at(server) == *first_machine) continue;
+      second_size = std::max(second_size, size);
+      for_second_copies += static_cast<double>(size);
+      if (2 * for_second_copies < needed_bytes) continue;
+      level = std::min(level, second_size);
+      break;
+    }
+  }
+  return bytes_up_to(level);
+}
+
+// What the pool has if no disk counts for more than this.
+uint64_t DiskPlanner::bytes_up_to(uint64_t level) const {
   double bytes = 0;
-  for (const auto& size : sizes) bytes += static_cast<double>(std::min(size.first, level));
+  for (const auto& entry : machines_) {
+    if (report_of(entry.first)) bytes += static_cast<double>(std::min(most_usable_bytes_.at(entry.first), level));
+  }
   return std::min(outlook_.usable_bytes, static_cast<uint64_t>(std::min(bytes * members_per_report_, 1e18)));
 }
 
 void DiskPlanner::review(const std::map<ServerId, std::string>& machines, size_t members, Instant now,
                          const CanDoWithout& can_do_without) {
+  machines_ = machines;
   review_speeds(machines);
   review_fullness(machines, members, now);
+  outlook_.tight = outlook_.tight || is_a_needed_disk_tight(can_do_without);
   full_since_ = outlook_.full ? full_since_.value_or(now) : std::optional<Instant>();
   outlook_.full_for = now - full_since_.value_or(now);
   outlook_.share_elsewhere = share_elsewhere(machines, can_do_without);
@@ -206,12 +275,15 @@ void DiskPlanner::review_fullness(const std::map<ServerId, std::string>& machine
       ++reported;
     }
     if (is_full(server)) full_.insert(server);
-    tight += share > kTightShare || lacks_headroom(report_of(server)) ? 1 : 0;
+    tight += is_tight(server) ? 1 : 0;
   }
   const double mean_share = used_bytes / std::max(usable_bytes, 1.0);
   const bool is_pool_crowded = mean_share > kCrowdedShare;
   const double in_two_labs = room_for_two_labs(usable_bytes / static_cast<double>(std::max<size_t>(reported, 1)));
   usable_bytes = room_for_two_copies(usable_of_machine);
+  double largest = 0;
+  for (const auto& entry : usable_of_machine) largest = std::max(largest, entry.second);
+  outlook_.share_at_risk = usable_of_machine.size() < 3 ? 0 : std::min(largest / std::max(usable_bytes, 1.0), 0.5);
   // The disks of absent members, and those that have not been reported yet, are probably like the others.
   members_per_report_ =
       static_cast<double>(std::max(members, machines.size())) / static_cast<double>(std::max<size_t>(reported, 1));

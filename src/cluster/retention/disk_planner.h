@@ -33,6 +33,8 @@ struct DiskOutlook {
   double share_elsewhere = 0;
   Duration full_for{};    // How long the run has been waiting.
   double above_mean = 0;  // By how much `used_share` exceeds the share of all bytes that is used.
+  // The share of `usable_bytes` that the loss of one machine can take. It is 0 if no run could go on after that.
+  double share_at_risk = 0;
 
   double mean_share() const { return used_share - above_mean; }
   double pooled_share() const { return used_share - share_elsewhere; }
@@ -57,6 +59,9 @@ class DiskPlanner {
   // The part of `usable_bytes` that a run is sure to reach. Disks fill at about the same pace, so the rest of the large
   // ones counts only if the run can do without the small ones.
   uint64_t reachable_bytes(const std::set<ServerId>& servers, const CanDoWithout& can_do_without) const;
+  // The same for a run that must still find room on two machines after the loss of a machine or lab. A loss is ignored
+  // if it leaves no majority, or if even empty disks would then have less than `needed_bytes`.
+  uint64_t bytes_to_outlast_a_loss(double needed_bytes) const;
 
   // `stuck` is true only once in each period of waiting.
   DiskOutlook take_outlook();
@@ -77,6 +82,10 @@ class DiskPlanner {
 
  private:
   bool refuses_writes(ServerId server) const;
+  bool is_tight(ServerId server) const;
+  bool is_a_needed_disk_tight(const CanDoWithout& can_do_without) const;
+  std::vector<std::set<ServerId>> bearable_losses() const;
+  uint64_t bytes_up_to(uint64_t level) const;
   double room_for_two_labs(double typical_bytes) const;
   double excess_bytes(const std::map<ServerId, std::string>& machines) const;
   double share_elsewhere(const std::map<ServerId, std::string>& machines, const CanDoWithout& can_do_without) const;
@@ -89,6 +98,7 @@ class DiskPlanner {
   std::set<ServerId> full_;
   std::set<ServerId> guests_;
   std::map<ServerId, std::string> labs_;
+  std::map<ServerId, std::string> machines_;  // Of the last review.
   double members_per_report_ = 1;
   double median_bytes_per_s_ = 0;
   std::optional<Instant> many_full_since_;

@@ -137,5 +137,27 @@ TEST_F(DiskPlannerTest, TheRoomOnLargeDisksCountsOnlyIfTheRunCanDoWithoutTheSmal
   EXPECT_EQ(planner_.reachable_bytes(all, needs(4)), 50 * kMegabyte * kServers);
 }
 
+TEST_F(DiskPlannerTest, SmallDisksThatALossWouldMakeNecessaryAreNotPlannedToFill) {
+  for (ServerId server = 1; server <= 4; ++server) report_other_disk(server, 0, 50);
+  std::map<ServerId, std::string> labs = machines_;
+  const auto room_for = [&](double needed_bytes) {
+    planner_.set_labs(labs);
+    planner_.review(machines_, kServers, Instant(1h));
+    return planner_.bytes_to_outlast_a_loss(needed_bytes);
+  };
+  EXPECT_EQ(room_for(1e6), 3200 * kMegabyte);
+  labs[6] = labs[7];
+  EXPECT_EQ(room_for(1e6), 50 * kMegabyte * kServers);
+  EXPECT_EQ(room_for(500e6), 2400 * kMegabyte);  // Even empty ones would not help.
+}
+
+TEST_F(DiskPlannerTest, OneTightDiskEndsTheWindowOfRecentStepsIfALossWouldMakeItNecessary) {
+  machines_.erase(machines_.find(4), machines_.end());
+  planner_.set_labs(machines_);
+  EXPECT_FALSE(is_tight());
+  report(1, 700, 1000);
+  EXPECT_TRUE(is_tight());
+}
+
 }  // namespace
 }  // namespace driftwell

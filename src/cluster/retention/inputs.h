@@ -30,7 +30,8 @@ struct RetentionInputs {
   std::optional<Step> recovery_step;  // The newest step that is whole on the servers that are here, if that is known.
   // The held steps of any run that the last inventory did not find whole. Null before the first.
   std::shared_ptr<const std::set<std::pair<RunId, Step>>> unreadable;
-  // DiskPlanner::reachable_bytes for a run with this many particles. If it is not set, all of the disks count.
+  // The part of the disks that a run with this many particles may count on for its kept steps, so that they fill no
+  // disk that it needs, now or after the loss of a machine or lab. If it is not set, all of the disks count.
   std::function<uint64_t(const pb::Run&, uint64_t particles)> reachable_bytes;
   std::map<RunId, RunProgress> sides;
 

@@ -15,6 +15,7 @@ using Hold = pb::Hold;
 // disk is full. None of these shrinks with the run.
 constexpr double kOverheadBytesOfAServer = 4e6;
 constexpr double kMaxOverheadShare = 0.125;
+constexpr double kForStepsUnderWay = 0.25;  // Of a step.
 
 uint64_t particles_in(const History& history) { return history.empty() ? 0 : history.newest().tally().count(); }
 
@@ -59,11 +60,20 @@ double least_log_bytes(const pb::Run& run, uint64_t particles) {
   return (kMinStepsOfRoomToAdvance - 1) * bytes_of(particles, copies_of(run));
 }
 
+bool ends_soon(const pb::Run& run) {
+  return run.has_last_step() && run.last_step() <= run.first_step() + kChangesInALog;
+}
+
 // What a run needs beyond the room to advance, so that a step that it has shown can be recomputed. A replay advances
 // like any run. But if the run ends before its first log is full, the replay can wait for that, and use the log's room.
 double bytes_to_recompute(const pb::Run& run, double step_bytes) {
-  const bool ends_soon = run.has_last_step() && run.last_step() <= run.first_step() + kChangesInALog;
-  return step_bytes * (ends_soon ? 2 * kStepsOfRoomToRecompute - kMinStepsOfRoomToAdvance : kMinStepsOfRoomToAdvance);
+  return step_bytes *
+         (ends_soon(run) ? 2 * kStepsOfRoomToRecompute - kMinStepsOfRoomToAdvance : kMinStepsOfRoomToAdvance);
+}
+
+// The same if the replay and the run both keep their logs as short as they can.
+double least_bytes_to_recompute(const pb::Run& run, double step_bytes) {
+  return std::min(bytes_to_recompute(run, step_bytes), kStepsOfRoomToRecompute * step_bytes);
 }
 
 bool is_replay(const pb::ClusterConfig& config, RunId id) {
@@ -157,7 +167,8 @@ uint64_t kept_steps_that_fit(const pb::Retention& retention, const RetentionInpu
   // The run also needs room for its first step, and for one checkpoint.
   const Claims others = count_claims(retention, inputs, run.id());
   const double taken = 2 * bytes_of(particles, kCheckpointCopies) + others.lasting - others.replays;
-  const double room = kLastingShare * static_cast<double>(inputs.disks.usable_bytes);
+  const uint64_t usable = inputs.reachable_bytes ? inputs.reachable_bytes(run, particles) : inputs.disks.usable_bytes;
+  const double room = kLastingShare * static_cast<double>(usable);
   auto budget = static_cast<uint64_t>(std::max(room - taken, 0.0));
   if (run.keep_bytes() > 0) budget = std::min(budget, run.keep_bytes());
   uint64_t most = kMaxKeptSteps;
@@ -199,6 +210,10 @@ RoomForRun room_for_run(const pb::Retention& retention, const RetentionInputs& i
   room.needed += bytes_to_recompute(run, step);
   if (!has_own_share(run)) room.left += std::min(others.least_logs, least_log_bytes(run, particles));
   if (is_long(run, inputs.timing)) room.needed += bytes_of_a_checkpoint(run, particles);
+  // The least that it needs must also fit, beside the other runs, on the disks that the loss of a machine leaves.
+  const double least = room.needed - bytes_to_recompute(run, step) + least_bytes_to_recompute(run, step);
+  const double at_risk = ends_soon(run) ? 0 : inputs.disks.share_at_risk;
+  room.needed = std::max(room.needed, (least + at_risk * (room_for_steps(inputs) - room.left)) / (1 - at_risk));
   if (run.keep_every() > 0) {
     const uint64_t asked_for = kept_steps_to_come(run, run.first_step());
     room.kept =
@@ -233,6 +248,7 @@ PoolRoom::PoolRoom(const pb::Retention& retention, const RetentionInputs& inputs
   const auto usable = static_cast<double>(inputs.disks.usable_bytes);
   const double reserved = std::max(kLastingShare * usable - claims.lasting, 0.0);
   left_now_ = kFullShare * usable - claims.lasting - claims.least_logs - claims.uploads;
+  left_to_recompute_ = room_for_steps(inputs) - (claims.lasting - claims.replays) - claims.least_logs;
   left_for_good_ = left_now_ - std::min(reserved, to_keep);
   // An idle pool will be given another run before the pins have ended, and probably one like those that it has.
   constexpr double kLongerLogs = kStepsOfRoomToAdvance / (kMinStepsOfRoomToAdvance - 1) - 1;
@@ -319,10 +335,20 @@ size_t PoolRoom::slots_for_a_token(RunId run) const {
   return static_cast<size_t>(std::max(((left_now_ - taken_by_pins()) / step_bytes(run) - for_logs) / 2, 1.0));
 }
 
+double PoolRoom::steps_until_full(RunId run) const {
+  return (kFullShare - inputs_.disks.pooled_share()) * static_cast<double>(inputs_.disks.usable_bytes) /
+         step_bytes(run);
+}
+
 bool PoolRoom::has_room_to_recompute(RunId run) const {
-  const double free = (kFullShare - inputs_.disks.pooled_share()) * static_cast<double>(inputs_.disks.usable_bytes);
-  constexpr double kForStepsUnderWay = 0.25;
-  return free >= (kStepsOfRoomToRecompute + (does_a_run_advance(inputs_) ? kForStepsUnderWay : 0)) * step_bytes(run);
+  if (must_runs_make_way(run)) return steps_until_full(run) >= 1;
+  return steps_until_full(run) >= kStepsOfRoomToRecompute + (does_a_run_advance(inputs_) ? kForStepsUnderWay : 0);
+}
+
+bool PoolRoom::must_runs_make_way(RunId id) const {
+  const pb::Run* run = find_run(inputs_.config, id);
+  return run && does_a_run_advance(inputs_) && left_to_recompute_ < least_bytes_to_recompute(*run, step_bytes(id)) &&
+         steps_until_full(id) < kStepsOfRoomToRecompute + kForStepsUnderWay;
 }
 
 double PoolRoom::log_bytes(const pb::Run& run, uint64_t steps) const {
@@ -395,7 +421,12 @@ bool PoolRoom::has_room_for_notice(const pb::Run& run) const {
     if (kept.last == Step{UINT64_MAX}) stride = kept.stride;
   }
   const uint64_t added = count_recent_steps(run) / stride;
-  const double left = for_unasked_promises(run.id()) - bytes_of_recent_steps({});
+  double left = for_unasked_promises(run.id()) - bytes_of_recent_steps({});
+  if (added > 1 && inputs_.disks.tight && inputs_.reachable_bytes) {  // They lie where the kept steps do.
+    const uint64_t reachable = inputs_.reachable_bytes(run, particles_in(history_of(inputs_.histories, run.id())));
+    left -= kReadersShare *
+            static_cast<double>(inputs_.disks.usable_bytes - std::min(reachable, inputs_.disks.usable_bytes));
+  }
   return added <= 1 || static_cast<double>(added) * step_bytes(run.id()) <= left;
 }
 

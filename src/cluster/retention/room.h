@@ -68,6 +68,8 @@ class PoolRoom {
   size_t slots_for_a_token(RunId run) const;
   // Whether a replay fits now. That of an owed step gives way if a run has to wait for room after all.
   bool has_room_to_recompute(RunId run) const;
+  // Whether faults have taken the room that `submit` reserved for that. The runs then wait while such a replay works.
+  bool must_runs_make_way(RunId id) const;
 
   // Whether the steps that the run has made within Timing::retention fit, so that readers need no pin for them.
   bool has_room_for_recent_steps(const pb::Run& run) const;
@@ -76,6 +78,7 @@ class PoolRoom {
 
  private:
   double taken(Rank rank, const HoldTest& test = {}) const;
+  double steps_until_full(RunId run) const;
   double log_bytes(const pb::Run& run, uint64_t steps) const;
   double bytes_of_recent_steps(const HoldTest& test) const;
   uint64_t count_recent_steps(const pb::Run& run) const;
@@ -90,6 +93,7 @@ class PoolRoom {
   double left_now_ = 0;                                     // By the lasting steps, the uploads and the shortest logs.
   double left_for_good_ = 0;                                // The same, once the runs have all their kept steps.
   double left_for_pins_ = 0;                                // The same, beside logs of full length.
+  double left_to_recompute_ = 0;                            // By the runs' lasting steps and shortest logs.
 };
 
 }  // namespace driftwell

@@ -522,6 +522,15 @@ TEST_F(RetentionPolicyTest, OneCrowdedDiskAndAFewServedStepsKeepNoPinOut) {
   EXPECT_TRUE(pin(40, "ada"));
 }
 
+TEST_F(RetentionPolicyTest, ARunNeedsRoomToRecomputeAStepAfterTheLossOfAMachine) {
+  start(0, 0);
+  config.mutable_runs(0)->set_last_step(100);
+  disks.share_at_risk = 1.0 / 3;
+  const double needed = room_for_run(config.retention(), inputs(), config.runs(0), kParticles).needed;
+  const double steps_left = needed * 2 / 3 / static_cast<double>(bytes_of_a_step(kParticles, 2));
+  EXPECT_GE(steps_left + 1e-9, 1 + kMinStepsOfRoomToAdvance + kStepsOfRoomToRecompute);
+}
+
 // Seven disks of 100 steps each, of which `present` take part and hold `used` steps each.
 class KeptStepsAndAbsentServersTest : public RetentionPolicyTest {
  protected:

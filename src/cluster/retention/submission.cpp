@@ -164,9 +164,7 @@ pb::Reply submit_run(pb::ClusterConfig& config, const RetentionInputs& inputs, c
   open_slots(config, run, particles_of(run));
 
   std::string message = fmt::format("Run {} is added.", run.name());
-  RetentionInputs sure = inputs;
-  if (inputs.reachable_bytes) sure.disks.usable_bytes = inputs.reachable_bytes(run, particles_of(run));
-  const uint64_t fit = kept_steps_that_fit(retention, sure, run, particles_of(run));
+  const uint64_t fit = kept_steps_that_fit(retention, inputs, run, particles_of(run));
   message +=
       fmt::format(" There is room for {} kept {}{}{}.", fit, fit == 1 ? "step" : "steps",
                   old && run.parent() == 0 ? " until the old run is gone" : "",

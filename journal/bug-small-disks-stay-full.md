@@ -1,22 +1,0 @@
-# Kept steps fill small disks for good (open)
-
-**Found by.** An independent tester of [the fix for unequal disks](bugs/room-stated-for-unequal-disks.md). Version 0.3.0 has both faults too.
-
-**How it shows.** Three disks had 20 MB and two had 2 GB. Once the small ones were full, the crash of one large server stopped the run for 90 s at a time, and each such wait cost kept steps.
-A second case, in which the only server of the second lab had the small disk, [is fixed](bugs/small-disk-lost-the-second-lab.md). With `--copies 3`, steps had two copies, which it did say.
-
-**The cause.** Each server stores the kept steps that it has computed, and nothing moves them to a disk with more room. A full server gets no new steps, so the run goes on without it, and with no margin for a failure.
-
-**What was done.** `submit` no longer counts room that the run could reach only by giving up its second lab or a copy. Thinning as soon as one needed disk is full was not adopted, since another program's files on one disk would then cost kept steps.
-
-A second attempt planned the kept and recent steps for the room that `submit` had stated. The second lab's disk then stayed below 75% through 2,500 steps, but the test still failed: that lab had only a quarter of the last step.
-The balancer gives a server at most one particle for each 1,400 bytes of its disk, and puts that limit before the second lab. The attempt was undone, since it kept 5 steps beside nearly empty disks and still broke the promise.
-
-Moving kept steps to emptier disks would mend neither case. In the second, no other disk is in that lab. In the first, once a large server is gone, every step needs a copy on a small disk, so the pool must either wait or give up kept steps.
-
-A third attempt, 36389888, tried that anyway: repair moved kept steps off any disk that was over 60% full. In one trial of the first case, the small disks were then full in 5 of 10 looks, where they had been full in all.
-But the run made 13% fewer steps than its twin, and both stood still from about 10 s after the crash. It was undone.
-
-The fix of the second case does not help the first, whose five labs can do without the small disks until a large one fails. Only planning for the room that is left after that failure would, and the pool would then keep a few steps beside nearly empty disks. That was not tried.
-
-**The tests.** `tests/known_issues/test_small_disks_stay_full.py`, which is expected to fail.
