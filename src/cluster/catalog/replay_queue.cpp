@@ -11,7 +11,7 @@ namespace {
 // A replay's messages and writes cost the run time too. With these shares it loses less than two thirds of its pace to
 // lost steps, and less than a fifth to other replays (journal/runs-side-by-side.md).
 constexpr double kShareOfLostSteps = 0.5, kShareOfRequests = 0.1, kShareOfRechecks = 0.04;
-constexpr double kPartOfTheLessUrgent = 0.2;
+constexpr double kPartOfTheOldest = 0.2, kPartOfThoseThatGoOn = 0.04;
 constexpr double kIdleShare = 0.2;  // Of a step, in which a server waits for others.
 
 double share_for(ReplayPurpose purpose) {
@@ -100,11 +100,11 @@ std::vector<ClaimOnCores> choose_replays(const pb::ClusterConfig& config, const 
       const bool is_overtaken = is_restoring(*run) && !run->has_suspended_at() && run != queue.front() && run != oldest;
       if (is_overtaken && going_on.size() < spare_places) going_on.push_back(run);
     }
-    const int parties = (oldest == queue.front() ? 0 : 1) + (going_on.empty() ? 0 : 1);
-    const double part = share * kPartOfTheLessUrgent / std::max(parties, 1);
-    claims.push_back({queue.front(), share - parties * part});
-    if (oldest != queue.front()) claims.push_back({oldest, part});
-    for (const pb::Run* run : going_on) claims.push_back({run, part / static_cast<double>(going_on.size()), true});
+    const double of_oldest = oldest == queue.front() ? 0 : share * kPartOfTheOldest;
+    const double of_others = going_on.empty() ? 0 : share * kPartOfThoseThatGoOn;
+    claims.push_back({queue.front(), share - of_oldest - of_others});
+    if (oldest != queue.front()) claims.push_back({oldest, of_oldest});
+    for (const pb::Run* run : going_on) claims.push_back({run, of_others / static_cast<double>(going_on.size()), true});
   }
   return claims;
 }

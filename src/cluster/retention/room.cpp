@@ -248,6 +248,7 @@ PoolRoom::PoolRoom(const pb::Retention& retention, const RetentionInputs& inputs
   const auto usable = static_cast<double>(inputs.disks.usable_bytes);
   const double reserved = std::max(kLastingShare * usable - claims.lasting, 0.0);
   left_now_ = kFullShare * usable - claims.lasting - claims.least_logs - claims.uploads;
+  least_logs_ = claims.least_logs;
   left_to_recompute_ = room_for_steps(inputs) - (claims.lasting - claims.replays) - claims.least_logs;
   left_for_good_ = left_now_ - std::min(reserved, to_keep);
   // An idle pool will be given another run before the pins have ended, and probably one like those that it has.
@@ -341,7 +342,12 @@ double PoolRoom::steps_until_full(RunId run) const {
 }
 
 bool PoolRoom::has_room_to_recompute(RunId run) const {
-  if (must_runs_make_way(run)) return steps_until_full(run) >= 1;
+  if (must_runs_make_way(run)) {
+    // The reports include logs that the stores shorten as soon as the replay needs their room.
+    const double with_short_logs =
+        (left_now_ + least_logs_ - taken_for_a_while()) / step_bytes(run) - kForStepsUnderWay;
+    return steps_until_full(run) >= 1 || (!inputs_.disks.crowded && with_short_logs >= 1);
+  }
   return steps_until_full(run) >= kStepsOfRoomToRecompute + (does_a_run_advance(inputs_) ? kForStepsUnderWay : 0);
 }
 

@@ -90,10 +90,11 @@ class PoolRoom {
   std::multimap<RunId, const pb::Hold*> lasting_;           // The holds on trusted and pinned steps.
   std::vector<pb::Hold> recent_;                            // The holds on more than one recent step.
   mutable std::map<std::string, SubmittedRuns> submitted_;  // Counted when it is first needed.
-  double left_now_ = 0;                                     // By the lasting steps, the uploads and the shortest logs.
-  double left_for_good_ = 0;                                // The same, once the runs have all their kept steps.
-  double left_for_pins_ = 0;                                // The same, beside logs of full length.
-  double left_to_recompute_ = 0;                            // By the runs' lasting steps and shortest logs.
+  double least_logs_ = 0;
+  double left_now_ = 0;           // By the lasting steps, the uploads and the shortest logs.
+  double left_for_good_ = 0;      // The same, once the runs have all their kept steps.
+  double left_for_pins_ = 0;      // The same, beside logs of full length.
+  double left_to_recompute_ = 0;  // By the runs' lasting steps and shortest logs.
 };
 
 }  // namespace driftwell
