@@ -54,7 +54,10 @@ Room::FirstScan Room::allow_first_scan(const Asker& asker) {
   if (bulk_.is_used_by(asker.user) || transfers_.is_used_by(asker.user)) return {};
   const bool is_full = ++full_first_scans_ <= kMaxFullFirstScans;
   Admission::Ticket ticket(this, [this](void*) { --full_first_scans_; });
-  return is_full ? FirstScan{kParticlesInFirstScan, std::move(ticket)} : FirstScan{kParticlesInShortFirstScan};
+  constexpr uint64_t kBytesPerParticle = 50;  // Packed, and copied once on its way.
+  const uint64_t fit = memory_bytes_ / (kMaxFullFirstScans * kBytesPerParticle);
+  if (!is_full) return {std::min(kParticlesInShortFirstScan, fit)};
+  return {std::min(kParticlesInFirstScan, fit), std::move(ticket)};
 }
 
 std::vector<Array> with_provenance(const StepReader& reader, std::vector<Array> arrays) {
