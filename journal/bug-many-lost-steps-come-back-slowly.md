@@ -38,6 +38,9 @@ Long turns were not kept, because they [break the bound on gaps](bugs/long-turns
 - A third, on two crowded cores, failed because a branch waited over 120 s for its lost step.
 
 The second log shows a new waste. In those 120 s, replays began 143 stints, and many made only two steps. The most urgent replay changes whenever a client reads another lost step, and each change costs a poll, four appends and a load.
-The next thing to try is to let a replay keep its place for a few seconds, or to let all restoring replays of a small run advance at once.
+
+**That waste is mended.** A restoring replay that is overtaken now goes on, on a very small share and the idle time, as far as places and memory are free. `ARestorationThatIsOvertakenGoesOn` checks it.
+With a fifth of the share for such replays, a step that a client was reading came later than its test allows, so they get 4%.
+The campaign has not been run with this change. Just before it, on cores that were overloaded more than tenfold, it missed the same limit again.
 
 **The test.** `tests/known_issues/test_many_lost_steps.py`, which is expected to fail. It is long, and so runs only on request.

@@ -43,6 +43,7 @@ If two of five servers were lost, the rest held about three and a half steps of 
 The answer was then a 503, until the run was paused. A trial that ignored this got two steps back in 11 and 15 s, but overfilled the disks and all but stopped the run.
 
 **The fix.** `submit` now demands that the least room to recompute is still there after the loss of the largest machine. If faults take more, the replay begins as soon as one step fits, and the runs wait while it works. An alert says so.
+At first only the disks' reports decided whether a step fits, and the new test failed now and then. We think that long logs filled that room, which stores shorten only when two thirds of a disk are used. So the planned room now counts too.
 
 **The tests.** `test_shown_steps_come_back_beside_the_largest_run_after_a_third_of_the_servers_are_lost`, `ARunNeedsRoomToRecomputeAStepAfterTheLossOfAMachine` and `TheRunMakesWayForAnOwedStepOnlyIfFaultsHaveTakenTheRoomForIt`.
 

@@ -4,6 +4,21 @@
 
 **How it shows.** [The account of memory](one-memory-account.md) shrinks caches, but cannot refuse work. One server of 80 was killed by the kernel before it existed. A later trial with `--memory 400MB` peaked at 360 MB, but had no large move and no queries at the same time.
 
-**What is left to do.** No fix was tried. Answers, uploads and moves should claim their peak first, and a test needs a hard limit.
+**It has now been staged.** Five servers had `--memory 160MB`, and a run that just fits on three. Two of them went, while clients flooded the rest. Each row is one trial.
 
-**The test.** None yet.
+| Queries | The highest peak, in MB |
+|---|---|
+| None | 121 |
+| Sums over lists of 100,000 IDs | 153 |
+| The nearest 100,000 particles | 180 |
+| Cutouts of all 830,000 particles | 217 |
+| All three | 300 |
+
+**The cause.** The move alone fits. Each kind of query is admitted out of a budget of its own, which here is under 4 MB, but one that needs more than the whole budget is admitted if it is alone of its kind.
+A cutout's first scan could bring a million particles on any server.
+
+**What was tried.** The first scans now stay within that budget. With cutouts alone, the peak before the move fell from 176 to 115 MB, but that after it only to 211 MB. That trial had an unoptimised build. We did not find what takes the rest, and suspect the work of the slices' holders.
+
+**What is left to do.** All kinds of query, and the holders' work for them, should claim their peak from the one account. What can never fit should be refused.
+
+**The test.** `tests/known_issues/test_memory_is_short.py`, which is expected to fail.

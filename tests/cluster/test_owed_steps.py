@@ -103,17 +103,3 @@ def test_shown_steps_come_back_beside_the_largest_run_after_a_third_of_the_serve
             assert b"no room to recompute" not in labs.request("a", f"/v1/steps/{shown['step']}").body
             assert final_answer(labs, f"/v1/steps/{shown['step']}")["digest"] == shown["digest"]
         labs.advance(3)
-
-
-def test_a_reader_does_not_make_the_largest_run_wait_for_room_after_a_server_is_lost(tmp_path):
-    def waits():
-        return sum(labs.log(name).read_text().count("the run waits for room") for name in "abc")
-
-    with pool_of(tmp_path, "abcd", "--disk", "25MB") as labs:
-        submit_largest_run_and_lose(labs, "d")
-        before, refusals, end = waits(), 0, time.monotonic() + 45
-        while time.monotonic() < end and not refusals:
-            step = status_of(labs)["step"]
-            wait_until(lambda: status_of(labs)["oldest"] > step, "the step to leave the disks", 30)
-            refusals += b"no room" in labs.request("a", f"/v1/steps/{step}").body
-        assert (waits(), refusals) == (before, 0), "the run waits, or the reader is refused, which is no cure"

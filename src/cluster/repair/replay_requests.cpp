@@ -306,7 +306,7 @@ std::optional<pb::Reply> wait_for_owed_step(pb::Retention& retention, const Rete
   const std::optional<ReplayRoute> route = route_to(inputs, *run, step, Sources::any);
   if (!route) return refuse("the pool has no step of this run from which to recompute it");
   const PoolRoom room(retention, inputs);
-  if (!room.has_room_to_recompute(run->id())) return refuse("the pool's disks have no room to recompute it");
+  if (!room.has_room_for_owed_step(run->id())) return refuse("the pool's disks have no room to recompute it");
   const double others = count_replays_ahead(inputs, *route);
   const bool must_queue = others > 0 && (others + 1) * kStepsOfRoomForAReplay > room.free_slots(run->id()) &&
                           !is_for_a_pin(inputs, room, run->id(), pin);

@@ -342,13 +342,19 @@ double PoolRoom::steps_until_full(RunId run) const {
 }
 
 bool PoolRoom::has_room_to_recompute(RunId run) const {
-  if (must_runs_make_way(run)) {
-    // The reports include logs that the stores shorten as soon as the replay needs their room.
-    const double with_short_logs =
-        (left_now_ + least_logs_ - taken_for_a_while()) / step_bytes(run) - kForStepsUnderWay;
-    return steps_until_full(run) >= 1 || (!inputs_.disks.crowded && with_short_logs >= 1);
-  }
   return steps_until_full(run) >= kStepsOfRoomToRecompute + (does_a_run_advance(inputs_) ? kForStepsUnderWay : 0);
+}
+
+// The reports include logs that the stores shorten only when a replay takes their room. So the plan counts too, unless
+// the disks are fuller than such logs can explain.
+bool PoolRoom::has_room_for_owed_step(RunId run) const {
+  const double planned = (left_now_ - taken_for_a_while()) / step_bytes(run);
+  if (must_runs_make_way(run)) {
+    const double with_runs_at_rest = planned + least_logs_ / step_bytes(run) - kForStepsUnderWay;
+    return steps_until_full(run) >= 1 || (!inputs_.disks.crowded && with_runs_at_rest >= 1);
+  }
+  return has_room_to_recompute(run) ||
+         (inputs_.disks.used_share <= kReadersShare && planned >= kStepsOfRoomToRecompute);
 }
 
 bool PoolRoom::must_runs_make_way(RunId id) const {

@@ -66,8 +66,10 @@ class PoolRoom {
   size_t slots_for_latest(RunId run) const;
   // How many one token's queries may take.
   size_t slots_for_a_token(RunId run) const;
-  // Whether a replay fits now. That of an owed step gives way if a run has to wait for room after all.
+  // Whether a replay fits now.
   bool has_room_to_recompute(RunId run) const;
+  // That of an owed step may also take the room of the runs' logs. It gives way if the disks then stay full.
+  bool has_room_for_owed_step(RunId run) const;
   // Whether faults have taken the room that `submit` reserved for that. The runs then wait while such a replay works.
   bool must_runs_make_way(RunId id) const;
 
