@@ -22,7 +22,7 @@ The fix of the second case does not help the first, whose five labs can do witho
 **The fix.** Kept steps are now planned for that room. Each disk counts only up to the size of the smallest one that the run needs, either for its copies or as its second machine after the loss of any one machine or lab.
 `submit` states the same number. The first trial still filled the small disk, with recent steps and with thinned ones that stayed for their 45 s. So both are now only owed once a needed disk is tight.
 
-**The tests.** `tests/cluster/test_small_disks.py`, and two tests of `DiskPlannerTest` about disks that a loss would make necessary.
+**The tests.** `tests/cluster/test_unequal_disks.py`, and two tests of `DiskPlannerTest` about disks that a loss would make necessary.
 
 **The cost.** A pool with only two large machines keeps about as many steps as if all of its disks were small. With three large ones in different labs nothing changes, but while one of them is down for over 90 s, the number of kept steps stops growing.
 

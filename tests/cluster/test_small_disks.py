@@ -1,36 +1,57 @@
-"""Kept steps never fill a small disk that the run needs, or would need after the loss of a large one."""
+"""Readers of a fast run on disks that have little room beside it."""
 
-import pytest
+import json
+import time
 
-from support.consortium import Consortium
 from support.program import wait_until
-from support.stored_steps import alerts_with, full_servers, status_of
+from support.stored_steps import pool_of, status_of
 
-RUN = ("--ic", "plummer:n=30000", "--accuracy", 0.01, "--keep-every", 3)
-
-
-def run_until_the_room_is_used(labs, small, large, *flags):
-    for name in small + large:
-        labs.start(name, labs.invite(name), "--disk", "20MB" if name in small else "2GB", *(["--found"] if name == "a" else []))
-    labs.wait_for_members(*small, *large)
-    labs.operate("submit", *RUN, *flags)
-    wait_until(lambda: full_servers(labs) == set(small) or alerts_with(labs, "one step in 12 is sure to stay"),
-               "the kept steps to outgrow the small disks", 60)
+MEGABYTE = 10**6
 
 
-@pytest.mark.parametrize("small, large", [("abc", "de"), ("a", "bc")])
-def test_the_run_goes_on_after_the_crash_of_one_large_server(tmp_path, small, large):
-    with Consortium(tmp_path, list("abc")) as labs:
-        run_until_the_room_is_used(labs, small, large)
-        labs.servers.pop(large[-1]).kill()
-        for _ in range(3):
-            step = status_of(labs)["step"]
-            wait_until(lambda: status_of(labs)["step"] > step + 40, "the run to go on", 15)
+def test_a_step_that_a_status_shows_stays_on_small_disks(tmp_path):
+    with pool_of(tmp_path, "abcd", "--disk", 40 * MEGABYTE) as labs:
+        labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01)
+        labs.advance(150)
+        shown = status_of(labs)
+        time.sleep(5)
+        path = f"/v1/steps/{shown['step']}"
+        answer = wait_until(lambda: (now := labs.request("a", path)).status != 503 and now, "the step to be recomputed")
+        assert answer.status == 200 and json.loads(answer.body)["digest"] == shown["digest"]
+        assert json.loads(labs.request("b", f"{path}/sums").body)["count"] == 60000
+        labs.advance()
 
 
-def test_kept_steps_have_their_third_copy_on_a_small_disk(tmp_path):
-    with Consortium(tmp_path, list("abc")) as labs:
-        run_until_the_room_is_used(labs, "a", "bc", "--copies", 3)
-        labs.advance(40)
-        labs.operate("pause")
-        wait_until(lambda: not full_servers(labs) and status_of(labs)["short_of_copies"]["steps"] == 0, "all copies", 30)
+def test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room(tmp_path):
+    with pool_of(tmp_path, "abcd", "--disk", 40 * MEGABYTE) as labs:
+        token = labs.operate("token", "ada").stdout.strip()
+        labs.operate("submit", "--ic", "plummer:n=60000,seed=3", "--accuracy", 0.01)
+        labs.advance(30)
+        named, end = {}, time.monotonic() + 60
+        while time.monotonic() < end:
+            for step in "latest", "newest", *named:
+                asked = time.monotonic()
+                if asked > end:
+                    break
+                answer = labs.request("b", f"/v1/steps/{step}/sums", token=token)
+                is_promised = step in named and asked < named[step] + 30
+                assert not is_promised or answer.status in (200, 503), answer.body
+                if answer.status == 200:
+                    named[answer.headers["Driftwell-Step"]] = asked
+            time.sleep(2)
+
+
+def test_latest_keeps_up_with_a_run_that_leaves_room_for_few_served_steps(tmp_path):
+    """`latest` should lag by at most 15 s, and 5 s more are allowed. To refuse the run would keep the promise too."""
+    with pool_of(tmp_path, "abcd", "--disk", 70 * MEGABYTE) as labs:
+        if labs.operate("submit", "--ic", "plummer:n=300000,seed=3", "--accuracy", 0.01, check=False).returncode != 0:
+            return
+        labs.advance(5)
+        shown, end = [], time.monotonic() + 70
+        while (asked := time.monotonic()) < end:
+            answer = labs.request("b", "/v1/steps/latest/sums")
+            if answer.status == 200:
+                latest = int(answer.headers["Driftwell-Step"])
+                assert asked - next((when for step, when in shown if step > latest), asked) <= 20
+            shown.append((status_of(labs)["step"] or 0, time.monotonic()))
+            time.sleep(0.5)
