@@ -181,6 +181,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [The simulator](simulator.md): the real protocol in virtual time from a seed, and the bugs that it found.
 - [Modelling the consensus](modelling-the-consensus.md): why two planted bugs escaped, what Spin found, and how its searches were made to fit.
 - [The fault harness](fault-harness.md): real power cuts and partitions on one machine, judged from outside.
+- [Making the tests of real processes able to fail](tests-that-can-fail.md): restored checks, deadlines for 503s, pools under the sanitizers, and tests that failed now and then.
 - [Two gates](two-gates.md): `make check` leaves out what is long, `make test` starts it first, and why the build is not faster.
 
 ## Measurements
@@ -201,6 +202,7 @@ Entries from the first release use some words that have since changed. [Plain na
 ## Independent checks
 
 - [Tests that were changed](changed-tests.md): each change that made a test accept more, and an independent review's verdict on it.
+- [What the simulator faked](what-the-simulator-faked.md): files, retries, saved seeds and small caps, and the checks that are strict again.
 - [The simulator's campaigns](simulator-campaigns.md): the commit and the seeds of each, and why seeds failed.
 - [Repeating the audit](repeating-the-audit.md): an independent review tried every known loss of data and wrong number again, and each test against the old program.
 - [Checking the promises again](checking-the-promises-again.md): every campaign of a second independent check, and what each one broke.
@@ -209,6 +211,7 @@ Entries from the first release use some words that have since changed. [Plain na
 - [Checking hedges and runs side by side](checking-hedges-and-side-runs.md): the same check of hot slices, hedging, sorted steps, shares and copies of snapshots.
 - [Checking guests, series and submitters](checking-guests-series-and-submitters.md): the same check of those, of cache files and of the holes' recoil.
 - [Checking release 0.6](checking-release-0-6.md): every run of the last check, with the old cases, the planted bugs, the sanitizers and 72 servers.
+- [Where the documents of release 0.6 disagreed](documents-that-disagreed.md): each contradiction and untrue statement, and whether it is settled.
 - [A newcomer's trial of the manual](a-newcomers-trial.md): what stopped it, and what the design pages left out.
 - [Trying the operator's guide](trying-the-operators-guide.md): an independent trial on six machines.
 - [A check of copies failed, although no copy was missing](a-copy-that-was-not-missing.md): what the record proves, and what it cannot show.
@@ -221,10 +224,9 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 
 - [A browser's exception for a server's certificate lapses (open)](bug-browser-exceptions-lapse.md)
 - [`centres` misses a diffuse satellite near its host's centre](bug-centres-miss-a-diffuse-satellite.md)
-- [`centres` can miss a point mass that has no massive particles near it](bug-centres-miss-a-lone-body.md)
+- [`groups` sometimes lists a patch of a cold disc (open)](bug-groups-list-a-patch-of-a-disc.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
-- [Some saved files cannot show that their step is not sound (open)](bug-doubt-missing-from-some-files.md)
 - [False steps, rewritten energies and ended pins outlasted a revocation](bug-false-steps-outlast-a-revocation.md)
 - [One far commit made a run's kept steps unreadable](bug-far-commit-hides-kept-steps.md)
 - [Floods left the run under four fifths of its pace](bug-floods-slow-the-run.md)
@@ -233,14 +235,12 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [Full uplinks looked like silence (open in part)](bug-full-uplinks-look-like-silence.md)
 - [Some faults stop the run for longer than the promised gap](bug-gaps-pass-their-bound.md)
 - [A table that was half written in one block was read with zeros](bug-half-written-table.md)
-- [An isolated galaxy from DICE is refused as cosmological (open)](bug-isolated-galaxy-called-cosmological.md)
 - [Any lab could pose as any host](bug-lab-poses-as-any-host.md)
 - [A late release that names no pin ends a newer one](bug-late-release-without-a-number.md)
 - [Early in an upgrade from 0.6, `leave` is refused for an upgraded server with a deleted run's snapshot](bug-leave-is-refused-early-in-an-upgrade.md)
-- [A pool has no mark for a time step that loses energy below four times the advised one](bug-lost-energy-has-no-mark.md)
 - [Dozens of lost steps take over two minutes to come back in a busy pool (open)](bug-many-lost-steps-come-back-slowly.md)
+- [The potentials of millions of particles take minutes (open)](bug-many-potentials-are-slow.md)
 - [A member can speak as any other member (open)](bug-member-speaks-as-another.md)
-- [Nothing bounds the histories of finished runs](bug-metadata-log-has-no-bound.md)
 - [More harm outlasts a revocation (open)](bug-more-harm-outlasts-a-revocation.md)
 - [A needed server that is far behind gets all its commits in one append (open)](bug-needed-server-gets-all-commits-at-once.md)
 - [A new token got a 401 once](bug-new-token-got-a-401.md)
@@ -259,6 +259,4 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)
 - [Thousands of waiting runs overload the leader (open)](bug-thousands-of-runs-overload-the-leader.md)
 - [A server has too many peers when the leader's lab fails in a pool of 600 (open)](bug-too-many-peers-after-a-labs-failure.md)
-- [A galaxy that cannot bind itself is placed by its compact satellite (open)](bug-unbound-host-loses-to-its-satellite.md)
-- [yt cannot open a snapshot with gas unless its name ends in `.hdf5` (open)](bug-yt-fails-on-gas-in-h5.md)
 - [yt wraps one galaxy onto the other (open)](bug-yt-guesses-a-periodic-box.md)

@@ -164,9 +164,13 @@ HttpResponse ask_series(const HttpClient& client, const QueryOptions& options, S
   if (options.out.extension() == ".npz") parameters.emplace("format", "npz");
   for (int poll = 1, refusals = 0;; ++poll) {
     HttpResponse response = settled.run.request(client, "GET", http_target(path, parameters), {}, write);
-    const bool is_computing = response.headers["driftwell-series"] == "computing";
-    if (response.headers["driftwell-series"] == "blocked" || (is_computing && options.no_wait)) {
+    const bool is_computing =
+        response.headers["driftwell-series"] == "computing" || response.headers.contains("driftwell-paused");
+    if (is_computing ? options.no_wait : response.headers["driftwell-series"] == "blocked") {
       throw Error("{}. Its ID is {}", Json::parse(response.body).value("error", ""), id);
+    }
+    if (response.status == 200 && options.out.extension() == ".png" && response.content_type != "image/png") {
+      throw InputError("the series {} has no pictures, so --out must end in .json or .npz", id);
     }
     refusals = is_computing ? 0 : refusals + 1;
     if (!response.headers.contains("retry-after") || refusals == kRefusalsInARow)
@@ -254,7 +258,7 @@ void add_query_command(CLI::App& app) {
   command.add_option("--from,--pool", options->from, "Any server's URL (token in DRIFTWELL_TOKEN), or a pool's folder")
       ->envname("DRIFTWELL_POOL")
       ->required();
-  add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
+  add_run_option(command, options->run, "The run (default: the operator's last one that has committed a step)");
   command.add_option("--step", options->step, "A step's number")->capture_default_str();
   command
       .add_option("--ids,--points", options->list_file,

@@ -108,7 +108,12 @@ void print_run(const Json& status) {
     print_line("replay", fmt::format("step {} of {}, with {} steps left, {}", field<uint64_t>(replay, "step"),
                                      text(replay, "run"), field<uint64_t>(replay, "steps_left"), purpose));
   }
-  for (const std::string& alert : field<std::vector<std::string>>(status, "alerts")) print_line("alert", alert);
+  const auto alerts = field<std::vector<std::string>>(status, "alerts");
+  for (const std::string& alert : alerts) print_line("alert", alert);
+  for (const std::string& warning : field<std::vector<std::string>>(run, "accuracy_warnings")) {
+    const auto has_told = [&](const std::string& alert) { return alert.ends_with(warning); };
+    if (std::ranges::none_of(alerts, has_told)) print_line("accuracy", warning);
+  }
 }
 
 void print_servers(const Json& status) {
@@ -172,7 +177,7 @@ void add_status_command(CLI::App& app) {
                   "A run's or an operator's folder, or a URL with a token in DRIFTWELL_TOKEN")
       ->envname("DRIFTWELL_POOL")
       ->required();
-  add_run_option(command, options->run, "The run (default: the last submitted one that has committed a step)");
+  add_run_option(command, options->run, "The run (default: the operator's last one that has committed a step)");
   // Off by default, since people read the output. Turn it on for a script, which then need not parse prose. The gain
   // was not measured. No journal entry covers it.
   command.add_flag("--json", options->json, "Print it as one line of JSON");

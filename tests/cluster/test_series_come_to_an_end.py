@@ -55,6 +55,15 @@ def test_a_pin_expires_though_a_series_has_read_its_step(start_pool):
                "the steps to go", 200)
 
 
+def test_a_series_that_was_just_replayed_is_computed_again_after_a_revocation(start_pool):
+    runs = without_recent_steps(start_pool, "--ic", "plummer:n=200", "--steps", 12)
+    name = order(runs, query="sums", to=5, **{"from": 2})
+    rows = runs.get(None, f"series/{name}")
+    runs.operate("revoke", "lab", "nobody")
+    again = wait_until(lambda: (got := runs.pool.request(f"/v1/series/{name}")).status == 200 and got, "the rows")
+    assert json.loads(again.body) == rows
+
+
 def test_a_series_outlasts_a_replay_that_faulty_servers_spoil(start_pool, tmp_path):
     runs = without_recent_steps(start_pool, "--ic", "plummer:n=2000", "--steps", 6, "--audit-share", 0,
                                 env=rounding_wrongly(tmp_path, SIDE_RUNS))
@@ -83,6 +92,21 @@ def test_the_series_of_a_replaced_run_take_no_place_and_can_be_deleted(start_poo
     wait_until(lambda: list(runs.listed()) == ["new"], "the old run to go")
     order(runs, "new", query="sums")
     assert [runs.ask(run, f"series/{name}", "DELETE").status for run, name in zip((None, old), names)] == [200, 200]
+
+
+def test_deleting_a_replaced_runs_series_names_that_run_and_can_be_repeated(start_pool):
+    runs = Runs(start_pool("--ic", "plummer:n=200", "--name", "old", "--steps", 1, "--stay"))
+    old = runs.wait_for("old")["id"]
+    for last in 10, 11:
+        order(runs, query="sums", to=last)
+    first, second = (f"series/{each['id']}?order={each['order']}" for each in runs.get(old, "series")["series"])
+    runs.operate("submit", "--ic", "plummer:n=100", "--name", "new", "--steps", 1, "--replace")
+    wait_until(lambda: list(runs.listed()) == ["new"], "the old run to go")
+    for run, route in (old, first), (old, first), (None, second):
+        answer = runs.ask(run, route, "DELETE")
+        assert answer.status == 200
+        assert (answer.headers["Driftwell-Run"], answer.headers["Driftwell-Run-Id"]) == ("old", old)
+    assert runs.ask(old, "series").status == 404
 
 
 def test_orders_that_come_at_once_stay_within_the_limit(start_pool):
