@@ -1,6 +1,7 @@
 """Readers of a fast run on disks that have little room beside it."""
 
 import json
+import re
 import time
 
 from support.program import wait_until
@@ -42,10 +43,11 @@ def test_a_step_that_an_answer_names_stays_for_a_token_that_has_used_its_room(tm
 
 
 def test_latest_keeps_up_with_a_run_that_leaves_room_for_few_served_steps(tmp_path):
-    """`latest` should lag by at most 15 s, and 5 s more are allowed. To refuse the run would keep the promise too."""
+    """`latest` should lag by at most 15 s, and 5 s more are allowed."""
     with pool_of(tmp_path, "abcd", "--disk", 70 * MEGABYTE) as labs:
-        if labs.operate("submit", "--ic", "plummer:n=300000,seed=3", "--accuracy", 0.01, check=False).returncode != 0:
-            return
+        refused = labs.operate("submit", "--ic", "plummer:n=900000", check=False).stderr
+        needed, room = map(int, re.search(r"at least (\d+) MB of disk space, and the pool has (\d+)", refused).groups())
+        labs.operate("submit", "--ic", f"plummer:n={900000 * room // needed},seed=3", "--accuracy", 0.01)
         labs.advance(5)
         shown, end = [], time.monotonic() + 70
         while (asked := time.monotonic()) < end:
