@@ -559,3 +559,23 @@ An independent reviewer (a model), who wrote none of these, read them and ran no
 | 7d62d730 | The balancer's model is dearer again, and the test of fast thinning has its numbers from before fbe27052 | As strict or stricter. The rest of the commit adds tests |
 | f0f3c8f1 | A record of `side_by_side.py` needs no evidence about replacements and plain pins | Justified, though looser. That campaign makes neither, and any breach in its record still counts. It was not declared, and should have been a commit of its own |
 | f0f3c8f1 | The bound on gaps leaves out those around which a status shows a replay | Stricter. Such campaigns had no gap checked at all. The commit's other rules are new or tighter |
+| 2d712d71 | A unit test draws its delays in one order in every build | No assertion changed, but the sanitizer's build loses a history in which no helper's walk was used. Its author reports that today's code passes with that order too |
+| e3038c73 | After the last fault, resting clients are roused | As strict. The load during faults, the seed and the limit are the same |
+| 39412f10 | The hostile leader passes on true commits before its false ones | Stricter, since no gap gives the forgery away |
+| 960001f8, f2f5199e | The simulator has its older checks again, and a day's gaps count from the first plan | Stricter |
+| (`tools/races.supp`) | The thread sanitizer ignores races at the top of three of our functions that read a shared exception | **Looser there,** since a real race in them would be hidden too. It was not declared. Races through protobuf and oneTBB are no longer ignored, which is stricter |
+| dac5e4a1 | `evolve` prints one line of advice for yt, where the test had demanded silence | As strict. Any warning about the time step still fails it |
+| e913215e, 21703191 | Five expected failures became ordinary tests, and that of a cutout centres its halo | As strict. The halo that is not centred must now be refused |
+| c87de284 | A submitter has 3 MB and its snapshots count for 1.9, in place of 1 and 0.6 | As strict. The ratio, the work and both refusals stay |
+| c8fd295d | Two disks in tests of repair are sized in whole blocks | As strict, with the same ratios and assertions. It should have been a commit of its own |
+| a02e0996 | A faulty server works for 20 steps before a recheck, and not 10 | As strict. Rounding down could choose a step before its first, which was the test's own mistake. That this caused the failure is likely, but not proven |
+| ec86077b, b64479c2, 94dcfd4a | New tests of many long runs and of a paused series were mended in draft | They accept nothing that a released test refused. The first compares every digest, and no promise bounds the wait that grew. Its drafts were not seen |
+| 5d115a67 | Three tests of full disks have a third large server, and a run that fills the disks has 134,000 particles, not 170,000 | Justified, with no assertion changed. The pool now refuses the larger run, and keeps fewer steps beside two large disks, which the changelog lists as costs. Two of the tests remove the third server before their fault |
+| def8f54d | A new file overwrote `test_small_disks.py`, and so deleted three released tests | **Not as strict,** and not declared. 310b9d40 restores them |
+| def8f54d | A staged situation replaces the expected failure of seed 4100692 | Justified, since any change gives a seed another history |
+| bc39c4a9 | The test of `latest` on small disks uses the largest run that is accepted | Stricter. It used to pass if its run was refused |
+
+The same reviewer read dc822cad, which rewords the manual, the help and five promises. P73 became stronger. P58, P96, P97 and P128 now name features that release 0.6 already documented, so no user loses by them.
+Two of its sentences in the manual **were weaker:** one no longer called a paused run's series `blocked` (P272), and one let a submitter's token change things, which only its key can. 91c8594a undid both, and mended the code for the first.
+
+The reviewer itself wrote 8cf76734, by which the test of `openapi.json` signs its request for one newly described route. No assertion changed.

@@ -40,7 +40,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B29 | The docstring of `tracks` said "newest" for the latest step | Settled. It agrees with P53 |
 | B30 | One guide allowed a server's folder to be restored, and another forbade it | Settled. The second now says that no backup is needed |
 | B31 | `server --help` did not say that a guest needs its invitation at each start | Settled. It does |
-| B32 | The help of `submit --branch` and of `resume` names fewer cases than the manual | **Open** in the help, which promises less than the manual |
+| B32 | The help of `submit --branch` and of `resume` names fewer cases than the manual | Settled. The help names them, apart from the last choice of `resume`, the default run |
 | B33 | The list of promises denied the trial on 72 servers | Settled. It names that trial |
 
 ## Statements about the code
@@ -54,7 +54,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | C5 | `openapi.json` lacked `current` on `/v1/status`, and three routes under `/v1/admin` | Settled. It has them |
 | C6 | A submitter's run that keeps steps or snapshots needs an end | Settled. The guide says so |
 | C7 | `silent_servers` is a number, and was said to name the servers | The manual now says that it counts them. Clients of 0.6 read it as a number, so it stays one. The names that P371 suggests are **open** |
-| C8 | A paused run's series says `computing`, where P272 promises `blocked` | **Open.** Python and `driftwell query` give up on `blocked`, so changing only the header would end scripts that now wait through a pause |
+| C8 | A paused run's series says `computing`, where P272 promises `blocked` | Fixed in the code. New clients wait out a pause, but those of 0.6 now give up on it, as the changelog says |
 | C9 | Python raises `Unavailable` before `patience_s` if no address has ever answered | **Open,** against P106 and P429 |
 | C10 | P37 says that there is never a 500, and the table lacked 505 | The table has 505. P37 stays: the code answers 500 to an unexpected exception, and any request that causes one is a bug |
 | C11 | All tokens together have a limit on the steps that queries keep alive | Settled. The table of limits has it |
