@@ -34,4 +34,4 @@ def test_kept_steps_have_their_third_copy_on_a_small_disk(tmp_path):
         run_until_the_room_is_used(labs, "a", "bc", "--copies", 3)
         labs.advance(40)
         labs.operate("pause")
-        wait_until(lambda: not full_servers(labs) and status_of(labs)["short_of_copies"]["steps"] == 0, "all copies", 30)
+        wait_until(lambda: not full_servers(labs) and status_of(labs)["short_of_copies"]["steps"] == 0, "copies", 30)
