@@ -563,7 +563,7 @@ An independent reviewer (a model), who wrote none of these, read them and ran no
 | e3038c73 | After the last fault, resting clients are roused | As strict. The load during faults, the seed and the limit are the same |
 | 39412f10 | The hostile leader passes on true commits before its false ones | Stricter, since no gap gives the forgery away |
 | 960001f8, f2f5199e | The simulator has its older checks again, and a day's gaps count from the first plan | Stricter |
-| (`tools/races.supp`) | The thread sanitizer ignores races at the top of three of our functions that read a shared exception | **Looser there,** since a real race in them would be hidden too. It was not declared. Races through protobuf and oneTBB are no longer ignored, which is stricter |
+| 17ebecee | The thread sanitizer ignores races at the top of three of our functions that read a shared exception | **Looser there,** since a real race in them would be hidden too. It was not declared, and 247bc1b6 undid it. Races through protobuf and oneTBB are no longer ignored, which is stricter |
 | dac5e4a1 | `evolve` prints one line of advice for yt, where the test had demanded silence | As strict. Any warning about the time step still fails it |
 | e913215e, 21703191 | Five expected failures became ordinary tests, and that of a cutout centres its halo | As strict. The halo that is not centred must now be refused |
 | c87de284 | A submitter has 3 MB and its snapshots count for 1.9, in place of 1 and 0.6 | As strict. The ratio, the work and both refusals stay |
