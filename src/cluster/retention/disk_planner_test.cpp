@@ -27,6 +27,13 @@ class DiskPlannerTest : public testing::Test {
     planner_.take(disk);
   }
 
+  // It is small, and not one that another program has filled. The planner forgets a guest that goes.
+  void report_other_disk(ServerId server, uint64_t used_mb, uint64_t usable_mb) {
+    planner_.set_guests({server});
+    planner_.set_guests({});
+    report(server, used_mb, usable_mb);
+  }
+
   bool is_tight() {
     planner_.review(machines_, kServers, Instant(1h));
     return planner_.outlook().tight;
@@ -115,7 +122,7 @@ TEST_F(DiskPlannerTest, TheRunDoesNotWaitForFullServersWhileTheOthersHaveAmpleRo
 }
 
 TEST_F(DiskPlannerTest, TheRoomOnLargeDisksCountsOnlyIfTheRunCanDoWithoutTheSmallOnes) {
-  for (ServerId server = 1; server <= 4; ++server) report(server, 45, 50);
+  for (ServerId server = 1; server <= 4; ++server) report_other_disk(server, 45, 50);
   const auto needs = [](size_t servers) {
     return [servers](const std::set<ServerId>& without) { return kServers - without.size() >= servers; };
   };
@@ -128,6 +135,28 @@ TEST_F(DiskPlannerTest, TheRoomOnLargeDisksCountsOnlyIfTheRunCanDoWithoutTheSmal
   planner_.review(machines_, kServers, Instant(1h), needs(4));
   EXPECT_GT(planner_.outlook().pooled_share(), 0.85);
   EXPECT_EQ(planner_.reachable_bytes(all, needs(4)), 50 * kMegabyte * kServers);
+}
+
+TEST_F(DiskPlannerTest, SmallDisksThatALossWouldMakeNecessaryAreNotPlannedToFill) {
+  for (ServerId server = 1; server <= 4; ++server) report_other_disk(server, 0, 50);
+  std::map<ServerId, std::string> labs = machines_;
+  const auto room_for = [&](double needed_bytes) {
+    planner_.set_labs(labs);
+    planner_.review(machines_, kServers, Instant(1h));
+    return planner_.bytes_to_outlast_a_loss(needed_bytes);
+  };
+  EXPECT_EQ(room_for(1e6), 3200 * kMegabyte);
+  labs[6] = labs[7];
+  EXPECT_EQ(room_for(1e6), 50 * kMegabyte * kServers);
+  EXPECT_EQ(room_for(500e6), 2400 * kMegabyte);  // Even empty ones would not help.
+}
+
+TEST_F(DiskPlannerTest, OneTightDiskEndsTheWindowOfRecentStepsIfALossWouldMakeItNecessary) {
+  machines_.erase(machines_.find(4), machines_.end());
+  planner_.set_labs(machines_);
+  EXPECT_FALSE(is_tight());
+  report(1, 700, 1000);
+  EXPECT_TRUE(is_tight());
 }
 
 }  // namespace
