@@ -225,6 +225,10 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [A browser's exception for a server's certificate lapses (open)](bug-browser-exceptions-lapse.md)
 - [`centres` misses a diffuse satellite near its host's centre](bug-centres-miss-a-diffuse-satellite.md)
 - [`bound` and `groups` can lose much of a merging galaxy's mass in single steps (open)](bug-unbinding-runs-away.md)
+- [A new leader gives the snapshots of absent servers a third copy (open)](bug-new-leader-makes-third-copies.md)
+- [`remove` can refuse a dead server for a snapshot that it does not have (open)](bug-remove-doubts-without-need.md)
+- [A newcomer that has just been stopped lets another lab get half of the votes (open)](bug-stopped-newcomer-lends-its-vote.md)
+- [Repair can take a crowded disk beyond 85% (open)](bug-repair-can-pass-its-limit.md)
 - [`groups` sometimes lists a patch of a cold disc (open)](bug-groups-list-a-patch-of-a-disc.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)

@@ -578,4 +578,4 @@ An independent reviewer (a model), who wrote none of these, read them and ran no
 The same reviewer read dc822cad, which rewords the manual, the help and five promises. P73 became stronger. P58, P96, P97 and P128 now name features that release 0.6 already documented, so no user loses by them.
 Two of its sentences in the manual **were weaker:** one no longer called a paused run's series `blocked` (P272), and one let a submitter's token change things, which only its key can. 91c8594a undid both, and mended the code for the first.
 
-The reviewer itself wrote 8cf76734, by which the test of `openapi.json` signs its request for one newly described route. No assertion changed.
+The reviewer itself wrote 8cf76734, by which the test of `openapi.json` signs its request for one newly described route. Another author (a model) read it: no assertion changed, and one more route is checked.

@@ -7,18 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.program import BINARY, wait_until
-from support.snapshot_copies import (SMALL, holders, needs_0_6, pool_of_0_6_with_a_deleted_snapshot, start_again,
-                                     upgrade_and_let_lead, write_snapshot)
+from support.snapshot_copies import (SMALL, TWO_LOOKS_S, holders, needs_0_6, pool_of_0_6_with_a_deleted_snapshot,
+                                     start_again, stop, upgrade_and_let_lead, write_snapshot)
 from support.snapshots import read_hdf5
 from support.stored_steps import pool_of
-
-TWO_LOOKS_S = 25  # The leader looks at the snapshots every 10 s.
-
-
-def stop(labs, names):
-    for name in names:
-        labs.servers.pop(name).kill()
-    wait_until(lambda: labs.status().get("leader") in labs.servers, "a leader")
 
 
 def replace_disk(labs, name):
@@ -90,6 +82,18 @@ def test_an_heir_and_the_other_holder_are_not_both_removed_while_they_are_down(t
         second, heir = holders(labs)["snapshot_000000.0.hdf5"]
         stop(labs, [second, heir])
         assert_refused(labs, "remove", second)
+
+
+def test_an_heir_is_not_removed_with_a_file_that_the_other_holder_has_lost(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        first, _ = write_snapshot(labs, SMALL)
+        labs.operate("delete", "a")
+        labs.operate("remove", first)
+        stop(labs, [first])
+        (_, path), (last, _) = holders(labs)["snapshot_000000.0.hdf5"].items()
+        stop(labs, [last])
+        path.unlink()
+        assert_refused(labs, "remove", last)
 
 
 def test_a_holder_with_a_new_disk_excuses_no_removal(tmp_path):

@@ -12,6 +12,7 @@ from support.stored_steps import get_json, status_of, wait_for_step
 
 OLD = ROOT / "build/previous-0.6/build/bin/driftwell"
 SMALL = 2  # So few particles make one file, which no listing shows once its two holders are silent.
+TWO_LOOKS_S = 25  # The leader looks at the snapshots every 10 s.
 
 needs_0_6 = pytest.mark.skipif(not OLD.exists(), reason="tools/build-previous.sh has not built release 0.6")
 
@@ -35,6 +36,12 @@ def write_snapshot(labs, count):
     labs.operate("submit", "--ic", "plummer:n=100", "--name", "b", "--steps", 0, "--copies", 3)
     wait_for_step(labs, 0, "b")
     return holders(labs)["snapshot_000000.0.hdf5"]
+
+
+def stop(labs, names):
+    for name in names:
+        labs.servers.pop(name).kill()
+    wait_until(lambda: labs.status().get("leader") in labs.servers, "a leader")
 
 
 def start_again(labs, name, binary):

@@ -14,12 +14,27 @@ namespace driftwell {
 SnapshotCensus SnapshotCensus::noted_in(const pb::ClusterConfig& config) {
   const auto note = config.notes().find(kSnapshotCensusNote);
   SnapshotCensus census;
-  if (note != config.notes().end())
-    std::istringstream(note->second) >> census.snapshots >> census.taken_away >> census.is_complete;
+  if (note == config.notes().end()) return census;
+  std::istringstream lines(note->second);
+  lines >> census.taken_away >> census.is_complete;
+  for (uint64_t run = 0, count = 0; lines >> run >> count;) census.snapshots[find_run(config, run) ? run : 0] += count;
   return census;
 }
 
-std::string SnapshotCensus::note() const { return fmt::format("{} {} {:d}", snapshots, taken_away, is_complete); }
+std::string SnapshotCensus::note() const {
+  std::string note = fmt::format("{} {:d}\n", taken_away, is_complete);
+  for (const auto& entry : snapshots) note += fmt::format("{} {}\n", entry.first, entry.second);
+  return note;
+}
+
+bool SnapshotCensus::add_those_missed(const SnapshotCensus& earlier) {
+  bool has_missed = false;
+  for (const auto& [run, count] : earlier.snapshots) {
+    has_missed |= snapshots[run] < count;
+    snapshots[run] = std::max(snapshots[run], count);
+  }
+  return has_missed;
+}
 
 void SnapshotCensus::add(const PoolView& view, const SnapshotListing& listing) {
   std::set<Step> steps = listing.taken_away;
@@ -31,7 +46,7 @@ void SnapshotCensus::add(const PoolView& view, const SnapshotListing& listing) {
     if (is_pending(view, view.run())) steps.erase(next_due(*view.config, view.run()));
     for (const Step step : written_steps(view, view.run())) steps.insert(step);
   }
-  snapshots += steps.size();
+  if (!steps.empty()) snapshots[view.run().id()] += steps.size();
   is_complete = listing.silent.empty();
   for (const Step step : listing.taken_away) taken_away += checksum(fmt::format("{} {}", view.selected, step.value));
 }

@@ -9,7 +9,8 @@ namespace driftwell {
 
 // A summary of all runs' snapshots. The cluster configuration keeps it, so that later leaders know it too.
 struct SnapshotCensus {
-  uint64_t snapshots = 0;    // Those that are whole, have been taken away, or can be written again.
+  // How many of each run's are whole, have been taken away, or can be written again. Deleted runs share the ID 0.
+  std::map<RunId, uint64_t> snapshots;
   uint64_t taken_away = 0;   // A checksum of which ones have been taken away.
   bool is_complete = false;  // Every member has once been counted, so no snapshot of version 0.6 is left out.
 
@@ -17,6 +18,8 @@ struct SnapshotCensus {
   std::string note() const;
   // Counts those of the selected run.
   void add(const PoolView& view, const SnapshotListing& listing);
+  // Raises each count to that in `earlier`. Returns whether any was lower.
+  bool add_those_missed(const SnapshotCensus& earlier);
 
   bool operator==(const SnapshotCensus&) const = default;
 };

@@ -188,14 +188,10 @@ std::string doubt_about_last_copies(const PoolView& view, const SnapshotListing&
 }
 
 // Without the silent server, a snapshot that is gone from its other holder would pass for one that was taken away.
-std::string doubt_about_lone_receipts(ServerId server, const PoolView& view, const SnapshotListing& listing) {
-  const std::set<ServerId> partners = partners_of(server, *view.config);
-  for (const auto& [holder, step] : listing.with_lone_receipt) {
-    if (holder != 0 && !partners.contains(holder)) continue;  // Version 0.6 does not say who has a receipt.
-    return fmt::format("it may have the last copy of run {}'s snapshot of step {}, whose other copy is gone",
-                       run_id_text(view.selected), step.value);
-  }
-  return "";
+std::string doubt_about_lone_receipts(const PoolView& view, const SnapshotListing& listing) {
+  if (listing.with_lone_receipt.empty()) return "";
+  return fmt::format("it may have the last copy of run {}'s snapshot of step {}, whose other copy is gone",
+                     run_id_text(view.selected), listing.with_lone_receipt.begin()->second.value);
 }
 
 uint64_t bytes_of(const pb::SnapshotTask& batch) {
@@ -368,7 +364,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
     }
     if (!is_silent) return;
     if (lack.empty() && !noted.is_complete) lack = doubt_about_last_copies(of_run, listing);
-    if (lone_receipt.empty()) lone_receipt = doubt_about_lone_receipts(leaver.id, of_run, listing);
+    if (lone_receipt.empty()) lone_receipt = doubt_about_lone_receipts(of_run, listing);
     if (of_run.run().id() != 0 && lacks_a_snapshot(of_run, listing)) owing.insert(of_run.selected);
   };
   const Unlisted unlisted = list_every_run(pool_.engine, *view, take);
@@ -391,7 +387,7 @@ void SnapshotHandover::take_inventory(Progress& progress) {
     lack = is_too_old ? "it must be upgraded before it can hand over the snapshots of deleted runs"
                       : doubt_about_unlisted_partners(leaver.id, unlisted, *view->config);
   }
-  if (lack.empty() && must_be_sure && unlisted.silent.contains(leaver.id) && seen.snapshots < noted.snapshots) {
+  if (lack.empty() && must_be_sure && unlisted.silent.contains(leaver.id) && seen.add_those_missed(noted)) {
     lack =
         "it may have the last copy of a file of a deleted run's snapshot, which is not whole on the servers that "
         "answer";

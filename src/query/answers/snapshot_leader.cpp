@@ -149,7 +149,7 @@ void SnapshotLeader::write_due(const PoolView& view, const pb::Run& run) {
       if (handover_.add_copies(run.id(), written, files_in_one_lab(written.files[due], *now.config)))
         copy_step(run.id(), due);
       spdlog::info("wrote the snapshot of step {} of run {}", due.value, run.name());
-      ++census.snapshots;
+      ++census.snapshots[run.id()];
     } else if (++failures_in_a_row_ < kRounds) {
       throw Error("the files of step {} do not add up to its commit", due.value);
     } else {
@@ -236,7 +236,7 @@ void SnapshotLeader::look_for_losses(const PoolView& view) {
     write_note(kRefusedCopiesNote, are_copies_refused ? "1" : "");
   if (!unlisted.silent.empty() || !unlisted.too_old.empty()) {  // They may have what this look has missed.
     const SnapshotCensus noted = SnapshotCensus::noted_in(*view.config);
-    census.snapshots = std::max(census.snapshots, noted.snapshots);
+    census.add_those_missed(noted);
     census.is_complete = noted.is_complete;
     if (has_lone_receipt) census.taken_away = noted.taken_away;
   }

@@ -1,0 +1,48 @@
+"""An absent server causes no needless refusal, and no needless copy."""
+
+import time
+
+from support.known_issue import known_issue
+from support.program import wait_until
+from support.snapshot_copies import SMALL, TWO_LOOKS_S, holders, stop, write_snapshot
+from support.stored_steps import pool_of
+
+
+def test_a_snapshot_that_is_taken_away_meanwhile_holds_up_no_removal(tmp_path):
+    def take_away_all(labs):
+        for copies in holders(labs).values():
+            for path in copies.values():
+                path.unlink()
+        time.sleep(TWO_LOOKS_S)
+
+    with pool_of(tmp_path, "abcde") as labs:
+        dead = max(write_snapshot(labs, SMALL))
+        take_away_all(labs)
+        stop(labs, [dead])
+        labs.operate("resume", "--run", "a", "--steps", 2)
+        wait_until(lambda: len(holders(labs)["snapshot_000002.0.hdf5"]) == 2, "another snapshot")
+        take_away_all(labs)
+        removal = labs.operate("remove", dead, check=False)
+        with known_issue("remove-doubts-without-need"):
+            assert removal.returncode == 0
+
+
+def test_a_server_that_died_before_the_first_snapshot_is_not_blamed_for_it(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        stop(labs, ["e"])
+        copies = write_snapshot(labs, 2000)
+        labs.operate("delete", "a")
+        for path in copies.values():
+            path.unlink()
+        removal = labs.operate("remove", "e", check=False)
+        with known_issue("remove-doubts-without-need"):
+            assert removal.returncode == 0
+
+
+def test_a_short_absence_of_the_leader_copies_no_snapshot(tmp_path):
+    with pool_of(tmp_path, "abcde") as labs:
+        write_snapshot(labs, 2000)
+        stop(labs, [labs.status()["leader"]])
+        time.sleep(TWO_LOOKS_S)
+        with known_issue("new-leader-makes-third-copies"):
+            assert len(list(tmp_path.glob("*/snapshots/*/snapshot_*.hdf5"))) == 2 * len(holders(labs))
