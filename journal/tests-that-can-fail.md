@@ -41,9 +41,12 @@ All runs used the program of 11d08f55, on a crowded machine.
 
 One such pool reached its end under the thread sanitizer, with six reports of one kind. Requests that wait for the same memo catch one exception, which the last of them frees. Its references are counted inside libstdc++, where the sanitizer cannot see them, so this is no race.
 We first suppressed the three functions that read it. A reviewer (a model) objected that this would hide real races there. So `tests/support/shared_exceptions.cpp` now tells the sanitizer just that order.
-In a small program, that ends the false report, and a planted race on the exception is still reported. No pool has run with it yet.
+In a small program, that ends the false report, and a planted race on the exception is still reported.
 
-For lack of cores, the upper layers of these builds were compiled by clang without optimisation. `make sanitize` itself has not been run from end to end since this change.
+A second pool went through all seven faults with it, and gave **another report, which is open.** `entries_named` compiles a `std::regex` on a worker thread, and libstdc++ fills the cache of `ctype<char>::narrow` without a lock.
+Every thread stores the same byte there, so we expect no harm. It is not suppressed, and can fail `make sanitize`. Filling that cache before any thread starts should end it.
+
+For lack of cores, the upper layers of these builds were compiled by clang without optimisation. `make sanitize` itself has not been run from end to end since this change, and the build for the address sanitizer did not finish, so no pool ran under that.
 
 ## Tests that had failed now and then
 
