@@ -224,6 +224,7 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 
 - [A browser's exception for a server's certificate lapses (open)](bug-browser-exceptions-lapse.md)
 - [`centres` misses a diffuse satellite near its host's centre](bug-centres-miss-a-diffuse-satellite.md)
+- [`bound` and `groups` can lose much of a merging galaxy's mass in single steps (open)](bug-unbinding-runs-away.md)
 - [`groups` sometimes lists a patch of a cold disc (open)](bug-groups-list-a-patch-of-a-disc.md)
 - [Cosmological files that do not say so are evolved as isolated (open)](bug-cosmological-files-without-a-header.md)
 - [The digest is not cryptographic (open)](bug-digest-is-not-cryptographic.md)
@@ -249,13 +250,11 @@ The [known issues](../README.md#known-issues) say what each means for a user. [T
 - [On small disks, a step that was just shown can answer 503 for longer than its 30 s (open)](bug-owed-steps-come-late.md)
 - [One token or member could fill the servers' memory of pins](bug-pin-memory-fills-up.md)
 - [On nearly full disks, a reader can make the run wait for room (open)](bug-readers-make-the-run-wait.md)
-- [Repair can stay a few kept steps behind a run for good (open)](bug-repair-trails-a-run.md)
 - [A replay stops the live run if both do not fit in memory (open)](bug-replay-stops-a-large-run.md)
 - [A revocation does not undo all that a hostile leader has planted (open)](bug-revocation-leaves-work-to-do.md)
 - [A revoked seed went on taking commands and tokens](bug-revoked-seed-swallows-commands.md)
 - [`run --json` once fell silent while its pool went on (cause not proven)](bug-run-fell-silent-once.md)
 - [A server can still run out of memory (open)](bug-server-can-run-out-of-memory.md)
-- [Kept steps fill small disks for good (open)](bug-small-disks-stay-full.md)
 - [Smaller holes in trust (open)](bug-smaller-holes-in-trust.md)
 - [Some queries time out under the full load (open)](bug-some-queries-time-out.md)
 - [A run kept at most 1,000 steps, whatever the disks held](bug-thousand-kept-steps.md)

@@ -58,6 +58,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [On large disks, rot counted as a copy for many hours](scrub-too-slow-for-large-disks.md)
 - [A step that a status showed could be gone within seconds](shown-step-is-gone.md)
 - [A small disk cost steps their second lab, and the status did not say so](small-disk-lost-the-second-lab.md)
+- [Repair can stay a few kept steps behind a run for good](repair-trails-a-run.md)
+- [Kept steps fill small disks for good](small-disks-stay-full.md)
 - [A thread that spun before its epoch's first commit stopped the run for two minutes](spin-before-the-first-commit.md)
 - [A run that had just been paused or replaced could lose a kept step](stopped-run-thinned.md)
 - [A revocation ended confirmed pins in a pool that had very many](too-many-pins.md)
@@ -463,6 +465,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 - [A slow export lost its step](slow-export-lost-its-step.md)
 - [A side run's status had the main run's figures for the servers](status-has-another-runs-figures.md)
 - [A `--url` that ended in a slash broke failover and snapshots](url-with-a-slash.md)
+- [`submit(vary=…)` dropped the unit of a table's column](varied-column-lost-its-unit.md)
 - [The velocity map counted particles outside the picture](velocity-map-counted-what-was-not-seen.md)
 - [A waiting `query` turned to another run](waiting-query-turned-to-another-run.md)
 - [A plain `wget` joined two steps into one file](wget-joined-two-steps.md)

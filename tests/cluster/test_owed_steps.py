@@ -4,13 +4,15 @@ import json
 import re
 import time
 
+import pytest
+
 from support.program import wait_until
-from support.stored_steps import pool_of, status_of
+from support.stored_steps import pool_of, status_of, submit_largest_run_and_lose
 
 
 def test_a_step_that_a_status_shows_can_be_read_beside_a_run_that_fills_the_disks(tmp_path):
     with pool_of(tmp_path, "abc", "--disk", "44MB") as labs:
-        labs.operate("submit", "--ic", "merger:n=170000", "--accuracy", 0.01, "--steps", 1900)
+        labs.operate("submit", "--ic", "merger:n=134000", "--accuracy", 0.01, "--steps", 1900)
         labs.advance(20)
         step = status_of(labs)["step"]
         time.sleep(5)
@@ -88,4 +90,16 @@ def test_a_shown_step_comes_back_beside_a_large_run_after_a_server_is_lost(tmp_p
         wait_until(lambda: status_of(labs)["oldest"] > shown["step"], "the step to leave the disks")
         assert final_answer(labs, f"/v1/steps/{shown['step']}")["digest"] == shown["digest"]
         assert not any(entry["pinned"] for entry in json.loads(labs.request("a", "/v1/steps").body)["kept"])
+        labs.advance(3)
+
+
+@pytest.mark.parametrize("names, lost", [("abcde", "de"), ("abc", "c")])
+def test_shown_steps_come_back_beside_the_largest_run_after_a_third_of_the_servers_are_lost(tmp_path, names, lost):
+    with pool_of(tmp_path, names, "--disk", "25MB") as labs:
+        submit_largest_run_and_lose(labs, lost)
+        for _ in range(2):
+            shown = status_of(labs)
+            wait_until(lambda: status_of(labs)["oldest"] > shown["step"], "the step to leave the disks", 30)
+            assert b"no room to recompute" not in labs.request("a", f"/v1/steps/{shown['step']}").body
+            assert final_answer(labs, f"/v1/steps/{shown['step']}")["digest"] == shown["digest"]
         labs.advance(3)

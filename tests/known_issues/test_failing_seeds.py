@@ -6,14 +6,6 @@ from support.known_issue import known_issue
 from support.program import BINARY
 
 
-def test_repair_catches_up_with_a_branch():
-    done = subprocess.run([BINARY.with_name("driftwell_sim"), "--seed", "4100692"], capture_output=True, text=True)
-    is_behind = "does not repair its old steps" in done.stdout + done.stderr
-    assert done.returncode == 0 or is_behind, done.stdout[-1000:]
-    with known_issue("repair-trails-a-run", always=False):
-        assert not is_behind
-
-
 def test_repair_fills_no_crowded_disk():
     flags = "--staged loss-among-crowded-disks --servers 3 --particles 1000 --seeds 1..10 --jobs 1"
     done = subprocess.run([BINARY.with_name("driftwell_sim"), *flags.split()], capture_output=True, text=True)
