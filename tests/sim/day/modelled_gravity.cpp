@@ -263,6 +263,10 @@ std::vector<Force> compute_forces(const Physics&, const Particles& particles) {
   return std::vector<Force>(particles.size());
 }
 
+std::vector<Force> compute_forces(const Physics&, const Particles&, std::span<const uint32_t> chosen) {
+  return std::vector<Force>(chosen.size());
+}
+
 void finish_alone(ForcePass&, uint64_t) { DW_CHECK(false); }
 
 const std::map<uint32_t, uint64_t>& known_answers() {
