@@ -95,7 +95,7 @@ def test_the_steps_from_before_a_revocation_are_marked_as_unconfirmed(labs):
     with pytest.warns(UserWarning, match="unconfirmed"):
         connect(labs.servers["a"].url, token=labs.token).history()
 
-    for step, expected in (0, None), (2, 2), (8, 5):
+    for step, expected in (0, 0), (2, 2), (8, 5):
         labs.operate("submit", "--run", "main", "--branch", step, "--name", f"from-{step}", "--steps", step + 1)
         wait_for_step(labs, step + 1, f"from-{step}")
         assert last_unconfirmed(f"from-{step}") == expected
