@@ -65,8 +65,9 @@ std::string lack_of_snapshots(World& world, Referee& referee) {
     const uint64_t period = snapshot_period(run.job.run);
     if (period == 0 || (!referee.runs().is_wanted(run) && referee.was_ever_damaged())) continue;
     std::map<uint64_t, Writings> snapshots = snapshots_of(run.id(), members_of(world, referee));
+    const uint64_t end = std::min(run.end(), run.end_at_deletion);
     // A branch shares its first step with its parent.
-    for (uint64_t step = run.first() + (run.job.run.parent() != 0 ? 1 : 0); step < run.end(); ++step) {
+    for (uint64_t step = run.first() + (run.job.run.parent() != 0 ? 1 : 0); step < end; ++step) {
       if (step % period != 0) continue;
       if (const size_t copies = copies_of(snapshots[step], run.expected(step).tally); copies < 2)
         return fmt::format("the snapshot of step {} of {} has {} of 2 copies", step, run.name(), copies);

@@ -126,6 +126,10 @@ void Referee::observe(Host& host, const PoolView& view) {
     const History& history = history_of(view.histories, listed.id());
     for (const pb::Commit* commit : history.since({seen.ends[listed.id()]})) check_commit(host, *run, *commit);
     ends[listed.id()] = history.end().value;
+    if (is_newest) {
+      const uint64_t end = std::max(run->end(), history.end().value);
+      run->end_at_deletion = listed.hidden() ? std::min(run->end_at_deletion, end) : UINT64_MAX;
+    }
     if (history.end().value <= run->end()) continue;
     earlier_ends[run->id()] = run->end();
     note_shown(host, *run, history.newest());

@@ -28,6 +28,8 @@ struct RunRecord {
   bool given_up = false;     // The operator has asked to delete it, or was told that its submission is refused.
   bool is_listed = false;    // Some server has shown that the pool accepted it.
   uint64_t intact_from = 0;  // No copy of this or a later step has been destroyed.
+  // Of the steps that had been shown when a server first showed the run as deleted. It may compute a few more.
+  uint64_t end_at_deletion = UINT64_MAX;
 };
 
 class Runs {
