@@ -59,3 +59,5 @@ At 11d08f5, two checks failed, and both were right. Two new headers each defined
 The parts are now put in order first (`test_the_same_request_gets_the_same_potentials`).
 At fe0df35, the test of a recheck failed, and we ended the run before it printed why. The test's folder showed a true verdict: the first wrong step was 111. The faulty server had been killed as step 120 committed,
 so the test had most probably rounded 119 down to 110, and found no wrong step up to there. It now lets that server work for ten more steps.
+dab5b56 passed. In a trial of the next fixes, at 327f55f, the simulated day did not link, one test still demanded a mended bug, and seed 53 failed with `--files` and with `--small-caps`.
+That seed's referee wanted a snapshot of a step that a run had committed after its deletion. a91e860a and ffd2b082 mend those two tests.
