@@ -579,3 +579,10 @@ The same reviewer read dc822cad, which rewords the manual, the help and five pro
 Two of its sentences in the manual **were weaker:** one no longer called a paused run's series `blocked` (P272), and one let a submitter's token change things, which only its key can. 91c8594a undid both, and mended the code for the first.
 
 The reviewer itself wrote 8cf76734, by which the test of `openapi.json` signs its request for one newly described route. Another author (a model) read it: no assertion changed, and one more route is checked.
+
+Another independent reviewer (a model) read four later changes.
+
+- a91e860a expects a mark on a branch from an unconfirmed step 0. It is stricter: the old test demanded the bug, against P422.
+- ffd2b082 demands no snapshot of a step that a run commits after its deletion. It accepts more, but is as strict about what is promised: seed 53 confirmed the deletion at step 12, and committed step 15 two seconds later. P80 does not state that exception.
+- 610bb0b2 splits the same 60 seeds of each option into three tests.
+- 247bc1b6 is stricter. It replaces three suppressions of races by an annotation, though those of two destructors remain.
