@@ -31,7 +31,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B20 | P97 accepts a signature once, but a hostile member can repeat a signed read, upload or `trust-disks` on each other server | **Open** |
 | B21 | P94 ends a token at its next request, but a server that is cut off accepts it for 20 s | Settled with no change, if a token counts as revoked once `revoke` has succeeded. The command waits out those 20 s (P419) |
 | B22 | Harm outlasts a revocation, against P100 and P101 | **Open,** as [known issues](../README.md#with-a-hostile-member-or-a-stranger) |
-| B23 | A plain invitation is valid for other labs' hosts, against P161 and `invite --help` | **Open,** as [a known issue](bug-lab-poses-as-any-host.md) |
+| B23 | A plain invitation is valid for other labs' hosts, against P161 and `invite --help` | [Fixed in the code](bugs/lab-poses-as-any-host.md), apart from [old invitations](bug-old-invitations-pose-as-hosts.md) |
 | B24 | Snapshots could not be fetched from a closed lab | [Fixed in the code](bugs/closed-labs-kept-their-snapshots.md) |
 | B25 | P160 says that an old CPU never slows the run, but it gets work if the run needs it | **Open.** Without that server such a run would wait, so only the words could change |
 | B26 | P155 has no exception, but `merger` and physics versions before 10 never pause | **Open.** Such runs go on, with a mark |

@@ -310,6 +310,8 @@ class Servers:
         """Says why an attempt failed. If no address has ever worked, that is a mistake that waiting will not mend."""
         if REVOKED in str(error):
             why = REVOKED + ": ask the pool's operator for the URL of another server"
+        elif "doesn't match" in str(error) or "certificate is not valid for" in str(error):
+            why = "its certificate is not for that host: a new server gets one when the operator runs `driftwell status`"
         elif "CERTIFICATE_VERIFY_FAILED" in str(error):
             why = "its certificate is not trusted: give the pool's pool.pem as ca=, or in DRIFTWELL_CA"
         elif isinstance(error, requests.exceptions.SSLError):

@@ -38,6 +38,16 @@ HttpResponse take_record(const Node& node, Credentials& credentials, const HttpR
   throw InputError("{}", error.what());
 }
 
+HttpResponse take_host_certificate(Credentials& credentials, const HttpRequest& request) {
+  try {
+    credentials.take_host_certificate(request.body);
+    spdlog::info("the operator has certified this server's host");
+  } catch (const DiskError& error) {
+    spdlog::warn("the certificate for this server's host lasts only until it stops: {}", error.what());
+  }
+  return {.body = "{}"};
+}
+
 }  // namespace
 
 std::vector<Route> access_routes(const Node& node, Credentials& credentials, QueryService& queries) {
@@ -50,6 +60,9 @@ std::vector<Route> access_routes(const Node& node, Credentials& credentials, Que
            }},
           {"POST", kAccessPath, Role::key_holder,
            [&node, &credentials](const HttpRequest& request) { return take_record(node, credentials, request); },
+           kMaxRecordBytes},
+          {"POST", kHostCertificatePath, Role::key_holder,
+           [&credentials](const HttpRequest& request) { return take_host_certificate(credentials, request); },
            kMaxRecordBytes}};
 }
 

@@ -14,6 +14,8 @@ namespace driftwell {
 // server's disk when the answer comes. The report has this server's own records, which lack none that has been
 // committed only if `?current=1` asks for that.
 constexpr const char* kAccessPath = "/v1/admin/access";
+// POST takes a host certificate (platform/trust/certificates.h), which this server then shows to HTTPS clients.
+constexpr const char* kHostCertificatePath = "/v1/admin/host-certificate";
 
 std::vector<Route> access_routes(const Node& node, Credentials& credentials, QueryService& queries);
 

@@ -54,12 +54,7 @@ constexpr uint64_t kQueryShareOfLimit = 8, kQueryShareOfMachine = 4;  // One par
 constexpr uint64_t kMaxQueryMemoryBytes = 1 << 30;
 
 Credentials open_credentials(const ServerConfig& config) {
-  std::vector<std::string> hosts = config.hosts();
-  for (const std::string& host : reserved_among(hosts, config.invitation_in_force())) {
-    spdlog::warn("{}", describe_reserved_host(host));
-    std::erase(hosts, host);
-  }
-  return {config.credentials_dir, config.invitation, config.name, hosts, config.certificate_lifetime};
+  return {config.credentials_dir, config.invitation, config.name, config.hosts(), config.certificate_lifetime};
 }
 
 uint64_t usable_memory_bytes(const ServerConfig& config) {
@@ -154,6 +149,8 @@ class Server {
     spdlog::info("{} of lab {} is at {} and {}, with {} compute threads ({}){}", config_.name,
                  credentials_.identity().lab, config_.address.text(), config_.url, config_.threads, config_.software,
                  config_.tls ? "" : ", WITHOUT TLS");
+    if (const std::string trouble = describe_uncertified(config_, credentials_.uncertified_hosts()); !trouble.empty())
+      spdlog::warn("{}", trouble);
     loop_.run();
   }
 
@@ -427,9 +424,17 @@ class Server {
 
 }  // namespace
 
-std::string describe_reserved_host(const std::string& host) {
+std::string describe_uncertified(const ServerConfig& config, const std::vector<std::string>& hosts) {
+  if (hosts.empty() || std::ranges::none_of(config.http, std::bind_front(&ServerConfig::https, &config))) return "";
+  if (awaits_host_certificate(config.invitation_in_force())) {
+    return fmt::format(
+        "HTTPS clients accept this server at {} only once the operator's `driftwell status` has reached it there, or "
+        "with an invitation that has --hosts",
+        hosts.front());
+  }
   return fmt::format(
-      "another lab uses {}, so HTTPS clients will refuse this server there: ask for an invitation with --hosts", host);
+      "another lab uses {}, so HTTPS clients will refuse this server there: ask for an invitation with --hosts",
+      hosts.front());
 }
 
 void check_fitness_as_guest(const ServerConfig& config) {

@@ -46,8 +46,8 @@ struct ServerConfig {
   bool https(const Address& listener) const { return tls && !listener.loopback(); }
 };
 
-// The warning for a server whose invitation reserves its host for another lab.
-std::string describe_reserved_host(const std::string& host);
+// What a server's owner should know if it has no certificate for these hosts. Empty if that does not matter.
+std::string describe_uncertified(const ServerConfig& config, const std::vector<std::string>& hosts);
 
 // Throws InputError if a guest is among the seeds, or its folder is in memory.
 void check_fitness_as_guest(const ServerConfig& config);

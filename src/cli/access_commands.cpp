@@ -364,6 +364,7 @@ void add_access_commands(CLI::App& app) {
       throw InputError("--cores is a number from 0.01 to 1e6");
     RemotePool pool(options->pool);
     options->name.empty() ? list_tokens(pool) : issue_token(pool, *options);
+    pool.certify_newcomers();
   });
 
   CLI::App& revoke = *app.add_subcommand("revoke", "Shut out a server, a lab or a token, at once");

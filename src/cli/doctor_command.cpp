@@ -130,10 +130,11 @@ std::string check_invitation(const ServerConfig& config) {
   const pb::Invitation invitation = config.invitation_in_force();
   const Identity identity = config.invited_identity();
   if (std::chrono::system_clock::now() > identity.join_by && must_enrol(config)) throw Error("it has expired");
-  if (const std::vector<std::string> reserved = reserved_among(config.hosts(), invitation); !reserved.empty()) {
-    throw Concern("{}", describe_reserved_host(reserved.front()));
-  }
-  return fmt::format("for {} of the lab {}", identity.name, identity.lab);
+  std::vector<std::string> uncertified = config.hosts();
+  for (const std::string& valid : valid_among(config.hosts(), invitation)) std::erase(uncertified, valid);
+  const std::string trouble = describe_uncertified(config, uncertified);
+  if (!trouble.empty() && !awaits_host_certificate(invitation)) throw Concern("{}", trouble);
+  return fmt::format("for {} of the lab {}{}{}", identity.name, identity.lab, trouble.empty() ? "" : "; ", trouble);
 }
 
 // Only the pool knows of revocations, and how many servers the lab has.

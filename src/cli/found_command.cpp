@@ -4,13 +4,11 @@
 
 #include <map>
 
-#include "api/access_routes.h"
 #include "base/errors.h"
 #include "cli/admin/remote_pool.h"
 #include "cli/commands.h"
 #include "cli/flags.h"
 #include "formats/destination.h"
-#include "platform/proto_json.h"
 
 namespace driftwell {
 namespace {
@@ -54,57 +52,19 @@ void found(const Options& options) {
       options.pool.string(), folder.token_file().string(), folder.authority().certificate_file().string());
 }
 
-// Empty if no seed answers, as before the pool's first start.
-pb::AccessReport ask_for_members(const PoolFolder& folder) try {
-  using namespace std::chrono_literals;
-  ::setenv("DRIFTWELL_CA", folder.authority().certificate_file().c_str(), 1);
-  std::vector<HttpClient> seeds;
-  for (const std::string& url : folder.urls())
-    seeds.push_back(HttpClient(signing_config(url, folder.key())).with_timeout(2s));
-  if (seeds.empty()) return {};
-  return from_json<pb::AccessReport>(expect_success(HttpClient::get_from_any(seeds, kAccessPath, 300ms).response).body);
-} catch (const Error& error) {
-  spdlog::debug("the pool's members are not known: {}", error.what());
-  return {};
-}
-
-// Those of the seeds come first, since users are most often sent there.
-std::vector<std::string> hosts_of_other_labs(const PoolFolder& folder, const std::string& lab) {
-  pb::AccessReport report = ask_for_members(folder);
-  const std::vector<Seed> seeds = folder.seeds();
-  const auto rank = [&](const pb::AccessReport::Member& member) {
-    return std::pair(member.lab() != lab, std::ranges::count(seeds, member.name(), &Seed::name) == 0);
-  };
-  std::stable_sort(report.mutable_members()->begin(), report.mutable_members()->end(),
-                   [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
-  std::set<std::string> seen{"localhost", "127.0.0.1", "::1"};  // These belong to nobody.
-  std::vector<std::string> hosts;
-  for (const pb::AccessReport::Member& member : report.members()) {
-    try {
-      for (const Address& place : {Address::parse(member.address()), ServerUrl::parse(member.url()).address}) {
-        if (seen.insert(place.host).second && member.lab() != lab) hosts.push_back(place.host);
-      }
-    } catch (const InputError& error) {
-      spdlog::debug("{}: {}", member.name(), error.what());
-    }
-  }
-  return hosts;
-}
-
 void invite(const Options& options) {
   const std::chrono::seconds lifetime(options.lifetime_s);
   const auto out = options.out.empty() ? std::filesystem::path(options.lab + ".invitation") : options.out;
   const PoolFolder folder(options.pool);
-  const auto reserved = options.hosts.empty() ? hosts_of_other_labs(folder, options.lab) : std::vector<std::string>();
-  write_invitation(destination_for(out), folder.invite(options.lab, lifetime, options.parsed_seeds(),
-                                                       options.max_servers, options.hosts, reserved));
+  write_invitation(destination_for(out),
+                   folder.invite(options.lab, lifetime, options.parsed_seeds(), options.max_servers, options.hosts));
   fmt::print(
       "Wrote {0}, which is secret. Until {1:%F %R} UTC, any machine of {2} can join with:\n"
       "  driftwell server --dir DIR --invitation {0}\n"
       "The pool's very first server adds --found.\n",
       out.string(), fmt::gmtime(std::chrono::system_clock::now() + lifetime), options.lab);
   if (options.hosts.empty())
-    fmt::print("Without --hosts, this lab can pose as hosts that the pool does not use yet.\n");
+    fmt::print("When its servers have joined, run `driftwell status`, which certifies their hosts for HTTPS.\n");
 }
 
 }  // namespace
@@ -132,11 +92,13 @@ void add_invite_command(CLI::App& app) {
       .add_option("--servers", options->max_servers,
                   "The most servers that the lab may enrol (default: less than half, beside three other labs)")
       ->check(whole_number(1, kAnyNumberOfServers));
-  // Off by default, since the operator may not know a lab's addresses. Turn it on whenever they are known, so that the
-  // lab cannot pose as another's host. The gain was not measured. See journal/bug-lab-poses-as-any-host.md.
+  // Off by default, since the operator may not know a lab's addresses. Turn it on whenever they are known, so that
+  // HTTPS clients accept the lab's servers at once. The gain was not measured. See
+  // journal/bugs/lab-poses-as-any-host.md.
   command
-      .add_option("--hosts", options->hosts,
-                  "The domains, addresses or ranges that its servers may use (default: any that no other lab uses)")
+      .add_option(
+          "--hosts", options->hosts,
+          "The domains, addresses or ranges that its servers may use (default: those at which `status` finds them)")
       ->delimiter(',');
   command.add_option("--seed", options->seeds, "[NAME=]HOST[:PORT] of a member to ask, besides the pool's seeds");
   command.callback([options] { invite(*options); });

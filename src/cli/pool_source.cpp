@@ -60,7 +60,9 @@ void ask_seeds(const std::string& folder, Knowledge needed, const std::function<
     const HttpClient client = pool.client();
     if (failures.contains(client.url())) throw ConnectionError("{}", failures.at(client.url()));
     try {
-      return ask(client, live);
+      ask(client, live);
+      if (needed == Knowledge::last_known) pool.certify_newcomers();
+      return;
     } catch (const ConnectionError& error) {
       spdlog::info("{}", failures[client.url()] = error.what());
       pool.turn_to_next_server();

@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <cmath>
+#include <thread>
 
 #include "api/client.h"
 #include "cli/admin/branch.h"
@@ -289,6 +290,7 @@ void submit(const Options& options) {
   RemotePool pool(options.pool);
   pool.key();
   const RunList runs = pool.runs();
+  const std::jthread certifying([pool] { pool.certify_newcomers(); });
   if (!options.variations.empty()) return submit_suite(pool, runs, options);
   const bool replaces = options.replace && !(runs.at_stage("").empty() && options.other_run.empty());
   const ListedRun* replaced = replaces ? &runs.to_discard(options.other_run) : nullptr;

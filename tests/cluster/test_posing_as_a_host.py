@@ -1,10 +1,15 @@
-"""An invitation that lists no hosts is not valid for those that other labs use already."""
+"""An invitation that lists no hosts is valid for none, and the operator's commands certify each server's own."""
 
+import json
 import socket
 import ssl
 
+import pytest
+
 from support.consortium import Consortium
-from support.program import wait_until
+from support.impostor import can_pose_as
+from support.program import driftwell, wait_until
+from support.stored_steps import pool_of
 
 
 def test_a_lab_cannot_pose_as_another_labs_host(tmp_path):
@@ -18,6 +23,95 @@ def test_a_lab_cannot_pose_as_another_labs_host(tmp_path):
         client = ssl.create_default_context(cafile=labs.pool / "keys/pool.pem")
         with connection:
             assert not accepts(client, connection, labs.host("a"))
+
+
+def test_a_lab_cannot_pose_as_the_host_of_a_lab_that_joined_later(tmp_path):
+    with Consortium(tmp_path, "a") as labs:
+        west = labs.invite("west")
+        labs.start("a", labs.invite("east"), "--found")
+        labs.wait_for_members("a")
+        for host in labs.host("a"), "10.1.0.1", "fd00::1", "east.example", "node1", "localhost":
+            assert not can_pose_as(labs, west, host)
+
+
+@pytest.mark.parametrize("command", [["status"], ["token", "ada"], ["submit", "--ic", "plummer:n=100", "--steps", 1]],
+                         ids=lambda words: words[0])
+def test_the_operators_command_certifies_a_servers_own_host_and_no_other(tmp_path, command):
+    with pool_of(tmp_path, "abc") as labs:
+        port = start_with_https(labs, "d", labs.invite("west"))
+        assert not is_accepted(labs, labs.host("d"), port)
+        assert "driftwell status" in labs.log("d").read_text()
+        labs.operate(*command)
+        assert is_accepted(labs, labs.host("d"), port)
+        certified = with_host_certificate(labs, "d")
+        assert [name for name in "abcde" if can_pose_as(labs, certified, labs.host(name))] == ["d"]
+
+        labs.servers["d"].kill()
+        labs.servers["d"].start()
+        assert is_accepted(labs, labs.host("d"), port)
+
+
+def test_a_host_is_certified_again_for_a_new_invitation_by_any_command_that_goes_there(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        port = start_with_https(labs, "d", labs.invite("west"))
+        labs.operate("status")
+        labs.servers["d"].kill()
+        labs.invite("west")
+        labs.servers["d"].start()
+        assert not is_accepted(labs, labs.host("d"), port)
+        driftwell("runs", "--pool", f"https://{labs.host('d')}:{port}",
+                  env={"DRIFTWELL_KEY": str(labs.pool), "DRIFTWELL_CA": str(labs.pool / "keys/pool.pem")})
+        assert is_accepted(labs, labs.host("d"), port)
+
+
+def test_a_certified_name_does_not_include_the_names_below_it(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        port = start_with_https(labs, "d", labs.invite("west"), "localhost")
+        labs.operate("status")
+        assert is_accepted(labs, "localhost", port) and is_accepted(labs, labs.host("d"), port)
+        assert not can_pose_as(labs, with_host_certificate(labs, "d"), "east.localhost")
+
+
+def test_a_lab_that_answers_at_another_labs_host_gets_no_certificate_for_it(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        host = labs.host("d")
+        start_with_https(labs, "d", labs.invite("east"))
+        labs.operate("status")
+        port = start_with_https(labs, "x", labs.invite("west"), host)
+        assert "both claim" in labs.operate("status").stderr and not is_accepted(labs, host, port)
+        labs.operate("remove", "d")
+        assert "both claim" in labs.operate("status").stderr and not is_accepted(labs, host, port)
+        labs.operate("revoke", "lab", "east")
+        labs.operate("status")
+        assert is_accepted(labs, host, port)
+
+
+def test_a_lab_gets_no_host_that_a_member_without_a_certificate_uses(tmp_path):
+    with pool_of(tmp_path, "abc") as labs:
+        port = start_with_https(labs, "x", labs.invite("west"), labs.host("a"))
+        assert "both claim" in labs.operate("status").stderr and not is_accepted(labs, labs.host("a"), port)
+
+
+def start_with_https(labs, name, invitation, host=None):
+    """Returns the port, at which the server answers on every loopback address."""
+    with socket.create_server(("", 0)) as probe:
+        port = probe.getsockname()[1]
+    labs.start(name, invitation, "--listen", f"0.0.0.0:{port}", "--url", f"https://{host or labs.host(name)}:{port}")
+    labs.wait_for_members(*labs.servers)
+    return port
+
+
+def is_accepted(labs, host, port):
+    with wait_until(lambda: connect(host, port), "the server to listen", 30) as connection:
+        return accepts(ssl.create_default_context(cafile=labs.pool / "keys/pool.pem"), connection, host)
+
+
+def with_host_certificate(labs, name):
+    """An invitation that the lab could make of all that this server has."""
+    folder, file = labs.folder / f"{name}.credentials", labs.folder / "certified.invitation"
+    invitation = json.loads((folder / "invitation.json").read_text())
+    file.write_text(json.dumps({**invitation, "lab_certificate": (folder / "host-certificate.pem").read_text()}))
+    return file
 
 
 def connect(host, port):

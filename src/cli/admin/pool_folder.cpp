@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "cli/local/run_folder.h"
 #include "platform/address.h"
@@ -15,6 +17,31 @@ namespace driftwell {
 namespace {
 
 constexpr const char* kPatternFile = "pool.json";
+constexpr const char* kNoHost = "*";  // In the file of hosts, it marks a lab that was invited without any.
+
+using WordPairs = std::vector<std::pair<std::string, std::string>>;
+
+// The first two words of each line.
+WordPairs read_word_pairs(const std::filesystem::path& file) {
+  WordPairs pairs;
+  std::istringstream lines(std::filesystem::exists(file) ? read_file(file) : "");
+  for (std::string line; std::getline(lines, line);) {
+    auto& [first, second] = pairs.emplace_back();
+    std::istringstream(line) >> first >> second;
+  }
+  return pairs;
+}
+
+void add_word_pair(const std::filesystem::path& file, const std::string& first, const std::string& second) {
+  write_secret(file, fmt::format("{} {}\n{}", first, second, std::filesystem::exists(file) ? read_file(file) : ""));
+}
+
+// Waits until no other command holds it.
+Descriptor lock_path(const std::filesystem::path& path) {
+  Descriptor lock(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (lock) ::flock(lock.get(), LOCK_EX);
+  return lock;
+}
 
 }  // namespace
 
@@ -80,11 +107,7 @@ std::string PoolFolder::url_of(const Seed& seed) {
   return (http.loopback() ? "http://" : "https://") + http.text();
 }
 
-Descriptor PoolFolder::lock_seeds() const {
-  Descriptor lock(::open(RunFolder(root_).keys().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (lock) ::flock(lock.get(), LOCK_EX);
-  return lock;
-}
+Descriptor PoolFolder::lock_seeds() const { return lock_path(RunFolder(root_).keys()); }
 
 void PoolFolder::set_seeds(const std::vector<Seed>& seeds) const {
   if (!was_founded(root_)) return;
@@ -118,13 +141,41 @@ void PoolFolder::note_revoked_hosts(const std::string& server, const std::string
   write_secret(file, text);
 }
 
+std::filesystem::path PoolFolder::hosts_file() const { return RunFolder(root_).keys() / "hosts"; }
+
+std::string PoolFolder::owner_of_host(const std::string& host) const {
+  const WordPairs revoked = read_word_pairs(revocations_beside(authority().certificate_file()));
+  for (const auto& [listed, lab] : read_word_pairs(hosts_file())) {
+    if (listed == host && std::ranges::count(revoked, WordPairs::value_type("lab", lab)) == 0) return lab;
+  }
+  return "";
+}
+
+std::string PoolFolder::assign_host(const std::string& host, const std::string& lab) const {
+  const Descriptor lock = lock_path(authority().certificate_file());  // This command may hold the seeds' lock.
+  if (std::string owner = owner_of_host(host); !owner.empty()) return owner;
+  add_word_pair(hosts_file(), host, lab);
+  return lab;
+}
+
+std::set<std::string> PoolFolder::labs_without_hosts() const {
+  std::set<std::string> labs;
+  for (const auto& [host, lab] : read_word_pairs(hosts_file())) {
+    if (host == kNoHost) labs.insert(lab);
+  }
+  return labs;
+}
+
 pb::Invitation PoolFolder::invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
-                                  uint32_t max_servers, const std::vector<std::string>& hosts,
-                                  const std::vector<std::string>& reserved_hosts) const {
+                                  uint32_t max_servers, const std::vector<std::string>& hosts) const {
   const pb::Invitation common = pattern();
   more_seeds.insert(more_seeds.end(), common.seeds().begin(), common.seeds().end());
   for (Seed& seed : more_seeds) seed.clear_url();
-  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds, max_servers, hosts, reserved_hosts);
+  pb::Invitation invitation = authority().invite(lab, lifetime, more_seeds, max_servers, hosts);
+  if (hosts.empty()) {
+    const Descriptor lock = lock_path(authority().certificate_file());
+    if (!labs_without_hosts().contains(lab)) add_word_pair(hosts_file(), kNoHost, lab);
+  }
   *invitation.mutable_founding_notes() = common.founding_notes();
   return invitation;
 }

@@ -38,14 +38,21 @@ class PoolFolder {
   // Adds where a revoked server was, since its thief can sign any other name. `note_revocation` withdraws these too.
   void note_revoked_hosts(const std::string& server, const std::string& lab, const std::set<std::string>& hosts) const;
 
-  // `more_seeds` come before the pool's own.
+  // The lab for which the host has been certified (host_certifier.h), unless it is revoked. Empty if there is none.
+  std::string owner_of_host(const std::string& host) const;
+  // Makes the lab the owner unless there is one, and returns the owner.
+  std::string assign_host(const std::string& host, const std::string& lab) const;
+  // The labs that have had an invitation without hosts.
+  std::set<std::string> labs_without_hosts() const;
+
+  // `more_seeds` come before the pool's own. Without `hosts`, the invitation is valid for none.
   pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, std::vector<Seed> more_seeds,
-                        uint32_t max_servers, const std::vector<std::string>& hosts,
-                        const std::vector<std::string>& reserved_hosts) const;
+                        uint32_t max_servers, const std::vector<std::string>& hosts) const;
 
  private:
   // What all invitations have in common.
   pb::Invitation pattern() const;
+  std::filesystem::path hosts_file() const;
 
   std::filesystem::path root_;
 };

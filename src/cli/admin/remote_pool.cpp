@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "api/admin_routes.h"
+#include "cli/admin/host_certifier.h"
 #include "cli/local/run_folder.h"
 #include "cluster/catalog/deletions.h"
 #include "cluster/catalog/runs.h"
@@ -124,6 +125,7 @@ RemotePool::RemotePool(const std::string& pool) : urls_{pool} {
     if (token_.empty()) throw InputError("set DRIFTWELL_TOKEN to a token for {}, or DRIFTWELL_KEY to a key", pool);
   }
   for (const std::string& url : urls_) given_.push_back(ServerUrl::parse(url));
+  if (folder_) certifier_ = std::make_shared<HostCertifier>(*folder_);
 }
 
 RemotePool::RemotePool(const pb::Invitation& invitation, const std::string& url) : key_(key_of_lab(invitation)) {
@@ -143,7 +145,13 @@ const pb::OperatorKey& RemotePool::key() const {
 }
 
 HttpClientConfig RemotePool::config_for(const std::string& url, const OrderStamp& stamp) const {
-  return key_ ? signing_config(url, *key_, stamp) : HttpClientConfig{.url = url, .token = token_};
+  HttpClientConfig config = key_ ? signing_config(url, *key_, stamp) : HttpClientConfig{.url = url, .token = token_};
+  if (certifier_) config.mend_certificate = std::bind_front(&HostCertifier::certify, certifier_);
+  return config;
+}
+
+void RemotePool::certify_newcomers() const {
+  if (certifier_) certifier_->certify_newcomers(urls_.front());
 }
 
 void RemotePool::check_member_url(const std::string& url) const {

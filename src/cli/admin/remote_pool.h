@@ -5,6 +5,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -35,6 +36,8 @@ struct OrderStamp {
 // For a client that signs every request with the key.
 HttpClientConfig signing_config(const std::string& url, const pb::OperatorKey& key, const OrderStamp& stamp = {});
 
+class HostCertifier;
+
 // Methods throw InputError if the pool refuses, and Error if it cannot be reached.
 class RemotePool {
  public:
@@ -63,6 +66,10 @@ class RemotePool {
   std::string submitter() const { return key_ && key_->is_submitter() ? key_->name() : ""; }
   // The operator's folder, if the key comes from it.
   const std::optional<PoolFolder>& folder() const { return folder_; }
+
+  // With that folder, each request certifies its server's host if need be (host_certifier.h). This does so for all
+  // members, and is for the commands after which other clients are likely to come.
+  void certify_newcomers() const;
 
   // Tries each known server in turn, for as long as an election may take. One server's 401 is not final, since its
   // clock may be wrong.
@@ -99,6 +106,7 @@ class RemotePool {
   bool has_chosen_server_ = false;
   std::vector<ServerUrl> given_;  // What the user or the pool's folder named, as opposed to a member.
   std::optional<PoolFolder> folder_;
+  std::shared_ptr<HostCertifier> certifier_;  // Set if `folder_` is.
   std::optional<pb::OperatorKey> key_;
   std::string token_;        // Empty if there is a key.
   uint64_t seed_of_id_ = 0;  // Of the last run that `choose_id` has seen.

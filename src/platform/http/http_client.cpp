@@ -1,6 +1,7 @@
 #include "platform/http/http_client.h"
 
 #include <curl/curl.h>
+#include <openssl/pem.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
@@ -43,6 +44,14 @@ bool lists_hosts(const X509* certificate) {
   return false;
 }
 
+std::string as_pem(const STACK_OF(X509) * chain) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> stream(BIO_new(BIO_s_mem()), BIO_free);
+  for (int i = 0; i < sk_X509_num(chain); ++i) PEM_write_bio_X509(stream.get(), sk_X509_value(chain, i));
+  char* text = nullptr;
+  const long size = BIO_get_mem_data(stream.get(), &text);
+  return size > 0 ? std::string(text, size) : "";
+}
+
 // One request and its answer.
 class Transfer {
  public:
@@ -68,6 +77,10 @@ class Transfer {
       set(CURLOPT_CAINFO, file);
       std::ifstream lines(revocations_beside(file));
       for (std::string line; config.heeds_revocations && std::getline(lines, line);) revoked_.insert(line);
+    }
+    if (!config.checks_host) {
+      set(CURLOPT_SSL_VERIFYHOST, 0L);
+      set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
     }
     set(CURLOPT_PREREQFUNCTION, &Transfer::on_connected);
     set(CURLOPT_PREREQDATA, this);
@@ -95,9 +108,22 @@ class Transfer {
     set(CURLOPT_HTTPHEADER, headers_.get());
   }
 
+  // Use it in place of `finish`. It hangs up after the handshake.
+  std::string fetch_chain() {
+    wants_only_chain_ = true;
+    const CURLcode result = curl_easy_perform(handle());
+    if (chain_.empty() || refusal_) throw ConnectionError("no whole answer from {}: {}", config_.url, explain(result));
+    return chain_;
+  }
+
   HttpResponse finish(CURLcode result) {
     if (sink_error_) std::rethrow_exception(sink_error_);
     if (result == CURLE_SSL_CACERT_BADFILE) throw InputError("DRIFTWELL_CA must name a file that holds a certificate");
+    if (result == CURLE_PEER_FAILED_VERIFICATION && boost::contains(std::string_view(error_text_), "subject name")) {
+      throw ConnectionError(
+          "the certificate of {} is not for that host. A new server gets one when the operator runs `driftwell status`",
+          config_.url);
+    }
     if (result != CURLE_OK) throw ConnectionError("no whole answer from {}: {}", config_.url, explain(result));
     HttpResponse answer = response();
     if (!is_whole(answer)) throw ConnectionError("no whole answer from {}: it was cut off", config_.url);
@@ -142,13 +168,14 @@ class Transfer {
     return response;
   }
 
-  const char* objection_to_certificate() const {
+  const char* objection_to_certificate() {
     constexpr const char* kRevoked = "its certificate has been revoked";
     const curl_tlssessioninfo* tls = nullptr;
     curl_easy_getinfo(handle_.get(), CURLINFO_TLS_SSL_PTR, &tls);
     if (!tls || !tls->internals) return nullptr;
     if (tls->backend != CURLSSLBACKEND_OPENSSL) return revoked_.empty() ? nullptr : kRevoked;  // Its chain is hidden.
     const auto* const session = static_cast<SSL*>(tls->internals);
+    if (wants_only_chain_) chain_ = as_pem(SSL_get_peer_cert_chain(session));
     if (!lists_hosts(SSL_get0_peer_certificate(session))) return "its certificate lists no hosts";
     return is_revoked(SSL_get0_verified_chain(session)) ? kRevoked : nullptr;
   }
@@ -176,7 +203,7 @@ class Transfer {
   static int on_connected(void* context, char*, char*, int, int) {
     Transfer& self = *static_cast<Transfer*>(context);
     self.refusal_ = self.objection_to_certificate();
-    return self.refusal_ ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
+    return self.refusal_ || self.wants_only_chain_ ? CURL_PREREQFUNC_ABORT : CURL_PREREQFUNC_OK;
   }
 
   static size_t on_header_line(char* data, size_t, size_t size, void* context) {
@@ -230,6 +257,8 @@ class Transfer {
   const BodySink& sink_;
   std::set<std::string> revoked_;
   const char* refusal_ = nullptr;
+  bool wants_only_chain_ = false;
+  std::string chain_;
   bool expects_body_ = true;
   bool has_header_ended_ = false;
   char error_text_[CURL_ERROR_SIZE] = {};
@@ -241,6 +270,10 @@ class Transfer {
   SteadyClock::time_point last_progress_ = SteadyClock::now();
   SteadyClock::time_point last_sign_of_life_;
 };
+
+bool can_mend(const HttpClientConfig& config, CURLcode result) {
+  return result == CURLE_PEER_FAILED_VERIFICATION && config.mend_certificate;
+}
 
 }  // namespace
 
@@ -296,7 +329,22 @@ HttpResponse HttpClient::request(const std::string& method, const std::string& t
                                  const BodySink& sink) const {
   Transfer transfer(config_, server_.address, sink);
   transfer.prepare(method, server_, target, body);
-  return transfer.finish(curl_easy_perform(transfer.handle()));
+  const CURLcode result = curl_easy_perform(transfer.handle());
+  return can_mend(config_, result) ? request_after_mending(method, target, body, sink) : transfer.finish(result);
+}
+
+HttpResponse HttpClient::request_after_mending(const std::string& method, const std::string& target, ByteView body,
+                                               const BodySink& sink) const {
+  HttpClient once = *this;
+  std::exchange(once.config_.mend_certificate, nullptr)(config_.url);
+  return once.request(method, target, body, sink);
+}
+
+std::string HttpClient::shown_chain() const {
+  const BodySink no_sink;
+  Transfer transfer(config_, server_.address, no_sink);
+  transfer.prepare("HEAD", server_, "/", {});
+  return transfer.fetch_chain();
 }
 
 HttpClient::FirstAnswer HttpClient::get_from_any(std::span<const HttpClient> clients, const std::string& target,
@@ -325,6 +373,8 @@ HttpClient::FirstAnswer HttpClient::get_from_any(std::span<const HttpClient> cli
     }
     const size_t index = std::ranges::find(transfers, ended->easy_handle, &Transfer::handle) - transfers.begin();
     try {
+      if (can_mend(clients[index].config_, ended->data.result))
+        return {index, clients[index].request_after_mending("GET", target, {}, no_sink)};
       return {index, transfers[index].finish(ended->data.result)};
     } catch (const ConnectionError&) {
       if (++failures == clients.size()) throw;

@@ -44,6 +44,9 @@ struct HttpClientConfig {
   // If set, a request that has been silent for this long goes on only if the server answers another one as soon.
   std::optional<std::chrono::milliseconds> sign_of_life;
   bool heeds_revocations = true;
+  bool checks_host = true;  // If not, any server of the pool may answer, so the request must carry no secret.
+  // If set, it is called with the URL of a server whose certificate was refused, and the request is then tried again.
+  std::function<void(const std::string& url)> mend_certificate;
   // If set, it gives each request's Authorization header, in place of the token.
   std::function<std::string(const std::string& method, const std::string& target, ByteView body)> sign;
 };
@@ -69,6 +72,9 @@ class HttpClient {
     return request("GET", target, {}, sink);
   }
 
+  // The certificates that the server shows over HTTPS, as PEM. No request is sent.
+  std::string shown_chain() const;
+
   struct FirstAnswer {
     size_t index = 0;
     HttpResponse response;
@@ -79,6 +85,9 @@ class HttpClient {
                                   std::chrono::milliseconds head_start);
 
  private:
+  HttpResponse request_after_mending(const std::string& method, const std::string& target, ByteView body,
+                                     const BodySink& sink) const;
+
   HttpClientConfig config_;
   ServerUrl server_;
 };

@@ -14,6 +14,11 @@ constexpr const char* kCertificateFile = "pool.pem";
 constexpr const char* kKeyFile = "pool.key";
 constexpr size_t kLongestName = 64;  // What a certificate's common name can hold.
 
+std::string trial_chain(const pb::Invitation& invitation, const std::vector<std::string>& hosts) {
+  const Signer lab{invitation.lab_certificate(), invitation.lab_key()};
+  return make_server_chain(lab, lab.key, "trial", hosts, std::chrono::system_clock::now() + std::chrono::hours(1));
+}
+
 }  // namespace
 
 Seed parse_seed(const std::string& text) {
@@ -52,8 +57,7 @@ std::filesystem::path Authority::certificate_file() const { return folder_ / kCe
 Signer Authority::signer() const { return {read_file(certificate_file()), read_file(folder_ / kKeyFile)}; }
 
 pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds,
-                                 uint32_t max_servers, const std::vector<std::string>& hosts,
-                                 const std::vector<std::string>& reserved_hosts) const {
+                                 uint32_t max_servers, const LabHosts& hosts) const {
   check_name(lab);
   const Signer pool = signer();
   pb::Invitation invitation;
@@ -62,25 +66,29 @@ pb::Invitation Authority::invite(const std::string& lab, std::chrono::seconds li
   invitation.set_pool_certificate(pool.certificate);
   invitation.set_lab_key(make_key());
   invitation.set_lab_certificate(make_lab_certificate(pool, invitation.lab_key(), lab,
-                                                      std::chrono::system_clock::now() + lifetime, max_servers, hosts,
-                                                      reserved_hosts));
+                                                      std::chrono::system_clock::now() + lifetime, max_servers, hosts));
   return invitation;
 }
 
-std::vector<std::string> reserved_among(const std::vector<std::string>& hosts, const pb::Invitation& invitation) {
-  const Signer lab{invitation.lab_certificate(), invitation.lab_key()};
-  const WallTime soon = std::chrono::system_clock::now() + std::chrono::hours(1);
-  std::vector<std::string> reserved;
+bool awaits_host_certificate(const pb::Invitation& invitation) try {
+  return awaits_host_certificate(trial_chain(invitation, {}));
+} catch (const DataError& error) {
+  throw InputError("the invitation cannot be used: {}", error.what());
+}
+
+std::vector<std::string> valid_among(const std::vector<std::string>& hosts, const pb::Invitation& invitation) {
+  std::vector<std::string> valid;
   for (const std::string& host : hosts) {
     try {
-      verify_chain(invitation.pool_certificate(), make_server_chain(lab, lab.key, "trial", {host}, soon));
+      verify_chain(invitation.pool_certificate(), trial_chain(invitation, {host}));
+      valid.push_back(host);
     } catch (const ReservedHostError&) {
-      reserved.push_back(host);
+      continue;  // Release 0.6 excluded the hosts of other labs.
     } catch (const DataError& error) {
-      throw InputError("the invitation cannot be used: {}", error.what());
+      if (!awaits_host_certificate(invitation)) throw InputError("the invitation cannot be used: {}", error.what());
     }
   }
-  return reserved;
+  return valid;
 }
 
 void write_invitation(const std::filesystem::path& file, const pb::Invitation& invitation) {

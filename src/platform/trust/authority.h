@@ -35,17 +35,18 @@ class Authority {
   Signer signer() const;
 
   // Lets up to `max_servers` join as members of `lab` until `lifetime` has passed. They stay members after that.
-  // `hosts` are as for `make_lab_certificate`.
   pb::Invitation invite(const std::string& lab, std::chrono::seconds lifetime, const std::vector<Seed>& seeds,
-                        uint32_t max_servers = kAnyNumberOfServers, const std::vector<std::string>& hosts = {},
-                        const std::vector<std::string>& reserved_hosts = {}) const;
+                        uint32_t max_servers = kAnyNumberOfServers, const LabHosts& hosts = std::nullopt) const;
 
  private:
   std::filesystem::path folder_;
 };
 
-// Those of the hosts that the invitation reserves for other labs. Throws InputError if it cannot be used with the rest.
-std::vector<std::string> reserved_among(const std::vector<std::string>& hosts, const pb::Invitation& invitation);
+// Whether the invitation was written without hosts, so that each of its servers needs a host certificate.
+bool awaits_host_certificate(const pb::Invitation& invitation);
+// Those of the hosts for which the invitation can sign. A server works on the others too, but without valid HTTPS.
+// Throws InputError if the lab was invited for certain hosts, and one of these is not among them.
+std::vector<std::string> valid_among(const std::vector<std::string>& hosts, const pb::Invitation& invitation);
 
 void write_invitation(const std::filesystem::path& file, const pb::Invitation& invitation);
 // Throws InputError.

@@ -9,7 +9,7 @@
 
 #include <algorithm>
 #include <array>
-#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <charconv>
 #include <memory>
 #include <optional>
@@ -25,6 +25,7 @@ using std::chrono::system_clock;
 constexpr const char* kNoExpiry = "99991231235959Z";
 constexpr size_t kFingerprintBytes = 16;
 constexpr const char* kSignedConfigMark = "signed configuration";
+constexpr const char* kNoHostsMark = "hosts certified singly";
 
 template <class T, auto release>
 using Owned = std::unique_ptr<T, std::integral_constant<decltype(release), release>>;
@@ -100,8 +101,11 @@ struct Request {
   std::optional<WallTime> expires;
 };
 
+const std::vector<std::pair<int, std::string>> kExtensionsOfALab = {
+    {NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}};
+
 // A signer with no certificate signs its own. A certificate is valid from 1970, since its signer's clock may be wrong.
-std::string issue(const Signer& signer, const std::string& key, const Request& request) {
+std::string issue(const Signer& signer, EVP_PKEY* key, const Request& request) {
   const Certificate made(X509_new());
   const Certificate above = signer.certificate.empty() ? nullptr : read_certificate(reader(signer.certificate).get());
   X509* const issuer = above ? above.get() : made.get();
@@ -113,7 +117,7 @@ std::string issue(const Signer& signer, const std::string& key, const Request& r
   } else {
     ASN1_TIME_set_string(X509_getm_notAfter(made.get()), kNoExpiry);
   }
-  X509_set_pubkey(made.get(), read_key(key).get());
+  X509_set_pubkey(made.get(), key);
   for (const auto& [field, text] : request.subject) {
     if (X509_NAME_add_entry_by_NID(X509_get_subject_name(made.get()), field, MBSTRING_UTF8,
                                    reinterpret_cast<const unsigned char*>(text.c_str()), -1, -1, 0) != 1) {
@@ -175,16 +179,18 @@ std::string permitting_only(const std::vector<std::string>& hosts) {
   return text;
 }
 
-// Members have named these hosts, so those that would spoil the certificate are left out.
-std::string excluding(const std::vector<std::string>& hosts) {
-  constexpr size_t kMaxBytes = 2000;  // The cluster configuration takes a certificate of at most 4 KiB.
-  std::string text;
-  for (const std::string& host : hosts) {
-    const std::optional<std::string> name = constrained_name(host);
-    if (!name || host.find('/') != std::string::npos || boost::iends_with(kAnyServerHost, host)) continue;
-    if (text.size() + name->size() <= kMaxBytes) text += ",excluded;" + *name;
-  }
-  return text;
+// Addresses are excluded, and not just left out, since a server of release 0.6 then still starts.
+std::string permitting_no_host() {
+  return fmt::format(",permitted;DNS:{},excluded;IP:0.0.0.0/0.0.0.0,excluded;IP:::/::", kAnyServerHost);
+}
+
+Certificate lab_certificate_in(const std::string& chain) {
+  const Stream stream = reader(chain);
+  read_certificate(stream.get());
+  Certificate lab = read_certificate(stream.get());
+  // With a third one, this need not be the certificate by which the chain was verified.
+  if (!BIO_eof(stream.get())) throw DataError("the chain has more certificates than a server's and its lab's");
+  return lab;
 }
 
 std::string subject_field(X509* certificate, int field) {
@@ -326,24 +332,63 @@ bool is_signed_by_server(ByteView fingerprint, ByteView message, ByteView signat
 std::string make_pool_certificate(const std::string& key) {
   const std::string name = "Driftwell pool " + to_hex(random_bytes(4));
   return issue(
-      {.key = key}, key,
+      {.key = key}, read_key(key).get(),
       {.subject = {{NID_commonName, name}, {NID_description, kSignedConfigMark}},
        .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:1"}, {NID_key_usage, "critical,keyCertSign"}}});
 }
 
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
-                                 uint32_t max_servers, const std::vector<std::string>& hosts,
-                                 const std::vector<std::string>& reserved_hosts) {
-  Request request{
-      .subject = {{NID_organizationName, lab},
-                  {NID_commonName, "invitation " + to_hex(random_bytes(4))},
-                  {NID_description, std::to_string(system_clock::to_time_t(join_by))},
-                  {NID_title, std::to_string(max_servers)},
-                  {NID_dnQualifier, std::to_string(microseconds_since_1970(system_clock::now()))}},
-      .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}}};
-  const std::string constraints = hosts.empty() ? excluding(reserved_hosts) : permitting_only(hosts);
-  if (!constraints.empty()) request.extensions.emplace_back(NID_name_constraints, "critical" + constraints);
-  return issue(pool, key, request);
+                                 uint32_t max_servers, const LabHosts& hosts) {
+  Request request{.subject = {{NID_organizationName, lab},
+                              {NID_commonName, "invitation " + to_hex(random_bytes(4))},
+                              {NID_description, std::to_string(system_clock::to_time_t(join_by))},
+                              {NID_title, std::to_string(max_servers)},
+                              {NID_dnQualifier, std::to_string(microseconds_since_1970(system_clock::now()))}},
+                  .extensions = kExtensionsOfALab};
+  if (hosts && hosts->empty()) request.subject.emplace_back(NID_organizationalUnitName, kNoHostsMark);
+  if (hosts) {
+    request.extensions.emplace_back(NID_name_constraints,
+                                    "critical" + (hosts->empty() ? permitting_no_host() : permitting_only(*hosts)));
+  }
+  return issue(pool, read_key(key).get(), request);
+}
+
+std::string make_host_certificate(const Signer& pool, const std::string& chain, const std::vector<std::string>& hosts) {
+  const Certificate lab = lab_certificate_in(chain);
+  Request request{.extensions = kExtensionsOfALab};
+  const X509_NAME* const subject = X509_get_subject_name(lab.get());
+  for (int i = 0; i < X509_NAME_entry_count(subject); ++i) {
+    const int field = OBJ_obj2nid(X509_NAME_ENTRY_get_object(X509_NAME_get_entry(subject, i)));
+    request.subject.emplace_back(field, subject_field(lab.get(), field));
+  }
+  std::string constraints = "critical" + permitting_only(hosts);
+  for (const std::string& host : hosts) {
+    if (!masked_range(host)) constraints += ",excluded;DNS:." + host;  // The names below it.
+  }
+  request.extensions.emplace_back(NID_name_constraints, constraints);
+  return issue(pool, X509_get0_pubkey(lab.get()), request);
+}
+
+bool awaits_host_certificate(const std::string& chain) {
+  return subject_field(lab_certificate_in(chain).get(), NID_organizationalUnitName) == kNoHostsMark;
+}
+
+bool names_host(const std::string& chain, const std::string& host) {
+  const Certificate first = read_certificate(reader(chain).get());
+  return X509_check_ip_asc(first.get(), host.c_str(), 0) == 1 ||
+         X509_check_host(first.get(), host.c_str(), host.size(), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) == 1;
+}
+
+std::string canonical_host(const std::string& host) {
+  std::array<unsigned char, sizeof(in6_addr)> bytes{};
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  for (const int family : {AF_INET, AF_INET6}) {
+    if (::inet_pton(family, host.c_str(), bytes.data()) == 1)
+      return ::inet_ntop(family, bytes.data(), text.data(), text.size());
+  }
+  if (constrained_name(host) != "DNS:" + host || host.starts_with('.') || host.ends_with('.'))
+    throw InputError("{:?} is not the name of a host", host);
+  return boost::algorithm::to_lower_copy(host);
 }
 
 std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
@@ -352,7 +397,7 @@ std::string make_server_chain(const Signer& lab, const std::string& key, const s
   for (const std::string& host : hosts) names += fmt::format(",{}:{}", Address{host}.numeric() ? "IP" : "DNS", host);
   const std::string lab_name =
       subject_field(read_certificate(reader(lab.certificate).get()).get(), NID_organizationName);
-  return issue(lab, key,
+  return issue(lab, read_key(key).get(),
                {.subject = {{NID_organizationName, lab_name}, {NID_commonName, name}},
                 .extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                                {NID_key_usage, "critical,digitalSignature"},

@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -44,12 +45,21 @@ struct Signer {
 };
 
 std::string make_pool_certificate(const std::string& key);
-// Lets `key` sign for one lab's servers. It outlasts `join_by`, which only limits when they may enrol. If there are
-// `hosts`, its certificates are valid for no others. Each is a domain with all below it, or an address or a range.
-// Otherwise they are valid for all but `reserved_hosts`, of which only the first few dozen fit.
+// The hosts for which a lab's certificates are valid. Each is a domain with all below it, or an address or a range.
+// Without a list they are valid for any host, which suits only a lab that has the pool's own key.
+using LabHosts = std::optional<std::vector<std::string>>;
+// Lets `key` sign for one lab's servers. It outlasts `join_by`, which only limits when they may enrol.
 std::string make_lab_certificate(const Signer& pool, const std::string& key, const std::string& lab, WallTime join_by,
-                                 uint32_t max_servers = kAnyNumberOfServers, const std::vector<std::string>& hosts = {},
-                                 const std::vector<std::string>& reserved_hosts = {});
+                                 uint32_t max_servers = kAnyNumberOfServers, const LabHosts& hosts = std::nullopt);
+// A host certificate repeats the lab's certificate in a server's verified `chain`, and is valid for exactly these
+// hosts.
+std::string make_host_certificate(const Signer& pool, const std::string& chain, const std::vector<std::string>& hosts);
+// Whether the lab of a server's chain was invited with an empty list of hosts.
+bool awaits_host_certificate(const std::string& chain);
+// Whether the first certificate of the chain lists the host.
+bool names_host(const std::string& chain, const std::string& host);
+// The same text for all spellings of one host. Throws InputError unless it is a single name or address.
+std::string canonical_host(const std::string& host);
 // Followed by the lab's, as TLS presents them. `hosts` are names or numbers.
 std::string make_server_chain(const Signer& lab, const std::string& key, const std::string& name,
                               const std::vector<std::string>& hosts, WallTime expires);

@@ -87,13 +87,14 @@ Credentials::Credentials(std::filesystem::path folder, const std::optional<pb::I
                      key_file().string(), error.what());
   }
   try {
-    identity_ = verify_chain(invitation_.pool_certificate(), make_chain());
+    identity_ = verify_chain(invitation_.pool_certificate(), make_chain(invitation_));
     pool_ = pool_id(invitation_.pool_certificate());
   } catch (const DataError& error) {
     throw InputError("the invitation cannot be used: {}", error.what());
   }
   if (!holds(pool_file(), invitation_.pool_certificate())) write_secret(pool_file(), invitation_.pool_certificate());
   load_access();
+  load_host_certificate();
   use_new_chain();
   // The members give new ones if the file is damaged.
   if (std::filesystem::exists(references_file()) && !references_.ParseFromString(read_file(references_file()))) {
@@ -121,17 +122,50 @@ std::shared_ptr<SSL_CTX> Credentials::https_context() const {
   if (https_) return https_;
   const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  use_certificate(*context, chain_, key_file());
+  use_certificate(*context, make_chain(https_signer_), key_file());
   return https_ = context;
 }
 
-std::string Credentials::make_chain() const {
-  return make_server_chain({invitation_.lab_certificate(), invitation_.lab_key()}, key_, name_, hosts_,
+std::vector<std::string> Credentials::uncertified_hosts() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> hosts = hosts_;
+  for (const std::string& valid : valid_among(hosts_, https_signer_)) std::erase(hosts, valid);
+  return hosts;
+}
+
+pb::Invitation Credentials::invitation_with(const std::string& host_certificate) const {
+  pb::Invitation signer = invitation_;
+  signer.set_lab_certificate(host_certificate);
+  if (valid_among(hosts_, signer).empty()) throw InputError("the certificate is not for this server");
+  return signer;
+}
+
+// One that is damaged, or is for an earlier invitation, is replaced by the operator's next command.
+void Credentials::load_host_certificate() try {
+  if (std::filesystem::exists(host_certificate_file()))
+    https_signer_ = invitation_with(read_file(host_certificate_file()));
+} catch (const InputError& error) {
+  spdlog::info("{} is not used: {}", host_certificate_file().string(), error.what());
+}
+
+void Credentials::take_host_certificate(const std::string& certificate) {
+  const std::lock_guard saving(saving_mutex_);
+  pb::Invitation signer = invitation_with(certificate);
+  {
+    const std::lock_guard lock(mutex_);
+    https_signer_ = std::move(signer);
+    https_ = nullptr;
+  }
+  write_secret(host_certificate_file(), certificate);
+}
+
+std::string Credentials::make_chain(const pb::Invitation& signer) const {
+  return make_server_chain({signer.lab_certificate(), signer.lab_key()}, key_, name_, valid_among(hosts_, signer),
                            std::chrono::system_clock::now() + lifetime_);
 }
 
 std::string Credentials::use_new_chain() {
-  std::string chain = make_chain();
+  std::string chain = make_chain(invitation_);
   std::shared_ptr<SSL_CTX> link = make_link_context(chain, key_file(), pool_file());
   const std::lock_guard lock(mutex_);
   link_ = std::move(link);

@@ -22,8 +22,8 @@ class Credentials {
   static constexpr auto kUsualLifetime = std::chrono::days(30);
   static constexpr int kMaxReferences = 8;
 
-  // Makes a key if the folder has none, and a fresh certificate for `name` at `hosts`. The invitation is kept there, so
-  // it is needed only once. Throws InputError.
+  // Makes a key if the folder has none, and a fresh certificate for `name` at those `hosts` for which it can sign. The
+  // invitation is kept there, so it is needed only once. Throws InputError.
   Credentials(std::filesystem::path folder, const std::optional<pb::Invitation>& invitation, std::string name,
               std::vector<std::string> hosts, std::chrono::seconds lifetime = kUsualLifetime);
   static std::filesystem::path invitation_file(const std::filesystem::path& folder) {
@@ -51,12 +51,16 @@ class Credentials {
   // These have the newest certificate.
   std::shared_ptr<SSL_CTX> link_context() const;
   std::shared_ptr<SSL_CTX> https_context() const;
+  // The hosts at which HTTPS clients refuse this server.
+  std::vector<std::string> uncertified_hosts() const;
 
   // What other members have said of this server's key (references.h).
   pb::References references() const;
 
   // These block, and throw DiskError.
   void renew();
+  // HTTPS uses this host certificate from now on. Throws InputError unless it is for this invitation and these hosts.
+  void take_host_certificate(const std::string& certificate);
   // Stores the access list if it has changed.
   void save_access();
   // Replaces the invitation's seeds for the next start, as they may all be gone by then.
@@ -67,7 +71,10 @@ class Credentials {
  private:
   std::filesystem::path access_file() const { return access_file(folder_); }
   std::filesystem::path references_file() const { return folder_ / "references"; }
-  std::string make_chain() const;
+  std::filesystem::path host_certificate_file() const { return folder_ / "host-certificate.pem"; }
+  pb::Invitation invitation_with(const std::string& host_certificate) const;
+  void load_host_certificate();
+  std::string make_chain(const pb::Invitation& signer) const;
   // It takes effect from memory, so a full disk lets no certificate expire.
   std::string use_new_chain();
   void load_access();
@@ -89,6 +96,7 @@ class Credentials {
   mutable std::mutex mutex_;
   pb::References references_;
   std::string chain_;
+  pb::Invitation https_signer_ = invitation_;  // With the host certificate in place of the lab's, if there is one.
   std::shared_ptr<SSL_CTX> link_;
   mutable std::shared_ptr<SSL_CTX> https_;  // Made when first needed.
 };
