@@ -22,7 +22,7 @@ def test_the_first_seed_gets_nothing_more(tmp_path, command):
                       env={"DRIFTWELL_TOKEN": labs.token, "DRIFTWELL_CA": str(labs.pool / "keys/pool.pem")})
             return server.requests
 
-    with pool_of(tmp_path, HOSTILE + "abc") as labs:
+    with pool_of(tmp_path, HOSTILE + "abc", names_hosts=True) as labs:
         labs.operate("token", "ada")
         labs.operate(*command, HOSTILE)
         labs.servers.pop(HOSTILE).kill()
@@ -42,7 +42,7 @@ def test_the_python_package_refuses_a_revoked_certificate(tmp_path):
                     ca=str(labs.pool / "keys/pool.pem"), patience_s=2)
         return server.requests
 
-    with pool_of(tmp_path, "abc" + HOSTILE) as labs:
+    with pool_of(tmp_path, "abc" + HOSTILE, names_hosts=True) as labs:
         labs.operate("revoke", "lab", HOSTILE)
         labs.servers.pop(HOSTILE).kill()
         assert requests_to("a") and not requests_to(HOSTILE)

@@ -32,7 +32,7 @@ def test_no_token_for_a_revoked_machine(tmp_path):
 
         # The lab gets its machine back, and a new invitation.
         labs._hosts["w"] = labs.host("x")
-        labs.start("w", labs.invite("x"))
+        labs.start("w", labs.invite("x", "--hosts", labs.host("x")))
         labs.wait_for_members(*"abcw")
         with agreeable_server(labs, "w", 0, tls=True) as server:
             url = f"https://{labs.host('x')}:{server.server_port}"

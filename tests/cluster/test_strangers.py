@@ -200,6 +200,7 @@ def test_http_is_encrypted_off_loopback(labs):
         port = probe.getsockname()[1]
     labs.start("d", labs.invite("west"), "--listen", f"0.0.0.0:{port}")
     labs.wait_for_members(*"abcd")
+    labs.operate("status")
     trust = ssl.create_default_context(cafile=labs.pool / "keys/pool.pem")
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
     opener.addheaders = [("Authorization", f"Bearer {labs.token}")]

@@ -11,7 +11,7 @@ from support.stored_steps import pool_of
 
 
 def test_a_client_that_was_never_told_of_the_revocation_sends_no_token(tmp_path):
-    with pool_of(tmp_path, "abc" + HOSTILE) as labs:
+    with pool_of(tmp_path, "abc" + HOSTILE, names_hosts=True) as labs:
         researchers_copy = shutil.copy(labs.pool / "keys/pool.pem", tmp_path)
         labs.operate("revoke", "lab", HOSTILE)
         labs.servers.pop(HOSTILE).kill()

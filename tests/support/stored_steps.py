@@ -13,11 +13,12 @@ from support.program import driftwell, wait_until
 
 
 @contextlib.contextmanager
-def pool_of(folder, names, *server_flags):
+def pool_of(folder, names, *server_flags, names_hosts=False):
     """A Consortium with one server in each lab, all of them enrolled. `names` has a letter for each."""
     with Consortium(folder, list(names[:3])) as labs:
         for name in names:
-            labs.start(name, labs.invite(name), *server_flags, *(["--found"] if name == names[0] else []))
+            invitation = labs.invite(name, *(["--hosts", labs.host(name)] if names_hosts else []))
+            labs.start(name, invitation, *server_flags, *(["--found"] if name == names[0] else []))
         labs.wait_for_members(*names)
         yield labs
 
