@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/catalog/bars.h"
 #include "query/json.h"
+#include "query/series/row_file.h"
 
 namespace driftwell::sim {
 namespace {
@@ -147,17 +149,21 @@ std::string SeriesClients::outstanding() {
   return what;
 }
 
-// Whole files of one series have the same size, and no other is as large.
 std::string SeriesClients::lack_of_rows() const {
   for (const Series& series : series_) {
     if (series.stage != Stage::accepted || !series.is_settled || !is_owed(series)) continue;
-    std::multiset<uintmax_t> sizes;
+    size_t copies = 0;
     for (const Host& host : world_.hosts) {
       const std::filesystem::path file = host.folder / kSeriesFolder / (series.id + ".rows");
-      if (host.wanted && referee_.is_member(host) && exists(file)) sizes.insert(file_size(file));
+      if (!host.wanted || !referee_.is_member(host) || !exists(file)) continue;
+      // Opening a file cuts off the rows that a revocation has voided, so a copy is opened.
+      const std::filesystem::path copy = host.folder / "inspected.rows";
+      copy_file(file, copy);
+      const RowFile::Subject subject{.series = std::stoull(series.id, nullptr, 16)};
+      copies += RowFile(copy, series.rows, distrust_checksum(referee_.config()), subject).is_whole() ? 1 : 0;
+      remove(copy);
     }
-    if (sizes.empty() || *sizes.rbegin() == 0 || sizes.count(*sizes.rbegin()) < 2)
-      return fmt::format("the rows of series {} are on fewer than two servers", series.id);
+    if (copies < 2) return fmt::format("the rows of series {} are on fewer than two servers", series.id);
   }
   return "";
 }
