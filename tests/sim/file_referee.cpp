@@ -1,6 +1,9 @@
 #include "tests/sim/file_referee.h"
 
+#include <sstream>
+
 #include "cluster/catalog/snapshot_schedule.h"
+#include "query/answers/snapshot_notes.h"
 #include "query/answers/snapshot_sets.h"
 #include "query/digests/digest_file.h"
 #include "store/wire.h"
@@ -58,6 +61,19 @@ size_t copies_of(const Writings& writings, const Tally& whole) {
   return most;
 }
 
+// The pool may skip a snapshot if an alert says so. Only disks that were really full are accepted as a reason.
+std::set<Step> skipped_for_lack_of_room(Referee& referee, RunId id) {
+  const pb::ClusterConfig& config = referee.config();
+  const std::string alert = alerts_by_run(config, kSkippedSnapshotsNote)[id];
+  if (!referee.storage().were_disks_filled({}) || alert.find("no room") == std::string::npos) return {};
+  std::set<Step> skipped;
+  std::istringstream lines(config.notes().at(kSkippedStepsNote));
+  for (uint64_t of = 0, first = 0, last = 0; lines >> of >> first >> last;) {
+    for (; of == id && first <= last; ++first) skipped.insert({first});
+  }
+  return skipped;
+}
+
 }  // namespace
 
 std::string lack_of_snapshots(World& world, Referee& referee) {
@@ -66,9 +82,10 @@ std::string lack_of_snapshots(World& world, Referee& referee) {
     if (period == 0 || (!referee.runs().is_wanted(run) && referee.was_ever_damaged())) continue;
     std::map<uint64_t, Writings> snapshots = snapshots_of(run.id(), members_of(world, referee));
     const uint64_t end = std::min(run.end(), run.end_at_deletion);
+    const std::set<Step> skipped = skipped_for_lack_of_room(referee, run.id());
     // A branch shares its first step with its parent.
     for (uint64_t step = run.first() + (run.job.run.parent() != 0 ? 1 : 0); step < end; ++step) {
-      if (step % period != 0) continue;
+      if (step % period != 0 || skipped.contains({step})) continue;
       if (const size_t copies = copies_of(snapshots[step], run.expected(step).tally); copies < 2)
         return fmt::format("the snapshot of step {} of {} has {} of 2 copies", step, run.name(), copies);
     }
