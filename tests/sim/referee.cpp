@@ -63,6 +63,7 @@ Referee::Referee(World& world, const Options& options)
                                   (event != "helper's kicks refuted" || hedged_walks_compute_wrongly())),
             "{} reports '{}' although all compute rightly", host.name(), event);
     require(event != "configuration refused" || !promises_apply(), "{} refuses an honest configuration", host.name());
+    if (event == "journal damaged" && !has_stored_journal_.contains(host.id)) without_journal_.insert(host.id);
   };
   world_.on_view = [this](Host& host, const PoolView& view) { observe(host, view); };
 }
@@ -148,6 +149,11 @@ void Referee::observe(Host& host, const PoolView& view) {
   }
   seen.ends = std::move(ends);
   seen.caught_up = true;
+  if (!seen.caught_up_at) seen.caught_up_at = shown();
+  if (shown() > *seen.caught_up_at + kStepsInFlight) {
+    has_stored_journal_.insert(host.id);
+    without_journal_.erase(host.id);
+  }
 
   if (!promises_apply_ || !inspect_disks_) return;
   if (take_config(view, committed_config_)) storage_.check_config(view);
@@ -314,8 +320,10 @@ bool Referee::may_damage(const HostSet& servers) {
   all.insert(servers.begin(), servers.end());
 
   // Every majority must keep a whole journal.
+  HostSet uninformed = all;
+  uninformed.insert(without_journal_.begin(), without_journal_.end());
   for (const HostSet& members : memberships(*config_)) {
-    if (2 * overlap(all, members) > members.size()) return false;
+    if (2 * overlap(uninformed, members) > members.size()) return false;
   }
 
   const std::unique_ptr<Autopsy> rest = disks_without(all);

@@ -59,6 +59,7 @@ class Referee {
     Ends owed;  // What had been shown when the process started.
     Ends ends;
     bool caught_up = false;
+    std::optional<uint64_t> caught_up_at;  // How many steps had been shown then.
     RunId active = 0;
     std::vector<std::pair<Instant, uint64_t>> advances;  // When this process first showed each end of the active run.
   };
@@ -91,6 +92,8 @@ class Referee {
   std::vector<Instant> first_shown_;  // Of each step of any run.
   std::map<ServerId, Seen> seen_;
   std::map<ServerId, Damage> damaged_;
+  // A newcomer that loses power before it has first stored a whole journal comes back as if its disk were empty.
+  HostSet has_stored_journal_, without_journal_;
   std::vector<const Host*> leaving_;
   std::weak_ptr<void> vouching_;
   uint64_t last_epoch_ = 0;
