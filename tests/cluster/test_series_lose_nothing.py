@@ -115,6 +115,15 @@ def test_a_keeper_that_stays_away_is_replaced(start):
     wait_until(lambda: len(keepers(alive, name)) == 2, "a second copy")
 
 
+def test_a_series_is_given_out_only_when_two_servers_have_it(start):
+    pool = start()
+    asked = pool.servers[0]
+    for radius in range(1, 17):  # The server that is asked computes about every third.
+        name = order(pool, asked, sphere=[0, 0, 0, radius])
+        assert first_verdict(pool, f"/v1/series/{name}", asked).status == 200
+        assert len(keepers(pool.servers, name)) >= 2
+
+
 @pytest.mark.parametrize("command", ["leave", "remove"])
 def test_a_keeper_goes_only_when_two_others_have_its_rows(start, command):
     pool = start(4)

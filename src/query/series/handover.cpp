@@ -97,6 +97,14 @@ uint64_t SeriesHandover::spread_rows(const Leaver& leaver, const std::set<Server
   std::vector<SeriesOrder> orders = orders_.undeleted();
   auto open = static_cast<uint64_t>(
       std::ranges::count(orders, State::OPEN, [](const SeriesOrder& order) { return order.state.stage(); }));
+  // Clients get a series as soon as any two servers have all of it, which can be before its keepers are named.
+  for (SeriesOrder& order : orders) {
+    if (order.state.stage() != State::OPEN || std::ranges::count(order.state.keepers(), leaver.id) > 0 ||
+        leaver.is_down || keeper_.count_rows_on(order, leaver.id) != order.definition->rows())
+      continue;
+    order.state.add_keepers(leaver.id);
+    keeper_.reopen(order.state);
+  }
   // Nothing has been promised of the rows of a series that has never been whole, or that has failed.
   std::erase_if(orders, [&](const SeriesOrder& order) {
     return order.state.stage() == State::FAILED || std::ranges::count(order.state.keepers(), leaver.id) == 0;
@@ -111,8 +119,8 @@ uint64_t SeriesHandover::spread_rows(const Leaver& leaver, const std::set<Server
     const uint64_t lacks = keeper_.count_missing_rows(order, servers, needed);
     // Rows that are nowhere but on a dead server are computed again, and its staying would not hasten that. Nor
     // would that of a server whose rows a revocation has voided.
-    const bool are_lost =
-        leaver.is_down ? keeper_.count_missing_rows(order, servers, 1) > 0 : keeper_.has_no_rows(order, leaver.id);
+    const bool are_lost = leaver.is_down ? keeper_.count_missing_rows(order, servers, 1) > 0
+                                         : keeper_.count_rows_on(order, leaver.id) == 0;
     if (order.state.stage() == State::WHOLE && lacks > 0 && open < kOfThePool.open) {
       keeper_.reopen(order.state);
       ++open;

@@ -23,7 +23,6 @@ constexpr Duration kLongestCopying = 10s;  // For a client, who then asks again.
 constexpr Duration kTidyEvery = 3s;
 constexpr size_t kReopenedAtOnce = 4;  // An empty disk may lack thousands of series, and each open one takes a thread.
 
-// The best of each lab come first, then the second best of each, and so on.
 constexpr uint64_t kLeastScrubbedAtOnce = 8 << 20;
 constexpr uint64_t kBytesToOpenAFile = 64 << 10;
 
@@ -191,9 +190,17 @@ uint64_t SeriesKeeper::count_missing_rows(const SeriesOrder& order, std::vector<
   return std::accumulate(missing.begin(), missing.end(), uint64_t{0});
 }
 
-bool SeriesKeeper::has_no_rows(const SeriesOrder& order, ServerId server) {
+std::optional<uint32_t> SeriesKeeper::count_rows_on(const SeriesOrder& order, ServerId server) {
   const std::optional<pb::SeriesRows> found = call(server, order.state.id());
-  return found && count_rows(found->held()) == 0;
+  return found ? std::optional(count_rows(found->held())) : std::nullopt;
+}
+
+bool SeriesKeeper::has_been_copied(const SeriesOrder& order) {
+  if (static_cast<size_t>(order.state.keepers_size()) >= kKeepers) return true;
+  const ViewPtr view = pool_.watch.trusted_view();
+  std::vector<ServerId> servers = ranking(*view->config, order.state);
+  std::stable_partition(servers.begin(), servers.end(), [&](ServerId server) { return server == view->self; });
+  return servers.empty() || count_missing_rows(order, servers, std::min(kKeepers, servers.size())) == 0;
 }
 
 void SeriesKeeper::reopen(State state) {

@@ -35,8 +35,10 @@ class SeriesKeeper {
 
   // How many rows the best `copies` of these servers lack together. It asks the keepers and the first few.
   uint64_t count_missing_rows(const SeriesOrder& order, std::vector<ServerId> servers, size_t copies);
-  // False if the server does not answer.
-  bool has_no_rows(const SeriesOrder& order, ServerId server);
+  // Nothing if the server does not answer.
+  std::optional<uint32_t> count_rows_on(const SeriesOrder& order, ServerId server);
+  // Whether two servers have synced all of its rows, now or ever. One is enough in a pool that has no second.
+  bool has_been_copied(const SeriesOrder& order);
   void reopen(pb::SeriesState state);
 
  private:

@@ -151,13 +151,15 @@ HttpResponse Series::answer_rows(const PoolAccess& pool, const HttpRequest& requ
     wanted.only_row = static_cast<uint32_t>((*step - series.first_step()) / series.every());
   }
 
-  const SeriesKeeper::Progress progress = keeper_.gather(order, wanted);
+  SeriesKeeper::Progress progress = keeper_.gather(order, wanted);
   const PoolView view = pool.view();
   if (wanted.only_row && progress.rows->has(*wanted.only_row)) {
     return row_response(view, series, *progress.rows, *wanted.only_row, parameters.text("format"));
   }
   if (!wanted.only_row && (wanted.even_if_partial || progress.rows->is_whole())) {
-    return series_response(view, series, progress.rows, format, wanted.even_if_partial);
+    if (wanted.even_if_partial || keeper_.has_been_copied(order))
+      return series_response(view, series, progress.rows, format, wanted.even_if_partial);
+    progress.waiting = "a second server has yet to store them, and partial=true gives them now";
   }
   if (order.state.stage() != State::FAILED) return not_whole_yet(series, view, progress);
   throw HttpError(std::clamp(static_cast<int>(order.state.status()), 400, 413), "the series failed: {}",
