@@ -125,6 +125,11 @@ bool has_physical_defaults(const std::string& ic) {
 
 bool is_model(const std::string& ic) { return recipe_readers().contains(ic.substr(0, ic.find(':'))); }
 
+size_t most_types_in(const std::string& ic) {
+  const auto reader = recipe_readers().find(ic.substr(0, ic.find(':')));
+  return reader != recipe_readers().end() && reader->second == sphere ? 1 : kTypes;
+}
+
 ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version) {
   if (!asked_physics_version || *asked_physics_version > kPhysicsVersionOf0_6) return ModelDefaults::current;
   return *asked_physics_version == kPhysicsVersionOf0_6 ? ModelDefaults::of_0_6 : ModelDefaults::before_0_6;

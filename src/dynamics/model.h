@@ -24,6 +24,9 @@ ModelDefaults defaults_for(std::optional<uint32_t> asked_physics_version);
 // Whether the model's defaults are those of a real galaxy. Its keys `unit_length` and `unit_mass` then convert them.
 bool has_physical_defaults(const std::string& ic);
 
+// No more types of particle than this come from `ic`, which may be any text. Unlike Model::parse, this is cheap.
+size_t most_types_in(const std::string& ic);
+
 // Adds "key=value" to a model's text.
 std::string with_entry(const std::string& ic, const std::string& entry);
 

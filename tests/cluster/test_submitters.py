@@ -165,16 +165,16 @@ def test_servers_that_missed_many_runs_and_deletions_catch_up(runs, reference):
 
 
 def test_the_snapshots_of_a_deleted_run_still_count(runs):
-    ada = Submitter(runs, "ada", "--disk", "3MB")
+    ada = Submitter(runs, "ada", "--disk", "2MB")
     order = "submit", "--ic", "plummer:n=1000", "--steps", 4, "--snapshot-every", 1
     ada(*order, "--name", "first")
     runs.wait_for("first")
     wait_until(lambda: not runs.get("first", "snapshots")["pending"], "the snapshots")
     ada("delete", "first")
-    assert "take 1.9 MB" in ada.refusal(*order, "--name", "second")
+    assert "take 1.1 MB" in ada.refusal(*order, "--name", "second")
     ada("submit", "--ic", "plummer:n=10", "--name", "tiny", "--steps", 1)
     runs.wait_for("tiny")  # The deleted run has then been taken off the list.
-    assert "take 1.9 MB" in ada.refusal(*order, "--name", "second")
+    assert "take 1.1 MB" in ada.refusal(*order, "--name", "second")
 
 
 @pytest.mark.parametrize("model, steps", [("plummer:n=10", 4), ("galaxy:n=300", 4), ("plummer:n=10", 0)])
@@ -186,6 +186,13 @@ def test_the_snapshots_of_a_small_run_count_for_all_that_their_files_take(runs, 
     sizes = {path.name: path.stat().st_size for path in runs.pool.dir.glob("snapshots/*/snapshot_*.hdf5")}
     assert len(sizes) > steps
     assert ada.usage()["disk_bytes"] >= 2 * sum(sizes.values())
+
+
+def test_snapshots_count_no_headers_for_types_that_the_model_lacks(runs):
+    ada = Submitter(runs, "ada", "--disk", "1MB")
+    order = "submit", "--steps", 4, "--snapshot-every", 1, "--ic"
+    assert "limit of 1.0 MB" in ada.refusal(*order, "galaxy:n=300")
+    ada(*order, "plummer:n=300")
 
 
 def test_the_steps_that_only_a_submitters_branch_keeps_count(runs):

@@ -10,6 +10,7 @@
 #include "cluster/catalog/runs.h"
 #include "cluster/catalog/snapshot_schedule.h"
 #include "cluster/catalog/useful_servers.h"
+#include "dynamics/model.h"
 
 namespace driftwell {
 namespace {
@@ -22,13 +23,14 @@ constexpr std::string_view kTokenNote = "token/";
 constexpr const char* kSnapshotsLeftNote = "snapshots_left/";
 constexpr double kStoredBytes = 41, kSnapshotBytes = 64;
 // HDF5 takes 10.4 kB for a file with one type of particle, and about 3 kB for each of the five others.
-constexpr double kBytesOfAnySnapshotFile = 32e3;
+constexpr double kBytesOfAnySnapshotFile = 8e3, kBytesOfATypeInAFile = 4e3;
 
 // Each of the run's servers that has particles writes a file.
 double bytes_of_a_snapshot(const pb::Run& run, uint64_t particles) {
   const uint64_t files = std::clamp<uint64_t>(particles, 1, useful_servers(particles));
-  return (static_cast<double>(particles) * kSnapshotBytes + static_cast<double>(files) * kBytesOfAnySnapshotFile) *
-         copies_of(run);
+  const double headers =
+      kBytesOfAnySnapshotFile + static_cast<double>(most_types_in(run.model())) * kBytesOfATypeInAFile;
+  return (static_cast<double>(particles) * kSnapshotBytes + static_cast<double>(files) * headers) * copies_of(run);
 }
 
 // The first step, the newest with its log, and those that are kept or written as snapshots. It follows from what was
