@@ -43,8 +43,8 @@ One such pool reached its end under the thread sanitizer, with six reports of on
 We first suppressed the three functions that read it. A reviewer (a model) objected that this would hide real races there. So `tests/support/shared_exceptions.cpp` now tells the sanitizer just that order.
 In a small program, that ends the false report, and a planted race on the exception is still reported.
 
-A second pool went through all seven faults with it, and gave **another report, which is open.** `entries_named` compiles a `std::regex` on a worker thread, and libstdc++ fills the cache of `ctype<char>::narrow` without a lock.
-Every thread stores the same byte there, so we expect no harm. It is not suppressed, and can fail `make sanitize`. Filling that cache before any thread starts should end it.
+A second pool went through all seven faults with it, and gave another report. `entries_named` compiles a `std::regex` on a worker thread, and libstdc++ fills the cache of `ctype<char>::narrow` without a lock.
+Every thread stores the same byte there, so we expect no harm. The program now fills that cache before any thread starts.
 
 For lack of cores, the upper layers of these builds were compiled by clang without optimisation. `make sanitize` itself has not been run from end to end since this change, and the build for the address sanitizer did not finish, so no pool ran under that.
 

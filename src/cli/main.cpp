@@ -3,6 +3,9 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <climits>
+#include <locale>
+
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "world/physics.h"
@@ -18,7 +21,14 @@ int fail(int status, std::string_view message) {
   return status;
 }
 
+// libstdc++ fills this cache without a lock whenever a regular expression is compiled, so do it before any thread runs.
+void fill_character_cache() {
+  const auto& characters = std::use_facet<std::ctype<char>>(std::locale());
+  for (int code = 0; code <= UCHAR_MAX; ++code) characters.narrow(static_cast<char>(code), '\0');
+}
+
 int run_program(int argc, char** argv) {
+  fill_character_cache();
   // Standard output is kept for results.
   spdlog::set_default_logger(spdlog::stderr_color_mt("driftwell"));
   spdlog::set_pattern("%H:%M:%S %^%l%$ %v");
