@@ -275,7 +275,7 @@ void announce(const RunFolder& folder, const LocalPool& pool, const PoolShape& s
   if (shape.public_host) spdlog::info("clients should trust {}", Authority(folder.keys()).certificate_file().string());
 }
 
-void watch_to_the_end(RunWatch& watch, const Options& options) {
+void watch_to_the_end(RunWatch& watch, const RunFolder& folder, const Options& options) {
   while (!interrupted && !watch.finished()) watch.poll();
   const char* const outcome = watch.dt_pause().empty() ? "has ended" : "is paused";
   if (options.stay && !interrupted) spdlog::info("the run {}, and the pool goes on answering until Ctrl-C", outcome);
@@ -283,7 +283,7 @@ void watch_to_the_end(RunWatch& watch, const Options& options) {
     spdlog::info("the run {}, and the pool goes on answering for {} s", outcome, options.linger_s);
   }
   const auto end = StepPrinter::Clock::now() + std::chrono::seconds(options.linger_s);
-  while (!interrupted && (options.stay || StepPrinter::Clock::now() < end)) watch.poll();
+  while (!interrupted && (options.stay || StepPrinter::Clock::now() < end || folder.is_kept_up())) watch.poll();
   if (!watch.finished()) spdlog::info("stopping: `driftwell run --dir {}` resumes", options.dir);
   if (interrupted || watch.dt_pause().empty()) return;
   throw Error("{0} For either, first start the pool with `driftwell run --dir {1} --stay`, and add `--pool {1}`",
@@ -325,7 +325,7 @@ void serve(const Options& options, const RunFolder& folder, const LocalPool& poo
     steps.insert(first);
     watch.await_steps(std::move(steps));
   }
-  watch_to_the_end(watch, options);
+  watch_to_the_end(watch, folder, options);
   // Other runs' snapshots count only if they were skipped under this command.
   pb::ClusterConfig before = started.record.config;
   forget_skipped_snapshots(before, run.id());

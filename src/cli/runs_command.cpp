@@ -7,6 +7,7 @@
 #include "cli/admin/remote_pool.h"
 #include "cli/admin/replaced_runs.h"
 #include "cli/commands.h"
+#include "cli/local/run_folder.h"
 #include "cli/local/stopped_pool.h"
 #include "cli/pool_source.h"
 #include "cluster/catalog/run_list.h"
@@ -105,6 +106,13 @@ void withdraw_replacements(RemotePool& pool, const std::vector<ListedRun>& unwan
   }
 }
 
+bool has_pending_snapshots(RemotePool& pool, RunId run) try {
+  const std::string listing = fmt::format("/v1/runs/{}/snapshots", run_id_text(run));
+  return Json::parse(pool.request("GET", listing).body).at("pending").get<bool>();
+} catch (const InputError&) {
+  return false;  // It has been replaced or deleted meanwhile. Any other refusal also meets the deletion.
+}
+
 // The leader deletes no run that still owes snapshots. So the run is stopped, and gets the time to write them. None of
 // the `unwanted` runs, of which it is one, may replace another meanwhile.
 std::string delete_after_its_snapshots(RemotePool& pool, const ListedRun& run, const std::vector<ListedRun>& unwanted) {
@@ -121,15 +129,15 @@ std::string delete_after_its_snapshots(RemotePool& pool, const ListedRun& run, c
     }
     if (is_first)
       spdlog::info("run {} {}, so this waits for them; --force would give them up", run.name, kSnapshotsAreDue);
-    const std::string listing = fmt::format("/v1/runs/{}/snapshots", run_id_text(run.id));
     do {
       std::this_thread::sleep_for(std::chrono::seconds(1));
-    } while (Json::parse(pool.request("GET", listing).body).at("pending").get<bool>());
+    } while (has_pending_snapshots(pool, run.id));
   }
 }
 
 // No run is deleted unless all of the names are right.
 void delete_runs(const Options& options) {
+  const Descriptor local_pool = RunFolder(options.pool).keep_pool_up();
   RemotePool pool(options.pool);
   const RunList runs = pool.runs();
   std::vector<pb::Run> replaced;

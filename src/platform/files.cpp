@@ -62,6 +62,17 @@ bool folder_is_locked(const std::filesystem::path& folder) {
   return lock && ::flock(lock.get(), LOCK_SH | LOCK_NB) != 0;
 }
 
+Descriptor mark_folder(const std::filesystem::path& folder) {
+  Descriptor mark(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (mark) ::flock(mark.get(), LOCK_SH);
+  return mark;
+}
+
+bool folder_is_marked(const std::filesystem::path& folder) {
+  const Descriptor probe(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return probe && ::flock(probe.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
 bool is_in_memory(std::filesystem::path folder) {
   struct statfs found {};
   while (::statfs(folder.c_str(), &found) != 0 && folder.has_relative_path()) folder = folder.parent_path();

@@ -45,6 +45,9 @@ void write_secret(const std::filesystem::path& path, ByteView contents);
 // Makes the folder, and keeps other processes from locking it while the result lives. Throws InputError if one has.
 Descriptor lock_folder(const std::filesystem::path& folder);
 bool folder_is_locked(const std::filesystem::path& folder);
+// Any number of processes can mark a folder at once, each while its result lives. A missing folder is not marked.
+Descriptor mark_folder(const std::filesystem::path& folder);
+bool folder_is_marked(const std::filesystem::path& folder);
 
 // Whether the folder, which need not exist yet, is on a file system that a power cut empties.
 bool is_in_memory(std::filesystem::path folder);

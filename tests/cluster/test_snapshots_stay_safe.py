@@ -2,9 +2,11 @@
 
 import collections
 import contextlib
+import json
 import os
 import shutil
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,7 +14,7 @@ import pytest
 
 from support.file_faults import with_file_faults
 from support.pool import Pool
-from support.program import driftwell, wait_until
+from support.program import BINARY, TIMEOUT_S, driftwell, wait_until
 from support.runs import Runs
 from support.stored_steps import get_json, pool_of, status_of, wait_for_step
 
@@ -226,6 +228,44 @@ def test_deleting_a_replacement_keeps_the_old_run_although_the_deletion_waits(st
         assert "run a will not be replaced" in done.result().stderr
     wait_until(lambda: not runs.get("a", "snapshots")["pending"], "the old run's snapshots")
     assert set(runs.listed()) == {"a"}
+
+
+def test_a_local_pool_stays_up_for_a_deletion_that_waits(start_pool, tmp_path):
+    hung = with_file_faults(tmp_path, HUNG_FOLDER="/snapshots/run-", HUNG_UNTIL=tmp_path / "released")
+    pool = start_pool(*BEHIND, env=hung)
+    pool.wait_for_step(LAST)
+    with waiting_deletion(pool, "a") as deletion:
+        deletion.send_signal(signal.SIGSTOP)
+        release_the_snapshots(tmp_path)
+        wait_until(lambda: steps_on_disk(pool.dir) == set(range(LAST + 1)), "the snapshots")
+        time.sleep(3)  # The pool has nothing left to do.
+    pool.wait()
+    assert json.loads(driftwell("runs", "--from", pool.dir, "--json").stdout)["runs"] == []
+
+
+def test_a_run_that_is_replaced_while_its_deletion_waits_goes_for_good(start_pool, tmp_path):
+    runs = let_the_snapshots_fall_behind(start_pool, tmp_path)
+    old = runs.listed()["a"]["id"]
+    runs.operate("submit", "--ic", "plummer:n=100", "--name", "b", "--steps", 2, "--replace")
+    with waiting_deletion(runs.pool, "a") as deletion:
+        deletion.send_signal(signal.SIGSTOP)
+        release_the_snapshots(tmp_path)
+        wait_until(lambda: "a" not in runs.listed(), "the replacement")
+    listing = runs.operate("runs")
+    assert old not in listing.stdout + listing.stderr
+
+
+@contextlib.contextmanager
+def waiting_deletion(pool, name):
+    """Gives a `driftwell delete` that waits for snapshots. It must succeed once the block has ended."""
+    with subprocess.Popen([BINARY, "delete", "--pool", pool.dir, name], stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any("waits for them" in line for line in process.stderr)
+            yield process
+            process.send_signal(signal.SIGCONT)
+            assert process.wait(TIMEOUT_S) == 0, process.stderr.read()
+        finally:
+            process.kill()
 
 
 def test_a_forced_deletion_gives_due_snapshots_up(start_pool, tmp_path):

@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "platform/files.h"
+
 namespace driftwell {
 
 // An entry of servers.json.
@@ -46,6 +48,9 @@ class RunFolder {
   bool holds_run() const;
   // Whether a `run` has it locked.
   bool in_use() const;
+  // While the result lives, a `run` in this folder does not end by itself. That is for a command of several orders.
+  Descriptor keep_pool_up() const { return mark_folder(servers()); }
+  bool is_kept_up() const { return folder_is_marked(servers()); }
   // Clears away an unfinished attempt, and makes `founding()`. Throws InputError rather than touch anything else.
   void begin_founding() const;
   void finish_founding() const;
