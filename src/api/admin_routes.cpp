@@ -12,6 +12,7 @@
 #include "formats/duplicate_finder.h"
 #include "platform/network/dial.h"
 #include "platform/proto_json.h"
+#include "platform/trust/signed_request.h"
 #include "query/answers/parameters.h"
 #include "query/watch.h"
 #include "store/wire.h"
@@ -78,6 +79,11 @@ HttpResponse show_config(const Clock& clock, const Node& node, QueryService& que
   if (!view->is_in_touch(clock.now())) throw out_of_touch(*view);
   pb::ClusterConfig config =
       request.caller.role == Role::submitter ? part_for_submitters(*view->config) : *view->config;
+  if (request.caller.name.starts_with(kLabSigner)) {  // It needs only to count its servers, and to number a removal.
+    config.clear_runs();
+    config.clear_deletions();
+    config.clear_notes();
+  }
   if (const auto only = request.parameters.find("run"); only != request.parameters.end()) {
     const auto is_other = [&](const pb::Run& run) { return !run.hidden() && run_id_text(run.id()) != only->second; };
     auto& runs = *config.mutable_runs();

@@ -103,6 +103,9 @@ HttpResponse answer_from_view(const PoolAccess& pool, const RunHandler& handler,
   } catch (const BeingReplayed& error) {
     response = error_response(error);
     response.headers[kReplayHeader] = "computing";
+  } catch (const PinTooLong& error) {
+    response = error_response(error);
+    response.headers.erase("Retry-After");
   } catch (const std::exception& error) {
     response = error_response(error);
   }

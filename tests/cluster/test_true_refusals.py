@@ -50,3 +50,23 @@ def test_a_lasting_refusal_through_a_runs_folder_is_not_called_silence(start_poo
         list(clients.map(pin, range(32)))
     done = driftwell("query", "pin", "--step", 32, "--from", pool.dir, check=False, timeout_s=200)
     assert done.returncode == 1 and "has pinned 32 steps" in done.stderr.splitlines()[-1], done.stderr
+
+
+def test_a_wrong_method_and_a_long_header_name_the_run(start_pool):
+    pool = start_pool("--ic", "plummer:n=50", "--steps", 2, "--stay", "--name", "a")
+    pool.wait_for_step(2)
+    for prefix in "", "/runs/a":
+        refusal = pool.request(f"/v1{prefix}/steps/2/pin")
+        assert (refusal.status, run_named_by(refusal)[0]) == (405, "a")
+    for query, token in ("", 70_000 * "x"), ("?ids=" + 35_000 * "1,", None):
+        refusal = pool.request(f"/v1/runs/a/steps/2/sums{query}", token=token)
+        assert (refusal.status, run_named_by(refusal)) == (431, ("a", None))
+
+
+def test_a_pin_of_over_an_hour_gets_a_429_that_asks_for_no_second_try(start_pool):
+    pool = start_pool("--ic", "plummer:n=50", "--steps", 2, "--stay", "--name", "a")
+    pool.wait_for_step(2)
+    for route in "pin", "replay":
+        path = f"/v1/steps/2/{route}?seconds=3601"
+        refusal = wait_until(lambda: (answer := pool.request(path, method="POST")).status != 503 and answer, "an answer")
+        assert (refusal.status, run_named_by(refusal)[0]) == (429, "a") and "Retry-After" not in refusal.headers

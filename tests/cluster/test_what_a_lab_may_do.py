@@ -1,6 +1,10 @@
 """With its invitation, a lab's administrator removes the lab's dead servers and tries its firewall, and no more."""
 
+import json
+
+from support.pool import ask
 from support.program import driftwell, wait_until
+from support.signing import authorization
 from support.stored_steps import pool_of
 
 
@@ -52,3 +56,18 @@ def test_doctor_fails_an_invitation_that_is_used_up_or_revoked(tmp_path):
         labs.operate("revoke", "lab", "d")
         revoked = examine("e")
         assert revoked.returncode == 1 and "a revocation has ended this invitation" in revoked.stdout
+
+
+def test_an_invitation_reads_no_more_of_the_configuration_than_the_membership(tmp_path):
+    with pool_of(tmp_path, "ab") as labs:
+        labs.operate("submit", "--ic", "plummer:n=100", "--steps", 1)
+        lab, key_file = json.loads((tmp_path / "b.invitation").read_text()), tmp_path / "lab.key"
+        key_file.write_text(json.dumps({"name": "@lab:" + lab["lab_certificate"].encode().hex(), "key": lab["lab_key"]}))
+        target = "/v1/admin/config?current=1"
+
+        def read():
+            answer = ask(labs.servers["a"].url + target, None, None, 30,
+                         authorization=authorization(labs.pool, "GET", target, key_file=key_file))
+            return answer.status == 200 and json.loads(answer.body)
+
+        assert list(wait_until(read, "an answer")) == ["members"]

@@ -1,7 +1,8 @@
-"""After a revocation, invented bars and pins hinder nobody, and the steps that may be false are marked."""
+"""After a revocation, invented bars, holds, pins and times hinder nobody, and the steps that may be false are marked."""
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -117,3 +118,68 @@ def test_pins_that_no_token_can_have_asked_for_end_with_the_revocation(labs):
     assert {hold["owner"] for hold in pins if "owner" in hold} == {"founder"}
     assert max(int(hold["expires_ms"]) for hold in pins) < int(retention["clock_ms"]) + 1.1 * hour_ms
     assert ("3", "founder") in [(hold.get("first"), hold.get("owner")) for hold in pins]
+
+
+def retention_of(labs):
+    return get_json(labs, "/v1/admin/config?current=1")["retention"]
+
+
+def steps_held(labs, reason):
+    return sorted({int(hold.get("first", 0)) for hold in retention_of(labs).get("holds", []) if hold.get("reason") == reason})
+
+
+@pytest.mark.parametrize("reason, expires_ms, most", [("TRUSTED", None, 0), ("TRUSTED", 10**8, 0), ("CHECKPOINT", None, 2)])
+def test_holds_on_single_steps_end_with_the_revocation(labs, reason, expires_ms, most):
+    labs.operate("submit", "--ic", IC, "--steps", 40)
+    wait_for_step(labs, 40)
+    with hostile_leader(labs) as leader:
+        for step in range(1, 31):
+            leader.config.retention.holds.add(reason=reason, run=leader.run.id, first=step, last=step, copies=2,
+                                              expires_ms=expires_ms)
+        leader.commit()
+    labs.operate("revoke", "lab", HOSTILE)
+    assert len([step for step in steps_held(labs, reason) if 0 < step < 31]) <= most
+
+
+def test_invented_pins_take_none_of_a_true_tokens_places_and_no_pin_ends(labs):
+    def pin(step):
+        return wait_until(lambda: (status := labs.request("a", f"/v1/steps/{step}/pin", b"").status) != 503 and status, "a pin")
+
+    last = 2 * MOST_PINS
+    labs.operate("submit", "--ic", "plummer:n=100", "--keep-every", 1, "--steps", last)
+    wait_for_step(labs, last)
+    assert pin(last) == 200
+    with hostile_leader(labs) as leader:
+        retention = leader.config.retention
+        for step in range(MOST_PINS):
+            retention.holds.add(reason="PIN", owner="founder", run=leader.run.id, first=step, last=step, copies=2,
+                                expires_ms=retention.clock_ms + 3_600_000)
+        leader.commit()
+    labs.operate("revoke", "lab", HOSTILE)
+    # The true pin keeps its place, and an invented one takes a place when the token renews it.
+    with ThreadPoolExecutor(8) as clients:
+        assert set(clients.map(pin, [0, *range(MOST_PINS + 2, last)])) == {200}
+    assert (pin(1), pin(MOST_PINS)) == (429, 429)
+    assert steps_held(labs, "PIN")[:MOST_PINS] == list(range(MOST_PINS))
+
+
+def test_a_clock_that_was_set_near_its_overflow_starts_again(labs):
+    def left_s(step):
+        retention = retention_of(labs)
+        (pin,) = (hold for hold in retention["holds"] if "owner" in hold and int(hold["first"]) == step)
+        return (int(pin["expires_ms"]) - int(retention["clock_ms"])) / 1000
+
+    labs.operate("submit", "--ic", IC, "--keep-every", 1, "--steps", 3)
+    wait_for_step(labs, 3)
+    wait_until(lambda: labs.request("a", "/v1/steps/1/pin?seconds=600", b"").status == 200, "a pin")
+    with hostile_leader(labs) as leader:
+        retention = leader.config.retention
+        (pin,) = (hold for hold in retention.holds if hold.owner)
+        retention.clock_ms = 2**64 - 1_800_000
+        pin.asked_ms, pin.copies_seen_ms, pin.expires_ms = (retention.clock_ms + ms for ms in (-1, 0, 900_000))
+        leader.commit()
+    labs.operate("revoke", "lab", HOSTILE)
+    assert 600 < left_s(1) <= 900
+    for step in 1, 2:
+        wait_until(lambda: labs.request("a", f"/v1/steps/{step}/pin?seconds=3600", b"").status == 200, "a pin", 30)
+        assert left_s(step) > 3500

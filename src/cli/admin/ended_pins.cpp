@@ -154,6 +154,32 @@ void pin_again(RemotePool& pool, const pb::ClusterConfig& config, const Pin& pin
   pool.command(command);
 }
 
+// Such a pin may be true, if it came through the revoked member or one that has restarted. So it must last, but it need
+// not keep its token from pinning.
+void free_places_of_unvouched(RemotePool& pool, const pb::ClusterConfig& config,
+                              const std::map<Pin, Unreleased>& pins) {
+  constexpr int kPinsInACommand = 200;
+  std::vector<pb::Command> commands;
+  for (const pb::Hold& hold : config.retention().holds()) {
+    const pb::Run* run = find_run(config, hold.run());
+    if (!run || !is_clients_pin(hold) || hold.is_unvouched()) continue;
+    const RunId origin = run->has_replay() ? run->replay().run() : run->id();
+    const auto known = pins.find(pin_of({{"run", origin}, {"step", hold.first()}, {"owner", hold.owner()}}, config));
+    if (known != pins.end() && known->second.is_vouched) continue;
+    if (commands.empty() || commands.back().unvouched().pins_size() == kPinsInACommand) commands.emplace_back();
+    pb::Hold& named = *commands.back().mutable_unvouched()->add_pins();
+    named.set_run(hold.run());
+    named.set_first(hold.first());
+    named.set_owner(hold.owner());
+    named.set_asked_ms(hold.asked_ms());
+  }
+  try {
+    for (const pb::Command& command : commands) pool.command(command);
+  } catch (const InputError& refusal) {
+    spdlog::warn("pins that may be invented still take their tokens' places: {}", refusal.what());
+  }
+}
+
 }  // namespace
 
 void restore_ended_pins(RemotePool& pool, const AccessList& access, const std::vector<AccessEditor::Member>& members) {
@@ -161,9 +187,11 @@ void restore_ended_pins(RemotePool& pool, const AccessList& access, const std::v
   // asked.
   const pb::ClusterConfig before = pool.config();
   const std::map<Pin, Unreleased> pins = unreleased_pins(pool, before, access, members);
+  free_places_of_unvouched(pool, before, pins);
   const pb::ClusterConfig config = pool.config();
   const auto deadline = std::chrono::steady_clock::now() + kTimeToReachAStep;
   size_t restored = 0;
+  bool may_have_restored_inventions = false;
   for (const auto& [pin, unreleased] : pins_to_believe(pins, config)) {
     const auto& [id, step, owner] = pin;
     const pb::Run* run = find_run(config, id);
@@ -172,12 +200,16 @@ void restore_ended_pins(RemotePool& pool, const AccessList& access, const std::v
     try {
       pin_again(pool, config, pin, left_s, deadline);
       ++restored;
+      may_have_restored_inventions |= !unreleased.is_vouched;
     } catch (const InputError& error) {
       fmt::print("The pin of {} on step {} of run {} has ended early, and could not be restored: {}\n", owner,
                  step.value, run->name(), error.what());
     }
   }
   if (restored > 0) fmt::print("Restored {} pins that had ended early.\n", restored);
+  if (!may_have_restored_inventions) return;
+  const pb::ClusterConfig after = pool.config();
+  free_places_of_unvouched(pool, after, unreleased_pins(pool, after, access, members));
 }
 
 }  // namespace driftwell

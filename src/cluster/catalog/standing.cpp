@@ -81,6 +81,10 @@ pb::Standing standing_of_own_work(const Doubts& doubts, Step first, Step last) {
   return {};
 }
 
+std::string advice_to_branch_from(Step step) {
+  return fmt::format(" Step {} is the last stored one before them, and is held: branch from it.", step.value);
+}
+
 }  // namespace
 
 // A deleted run still writes snapshots for its branches. The branch that shares the most steps speaks for it.
@@ -284,11 +288,16 @@ std::vector<pb::Alert> doubt_steps_of(pb::ClusterConfig& config, const Histories
     if (!sound.empty()) {
       const Step step = *sound.rbegin();
       *config.mutable_retention()->add_holds() = hold_on_step(pb::Hold::TRUSTED, source.id(), step, kCheckpointCopies);
-      text += fmt::format(" Step {} is the last stored one before them, and is held: branch from it.", step.value);
+      text += advice_to_branch_from(step);
     }
     alert.set_text(text);
   }
   return alerts;
+}
+
+bool is_advised_by_an_alert(const pb::ClusterConfig& config, Step step) {
+  const std::string advice = advice_to_branch_from(step);
+  return std::ranges::any_of(config.alerts(), [&](const pb::Alert& alert) { return alert.text().ends_with(advice); });
 }
 
 }  // namespace driftwell

@@ -91,5 +91,7 @@ pb::Run::Steps to_wire(StepSpan steps);
 // The shortest span that covers both.
 StepSpan cover(StepSpan a, StepSpan b);
 inline StepSpan up_to(StepSpan steps, uint64_t last) { return {steps.first, std::min(steps.last, last)}; }
+// Whether an alert about steps in doubt tells the operator that a step with this number is held.
+bool is_advised_by_an_alert(const pb::ClusterConfig& config, Step step);
 
 }  // namespace driftwell

@@ -13,6 +13,8 @@
 namespace driftwell {
 namespace {
 
+// The pool's clock takes 140,000 years to get here, and as long again until JSON cannot hold the number of a pin.
+constexpr uint64_t kImpossibleClockMs = uint64_t{1} << 52;
 constexpr const char* kJournalName = "witness";
 constexpr uint64_t kRewriteAfterBytes = 8 << 20;
 // A protocol buffer ends at 2 GiB, which the histories of a few thousand long runs exceed.
@@ -183,7 +185,11 @@ std::vector<pb::Commit> MetadataLog::finished_steps() const {
 
 uint64_t MetadataLog::clock_ms() const {
   const auto elapsed = std::chrono::duration_cast<std::chrono::milliseconds>(context_.now() - config_received_);
-  return state_.config->retention().clock_ms() + elapsed.count();
+  return (has_restarted_clock_ ? 1 : state_.config->retention().clock_ms()) + elapsed.count();
+}
+
+void MetadataLog::restart_impossible_clock() {
+  has_restarted_clock_ = state_.config->retention().clock_ms() >= kImpossibleClockMs;
 }
 
 MetadataLog::HistoryEnds MetadataLog::history_ends() const {
@@ -274,6 +280,7 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   if (news.has_config() || news.has_update()) {
     unsaved_.clear_update();
     config_received_ = context_.now();
+    has_restarted_clock_ &= state_.config->retention().clock_ms() >= kImpossibleClockMs;
   }
   unsaved_.MergeFrom(news);
   changed_ = true;

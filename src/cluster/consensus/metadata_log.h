@@ -42,6 +42,9 @@ class MetadataLog {
   // When the configuration came, and what the pool's clock (pb::Retention) has at least reached by now.
   Instant config_received() const { return config_received_; }
   uint64_t clock_ms() const;
+  // If a hostile leader has set that clock near its overflow, it starts again. The caller leads, and must move all of
+  // the configuration's times along.
+  void restart_impossible_clock();
 
   // For each run, the first step whose commit this server lacks.
   using HistoryEnds = google::protobuf::Map<uint64_t, uint64_t>;
@@ -130,6 +133,7 @@ class MetadataLog {
   std::optional<Instant> writing_since_;
   Duration recent_write_time_{};  // The longest of the last few.
   Instant config_received_;
+  bool has_restarted_clock_ = false;  // Until the configuration shows that.
   std::optional<Instant> up_to_date_at_;
   std::optional<int64_t> date_before_cold_start_;  // Set if this process came up in a cold start.
   uint64_t commits_since_thinning_ = 0;

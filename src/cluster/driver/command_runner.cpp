@@ -25,6 +25,7 @@
 #include "cluster/repair/recheck.h"
 #include "cluster/repair/replay_requests.h"
 #include "cluster/retention/admission.h"
+#include "cluster/retention/hold_restoration.h"
 #include "cluster/retention/pins.h"
 #include "cluster/retention/submission.h"
 
@@ -240,8 +241,12 @@ pb::Reply CommandRunner::write_note(const pb::Command::Note& note) {
     return refuse("the cluster configuration is full");
   }
   const bool is_repeated = is_revocation && repeats_a_revocation(lead_.config(), note, *record, context_.signatures);
+  const bool rebuilds = is_revocation && record->kind() != pb::AccessRecord::TOKEN;
+  const auto is_of_a_token = [](const auto& entry) { return entry.first.first == pb::AccessRecord::TOKEN; };
+  if (rebuilds && std::ranges::all_of(records_in(lead_.config(), context_.signatures), is_of_a_token))
+    end_older_checkpoints(*replicator.amend().mutable_retention(), lead_.epoch()->storage->inputs());
   (*replicator.amend().mutable_notes())[note.key()] = note.value();
-  if (!is_revocation || record->kind() == pb::AccessRecord::TOKEN) return accept();
+  if (!rebuilds) return accept();
 
   const bool ends_a_membership =
       record->kind() != pb::AccessRecord::ALERT && !is_repeated && may_have_been_member(lead_.config(), *record);
@@ -253,6 +258,7 @@ pb::Reply CommandRunner::write_note(const pb::Command::Note& note) {
 
 std::string CommandRunner::rebuild_config() {
   context_.event("configuration rebuilt");
+  metadata_.restart_impossible_clock();
   const bool had_failed = active_run(lead_.config()).state() == pb::Run::FAILED;
   std::string message = driftwell::rebuild_config(lead_.replicator().amend(), lead_.epoch()->storage->inputs(),
                                                   metadata_.floor(), context_.signatures);
@@ -278,6 +284,9 @@ pb::Reply CommandRunner::amend(const pb::Command& command) {
       remove_pins(retention, inputs, command.run(), command.unpin());
       replicator.set_retention(std::move(retention));
       if (waits_for_replay(lead_.config(), command)) stop_waiting_for_replay(replicator.amend(), command);
+      return accept();
+    case pb::Command::kUnvouched:
+      mark_unvouched(*replicator.amend().mutable_retention(), command.unvouched());
       return accept();
     case pb::Command::kReplay:
       if (const std::optional<pb::Reply> reply = wait_for_owed_step(retention, inputs, command)) {

@@ -14,6 +14,7 @@
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/quorum.h"
 #include "cluster/consensus/revocations.h"
+#include "cluster/repair/recheck.h"
 #include "cluster/repair/replay_requests.h"
 #include "cluster/retention/hold_restoration.h"
 #include "cluster/retention/storage_params.h"
@@ -217,6 +218,36 @@ std::vector<const pb::Hold*> plausible_holds(const Config& config) {
   return holds;
 }
 
+// Moves the times from the clock of the last leader to that of this one, which may have been restarted. What lay ahead
+// keeps its term, and nothing that has happened lies ahead any more.
+void set_times_right(Config& config, uint64_t now_ms) {
+  pb::Retention& retention = *config.mutable_retention();
+  const uint64_t setback_ms = retention.clock_ms() - std::min(retention.clock_ms(), now_ms);
+  retention.set_clock_ms(retention.clock_ms() - setback_ms);
+  // The number of a true pin can be a little ahead of the clock, and must stay.
+  const auto past = [&](uint64_t time_ms) {
+    return time_ms > now_ms + milliseconds_in(kLongestWaitForCopies) ? now_ms : time_ms;
+  };
+  for (auto* holds : {retention.mutable_holds(), retention.mutable_owed()}) {
+    for (pb::Hold& hold : *holds) {
+      if (hold.has_expires_ms()) hold.set_expires_ms(hold.expires_ms() - std::min(hold.expires_ms(), setback_ms));
+      hold.set_asked_ms(past(hold.asked_ms()));
+      hold.set_copies_seen_ms(past(hold.copies_seen_ms()));
+    }
+  }
+  if (retention.losses().has_since_ms()) retention.mutable_losses()->set_since_ms(past(retention.losses().since_ms()));
+  for (pb::Slots& slots : *retention.mutable_slots()) {
+    if (slots.allowance().has_fewer_since_ms())
+      slots.mutable_allowance()->set_fewer_since_ms(past(slots.allowance().fewer_since_ms()));
+  }
+  for (pb::Run& run : *config.mutable_runs()) {
+    limit_wait_for_recheck(run, now_ms);
+    if (!run.has_replay()) continue;
+    run.mutable_replay()->set_stage_began_ms(past(run.replay().stage_began_ms()));
+    for (auto& pin : *run.mutable_replay()->mutable_awaited_pins()) pin.set_asked_ms(past(pin.asked_ms()));
+  }
+}
+
 // Leaves room for the holds that `restore_holds` adds.
 void copy_retention(const Config& old_config, Signatures& signatures, pb::Retention& retention) {
   const pb::Retention& old = old_config.retention();
@@ -308,6 +339,7 @@ std::string rebuild_config(Config& config, const RetentionInputs& inputs, const 
                            Signatures& signatures) {
   Config old = config;
   old.DiscardUnknownFields();
+  set_times_right(old, inputs.clock_ms);
   config = signed_part(old, signatures);
   const std::vector<std::string> barred_and_removed = copy_notes_about_former_members(old, config);
   copy_unsigned_notes(old, config);

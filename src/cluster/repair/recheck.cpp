@@ -286,6 +286,11 @@ pb::Reply begin_recheck(pb::ClusterConfig& config, const RetentionInputs& inputs
   return accept(fmt::format("The pool computes steps {} to {} of run {} again.", steps.first, steps.last, run->name()));
 }
 
+void limit_wait_for_recheck(pb::Run& run, uint64_t clock_ms) {
+  const uint64_t latest_ms = clock_ms + milliseconds_in(kWaitAfterAConviction);
+  if (run.recheck().not_before_ms() > latest_ms) run.mutable_recheck()->set_not_before_ms(latest_ms);
+}
+
 void schedule_recheck(pb::Run& run, uint64_t clock_ms) {
   if (!run.has_recheck()) run.mutable_recheck()->set_not_before_ms(clock_ms + milliseconds_in(kWaitAfterAConviction));
 }

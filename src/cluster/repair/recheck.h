@@ -17,6 +17,8 @@ constexpr const char* kNoRoomToRecheck = "the pool's disks have no room for a re
 pb::Reply begin_recheck(pb::ClusterConfig& config, const RetentionInputs& inputs, RunId id);
 // After a failed audit, the leader begins one by itself in a while.
 void schedule_recheck(pb::Run& run, uint64_t clock_ms);
+// A recheck that has been scheduled then waits no longer than one that is scheduled now.
+void limit_wait_for_recheck(pb::Run& run, uint64_t clock_ms);
 pb::Reply call_off_recheck(pb::ClusterConfig& config, RunId id);
 
 // Moves every recheck along, and returns the alerts to raise. `review_replays` ends the replays that it is done with.

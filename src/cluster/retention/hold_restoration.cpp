@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/catalog/replays.h"
+#include "cluster/catalog/standing.h"
 #include "cluster/retention/floor.h"
 #include "cluster/retention/room.h"
 #include "cluster/retention/storage_params.h"
@@ -67,6 +68,52 @@ void drop_repeated_holds(pb::Retention& retention) {
                                                is_clients_pin(hold) ? hold.through() : 0})
                                       .second;
   });
+}
+
+// A client may just have been told of the step.
+void end_with_notice(Hold& hold, const RetentionInputs& inputs) {
+  hold = hold_on_step(Hold::UNPINNED, hold.run(), {hold.first()}, hold.copies());
+  hold.set_expires_ms(expiry_after(inputs.timing.retention, inputs));
+}
+
+bool is_lasting(const Hold& hold, Hold::Reason reason) { return hold.reason() == reason && !hold.has_expires_ms(); }
+
+// An honest leader holds a trusted step for good only as the last one before a step that it marks, and has one complete
+// checkpoint and the next.
+void end_holds_without_a_cause(pb::Retention& retention, const RetentionInputs& inputs) {
+  using Place = std::pair<RunId, uint64_t>;
+  std::set<Place> trusted;
+  std::set<Place> checkpoints;
+  std::set<Place> complete;
+  for (const Hold& hold : retention.holds()) {
+    if (is_lasting(hold, Hold::TRUSTED)) trusted.emplace(hold.run(), hold.first());
+    if (is_lasting(hold, Hold::CHECKPOINT)) checkpoints.emplace(hold.run(), hold.first());
+    if (is_lasting(hold, Hold::CHECKPOINT) && hold.complete()) complete.emplace(hold.run(), hold.first());
+  }
+  std::map<Hold::Reason, std::set<Place>> needed;
+  const auto need_last_before = [&](Hold::Reason reason, const std::set<Place>& places, Place end) {
+    const auto after = places.lower_bound(end);
+    if (after == places.begin() || std::prev(after)->first != end.first) return end;
+    return *needed[reason].insert(*std::prev(after)).first;
+  };
+  for (const pb::Run& run : inputs.config.runs()) {
+    const Place end{run.id(), UINT64_MAX};
+    need_last_before(Hold::CHECKPOINT, complete, end);
+    need_last_before(Hold::CHECKPOINT, checkpoints, need_last_before(Hold::CHECKPOINT, checkpoints, end));
+    const uint64_t first_in_doubt = run.has_doubt() ? span_of(run.doubt()).first : 0;
+    for (const uint64_t marked :
+         {first_in_doubt, run.findings().first_wrong(), run.accuracy_marks().paused_by().step()}) {
+      if (marked == 0) continue;
+      need_last_before(Hold::TRUSTED, trusted, {run.id(), marked});
+      need_last_before(Hold::TRUSTED, trusted, {run_with_step(inputs.config, run, {marked - 1}).id(), marked});
+    }
+  }
+  for (Hold& hold : *retention.mutable_holds()) {
+    if (!is_lasting(hold, Hold::TRUSTED) && !is_lasting(hold, Hold::CHECKPOINT)) continue;
+    if (needed[hold.reason()].contains({hold.run(), hold.first()})) continue;
+    if (hold.reason() == Hold::TRUSTED && is_advised_by_an_alert(inputs.config, {hold.first()})) continue;
+    end_with_notice(hold, inputs);
+  }
 }
 
 // None for a hold that may last for ever.
@@ -180,6 +227,13 @@ std::vector<uint64_t> restore_checkpoints(pb::Retention& retention, const Retent
 
 }  // namespace
 
+void end_older_checkpoints(pb::Retention& retention, const RetentionInputs& inputs) {
+  for (Hold& hold : *retention.mutable_holds()) {
+    const bool may_be_one = hold.reason() == Hold::TRUSTED || hold.reason() == Hold::CHECKPOINT;
+    if (may_be_one && hold.has_expires_ms()) end_with_notice(hold, inputs);
+  }
+}
+
 void restore_holds_of_lineage(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run) {
   const std::map<RunId, Step> ends = ends_of_use(inputs.config);
   for (const pb::Run* source : lineage_of(inputs.config, run)) {
@@ -197,6 +251,7 @@ std::string restore_holds(pb::Retention& retention, const RetentionInputs& input
     if (run.replay().stage() == pb::Replay::FINISHED) slots_of(retention, run).set_end(0);
   }
   drop_repeated_holds(retention);
+  end_holds_without_a_cause(retention, inputs);
   // Beyond this number, a step that lost its hold may have lost its commit too, or an older version may have thinned it
   // out and deleted it. Those that are still held stay.
   constexpr uint64_t kServerStepsOfOlderVersions = 200'000;

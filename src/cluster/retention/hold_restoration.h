@@ -13,7 +13,11 @@ namespace driftwell {
 // makes. It also holds the checkpoints of `floor` for a while, and returns a sentence that lists them, or nothing.
 std::string restore_holds(pb::Retention& retention, const RetentionInputs& inputs, pb::Floor floor);
 
-// Does so only for a run that was hidden until now, and for the steps that it shares with its deleted ancestors.
+// For a pool's first revocation, before which no older checkpoint can have been promised to the operator.
+void end_older_checkpoints(pb::Retention& retention, const RetentionInputs& inputs);
+
+// Restores the holds only for a run that was hidden until now, and for the steps that it shares with its deleted
+// ancestors.
 void restore_holds_of_lineage(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run);
 
 }  // namespace driftwell

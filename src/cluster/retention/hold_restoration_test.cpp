@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/catalog/run_list.h"
+#include "cluster/catalog/standing.h"
 #include "cluster/retention/floor.h"
 #include "cluster/retention/retention_policy.h"
 #include "cluster/retention/storage_params.h"
@@ -156,6 +157,20 @@ TEST_F(HoldRestorationTest, HoldsThatWereThinnedOrBlownUpAreSetRight) {
   EXPECT_FALSE(is_held(config, kRun, {2}));
   commit_up_to(135 + 25 * 60);
   EXPECT_FALSE(is_held(config, kRun, {3}));
+}
+
+TEST_F(HoldRestorationTest, ATrustedStepStaysOnlyIfItIsTheLastBeforeAMark) {
+  commit_up_to(135);
+  pb::Run& run = *config.mutable_runs(0);
+  add_doubt(run, {44, 135});
+  run.mutable_accuracy_marks()->mutable_paused_by()->set_step(72);
+  for (const uint64_t step : {33, 42, 55, 71, 88})
+    *config.mutable_retention()->add_holds() = hold_on_step(Hold::TRUSTED, kRun, {step}, 2);
+  restore();
+  EXPECT_TRUE(is_held(config, kRun, {33})) << "a client may just have been told of it";
+  commit_up_to(140);
+  for (const uint64_t step : {33, 42, 55, 71, 88})
+    EXPECT_EQ(is_held(config, kRun, {step}), step == 42 || step == 71) << step;
 }
 
 TEST_F(HoldRestorationTest, ItNotesWhichKeptStepsHadBeenLetGo) {

@@ -145,6 +145,19 @@ void owe_released_step(pb::Retention& retention, const RetentionInputs& inputs, 
   }
 }
 
+uint64_t places_taken(const pb::Retention& retention, const pb::ClusterConfig& config, const std::string& owner) {
+  std::set<std::pair<RunId, uint64_t>> steps;  // A step takes one place, through however many runs it is pinned.
+  for (const Hold& hold : retention.holds()) {
+    if (hold.owner() == owner && !hold.is_unvouched()) steps.emplace(hold.run(), hold.first());
+  }
+  const auto is_awaited = [&](const pb::Run& run) { return is_awaited_by(run.replay(), owner); };
+  return steps.size() + std::ranges::count_if(config.runs(), is_awaited);
+}
+
+std::string no_place() {
+  return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
+}
+
 // For a step that has been committed, and a time within the limit. Returns why it cannot be held, or nothing.
 std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, const pb::Run& run,
                       const pb::Command::Pin& pin) {
@@ -177,6 +190,9 @@ std::string hold_step(pb::Retention& retention, const RetentionInputs& inputs, c
       number = std::max(number, other->asked_ms() + (other == hold ? 0 : 1));
     }
     hold->set_asked_ms(number);
+    // The token has now asked for it, so it needs a place again.
+    if (hold->is_unvouched() && places_taken(draft, inputs.config, pin.owner()) >= kMaxPinsOfAnOwner) return no_place();
+    hold->clear_is_unvouched();
     if (pin.through() != 0) hold->set_through(pin.through());
     hold->set_follows_default(pin.follows_default() && (is_new || hold->follows_default()));
     hold->set_requests(hold->requests() + 1);
@@ -256,19 +272,9 @@ std::string check_one_more_pin(const pb::Retention& retention, const pb::Cluster
   const char* const too_many = "the pool has as many pins as it can keep; ask again when some have ended";
   if (owner.empty()) return std::ranges::count_if(retention.holds(), is_brief) >= kMaxBriefHolds ? too_many : "";
 
+  if (places_taken(retention, config, owner) >= kMaxPinsOfAnOwner) return no_place();
   int64_t of_clients = std::ranges::count_if(retention.holds(), is_clients_pin);
-  std::set<std::pair<RunId, uint64_t>> steps;  // A step takes one place, through however many runs it is pinned.
-  for (const Hold& hold : retention.holds()) {
-    if (hold.owner() == owner) steps.emplace(hold.run(), hold.first());
-  }
-  int64_t of_owner = std::ssize(steps);
-  for (const pb::Run& run : config.runs()) {
-    of_clients += run.replay().awaited_pins_size();
-    of_owner += is_awaited_by(run.replay(), owner) ? 1 : 0;
-  }
-  if (std::cmp_greater_equal(of_owner, kMaxPinsOfAnOwner)) {
-    return fmt::format("this token has pinned {} steps, which is the most; release one first", kMaxPinsOfAnOwner);
-  }
+  for (const pb::Run& run : config.runs()) of_clients += run.replay().awaited_pins_size();
   // A pin that is released stays in the list for a while.
   const int64_t released = std::ranges::count(retention.holds(), Hold::UNPINNED, &Hold::reason);
   return of_clients + std::max<int64_t>(released - kUncountedReleases, 0) >= kMaxClientsPins ? too_many : "";
@@ -356,6 +362,15 @@ void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId 
     last_expiry.erase(last);
     return false;
   });
+}
+
+void mark_unvouched(pb::Retention& retention, const pb::Command::UnvouchedPins& unvouched) {
+  const auto key_of = [](const Hold& pin) { return std::tuple(pin.run(), pin.first(), pin.asked_ms(), pin.owner()); };
+  std::set<std::tuple<RunId, uint64_t, uint64_t, std::string>> named;
+  for (const Hold& pin : unvouched.pins()) named.insert(key_of(pin));
+  for (Hold& hold : *retention.mutable_holds()) {
+    if (is_clients_pin(hold) && named.contains(key_of(hold))) hold.set_is_unvouched(true);
+  }
 }
 
 }  // namespace driftwell

@@ -25,5 +25,7 @@ void expire_holds(pb::Retention& retention, const RetentionInputs& inputs);
 // Their steps stay for Timing::retention more, since a server may have promised them to other clients. If the
 // release may be late, its step is owed for the rest of the pin's time.
 void remove_pins(pb::Retention& retention, const RetentionInputs& inputs, RunId run, const pb::Command::Unpin& unpin);
+// Frees the places that these pins take of their tokens'. One that has been renewed since is left alone.
+void mark_unvouched(pb::Retention& retention, const pb::Command::UnvouchedPins& unvouched);
 
 }  // namespace driftwell

@@ -330,7 +330,10 @@ void HttpConnection::on_header(ErrorCode error) {
   DW_CHECK(stage_ == Stage::idle);
   exchange_->started = SteadyClock::now();
   if (error == http::error::header_limit) {
-    return send(error_response(431, "the URL and headers are too long; send a long list of IDs as a POST body"));
+    find_route_of_unread_header();
+    note_refusal_headers();
+    return send(
+        as_refusal(error_response(431, "the URL and headers are too long; send a long list of IDs as a POST body")));
   }
   if (is_malformed_request(error)) return send(error_response(400, "not an HTTP request: " + error.message()));
   if (error) return close();
@@ -345,12 +348,29 @@ void HttpConnection::on_header(ErrorCode error) {
   } catch (const HttpError& reason) {
     refusal = error_response(reason);
   }
+  note_refusal_headers();
+  if (refusal) return send(as_refusal(std::move(*refusal)));
+  wait_for_turn();
+}
+
+void HttpConnection::note_refusal_headers() {
   if (const Route* route = exchange_->route; route && route->refusal_headers) {
     exchange_->request.caller = exchange_->sender.caller;
     exchange_->refusal_headers = route->refusal_headers(exchange_->request);
   }
-  if (refusal) return send(as_refusal(std::move(*refusal)));
-  wait_for_turn();
+}
+
+// The parser has taken the first line only if that was whole.
+void HttpConnection::find_route_of_unread_header() try {
+  std::string target(exchange_->parser.get().target());
+  if (target.empty()) {
+    const ByteView line(static_cast<const char*>(buffer_.data().data()), buffer_.size());
+    target = line.substr(line.find(' ') + 1);
+  }
+  exchange_->request = parse_target(target.substr(0, target.find_first_of("? ")));
+  match_route();
+} catch (const HttpError&) {
+  exchange_->route = nullptr;
 }
 
 // Throws HttpError if the request is refused on its header alone.
@@ -382,22 +402,23 @@ void HttpConnection::admit() {
       account_of(exchange.sender.caller, services_.config.status_routes.contains(exchange.route->pattern));
 }
 
-void HttpConnection::find_route() {
+bool HttpConnection::match_route() {
   HttpRequest& request = exchange_->request;
   const std::string method = request.method == "HEAD" ? "GET" : request.method;
-  const Route* with_other_method = nullptr;
   for (const Route& route : services_.routes) {
     auto captures = match_path(route.pattern, request.path);
     if (!captures) continue;
-    if (route.method == method) {
-      request.captures = std::move(*captures);
-      exchange_->route = &route;
-      return;
-    }
-    with_other_method = &route;
+    request.captures = std::move(*captures);
+    exchange_->route = &route;
+    if (route.method == method) return true;
   }
-  if (request.path.starts_with("/v1")) authenticate(Role::researcher);
-  if (with_other_method != nullptr) throw HttpError(405, "use {} for this path", with_other_method->method);
+  return false;
+}
+
+void HttpConnection::find_route() {
+  if (match_route()) return;
+  if (exchange_->request.path.starts_with("/v1")) authenticate(Role::researcher);
+  if (exchange_->route != nullptr) throw HttpError(405, "use {} for this path", exchange_->route->method);
   throw HttpError(404, "there is no such path; /v1/openapi.json lists them");
 }
 

@@ -81,7 +81,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void on_header(ErrorCode error);
   void admit();
   void describe_client(HttpRequest& request);
+  bool match_route();  // If no route takes the method, it returns false and chooses any that has the path.
   void find_route();
+  void find_route_of_unread_header();
+  void note_refusal_headers();
   void authenticate(Role needed);
 
   void wait_for_turn();

@@ -17,6 +17,16 @@ namespace driftwell {
 constexpr uint64_t kUsualPinSeconds = 600;
 constexpr uint64_t kLongestPinSeconds = kLongestPin.count();
 
+// A 429 for which it does not help to wait.
+struct PinTooLong : HttpError {
+  PinTooLong()
+      : HttpError(429, "a pin lasts at most {} seconds; pin the step again to keep it longer", kLongestPinSeconds) {}
+};
+inline uint64_t seconds_of_pin(std::optional<uint64_t> asked) {
+  if (asked > kLongestPinSeconds) throw PinTooLong();
+  return asked.value_or(kUsualPinSeconds);
+}
+
 // Any thread but the loop, unless a method says otherwise. Methods block.
 class Commands {
  public:

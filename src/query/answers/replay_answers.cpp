@@ -67,7 +67,7 @@ HttpResponse answer_record(const PoolAccess& pool, DigestLog& digests, const Htt
 HttpResponse answer_replay_request(const PoolAccess& pool, DigestLog& digests, const HttpRequest& request,
                                    std::optional<Step> first_frame) {
   Parameters parameters(request);
-  const uint64_t seconds = parameters.whole("seconds", 1, kLongestPinSeconds).value_or(kUsualPinSeconds);
+  const uint64_t seconds = seconds_of_pin(parameters.whole("seconds", 1, UINT64_MAX));
   parameters.finish();
   const Step step = parse_step(request.captures.at("step"));
   const RunId run = view_of_committed_step(pool, pool.run, step).selected;

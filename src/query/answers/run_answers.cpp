@@ -409,7 +409,7 @@ HttpResponse answer_step(const PoolAccess& pool, const HttpRequest& request) {
 
 HttpResponse answer_pin(const PoolAccess& pool, const HttpRequest& request) {
   Parameters parameters(request);
-  const std::chrono::seconds duration(parameters.whole("seconds", 1, kLongestPinSeconds).value_or(kUsualPinSeconds));
+  const std::chrono::seconds duration(seconds_of_pin(parameters.whole("seconds", 1, UINT64_MAX)));
   parameters.finish();
   const StepReader reader(pool, pool.run, request.captures.at("step"), asker_of(request), StepReader::Purpose::pinning);
   // A step that cannot be read gets no new pin. A pin that exists can still be renewed, as its holders may return.
