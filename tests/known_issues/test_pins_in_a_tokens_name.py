@@ -1,9 +1,9 @@
-"""After a revocation, a token should not be kept from pinning by pins that it never asked for."""
+"""After a revocation, pins that no token has asked for should take no room."""
 
 from support.hostile import HONEST, HOSTILE, IC
 from support.hostile_leader import hostile_leader
 from support.known_issue import known_issue
-from support.stored_steps import pool_of, wait_for_step
+from support.stored_steps import get_json, pool_of, wait_for_step
 
 MOST_PINS = 32
 
@@ -21,4 +21,4 @@ def test_invented_pins_of_a_true_token_end_with_the_revocation(tmp_path):
             leader.commit()
         labs.operate("revoke", "lab", HOSTILE)
         with known_issue("pin-memory-fills-up"):
-            assert labs.request("a", f"/v1/steps/{MOST_PINS}/pin", b"").status == 200
+            assert [entry["step"] for entry in get_json(labs, "/v1/steps")["kept"] if entry["pinned"]] == []
