@@ -4,6 +4,8 @@
 
 **How it shows.** It claims to forward the message. So it can plant the answer to a wide query, release others' pins, have an honest server barred, and make a starting server exit. It can also use a command that it has held back. [The page on security](../docs/concepts/security.md#what-a-hostile-member-could-still-do) admits all of this.
 
-**What is left to do.** No fix was tried. Forwarded messages need a proof of their sender, which changes the servers' protocol.
+**Why it stays.** No fix was built. A server cannot refuse forwarded packets, since closed labs, large pools and detours depend on them. Each could carry a proof of its sender, which needs a key for each pair of servers and a new wire version.
+But that alone would prevent little of the harm above. Any member may become the leader. In its own name it may release pins for a token, offer a shared answer and refuse a starting server, and as a relay it passes on the leader's messages and sums others' results.
+So the fix is a protocol that tolerates liars, and the promises assume that there are none.
 
-**The test.** None yet.
+**The test.** `tests/known_issues/test_forged_senders.py`.

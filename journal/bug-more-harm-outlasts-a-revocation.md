@@ -2,8 +2,11 @@
 
 **Found by.** An independent reading of the journal and the guides (a model), in 0b7dbf46.
 
-**How it shows.** A hostile leader can set the pool's clock just short of overflow, so that pins and uploads fail. A false snapshot with a matching receipt [is copied](handing-snapshots-over.md), and outlasts its writer. [Invented slices](checking-copies.md) take room. If over half of the disks were emptied during the attack, `revoke` takes the false side.
+**How it shows.** A false snapshot with a matching receipt [is copied](handing-snapshots-over.md), and outlasts its writer. [Invented slices](checking-copies.md) take room. If over half of the disks were emptied during the attack, `revoke` takes the false side.
 
-**What is left to do.** No fix was tried. Followers could bound the clock's advance by their own elapsed time. The rest needs signed quorums.
+**What was done.** [The false clock](bugs/clock-near-its-overflow.md), which this entry also listed, is fixed. No fix was built for the rest.
 
-**The test.** None yet.
+**Why the rest stays.** A snapshot's receipt is its writer's word, so only reading every file back and summing its particles can refute it. A store cannot tell an invented slice from a true one, since only all slices together add up to the commit.
+It would have to delete slices of a held step on a leader's word, and the next hostile leader could then delete true ones, which [the floor](../docs/internals/trust.md#the-floor) is there to prevent. And servers with emptied disks have no evidence but each other.
+
+**The test.** `tests/known_issues/test_invented_slices.py` covers the slices.

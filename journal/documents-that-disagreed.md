@@ -13,8 +13,8 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B2 | P128 left `substeps` out of a step's time | Settled. It predated substeps, and now has the formula of P254 |
 | B3 | The table of errors had no 409 | Settled. It has the row |
 | B4 | P36 says that `latest` never gets a 404, but a waiting branch gives one | **Open.** [The code still does](bugs/waiting-branch-refuses-its-past.md) |
-| B5 | P63 gives a pin of over an hour a 429, and `openapi.json` a 400 | **Open.** The code says 400, since waiting cannot help. P63 keeps its words |
-| B6 | `leave` could go ahead without the copies of P149 | [Fixed in the code](bugs/leave-without-the-copies.md) for `leave NAME`. **Open** for `leave --dir`, which succeeds with one copy elsewhere |
+| B5 | P63 gives a pin of over an hour a 429, and `openapi.json` a 400 | [Fixed in the code](bugs/refusals-that-differed-from-the-promises.md) |
+| B6 | `leave` could go ahead without the copies of P149 | [Fixed in the code](bugs/leave-without-the-copies.md) for `leave NAME`. **Open** for `leave --dir`, which succeeds with one copy elsewhere. P22 and P204 give it two minutes, in which a large store cannot be copied, and every restart and upgrade would have to try |
 | B7 | The least `--disk` was 300 MB or 200 MB | Settled. P73 and the help have the stronger 200 MB |
 | B8 | `--memory` was a bound, or only an aim | **Open,** as [a known issue](bug-server-can-run-out-of-memory.md) |
 | B9 | `submit` wants room for four steps (P120), or for more (P338) | Settled with no change. Whatever P120 refuses, P338 refuses too |
@@ -28,7 +28,7 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 | B17 | The next turn is that of the run "submitted next" (P86), or of the earliest that wants steps (P244) | **Open.** They differ only once an earlier run has been resumed, and the manual follows P244 |
 | B18 | P96 let a token change only pins and replays | Settled. It predated series, and now names a token's own |
 | B19 | P97 let only the operator's key give commands | Settled. It predated P139 and P142, and now names them |
-| B20 | P97 accepts a signature once, but a hostile member can repeat a signed read, upload or `trust-disks` on each other server | **Open** |
+| B20 | P97 accepts a signature once, but a hostile member can repeat a signed read, upload or `trust-disks` on each other server | **Open,** as [a known issue](bug-signature-counts-on-each-server.md) |
 | B21 | P94 ends a token at its next request, but a server that is cut off accepts it for 20 s | Settled with no change, if a token counts as revoked once `revoke` has succeeded. The command waits out those 20 s (P419) |
 | B22 | Harm outlasts a revocation, against P100 and P101 | **Open,** as [known issues](../README.md#with-a-hostile-member-or-a-stranger) |
 | B23 | A plain invitation is valid for other labs' hosts, against P161 and `invite --help` | [Fixed in the code](bugs/lab-poses-as-any-host.md), apart from [old invitations](bug-old-invitations-pose-as-hosts.md) |
@@ -47,8 +47,8 @@ Only a plain slip, or a row that predates a documented feature, was reworded. Wh
 
 | No. | What was untrue or missing | Verdict |
 |---|---|---|
-| C1 | The table of errors lacked 405, 409 and 431, and 405 and 431 name no run | The table is settled, and so is `openapi.json`. The missing name (P57) is **open** |
-| C2 | A pin of over an hour gets a 400 | **Open.** See B5 |
+| C1 | The table of errors lacked 405, 409 and 431, and 405 and 431 name no run | The table is settled, and so is `openapi.json`. The missing name (P57) is [fixed in the code](bugs/refusals-that-differed-from-the-promises.md) |
+| C2 | A pin of over an hour gets a 400 | Fixed in the code. See B5 |
 | C3 | A submitter's run is never the default | Settled. See B1 |
 | C4 | Three metrics said that they count all runs | Settled. They say that they count the operator's, since submitters' runs must raise no alert (P262) |
 | C5 | `openapi.json` lacked `current` on `/v1/status`, and three routes under `/v1/admin` | Settled. It has them |

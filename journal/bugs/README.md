@@ -70,6 +70,8 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## Hostile members and revocations
 
+- [A hostile leader's holds on single steps stayed until their run was deleted](invented-holds-outlast-a-revocation.md)
+- [A hostile leader could leave the pool's clock just short of its overflow](clock-near-its-overflow.md)
 - [Planted answers outlasted a revocation](answers-outlast-a-revocation.md)
 - [A late append ends its epoch if a poll has brought its configuration first](append-overtaken-by-a-poll.md)
 - [A barred server computed side runs, and their steps had no mark](barred-server-computes-side-runs.md)
@@ -412,6 +414,7 @@ Many of these mended a forecast of the pool's bytes, which [slots and leases](..
 
 ## The HTTP server
 
+- [Three small answers differed from the promises](refusals-that-differed-from-the-promises.md)
 - [A stranger's unfinished TLS greetings took 465 MB](greetings-take-memory.md)
 - [Clients of HTTP/1.0 could not download](no-download-with-http-1-0.md)
 - [One HTTP request aborted any server](one-request-aborts-a-server.md)
