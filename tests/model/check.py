@@ -16,6 +16,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 MODEL = Path(__file__).with_name("consensus.pml")
+TAILS_MODEL = MODEL.with_name("tails.pml")
 MEMORY_MB = 2800
 
 
@@ -33,6 +34,7 @@ class Bounds:
     bug: str = "none"
     assumes_a_copy: bool = True
     checks_promises: bool = True
+    model: Path = MODEL
 
     def macros(self) -> dict[str, int | str]:
         sets = [sum(1 << ord(letter) - ord("A") for letter in word) for word in self.members.split()]
@@ -50,6 +52,8 @@ class Bounds:
         }
 
 
+TAILS = Bounds("ABC", (1,), model=TAILS_MODEL)  # That model has its bounds built in.
+
 # `make test` runs these, and the planted bugs.
 SEARCHES = {
     "overlapping_elections": Bounds("ABC", (3, 2, 2), pre_votes=True, overlaps=True),
@@ -65,6 +69,7 @@ SEARCHES = {
     "replacing": Bounds("ABC ABD", (3, 2)),
     "true_order": Bounds("ABC", (2, 1, 1), restarts=2, orders=2),
     "false_order": Bounds("ABC", (1, 2, 1, 1), restarts=1, empty=1, orders=1),
+    "omitted_tails": TAILS,
 }
 
 LONG_SEARCHES = {
@@ -95,6 +100,8 @@ PLANTED_BUGS = {
     "lost_majority_goes_on": Bounds("ABC", (2, 1), restarts=2, empty=2, assumes_a_copy=False),
     "refilled_before_the_commit": Bounds("ABC", (2, 1, 1), restarts=2, empty=2, assumes_a_copy=False),
     "trust_disks_undone": Bounds("ABC", (1, 2, 1, 1), restarts=1, empty=1, orders=1),
+    "contested_tail_not_asked_again": TAILS,
+    "tail_matched_by_its_length": TAILS,
 }
 
 
@@ -110,8 +117,8 @@ def search(name: str, bounds: Bounds, expects_violation: bool, shows_path: bool)
     macros = [f"-D{key}={value}" for key, value in bounds.macros().items()]
     started = time.monotonic()
     with tempfile.TemporaryDirectory() as folder:
-        shutil.copy(MODEL, folder)
-        run(["spin", *macros, "-o2", "-a", MODEL.name], folder)
+        shutil.copy(bounds.model, folder)
+        run(["spin", *macros, "-o2", "-a", bounds.model.name], folder)
         run(["cc", "-w", "-O1", "-DSAFETY", "-DNOREDUCE", "-DNOFAIR", f"-DMEMLIM={MEMORY_MB}", "pan.c", "-o", "pan"],
             folder)
         # -E allows states in which nothing more can happen, and -w sets the size of the hash table.
@@ -140,7 +147,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=2)
     options = parser.parse_args()
 
-    planted = set(re.findall(r"PLANTED\(([a-z_]+)\)", MODEL.read_text())) - {"bug"}
+    planted = set(re.findall(r"PLANTED\(([a-z_]+)\)", MODEL.read_text() + TAILS_MODEL.read_text())) - {"bug"}
     assert planted == set(PLANTED_BUGS), f"the model and this file disagree about {planted ^ set(PLANTED_BUGS)}"
     known = SEARCHES | LONG_SEARCHES | PLANTED_BUGS
     if unknown := set(options.names) - set(known):
