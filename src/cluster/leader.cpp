@@ -45,6 +45,10 @@ void Leader::open(Campaign::Outcome won) {
   leader_epoch_->opened = context_.now();
   runs_.open_epoch(std::move(won.present));
   leader_epoch_->seen = ids_of(participants());
+  if (const std::optional<Duration> wait = joins_.await_backlogs()) {
+    stage_ = Stage::ending;
+    return context_.clock.after(*wait, lifetime_.guard([this] { prepare_next_epoch(); }));
+  }
 
   const RecoveryPoint& recovery_point = leader_epoch_->recovery_point;
   spdlog::info("Epoch {:x} opens with {} of {} servers{}", epoch_.value, participants().size(),
@@ -122,6 +126,7 @@ void Leader::prepare_next_epoch() {
     const std::optional<pb::Relief> relief = health_.own_lab_at_fault(present);
     return relief ? transfer_.transfer_leadership(*relief, present, epoch) : transfer_.yield_if_slow(present, epoch);
   };
+  campaign_options.blocked_reason = joins_.awaited_backlogs();
   campaign_options.suspected = std::exchange(suspected_, {});
   // The epoch may have ended for another reason first. A poll that relays through such a lab runs into its deadline.
   campaign_options.suspected.merge(health_.servers_of_stalling_lab());
@@ -132,6 +137,7 @@ void Leader::prepare_next_epoch() {
   campaign_options.newcomers = ids_of(participants());
   campaign_options.newcomers.merge(std::exchange(joins_.pending(), {}));
 
+  std::erase_if(campaign_options.newcomers, [&](ServerId id) { return joins_.must_wait_for_votes(id); });
   leader_epoch_.reset();
   campaign_ = begin_campaign(context_, metadata_, parts_.polls, std::move(campaign_options),
                              [this](Campaign::Outcome outcome) { open(std::move(outcome)); });
@@ -216,6 +222,7 @@ void Leader::tick(bool was_paused) {
   leader_epoch_->storage->tick(steps_under_way());
   if (was_paused && coordinator()) leader_epoch_->opened = context_.now();  // No run has stalled meanwhile.
   runs_.review();
+  joins_.review_votes();
   joins_.welcome();
   dismissals_.dismiss_departed();
   review_.review_epoch();

@@ -30,6 +30,7 @@ void Roles::become_follower() {
 void Roles::become_candidate(const std::optional<pb::Relief>& inherited) {
   DW_CHECK(role_ == MemberRole::follower && parts_.disk.is_fit());
   Campaign::Options options{.successor = inherited.has_value(), .blocked_reason = parts_.search.blocked_reason()};
+  options.may_be_put_off = parts_.search.may_be_put_off() && !trust_.is_given();
   trust_.lend_to(options);
   if (inherited) options.suspected.insert(inherited->servers().begin(), inherited->servers().end());
   if (parts_.finder.leader_hint() != context_.self) options.suspected.insert(parts_.finder.leader_hint());
@@ -68,6 +69,7 @@ void Roles::become_dismissed(const pb::Decommission& order) {
 void Roles::take_defeat(Campaign::Outcome lost) {
   become_follower();
   if (session_ && session_->leader() == context_.self) session_->close();
+  if (lost.is_put_off) return parts_.search.put_off();
   parts_.search.campaign_lost();
   if (lost.leader) {
     if (trust_.is_given_early()) trust_.end(pb::Reply::REFUSED, kNeedsNoWord);

@@ -2,6 +2,7 @@
 
 #include "cluster/catalog/enrolments.h"
 #include "cluster/consensus/cold_starts.h"
+#include "cluster/consensus/history_tails.h"
 #include "cluster/consensus/member_key.h"
 #include "cluster/repair/holdings.h"
 #include "cluster/repair/repair_plan.h"
@@ -58,6 +59,7 @@ pb::NodeStatus SelfDescription::answer(const pb::Poll::Question& question, bool 
     list_newest_steps(context.store, *metadata.config(), own);
     return own;
   }
+  omit_matching_runs(question, std::bind_front(&CommitBacklog::tail_of, &backlog), own);
   const pb::ClusterConfig& config = *metadata.config();
   const ConfigVersion origins_version(question.config_epoch(), question.config_revision());
   if (config_version(config) != origins_version || !is_enrolled_as(config, context.options.self)) {

@@ -1,5 +1,6 @@
 """Even in a small pool, a lab whose invitation states no number does not come to have half of the votes."""
 
+import signal
 import time
 
 import pytest
@@ -18,3 +19,24 @@ def test_a_plain_invitation_gives_no_lab_half_of_the_votes(tmp_path, names, eage
         for name in others:
             labs.start(name, tmp_path / f"{name[0]}.invitation")
         labs.wait_for_members(*names, eager, *others)
+
+
+@pytest.mark.parametrize("both_are_admitted", [False, True])
+def test_a_stopped_newcomer_lets_no_lab_get_half_of_the_votes(tmp_path, both_are_admitted):
+    with pool_of(tmp_path, "abc") as labs:
+        def start(name):
+            server = labs.start(name, tmp_path / f"{name[0]}.invitation")
+            time.sleep(5)
+            return server
+
+        if both_are_admitted:  # Their requests overlap, so the leader lets the survivor into its epoch.
+            start("c2").signal(signal.SIGSTOP)
+        start("b2").kill()
+        if both_are_admitted:
+            labs.servers["c2"].signal(signal.SIGCONT)
+        else:
+            start("c2")
+        time.sleep(25)
+        assert sorted(labs.states()) == ["a", "b", "c"]
+        labs.servers["b2"].start()
+        labs.wait_for_members("a", "b", "c", "b2", "c2")

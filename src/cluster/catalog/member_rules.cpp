@@ -4,6 +4,7 @@
 
 #include "cluster/catalog/bars.h"
 #include "cluster/catalog/enrolments.h"
+#include "cluster/catalog/lab_votes.h"
 #include "cluster/catalog/member_check.h"
 #include "cluster/catalog/physics_support.h"
 #include "cluster/catalog/standing.h"
@@ -28,6 +29,23 @@ class PoolMemberRules final : public MemberRules {
     }
     std::string why = context.options.admit ? context.options.admit(server, config) : "";
     return why.empty() && !member ? check_enrolment(config, server, node_status.enrolment(), context.signatures) : why;
+  }
+
+  std::set<ServerId> held_back(const pb::ClusterConfig& draft, const std::vector<const pb::NodeStatus*>& newcomers,
+                               Signatures& signatures) const override {
+    if (newcomers.empty()) return {};
+    pb::ClusterConfig trial = draft;  // An invitation may have no room for all that bring it.
+    LabVotes other_votes = votes_of_labs(draft);
+    std::map<ServerId, std::string> plain;
+    for (const pb::NodeStatus* status : newcomers) {
+      if (!enrol(trial, *status, signatures) || status->server().is_guest()) continue;
+      if (has_plain_invitation(*status, signatures)) {
+        plain[id_of(status->server())] = status->server().lab();
+      } else {
+        ++other_votes[status->server().lab()];
+      }
+    }
+    return outvoting_newcomers(draft, std::move(other_votes), plain);
   }
 
   pb::MemberEntry* enrol(pb::ClusterConfig& draft, const pb::NodeStatus& status,

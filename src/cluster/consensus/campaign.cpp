@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/consensus/disputes.h"
+#include "cluster/consensus/history_tails.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/revocations.h"
 #include "cluster/consensus/vote.h"
@@ -11,6 +12,7 @@ namespace driftwell {
 namespace {
 
 constexpr int kMaxPolls = 8;
+constexpr int kRoundsWithWholeAnswers = 3;  // One to learn, one to win, and the one that only gives up.
 
 Epoch epoch_after(Epoch epoch, uint64_t random) {
   return {((epoch.value >> kEpochRandomBits) + 1) << kEpochRandomBits | random >> (64 - kEpochRandomBits)};
@@ -122,6 +124,13 @@ void Campaign::ask(pb::Poll::Kind kind) {
                                       campaign_options_.blocked_reason.servers.end());
   if (kind == pb::Poll::PREPARE) survey_->add_to(question);
   question.set_fast(std::exchange(fast_, true));
+  question.set_may_be_put_off(campaign_options_.may_be_put_off);
+  // Short answers can cost a round, so the last rounds ask for whole ones.
+  if (polls_left_ > kRoundsWithWholeAnswers) {
+    state_tails(question, *metadata_.config(), metadata_.histories(), contested_);
+    const std::set<uint64_t> blocks = blocks_of(metadata_.config());
+    if (question.fast()) question.mutable_run_blocks()->Add(blocks.begin(), blocks.end());
+  }
   polls_.ask(question, targets(),
              lifetime_.guard([this, question](pb::Answers answers) { weigh(question, std::move(answers)); }));
 }
@@ -130,13 +139,15 @@ void Campaign::ask(pb::Poll::Kind kind) {
 bool Campaign::learn(const pb::Poll::Question& question, pb::Answers& answers) {
   const bool new_config = config_version(answers.config()) > config_version(*metadata_.config());
   const Step end = metadata_.history().end();
+  const std::set<RunId> contested = extract_contested_runs(question, answers);
+  contested_.insert(contested.begin(), contested.end());
   pb::MetadataRecord news;
   news.mutable_commits()->Swap(answers.mutable_commits());
   news.set_history_epoch(vouched_history_epoch(question, answers));
   if (new_config) news.mutable_config()->Swap(answers.mutable_config());
   metadata_.learn(std::move(news));  // Polls has dropped any configuration that this would refuse.
   if (new_config) metadata_.forget_revoked_majority();
-  return new_config || metadata_.history().end() != end;
+  return new_config || !contested.empty() || metadata_.history().end() != end;
 }
 
 bool Campaign::has_quorum(const Participants& present) const {
@@ -222,6 +233,11 @@ void Campaign::weigh(const pb::Poll::Question& question, pb::Answers answers) {
     fast_ = false;
     const bool again = worth_another_try(question, answers) || learned || (outbid && kind == pb::Poll::PREPARE);
     return again ? ask(kind) : lose(answers, present);
+  }
+  const auto is_far_ahead = [](const auto& entry) { return entry.second.is_far_ahead(); };
+  if (kind == pb::Poll::PRE_VOTE && question.may_be_put_off() && std::ranges::any_of(present, is_far_ahead)) {
+    context_.event("candidate put off");
+    return finish({.is_put_off = true});
   }
   const bool missed_some = !answers.unasked().empty() && polls_left_ > kMaxPolls / 2;
   const bool is_settled = kind == pb::Poll::PREPARE && promises_stand_together(present);

@@ -40,6 +40,7 @@ class Campaign {
     bool successor = false;               // The leader has asked it to take over, so it needs no pre-vote.
     std::optional<pb::TrustOrder> trust;  // The operator's word that any majority will do.
     bool cpu_probes = false;              // The first prepare round has every server measure its speed.
+    bool may_be_put_off = false;          // By a server that has far more commits.
     Epoch above;                          // The latest that anyone is known to have promised.
     std::set<ServerId> newcomers;         // Not enrolled yet, but sighted.
     std::set<ServerId> suspected;
@@ -56,6 +57,7 @@ class Campaign {
     // If it was lost:
     BlockedReason blocked_reason;
     bool yielded = false;  // Another has been asked to lead.
+    bool is_put_off = false;
     std::optional<pb::Contact> leader;
     ServerId informant = 0;  // Who has named that leader.
   };
@@ -87,6 +89,7 @@ class Campaign {
   std::function<void(Outcome)> done_;
   Epoch epoch_;
   std::set<std::tuple<Epoch, ServerId, uint64_t>> promises_;  // Of earlier rounds, with the incarnation that gave each.
+  std::set<RunId> contested_;                                 // See history_tails.h.
   bool fast_ = true;
   int most_answers_ = 0;
   int polls_left_;

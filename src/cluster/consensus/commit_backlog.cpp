@@ -1,6 +1,7 @@
 #include "cluster/consensus/commit_backlog.h"
 
 #include "cluster/consensus/disputes.h"
+#include "cluster/consensus/history_tails.h"
 
 namespace driftwell {
 namespace {
@@ -45,6 +46,7 @@ void CommitBacklog::reset(ServerId source) {
   source_ = source;
   Commits().Swap(&commits_);
   ends_.clear();
+  tails_.clear();
   bytes_ = 0;
 }
 
@@ -58,6 +60,9 @@ bool CommitBacklog::add(pb::BacklogPiece piece) {
   if (!std::ranges::all_of(piece.commits(), follows_on) || std::ranges::none_of(piece.commits(), is_new)) return false;
   if (bytes_ + piece.ByteSizeLong() > std::max(kBytesInAnyMemory, memory_bytes_ / kMemoryOverBytes)) return false;
   bytes_ += piece.ByteSizeLong();
+  std::map<RunId, std::vector<const pb::Commit*>> by_run;
+  for (const pb::Commit& commit : piece.commits()) by_run[commit.run()].push_back(&commit);
+  for (const auto& [run, commits] : by_run) tails_[run] = tail_checksum(run, commits);
   for (pb::Commit& commit : *piece.mutable_commits()) {
     ends_[commit.run()] = std::max(ends_[commit.run()], commit.step() + 1);
     *commits_.Add() = std::move(commit);
@@ -69,6 +74,10 @@ MetadataLog::HistoryEnds CommitBacklog::history_ends() const {
   MetadataLog::HistoryEnds ends = metadata_.history_ends();
   for (const auto& [run, end] : ends_) ends[run] = std::max(ends[run], end);
   return ends;
+}
+
+uint64_t CommitBacklog::tail_of(RunId run) const {
+  return tails_.contains(run) ? tails_.at(run) : tail_checksum(run, metadata_.history(run));
 }
 
 void CommitBacklog::put_before(Commits& commits) {

@@ -2,6 +2,7 @@
 // every server, and no step could be committed until the slowest link had carried it. So such a server first fetches
 // them from the leader in pieces, while the run goes on. They stay in memory and count for nothing, until the first
 // append of that leader takes them into the journal together with the few that have come since.
+// If the pool cannot do without the server, the leader opens no epoch meanwhile (Joins::await_backlogs).
 #pragma once
 
 #include "cluster/consensus/metadata_log.h"
@@ -30,6 +31,7 @@ class CommitBacklog {
   bool add(pb::BacklogPiece piece);
   // Those of the journal, with the pieces.
   MetadataLog::HistoryEnds history_ends() const;
+  uint64_t tail_of(RunId run) const;  // See history_tails.h.
   // Puts the pieces before the commits of an append, and forgets them.
   void put_before(Commits& commits);
 
@@ -39,6 +41,7 @@ class CommitBacklog {
   ServerId source_ = 0;
   Commits commits_;
   std::map<RunId, uint64_t> ends_;
+  std::map<RunId, uint64_t> tails_;
   size_t bytes_ = 0;
 };
 

@@ -17,16 +17,16 @@ std::set<RunId> disputed_runs(const Commits& ours, const Commits& theirs) {
   return runs;
 }
 
-void erase_runs(Commits& commits, const std::set<RunId>& runs) {
-  const auto goes = [&](const pb::Commit& commit) { return runs.contains(commit.run()); };
-  commits.erase(std::remove_if(commits.begin(), commits.end(), goes), commits.end());
-}
-
 uint64_t epoch_of_newest(const Commits& commits, RunId run) {
   return std::ranges::find(commits.rbegin(), commits.rend(), run, &pb::Commit::run)->epoch();
 }
 
 }  // namespace
+
+void erase_runs(Commits& commits, const std::set<RunId>& runs) {
+  const auto goes = [&](const pb::Commit& commit) { return runs.contains(commit.run()); };
+  commits.erase(std::remove_if(commits.begin(), commits.end(), goes), commits.end());
+}
 
 void merge_histories(pb::Answers& into, pb::Answers& from) {
   const uint64_t ours = into.history_epoch();

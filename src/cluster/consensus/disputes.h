@@ -3,6 +3,8 @@
 // leader's commits a history has been brought into agreement. Only between equal ones do the commits' epochs decide.
 #pragma once
 
+#include <set>
+
 #include "cluster/consensus/history.h"
 #include "proto/cluster.pb.h"
 #include "run/params.h"
@@ -18,6 +20,7 @@ constexpr uint64_t kMaxUnshownCommits = kMaxFinishedSteps + kRunAheadSteps;
 // Where to start when telling a server of the commits that it lacks, so that it compares all that may be in dispute.
 inline Step overlap_before(Step end) { return end - std::min(end.value, kMaxUnshownCommits); }
 
+void erase_runs(Commits& commits, const std::set<RunId>& runs);
 // Leaves in `into` the commits and the history epoch that the two answers have together.
 void merge_histories(pb::Answers& into, pb::Answers& from);
 

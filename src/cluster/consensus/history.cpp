@@ -76,11 +76,11 @@ const pb::Commit* History::find(Step step) const {
 
 std::vector<const pb::Commit*> History::since(Step step) const {
   std::vector<const pb::Commit*> commits;
-  for (const auto& chunk : chunks_) {
-    if (chunk->back()->step() < step.value) continue;
-    for (const auto& commit : *chunk) {
-      if (commit->step() >= step.value) commits.push_back(commit.get());
-    }
+  const auto is_earlier = [&](const auto& commit) { return commit->step() < step.value; };
+  const auto ends_earlier = [&](const auto& chunk) { return is_earlier(chunk->back()); };
+  for (auto chunk = std::ranges::partition_point(chunks_, ends_earlier); chunk != chunks_.end(); ++chunk) {
+    for (auto commit = std::ranges::partition_point(**chunk, is_earlier); commit != (*chunk)->end(); ++commit)
+      commits.push_back(commit->get());
   }
   return commits;
 }

@@ -68,6 +68,22 @@ void LeaderSearch::defer_to_candidate(const pb::Poll::Question& question, bool v
       question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}, question.awaits_operator()};
 }
 
+void LeaderSearch::promised_to(const pb::Poll::Question& question) {
+  finder_.promised_to(question.origin().server());
+  times_put_off_ = 0;
+  blocked_reason_ = {};
+  // A candidate's reason is over by now, but a leader says what it still waits for.
+  if (!question.pre_voted())
+    blocked_reason_ = {question.waiting(), {question.waiting_for().begin(), question.waiting_for().end()}};
+}
+
+void LeaderSearch::put_off() {
+  ++times_put_off_;
+  election_timer_.leader_heard(context_.now(), turn());
+}
+
+bool LeaderSearch::may_be_put_off() const { return times_put_off_ < election::kMaxDeferrals; }
+
 Turn LeaderSearch::turn() const {
   return {*metadata_.config(), context_.self, finder_.leader_hint(), context_.suspicion_timeout};
 }

@@ -30,10 +30,10 @@ class LeaderSearch {
   void await_no_piece() { piece_awaited_until_ = {}; }
   void campaign_lost() { election_timer_.campaign_lost(context_.now(), turn(), context_.repeat_every()); }
   void retire() { election_timer_.retire(context_.now(), context_.suspicion_timeout); }
-  void promised_to(ServerId leader) {
-    finder_.promised_to(leader);
-    blocked_reason_ = {};
-  }
+  void promised_to(const pb::Poll::Question& question);
+  // A server with far more commits gets the time to stand. It may be unable to win, so that does not go on for ever.
+  void put_off();
+  bool may_be_put_off() const;
 
   const BlockedReason& blocked_reason() const { return blocked_reason_; }
   void set_blocked_reason(BlockedReason reason) { blocked_reason_ = std::move(reason); }
@@ -49,6 +49,7 @@ class LeaderSearch {
   std::optional<Instant> leaderless_since_;
   BlockedReason blocked_reason_{"this server is looking for the pool's leader"};
   Instant piece_awaited_until_{};
+  int times_put_off_ = 0;  // Since the last promise.
 };
 
 }  // namespace driftwell

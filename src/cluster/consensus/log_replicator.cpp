@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/consensus/alert_list.h"
+#include "cluster/consensus/history_tails.h"
 #include "store/wire.h"
 
 namespace driftwell {
@@ -88,6 +89,27 @@ void LogReplicator::enrol_participant(ServerId server) {
   member->set_taken_in_epoch(draft_.epoch());
 }
 
+void LogReplicator::enrol_participants(const std::set<ServerId>& tree) {
+  std::vector<ServerId> due;
+  std::vector<const pb::NodeStatus*> newcomers;
+  for (const ServerId id : tree) {
+    const bool is_new = !find_member(draft_, id);
+    // A member that is no witness yet counts against rule 5. With several, the leader's crash would stop the pool.
+    if (is_new && !participants_.at(id).server().is_guest() && !committed_plan_->parents.contains(id)) {
+      waiters_.push_back([this] { schedule(); });
+    } else if (!enrolled_.contains(id)) {
+      due.push_back(id);
+      if (is_new) newcomers.push_back(&participants_.at(id));
+    }
+  }
+  const std::set<ServerId> held_back = rules_.held_back(draft_, newcomers, context_.signatures);
+  for (const ServerId id : due) {
+    if (held_back.contains(id)) continue;
+    enrolled_.insert(id);
+    enrol_participant(id);
+  }
+}
+
 uint32_t LogReplicator::begin_stint(RunId run) {
   DW_CHECK(run != run_ && !stints_.contains(run));
   schedule();
@@ -159,16 +181,7 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
     return;
   }
 
-  for (const ServerId id : tree) {
-    // A member that is no witness yet counts against rule 5. With several, the leader's crash would stop the pool.
-    const bool is_too_new =
-        !find_member(draft_, id) && !participants_.at(id).server().is_guest() && !committed_plan_->parents.contains(id);
-    if (is_too_new) {
-      waiters_.push_back([this] { schedule(); });
-    } else if (enrolled_.insert(id).second) {
-      enrol_participant(id);
-    }
-  }
+  enrol_participants(tree);
   for (pb::MemberEntry& member : members) {
     if (!member.has_departure()) continue;
     const ServerId id = id_of(member.server());
@@ -184,7 +197,8 @@ void LogReplicator::update_membership(const std::set<ServerId>& tree) {
 // blocks of runs that all servers of the tree have.
 std::set<uint64_t> LogReplicator::catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append) {
   std::set<uint64_t> blocks = blocks_of(metadata_.config());
-  MetadataLog::HistoryEnds lacking;
+  std::map<RunId, uint64_t> lacking;
+  std::map<RunId, uint64_t> tails;
   for (const ServerId id : tree) {
     if (!caught_up_.insert(id).second) continue;
     amended_ = true;
@@ -194,11 +208,14 @@ std::set<uint64_t> LogReplicator::catch_up_newcomers(const std::set<ServerId>& t
     std::erase_if(blocks, [&](uint64_t block) { return !std::ranges::binary_search(status.run_blocks(), block); });
     const MetadataLog::HistoryEnds& ends = status.history_ends();
     for (const pb::Run& run : draft_.runs()) {
+      uint64_t& tail = tails[run.id()];
+      if (tail == 0) tail = tail_checksum(run.id(), metadata_.history(run.id()));
+      if (std::ranges::binary_search(status.matching_tails(), tail)) continue;
       const uint64_t end = ends.contains(run.id()) ? ends.at(run.id()) : 0;
       lacking[run.id()] = lacking.contains(run.id()) ? std::min(lacking.at(run.id()), end) : end;
     }
   }
-  metadata_.add_commits_after(lacking, *append.mutable_commits());
+  for (const auto& [run, end] : lacking) add_commits_from({end}, metadata_.history(run), *append.mutable_commits());
   return blocks;
 }
 

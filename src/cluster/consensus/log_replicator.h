@@ -90,6 +90,7 @@ class LogReplicator {
   void issue();
   void excuse_slow_disks(std::set<ServerId> tree, pb::Append& append) const;
   void update_membership(const std::set<ServerId>& tree);
+  void enrol_participants(const std::set<ServerId>& tree);
   void enrol_participant(ServerId server);
   std::set<uint64_t> catch_up_newcomers(const std::set<ServerId>& tree, pb::Append& append);
   void add_steps(pb::Append& append);

@@ -192,14 +192,6 @@ MetadataLog::HistoryEnds MetadataLog::history_ends() const {
   return ends;
 }
 
-void MetadataLog::add_commits_after(const HistoryEnds& ends, Commits& commits) const {
-  for (const auto& [run, history] : state_.histories) {
-    const auto end = ends.find(run);
-    if (end == ends.end()) continue;
-    for (const pb::Commit* commit : history.since(overlap_before({end->second}))) *commits.Add() = *commit;
-  }
-}
-
 std::string MetadataLog::objection_to(const pb::ClusterConfig& config) const {
   if (config.pool() != context_.options.pool) return "it is of another pool";
   // An older one is only ever passed on, and whoever it is news to checks it.
@@ -260,8 +252,12 @@ void MetadataLog::learn(pb::MetadataRecord news) {
   // A forged one must not outrank the leaders to come.
   const uint64_t history_epoch = std::min(news.history_epoch(), std::max(state_.promised.value, news.promised()));
   news.set_history_epoch(history_epoch);
-  const auto is_known = [&](const pb::Commit& commit) { return Step{commit.step()} < history(commit.run()).end(); };
-  if (std::ranges::any_of(news.commits(), is_known)) {
+  const auto is_disputed = [&](const pb::Commit& commit) {
+    const pb::Commit* known = history(commit.run()).find({commit.step()});
+    return known && known->tally().state_low() != commit.tally().state_low();
+  };
+  if (std::ranges::any_of(news.commits(), is_disputed)) {
+    ++disputes_;
     const auto irreplaceable = irreplaceable_ends(rules_.fixed_ends(state_.floor, *next), *next);
     must_rewrite_ |= settle_disputes(state_.histories, state_.history_epoch, irreplaceable, news);
   }

@@ -46,8 +46,8 @@ class MetadataLog {
   // For each run, the first step whose commit this server lacks.
   using HistoryEnds = google::protobuf::Map<uint64_t, uint64_t>;
   HistoryEnds history_ends() const;
-  // Adds the commits that a server with these ends may lack, for the runs that it names.
-  void add_commits_after(const HistoryEnds& ends, Commits& commits) const;
+  // How often this process has heard of another digest for a step that it knew.
+  uint64_t disputes() const { return disputes_; }
   // Whether the journal was ever filled by a leader, and nothing of it has been lost since.
   bool informed() const { return !state_.incomplete && state_.config->members_size() > 0; }
 
@@ -133,6 +133,7 @@ class MetadataLog {
   std::optional<Instant> up_to_date_at_;
   std::optional<int64_t> date_before_cold_start_;  // Set if this process came up in a cold start.
   uint64_t commits_since_thinning_ = 0;
+  uint64_t disputes_ = 0;
   std::vector<Task> waiters_;
   EpochLimiter epoch_limiter_;
   std::unordered_map<ServerId, std::string> announced_addresses_;

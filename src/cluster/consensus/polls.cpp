@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/consensus/disputes.h"
+#include "cluster/consensus/history_tails.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/metadata_log.h"
 #include "cluster/consensus/quorum.h"
@@ -44,23 +45,13 @@ bool have_all_missed_the_trust(const pb::Answers& answers, const pb::ClusterConf
 
 // A malformed part is dropped, as if its servers had not answered. A forged configuration goes before the parts are
 // merged, or it would hide the true ones.
-pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts, bool is_behind) {
+pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts, const pb::Poll::Question& question) {
   pb::Answers merged;
   for (const SharedBytes& part : parts) {
     try {
       if (!part) continue;
       pb::Answers answers = read_answers(*part);
-      if (answers.has_config()) drop_forged_config(answers);
-      // No answer brings the origin's own configuration, which may allow these commits. The origin checks them.
-      std::string doubt =
-          is_behind && !answers.has_config() ? "" : metadata_.doubt_about(&answers.config(), answers.commits());
-      // Commits that the operator has given up may lie beyond all that the pool has been allowed since.
-      if (!doubt.empty() && have_all_missed_the_trust(answers, *metadata_.config())) {
-        answers.clear_commits();
-        answers.clear_history_epoch();
-        doubt = metadata_.doubt_about(&answers.config(), answers.commits());
-      }
-      if (!doubt.empty()) {
+      if (const std::string doubt = doubt_about(answers, question); !doubt.empty()) {
         spdlog::warn("Refused some answers to a poll: {}", doubt);
         continue;
       }
@@ -72,10 +63,33 @@ pb::Answers Polls::merge_all(const std::vector<SharedBytes>& parts, bool is_behi
   return merged;
 }
 
+// Takes out of the answers what can be refused by itself. Throws DataError.
+std::string Polls::doubt_about(pb::Answers& answers, const pb::Poll::Question& question) {
+  const std::set<uint64_t> blocks = blocks_of(metadata_.config());
+  const auto only_the_origin_knows = [&](const pb::Run& run) {
+    return run.has_block() && !blocks.contains(run.block()) &&
+           std::ranges::binary_search(question.run_blocks(), run.block());
+  };
+  // The origin checks these. If it finds a forgery, its next question asks for whole configurations.
+  if (std::ranges::any_of(answers.config().runs(), only_the_origin_knows)) return "";
+  const SharedConfig whole = unabridged(answers.config(), metadata_.config());
+  if (answers.has_config()) drop_forged_config(answers, *whole);
+  const pb::ClusterConfig* config = answers.has_config() ? whole.get() : nullptr;
+  // No answer brings the origin's own configuration, which may allow these commits. The origin checks them.
+  const ConfigVersion origins_version(question.config_epoch(), question.config_revision());
+  if (!config && config_version(*metadata_.config()) < origins_version) return "";
+  std::string doubt = metadata_.doubt_about(config, answers.commits());
+  // Commits that the operator has given up may lie beyond all that the pool has been allowed since.
+  if (doubt.empty() || !have_all_missed_the_trust(answers, *metadata_.config())) return doubt;
+  answers.clear_commits();
+  answers.clear_history_epoch();
+  return metadata_.doubt_about(config, answers.commits());
+}
+
 // A promise never counts without what came with it. The rest of each answer still tells who leads, and in which epoch.
-void Polls::drop_forged_config(pb::Answers& answers) {
-  const std::string why = metadata_.objection_to(answers.config());
-  if (why.empty() && Epoch{answers.config().epoch()} < metadata_.epoch_ceiling()) return;
+void Polls::drop_forged_config(pb::Answers& answers, const pb::ClusterConfig& config) {
+  const std::string why = metadata_.objection_to(config);
+  if (why.empty() && Epoch{config.epoch()} < metadata_.epoch_ceiling()) return;
   if (!why.empty()) {
     // Each server's own answer comes before those that it passes on.
     const ServerId sender = answers.servers().empty() ? 0 : id_of(answers.servers(0).server());
@@ -97,9 +111,7 @@ Polls::Polls(Context& context, MetadataLog& metadata, Responder responder)
   const auto merge = [this](const net::TreeTask& task, const std::vector<SharedBytes>& parts,
                             const net::Responder& merged) {
     const auto question = parse<pb::Poll::Question>(*task.question);
-    const bool is_behind =
-        config_version(*metadata_.config()) < ConfigVersion(question.config_epoch(), question.config_revision());
-    merged.respond(share(merge_all(parts, is_behind).SerializeAsString()));
+    merged.respond(share(merge_all(parts, question).SerializeAsString()));
   };
   context_.net.tree.serve(pb::METHOD_POLL, {std::bind_front(&Polls::answer, this), merge});
 }
@@ -118,8 +130,9 @@ void Polls::ask(const pb::Poll::Question& question, const PollTargets& targets, 
                .max_silence = question.fast() ? net::kDefaultMaxSilence : max_silence,
                .max_silence_unconnected = max_silence},
       .wait_for_suspects = !question.fast()};
-  const auto conclude = [this, tree_targets, done = std::move(done)](const net::TreeResult& result) {
+  const auto conclude = [this, question, tree_targets, done = std::move(done)](const net::TreeResult& result) {
     pb::Answers answers = merge_all({result.answer});
+    restore_matching_runs(question, answers);
     for (const ServerId server : result.unasked) {
       if (!tree_targets.at(server).suspected) answers.add_unasked(server);
     }

@@ -61,9 +61,10 @@ class Polls {
   };
 
   void answer(const net::TreeTask& task, const net::Responder& responder);
-  // `is_behind` says that the poll's origin has a newer configuration than this server.
-  pb::Answers merge_all(const std::vector<SharedBytes>& parts, bool is_behind = false);
-  void drop_forged_config(pb::Answers& answers);
+  // `question` is empty for the last look at the answers, which the origin takes.
+  pb::Answers merge_all(const std::vector<SharedBytes>& parts, const pb::Poll::Question& question = {});
+  std::string doubt_about(pb::Answers& answers, const pb::Poll::Question& question);
+  void drop_forged_config(pb::Answers& answers, const pb::ClusterConfig& config);
 
   Context& context_;
   MetadataLog& metadata_;

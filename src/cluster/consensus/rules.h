@@ -53,6 +53,10 @@ class MemberRules {
   // Why this server may not take part in the pool, or nothing.
   virtual std::string refusal(const Context& context, const pb::ClusterConfig& config,
                               const pb::NodeStatus& node_status) const = 0;
+  // Those of these newcomers that may not become members, even together with the others.
+  virtual std::set<ServerId> held_back(const pb::ClusterConfig& draft,
+                                       const std::vector<const pb::NodeStatus*>& newcomers,
+                                       Signatures& signatures) const = 0;
   // Lists the server as it describes itself. Returns null if it is listed so already, or may not be.
   virtual pb::MemberEntry* enrol(pb::ClusterConfig& draft, const pb::NodeStatus& status,
                                  Signatures& signatures) const = 0;

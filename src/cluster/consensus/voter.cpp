@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/consensus/commit_backlog.h"
+#include "cluster/consensus/history_tails.h"
 #include "cluster/consensus/log_text.h"
+#include "cluster/consensus/quorum.h"
 
 namespace driftwell {
 namespace {
@@ -23,11 +26,15 @@ void Voter::answer(const pb::Poll::Question& question, const Polls::Asking& aski
 
   const pb::ClusterConfig& config = *metadata_.config();
   const ConfigVersion origins_version(question.config_epoch(), question.config_revision());
-  if (config_version(config) > origins_version) *answers.mutable_config() = config;
+  if (config_version(config) > origins_version) {
+    *answers.mutable_config() =
+        abridged(metadata_.config(), {question.run_blocks().begin(), question.run_blocks().end()});
+  }
+  own.set_is_far_ahead(willing && is_far_ahead_of(question));
   // A server that returns to a pool with a leader may ask again and again. It gets the commits when it joins.
   const bool turned_away = question.kind() == pb::Poll::PRE_VOTE && own.has_leader();
-  if (!turned_away) {
-    metadata_.add_commits_after(question.history_ends(), *answers.mutable_commits());
+  if (!turned_away && !own.is_far_ahead()) {
+    add_commits_for(question, metadata_.histories(), *answers.mutable_commits());
     answers.set_history_epoch(metadata_.history_epoch().value);
   }
   if (!willing || question.kind() == pb::Poll::PRE_VOTE) return reply(std::move(answers));
@@ -55,6 +62,14 @@ void Voter::distrust(ServerId leader) {
   distrusted_until_[leader] = context_.now() + kDistrustTimeouts * context_.suspicion_timeout;
 }
 
+// An answer with all that the candidate lacks might never arrive. As a follower, it can fetch that in pieces.
+bool Voter::is_far_ahead_of(const pb::Poll::Question& question) const {
+  if (question.kind() != pb::Poll::PRE_VOTE || !question.may_be_put_off()) return false;
+  const pb::MemberEntry* self = find_member(*metadata_.config(), context_.self);
+  return self && has_vote(*self) && metadata_.config()->epoch() >= question.config_epoch() &&
+         count_lacking(metadata_, question.history_ends()) > kPiecesInAnAppend * context_.options.commits_in_a_piece;
+}
+
 // Carries out the vote, and returns whether it is a yes.
 bool Voter::cast_vote(const pb::Poll::Question& question, const Polls::Asking& asking) {
   const ServerId origin = question.origin().server();
@@ -78,7 +93,7 @@ bool Voter::cast_vote(const pb::Poll::Question& question, const Polls::Asking& a
       if (leader() == 0 && (host_.is_follower() || origin == context_.self)) metadata_.promise(voter.ceiling);
       return false;
     case Vote::grant_pre_vote:
-      if (origin != context_.self) host_.candidate_heard(question, asking.vouched);
+      if (origin != context_.self && !is_far_ahead_of(question)) host_.candidate_heard(question, asking.vouched);
       return true;
     case Vote::promise:
       if (origin != context_.self) {
@@ -92,7 +107,7 @@ bool Voter::cast_vote(const pb::Poll::Question& question, const Polls::Asking& a
   }
   if (question.kind() == pb::Poll::PREPARE) {
     promise_->last_asked = context_.now();
-    host_.prepared(origin);
+    host_.prepared(question);
   }
   return true;
 }

@@ -26,7 +26,7 @@ class VoterHost {
   // It has promised the epoch, and must leave the last one.
   virtual void follow(ServerId leader, Epoch epoch) = 0;
   // It has said yes in a prepare round, perhaps not for the first time.
-  virtual void prepared(ServerId leader) = 0;
+  virtual void prepared(const pb::Poll::Question& question) = 0;
 
  protected:
   ~VoterHost() = default;
@@ -53,6 +53,7 @@ class Voter {
   const std::optional<Promise>& last_promise() const { return promise_; }
 
  private:
+  bool is_far_ahead_of(const pb::Poll::Question& question) const;
   bool cast_vote(const pb::Poll::Question& question, const Polls::Asking& asking);
   void promise(const pb::Poll::Question& question);
 

@@ -12,6 +12,7 @@
 #include "cluster/catalog/standing.h"
 #include "cluster/consensus/campaign.h"
 #include "cluster/consensus/cold_starts.h"
+#include "cluster/consensus/history_tails.h"
 #include "cluster/consensus/log_text.h"
 #include "cluster/consensus/vote.h"
 
@@ -45,10 +46,7 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
   highest_promise_ = std::max(highest_promise_, Epoch{node_status.promised()});
   health_.take_join_request(node_status, [this](ServerId id) { return lead_.epoch() && lead_.participant(id); });
 
-  pb::Datagram datagram;
-  *datagram.mutable_redirect()->mutable_leader() = context_.contact();
-  datagram.mutable_redirect()->set_epoch(lead_.number().value);
-  datagram.mutable_redirect()->set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
+  pb::Datagram datagram = redirect();
   const Eligibility::Entry* obstacle = health_.eligibility().obstacle(from);
   datagram.mutable_redirect()->set_on_probation(obstacle && obstacle->state == Eligibility::State::probation);
   // Otherwise its full share would drive it out again, before its link could be judged.
@@ -83,12 +81,43 @@ void Joins::take(const net::Path& path, const pb::JoinRequest& join_request) {
   }
 }
 
-// A number of servers in the invitation is the operator's word that the lab may have so many votes.
+pb::Datagram Joins::redirect() const {
+  pb::Datagram datagram;
+  *datagram.mutable_redirect()->mutable_leader() = context_.contact();
+  datagram.mutable_redirect()->set_epoch(lead_.number().value);
+  datagram.mutable_redirect()->set_suspicion_timeout_ms(context_.suspicion_timeout_ms());
+  return datagram;
+}
+
+std::optional<Duration> Joins::await_backlogs() {
+  pb::Datagram datagram = redirect();
+  datagram.mutable_redirect()->set_lacks_many_commits(true);
+  std::vector<std::string> names;
+  uint64_t lacking = 0;
+  for (const auto& [id, node_status] : lead_.participants()) {
+    if (id == context_.self || !lacks_commits(context_, metadata_, node_status, kPiecesInAnAppend)) continue;
+    lacking += count_lacking(metadata_, node_status.history_ends());
+    names.push_back(node_status.server().name());
+  }
+  const Instant now = context_.now();
+  BacklogWait wait = std::exchange(backlog_wait_, std::nullopt).value_or(BacklogWait{.began = now});
+  if (lacking < wait.least_lacking) wait.last_progress = now;
+  wait.least_lacking = std::min(wait.least_lacking, lacking);
+  const Duration patience = 2 * election::kBacklogPieceTimeouts * context_.suspicion_timeout;
+  if (names.empty() || now - wait.last_progress > patience) return std::nullopt;
+
+  for (const std::string& name : names) context_.notify(server_id(name), datagram);
+  wait.reason = {fmt::format("the pool needs {}, which must first fetch many commits", list_some(names)), names};
+  if (wait.began == now) spdlog::info("The run waits: {}", wait.reason.why);
+  context_.event("waited for a backlog");
+  backlog_wait_ = wait;
+  // The others keep their promises only while the prepare rounds go on.
+  return std::clamp(now - wait.began, context_.options.timing.tick, context_.suspicion_timeout);
+}
+
 bool Joins::would_outvote(const pb::NodeStatus& node_status) {
   const pb::Server& server = node_status.server();
-  const pb::Enrolment& enrolment = node_status.enrolment();
-  if (find_member(lead_.config(), id_of(server)) ||
-      context_.signatures.read_enrolment(server, enrolment, enrolment.lab_certificate()) != UINT32_MAX)
+  if (find_member(lead_.config(), id_of(server)) || !has_plain_invitation(node_status, context_.signatures))
     return false;
   const VoteBalance::Verdict verdict = votes_.judge(lead_.config(), server, context_.now());
   if (verdict == VoteBalance::Verdict::refuse) {
@@ -98,6 +127,11 @@ bool Joins::would_outvote(const pb::NodeStatus& node_status) {
                           server.lab()));
   }
   return verdict != VoteBalance::Verdict::admit;
+}
+
+void Joins::review_votes() {
+  votes_.review(lead_.config(), lead_.participants(), context_.now());
+  for (const auto& entry : lead_.participants()) lead_.epoch()->winding_down |= must_wait_for_votes(entry.first);
 }
 
 void Joins::welcome() {
@@ -111,7 +145,8 @@ void Joins::welcome() {
   if (leader_epoch.winding_down) return;
 
   leader_epoch.welcoming = true;
-  const pb::Poll::Question question = question_from(context_, metadata_, pb::Poll::PREPARE, lead_.number());
+  pb::Poll::Question question = question_from(context_, metadata_, pb::Poll::PREPARE, lead_.number());
+  state_tails(question, *metadata_.config(), metadata_.histories());
   const auto done = leader_epoch.lifetime.guard(
       [this, asked = pending_joins_](const pb::Answers& answers) { take_in(asked, answers); });
   PollTargets targets;
@@ -140,7 +175,7 @@ void Joins::note_newcomers() {
 
 // While the run waits for lost slices, even a relieved server is asked once what it holds.
 bool Joins::may_join(ServerId server) const {
-  if (departures_.is_free(server) || departures_.is_forced(server)) return false;
+  if (departures_.is_free(server) || departures_.is_forced(server) || must_wait_for_votes(server)) return false;
   // A server that is being removed may have handed everything over under the last leader. An inventory soon shows
   // that, while leaving the relay tree again would take five steps.
   constexpr int kTimeoutsForAVerdict = 4;

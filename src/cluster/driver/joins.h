@@ -23,8 +23,15 @@ class Joins {
         slow_links_(slow_links) {}
 
   void take(const net::Path& path, const pb::JoinRequest& join_request);
+  // A newcomer that can no longer be enrolled, as another has stopped, is left out of the next epoch.
+  void review_votes();
+  bool must_wait_for_votes(ServerId server) const { return votes_.must_wait(server); }
   // Takes servers into the running epoch, with a prepare round of their own. The next plan gives them a place.
   void welcome();
+  // The participants of a new epoch that lack too many commits for its first append are told to fetch them. Returns
+  // how long to wait before the next prepare round, or nothing if there are none, or if they get no further.
+  std::optional<Duration> await_backlogs();
+  BlockedReason awaited_backlogs() const { return backlog_wait_ ? backlog_wait_->reason : BlockedReason{}; }
   // The alert outlasts the server's return, since the changes do not come back with it.
   void note_missing_changes(const pb::NodeStatus& node_status);
   void note_newcomers();
@@ -36,6 +43,14 @@ class Joins {
   Epoch highest_promise() const { return highest_promise_; }
 
  private:
+  struct BacklogWait {
+    Instant began;
+    Instant last_progress;
+    uint64_t least_lacking = UINT64_MAX;
+    BlockedReason reason;
+  };
+
+  pb::Datagram redirect() const;
   bool may_join(ServerId server) const;
   bool would_outvote(const pb::NodeStatus& node_status);
   void climb_toward(const net::Path& path, const pb::NodeStatus& node_status);
@@ -53,6 +68,7 @@ class Joins {
   SlowLinks& slow_links_;
   std::set<ServerId> pending_joins_;
   Epoch highest_promise_;
+  std::optional<BacklogWait> backlog_wait_;
   VoteBalance votes_;
 };
 

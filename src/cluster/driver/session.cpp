@@ -210,6 +210,9 @@ void Session::take_append(ServerId from, pb::Append append) {
     if (!confirmed_ && !uncommitted_) return close();
     throw DataError("an append has an old revision of the cluster configuration");
   }
+  // The leader goes by the tails that this server had when it promised, and a pre-vote of its own may have changed one.
+  const bool is_first = !confirmed_ && !uncommitted_;
+  if (is_first && leader_ != parts_.context.self && parts_.metadata.disputes() != disputes_at_promise_) return close();
   mark_committed(append.number() - 1, false);
   if (config && !accept("a cluster configuration", from, parts_.metadata.objection_to(*config))) return;
   pb::Message message;

@@ -96,6 +96,7 @@ class Session {
   std::optional<pb::Append> uncommitted_;
   std::shared_ptr<const Plan> committed_plan_;
   Instant opened_{};
+  const uint64_t disputes_at_promise_ = parts_.metadata.disputes();
   bool confirmed_ = false;
   bool closed_ = false;
   Lifetime lifetime_;

@@ -12,16 +12,6 @@ namespace {
 constexpr Duration kTimeToJoin = std::chrono::minutes(2);
 constexpr Duration kAsksWithin = std::chrono::seconds(10);  // A server that still wants to join.
 
-using Votes = std::map<std::string, size_t>;  // Of each lab that has any.
-
-bool may_have(const std::string& lab, const Votes& votes, const pb::ClusterConfig& config) {
-  size_t total = 0;
-  for (const auto& entry : votes) total += entry.second;
-  if (votes.at(lab) == 1 || 2 * votes.at(lab) < total) return true;
-  const auto oldest = std::ranges::find_if(config.members(), [](const auto& member) { return has_vote(member); });
-  return votes.size() <= 2 && (oldest == config.members().end() || oldest->server().lab() == lab);
-}
-
 }  // namespace
 
 VoteBalance::Verdict VoteBalance::judge(const pb::ClusterConfig& config, const pb::Server& server, Instant now) {
@@ -34,25 +24,37 @@ VoteBalance::Verdict VoteBalance::judge(const pb::ClusterConfig& config, const p
   newcomer.last_asked = now;
   if (newcomer.is_admitted) return Verdict::admit;
 
-  Votes votes{{server.lab(), 1}};
-  for (const pb::MemberEntry& member : config.members()) {
-    if (has_vote(member)) ++votes[member.server().lab()];
-  }
+  LabVotes votes = votes_of_labs(config);
+  ++votes[server.lab()];
   for (const auto& [id, other] : newcomers_) {
     if (other.is_admitted) ++votes[other.lab];
   }
-  newcomer.is_admitted = may_have(server.lab(), votes, config);
+  newcomer.is_admitted = may_have_votes(server.lab(), votes, config);
   // Three labs with one server each can grow only by two servers at once.
   for (auto& [id, other] : newcomers_) {
     if (newcomer.is_admitted) break;
     if (other.is_admitted || other.lab == server.lab() || now > other.last_asked + kAsksWithin) continue;
-    Votes with_both = votes;
+    if (other.last_asked < newcomer.first_asked) continue;  // If it still runs, its next request finds this one.
+    LabVotes with_both = votes;
     ++with_both[other.lab];
     newcomer.is_admitted = other.is_admitted =
-        may_have(server.lab(), with_both, config) && may_have(other.lab, with_both, config);
+        may_have_votes(server.lab(), with_both, config) && may_have_votes(other.lab, with_both, config);
   }
   if (newcomer.is_admitted) return Verdict::admit;
   return now < newcomer.first_asked + kTimeToJoin ? Verdict::wait : Verdict::refuse;
+}
+
+void VoteBalance::review(const pb::ClusterConfig& config, const Participants& participants, Instant now) {
+  if (newcomers_.empty()) return;
+  for (const pb::MemberEntry& member : config.members()) newcomers_.erase(server_id(member.server().name()));
+  std::map<ServerId, std::string> admitted;
+  for (auto& [id, newcomer] : newcomers_) {
+    if (participants.contains(id)) newcomer.last_asked = now;
+    newcomer.is_admitted &= now <= newcomer.last_asked + kAsksWithin;
+    if (newcomer.is_admitted) admitted[id] = newcomer.lab;
+  }
+  for (const ServerId id : outvoting_newcomers(config, votes_of_labs(config), admitted))
+    newcomers_.at(id).is_admitted = false;
 }
 
 }  // namespace driftwell

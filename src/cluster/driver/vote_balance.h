@@ -1,12 +1,12 @@
-// Keeps a lab whose invitation states no number of servers from getting half of the votes, with which its loss would
-// stop the pool. Every lab may have one vote. Of two labs one must have half, and that may be only the founding one:
-// the lab of the oldest member.
+// Lets a newcomer with a plain invitation into an epoch only if it can then be enrolled (catalog/lab_votes.h), perhaps
+// together with others. The rule itself is applied at the enrolment.
 #pragma once
 
 #include <map>
 #include <string>
 
 #include "base/ids.h"
+#include "cluster/catalog/lab_votes.h"
 #include "env/runtime.h"
 #include "proto/pool.pb.h"
 
@@ -22,6 +22,9 @@ class VoteBalance {
 
   // For each request to join from such a server that is no member yet.
   Verdict judge(const pb::ClusterConfig& config, const pb::Server& server, Instant now);
+  // Takes back the admission of those that have fallen silent, and of those that needed their votes.
+  void review(const pb::ClusterConfig& config, const Participants& participants, Instant now);
+  bool must_wait(ServerId server) const { return newcomers_.contains(server) && !newcomers_.at(server).is_admitted; }
 
  private:
   struct Newcomer {

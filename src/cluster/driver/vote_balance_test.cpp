@@ -53,6 +53,37 @@ TEST_F(VoteBalanceTest, APoolOfThreeLabsGrowsByTwoServersAtOnce) {
   EXPECT_EQ(ask("a3", 31s), Verdict::wait);
 }
 
+TEST_F(VoteBalanceTest, AServerThatWasStoppedJustBeforeLendsNoVote) {
+  enrol({"a", "b", "c"});
+  EXPECT_EQ(ask("b2", 5s), Verdict::wait);
+  EXPECT_EQ(ask("c2", 6s), Verdict::wait);
+  EXPECT_EQ(ask("c2", 7s), Verdict::wait);
+}
+
+TEST_F(VoteBalanceTest, AnAdmissionEndsWithThatOfThePartner) {
+  enrol({"a", "b", "c"});
+  ask("b2");
+  EXPECT_EQ(ask("c2"), Verdict::admit);
+  const Participants participants{{server_id("c2"), {}}};
+  balance.review(config, participants, Instant{} + 5s);
+  EXPECT_FALSE(balance.must_wait(server_id("c2")));
+  balance.review(config, participants, Instant{} + 11s);
+  EXPECT_TRUE(balance.must_wait(server_id("c2")));
+  EXPECT_EQ(ask("c2", 12s), Verdict::wait);
+}
+
+TEST_F(VoteBalanceTest, PartnersAreEnrolledOnlyTogether) {
+  enrol({"a", "b", "c"});
+  const auto left_out = [&](const std::map<ServerId, std::string>& newcomers) {
+    return outvoting_newcomers(config, votes_of_labs(config), newcomers).size();
+  };
+  EXPECT_EQ(left_out({{1, "c"}}), 1U);
+  EXPECT_EQ(left_out({{1, "a"}}), 1U);
+  EXPECT_EQ(left_out({{1, "c"}, {2, "b"}}), 0U);
+  EXPECT_EQ(left_out({{1, "c"}, {2, "b"}, {3, "c"}}), 1U);
+  EXPECT_EQ(left_out({{1, "x"}, {2, "x"}, {3, "x"}}), 1U);
+}
+
 TEST_F(VoteBalanceTest, OfTwoLabsOnlyTheFoundingOneMayHaveHalf) {
   enrol({"a"});
   EXPECT_EQ(ask("b"), Verdict::admit);
